@@ -1,0 +1,21 @@
+// Command colonnade runs a Colonnade node, and manages, publishes to and reads
+// from a Colonnade network.
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/cli"
+)
+
+func main() { os.Exit(cli.Execute(newRootCommand())) }
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "colonnade",
+		Short: "Keep published data provably available without downloading all of it",
+	}
+	return root
+}

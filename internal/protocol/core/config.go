@@ -1,0 +1,53 @@
+package core
+
+import (
+	"crypto/ed25519"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Design names a dissemination design.
+type Design string
+
+// The dissemination designs.
+const (
+	DesignGossipsub Design = "gossipsub"
+	DesignPull      Design = "pull"
+	DesignForest    Design = "forest"
+	// DefaultDesign is the design of a node that configures none.
+	DefaultDesign = DesignGossipsub
+)
+
+// Config is the part of a machine's input that is fixed for its lifetime.
+type Config struct {
+	round.Parameters
+	// ProofBytes is the proof size of the network's commitment scheme.
+	ProofBytes int
+
+	PrivateKey  ed25519.PrivateKey
+	NodeID      identity.NodeID
+	IsPublisher bool
+	Design      Design
+
+	UplinkBitsPerSecond   int64
+	DownlinkBitsPerSecond int64
+	// CoreCount is the number of cores that jobs may use.
+	CoreCount int
+	// Seed seeds Context.Random. A node draws it from the operating system.
+	Seed [32]byte
+}
+
+// GetChunkBytes returns the size of a chunk's data.
+func (c *Config) GetChunkBytes(rowCount int) int { return rowCount * (round.CellBytes + c.ProofBytes) }
+
+// InitialState is what the driver reads from the store before it starts a machine.
+type InitialState struct {
+	// Directory is not nil; it is empty on a first start.
+	Directory *membership.Directory
+	Custody   custody.History
+	// OldestRound and NewestRound are the store's bounds.
+	OldestRound, NewestRound round.Number
+}

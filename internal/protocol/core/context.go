@@ -1,0 +1,183 @@
+// Package core holds what the protocol's components share: the events and
+// actions that cross the machine's boundary, timers, jobs and the peer table.
+//
+// A component performs no I/O, starts no goroutine and reads no clock. It must
+// be deterministic: random numbers come from Context.Random, and the order of a
+// map iteration must never affect an action.
+package core
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Clock is the time of an event.
+type Clock struct {
+	// Now is monotonic, from an arbitrary origin. All timers use it.
+	Now time.Duration
+	// Wall is the local clock, which may be wrong and may jump.
+	Wall time.Time
+}
+
+// Component is one part of the protocol.
+type Component interface {
+	HandleEvent(Event)
+}
+
+// Context is the state that components share and their only way to act.
+type Context struct {
+	Clock
+	Config *Config
+	Random *rand.Rand
+	Peers  *PeerTable
+	// Directory is replaced by each DirectoryChanged event before components see it.
+	Directory *membership.Directory
+	// Custody is this node's advertisement. Its writer raises CustodyChanged.
+	Custody custody.History
+	// NewestRound is the highest round number of a verified or stored header.
+	NewestRound round.Number
+	// NewestRoundSeenAt is when NewestRound last rose.
+	NewestRoundSeenAt time.Duration
+	// ActiveRounds holds the rounds between RoundActivated and RoundHandedOver.
+	ActiveRounds map[round.ID]bool
+	// Equivocated holds the round numbers known to have several headers.
+	Equivocated map[round.Number]bool
+
+	components   []Component
+	actions      []Action
+	notices      []Event
+	timers       timerQueue
+	jobCallbacks map[uint64]func()
+	lastID       uint64
+}
+
+// NewContext returns a context without components.
+func NewContext(config *Config, initial InitialState) *Context {
+	c := &Context{
+		Config:       config,
+		Random:       rand.New(rand.NewChaCha8(config.Seed)),
+		Directory:    initial.Directory,
+		Custody:      initial.Custody,
+		NewestRound:  initial.NewestRound,
+		ActiveRounds: map[round.ID]bool{},
+		Equivocated:  map[round.Number]bool{},
+		jobCallbacks: map[uint64]func(){},
+	}
+	c.Peers = newPeerTable(c)
+	return c
+}
+
+// AddComponents appends components. They see each event in the order added.
+func (c *Context) AddComponents(components ...Component) {
+	c.components = append(c.components, components...)
+}
+
+// Step handles one event, then the timers that are due and all notices, and
+// returns the resulting actions. The slice is valid until the next Step.
+func (c *Context) Step(clock Clock, event Event) []Action {
+	c.Clock = clock
+	clear(c.actions)
+	c.actions = c.actions[:0]
+	switch event := event.(type) {
+	case TimerExpired:
+	case JobFinished:
+		if callback := c.jobCallbacks[event.ID]; callback != nil {
+			delete(c.jobCallbacks, event.ID)
+			callback()
+		}
+	default:
+		c.dispatchEvent(event)
+	}
+	for c.deliverNotices(); c.timers.runNextDue(c.Now); {
+		c.deliverNotices()
+	}
+	return c.actions
+}
+
+func (c *Context) deliverNotices() {
+	for index := 0; index < len(c.notices); index++ {
+		c.dispatchEvent(c.notices[index])
+	}
+	clear(c.notices)
+	c.notices = c.notices[:0]
+}
+
+func (c *Context) dispatchEvent(event Event) {
+	if changed, ok := event.(DirectoryChanged); ok {
+		c.Directory = changed.Directory
+	}
+	if !c.Peers.handleEvent(event) {
+		return
+	}
+	for _, component := range c.components {
+		component.HandleEvent(event)
+	}
+}
+
+// Emit appends an action.
+func (c *Context) Emit(action Action) { c.actions = append(c.actions, action) }
+
+// Send sends a control message at once. Bulk data goes through the upload scheduler.
+func (c *Context) Send(peer identity.NodeID, message wire.Control) {
+	c.Emit(Send{Peer: peer, Message: message})
+}
+
+// Notify raises a notice. Components see it after the current handler returns.
+func (c *Context) Notify(notice Event) {
+	c.notices = append(c.notices, notice)
+	c.Emit(Notice{Event: notice})
+}
+
+// AllocateID returns a number that is not 0 and unique within this machine.
+func (c *Context) AllocateID() uint64 {
+	c.lastID++
+	return c.lastID
+}
+
+// StartJob has the driver run job, and calls onFinished in a later step.
+func (c *Context) StartJob(job Job, onFinished func()) {
+	id := c.AllocateID()
+	c.jobCallbacks[id] = onFinished
+	c.Emit(RunJob{ID: id, Job: job})
+}
+
+// Commit stores batches and raises BatchCommitted and RoundAccepted, or
+// CommitFailed. onFinished may be nil.
+func (c *Context) Commit(queue Queue, batches []store.Batch, onFinished func(error)) {
+	job := &commitJob{queue: queue, batches: batches}
+	c.StartJob(job, func() {
+		if job.err != nil {
+			c.Notify(CommitFailed{Err: job.err})
+		} else {
+			for _, batch := range batches {
+				c.Notify(BatchCommitted{Batch: batch})
+				if batch.Verdict != nil {
+					c.Notify(RoundAccepted{Header: batch.Header, Verdict: *batch.Verdict})
+				}
+			}
+		}
+		if onFinished != nil {
+			onFinished(job.err)
+		}
+	})
+}
+
+// ObserveHeader records a header whose signature is valid and raises HeaderVerified.
+func (c *Context) ObserveHeader(header *round.Header) {
+	if header.Number > c.NewestRound {
+		c.NewestRound, c.NewestRoundSeenAt = header.Number, c.Now
+	}
+	c.Notify(HeaderVerified{Header: header})
+}
+
+// GetCustodyColumns returns the columns that this node advertises for a round.
+func (c *Context) GetCustodyColumns(number round.Number) round.ColumnSet {
+	return custody.GetColumns(c.Config.NodeID, c.Custody.GetCount(number))
+}

@@ -1,0 +1,70 @@
+package core
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Event is an input from the driver, or a notice from one component to the
+// others. Every component sees every event and ignores the types it does not use.
+type Event any
+
+// Started is the first event of a machine.
+type Started struct{}
+
+// TimerExpired tells the machine that its deadline has passed.
+type TimerExpired struct{}
+
+// JobFinished reports that the Run method of a RunJob action returned.
+type JobFinished struct{ ID uint64 }
+
+// PeerConnected reports that messages can be exchanged with a peer, whichever
+// side dialed. It alternates with PeerDisconnected for each peer. Messages sent
+// to a peer arrive in order and without loss until PeerDisconnected.
+type PeerConnected struct {
+	Peer identity.NodeID
+	// RoundTrip is the transport's estimate, or 0 if it has none.
+	RoundTrip time.Duration
+}
+
+// PeerDisconnected reports that the connection to a peer ended.
+type PeerDisconnected struct{ Peer identity.NodeID }
+
+// DialFailed reports that a Dial action gave no connection.
+type DialFailed struct{ Peer identity.NodeID }
+
+// MessageReceived carries a validated message from a connected peer. The
+// message may be shared and must not be modified.
+type MessageReceived struct {
+	Peer    identity.NodeID
+	Message wire.Message
+}
+
+// ChunkSent reports that the transport's congestion controller let the chunk
+// of the oldest unreported SendChunk action to Peer leave the node.
+type ChunkSent struct{ Peer identity.NodeID }
+
+// AddressesChanged carries the multiaddresses at which peers can reach this node.
+type AddressesChanged struct{ Addresses []string }
+
+// RoundReleased makes the publisher's machine disseminate a round. Columns are
+// whole columns; they and the header are already committed to the store.
+type RoundReleased struct {
+	Header  *round.Header
+	Columns []commitment.VerifiedChunk
+}
+
+// ColumnGossiped carries a whole column that gossipsub delivered and verified.
+type ColumnGossiped struct {
+	Header *round.Header
+	Column commitment.VerifiedChunk
+}
+
+// DirectoryChanged replaces Context.Directory. The simulator supplies it; in a
+// node the discovery component raises it as a notice.
+type DirectoryChanged struct{ Directory *membership.Directory }

@@ -1,0 +1,98 @@
+package core
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// Queue names a worker pool of the driver. Each pool starts its jobs in order,
+// and no pool waits for another.
+type Queue int
+
+// The worker pools.
+const (
+	// QueueVerify verifies chunks of active rounds: Config.CoreCount workers.
+	QueueVerify Queue = iota
+	// QueueCommit writes active rounds and small state: one worker.
+	QueueCommit
+	// QueueRead reads the store for peers: ReadWorkerCount workers.
+	QueueRead
+	// QueueRebuild recovers stripes: Config.CoreCount-1 workers, at least one.
+	QueueRebuild
+	// QueueBackground verifies, writes and scans for backfill: one worker.
+	QueueBackground
+	// QueueCount is the number of pools.
+	QueueCount
+)
+
+// ReadWorkerCount is the size of the QueueRead pool.
+const ReadWorkerCount = 4
+
+// CountWorkers returns the size of the pool on a node with coreCount cores.
+func (q Queue) CountWorkers(coreCount int) int {
+	switch q {
+	case QueueVerify:
+		return max(1, coreCount)
+	case QueueRebuild:
+		return max(1, coreCount-1)
+	case QueueRead:
+		return ReadWorkerCount
+	default:
+		return 1
+	}
+}
+
+// Resources are what a Job may use.
+type Resources struct {
+	Store store.Store
+	Codec commitment.Codec
+}
+
+// Job describes disk or CPU work. Run reads the job's input fields and writes
+// its result fields; it touches no other state of the machine.
+type Job interface {
+	GetQueue() Queue
+	Run(Resources)
+}
+
+// VerifyJob verifies chunks of one round in a batch.
+type VerifyJob struct {
+	Queue  Queue
+	Header *round.Header
+	Chunks []round.Chunk
+	// Verified has one entry per chunk: the zero value for a mismatch.
+	Verified []commitment.VerifiedChunk
+}
+
+// GetQueue implements Job.
+func (j *VerifyJob) GetQueue() Queue { return j.Queue }
+
+// Run implements Job.
+func (j *VerifyJob) Run(r Resources) { j.Verified = r.Codec.VerifyEach(j.Header, j.Chunks) }
+
+// RebuildJob recovers and verifies the missing chunks of one stripe.
+type RebuildJob struct {
+	Header  *round.Header
+	Known   []commitment.VerifiedChunk
+	Missing round.ColumnSet
+	Rebuilt []commitment.VerifiedChunk
+	Err     error
+}
+
+// GetQueue implements Job.
+func (*RebuildJob) GetQueue() Queue { return QueueRebuild }
+
+// Run implements Job.
+func (j *RebuildJob) Run(r Resources) {
+	j.Rebuilt, j.Err = r.Codec.Rebuild(j.Header, j.Known, j.Missing)
+}
+
+type commitJob struct {
+	queue   Queue
+	batches []store.Batch
+	err     error
+}
+
+func (j *commitJob) GetQueue() Queue { return j.queue }
+func (j *commitJob) Run(r Resources) { j.err = r.Store.Commit(j.batches...) }

@@ -1,0 +1,53 @@
+package core
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// Notices are events that components raise with Context.Notify. The driver
+// receives each one as a Notice action.
+
+// CustodyChanged reports that Context.Custody changed and is durable.
+type CustodyChanged struct{}
+
+// HeaderVerified reports a header with a valid signature, from any source.
+// Raise it with Context.ObserveHeader. It may repeat.
+type HeaderVerified struct{ Header *round.Header }
+
+// RoundActivated reports that the confirmation component has taken charge of a
+// new round: it stores the header and columns and decides the verdict. Until
+// RoundHandedOver, Context.ActiveRounds has the ID and backfill skips it.
+type RoundActivated struct{ Header *round.Header }
+
+// RoundHandedOver reports that the confirmation component stopped fetching a
+// round, accepted or not. What the store still lacks is left to backfill.
+type RoundHandedOver struct{ Header *round.Header }
+
+// BatchCommitted reports a successful store commit. Raise it with Context.Commit.
+type BatchCommitted struct{ Batch store.Batch }
+
+// CommitFailed reports a failed store commit. Raise it with Context.Commit.
+type CommitFailed struct{ Err error }
+
+// RoundAccepted reports a verdict that is durable. Raise it with Context.Commit.
+type RoundAccepted struct {
+	Header  *round.Header
+	Verdict store.Verdict
+}
+
+// RoundUnavailable reports that a round's deadline passed without acceptance.
+type RoundUnavailable struct{ Header *round.Header }
+
+// EquivocationDetected reports two signed headers with one round number. The
+// number is in Context.Equivocated from then on. It is raised once per variant
+// after the first.
+type EquivocationDetected struct{ First, Second *round.Header }
+
+// ChunksObtained offers verified chunks of one stripe, such as rebuilt ones, to
+// the other components.
+type ChunksObtained struct {
+	Header *round.Header
+	Chunks []commitment.VerifiedChunk
+}

@@ -1,0 +1,188 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	defaultRoundTrip   = 100 * time.Millisecond
+	initialDialBackoff = 2 * time.Second
+	maxDialBackoff     = time.Minute
+	banDuration        = time.Hour
+	// maxBanCount bounds the ban list, which non-members can add to.
+	maxBanCount = 8192
+)
+
+// Peer is a connected peer.
+type Peer struct {
+	ID identity.NodeID
+	// Record is nil if the peer is not in the directory.
+	Record      *membership.Record
+	RoundTrip   time.Duration
+	ConnectedAt time.Duration
+	// HeardAt is when the last message arrived, and UsedAt the last one that was
+	// neither a Ping nor a Pong.
+	HeardAt, UsedAt time.Duration
+	// IsSuspect is set by a component whose request timed out. Any message clears it.
+	IsSuspect bool
+	isClosing bool
+}
+
+type dialState struct {
+	isPending bool
+	backoff   time.Duration
+	retryAt   time.Duration
+}
+
+// PeerTable tracks connections, dial backoff and bans. It is updated before
+// components see an event. Idle connections are closed elsewhere, so a
+// component that dials need not disconnect.
+type PeerTable struct {
+	context     *Context
+	byID        map[identity.NodeID]*Peer
+	ordered     []*Peer
+	dials       map[identity.NodeID]*dialState
+	bannedUntil map[identity.NodeID]time.Duration
+}
+
+func newPeerTable(context *Context) *PeerTable {
+	return &PeerTable{
+		context: context, byID: map[identity.NodeID]*Peer{},
+		dials: map[identity.NodeID]*dialState{}, bannedUntil: map[identity.NodeID]time.Duration{},
+	}
+}
+
+// Get returns a connected peer, or nil.
+func (t *PeerTable) Get(id identity.NodeID) *Peer { return t.byID[id] }
+
+// List returns the connected peers, oldest first. The caller must not modify
+// the slice or keep it beyond the current event.
+func (t *PeerTable) List() []*Peer { return t.ordered }
+
+// IsReachable reports whether id is another node that is connected and not
+// suspect, or else neither banned nor in dial backoff.
+func (t *PeerTable) IsReachable(id identity.NodeID) bool {
+	if peer := t.byID[id]; peer != nil {
+		return !peer.IsSuspect
+	}
+	dial := t.dials[id]
+	return id != t.context.Config.NodeID && !t.IsBanned(id) && (dial == nil || dial.retryAt <= t.context.Now)
+}
+
+// IsDialing reports whether a dial to id is in progress.
+func (t *PeerTable) IsDialing(id identity.NodeID) bool {
+	return t.dials[id] != nil && t.dials[id].isPending
+}
+
+// HasFailedDial reports whether the last finished dial to id failed, with no
+// connection since.
+func (t *PeerTable) HasFailedDial(id identity.NodeID) bool {
+	return t.dials[id] != nil && t.dials[id].backoff > 0
+}
+
+// IsBanned reports whether id is banned.
+func (t *PeerTable) IsBanned(id identity.NodeID) bool { return t.bannedUntil[id] > t.context.Now }
+
+// Connect dials a peer unless it is connected, being dialed or not reachable.
+// Only NodeID, PublicKey and Addresses of record are used.
+func (t *PeerTable) Connect(record *membership.Record) {
+	id := record.NodeID
+	if t.byID[id] != nil || t.IsDialing(id) || !t.IsReachable(id) {
+		return
+	}
+	if t.dials[id] == nil {
+		t.dials[id] = &dialState{}
+	}
+	t.dials[id].isPending = true
+	t.context.Emit(Dial{Peer: id, PublicKey: record.PublicKey, Addresses: record.Addresses})
+}
+
+// Disconnect closes a connection. Later messages from the peer are dropped.
+func (t *PeerTable) Disconnect(id identity.NodeID, reason string) {
+	t.closeConnection(Disconnect{Peer: id, Reason: reason})
+}
+
+// Ban disconnects a peer for an hour. Call it only with proof of misbehavior,
+// such as an invalid signature or chunk, never for slowness or a refusal.
+func (t *PeerTable) Ban(id identity.NodeID, reason string) {
+	if t.IsBanned(id) {
+		return
+	}
+	if len(t.bannedUntil) < maxBanCount || t.context.Directory.GetRecord(id) != nil {
+		t.bannedUntil[id] = t.context.Now + banDuration
+		t.context.After(banDuration, func() { delete(t.bannedUntil, id) })
+	}
+	t.closeConnection(Disconnect{Peer: id, Reason: reason, IsBan: true})
+}
+
+func (t *PeerTable) closeConnection(action Disconnect) {
+	if peer := t.byID[action.Peer]; peer != nil {
+		peer.isClosing, peer.IsSuspect = true, true
+	}
+	t.context.Emit(action)
+}
+
+// handleEvent updates the table and reports whether components should see event.
+func (t *PeerTable) handleEvent(event Event) bool {
+	now := t.context.Now
+	switch event := event.(type) {
+	case MessageReceived:
+		peer := t.byID[event.Peer]
+		if peer == nil || peer.isClosing {
+			return false
+		}
+		peer.HeardAt, peer.IsSuspect = now, false
+		switch event.Message.(type) {
+		case *wire.Ping, *wire.Pong:
+		default:
+			peer.UsedAt = now
+		}
+	case PeerConnected:
+		return t.addPeer(event)
+	case PeerDisconnected:
+		peer := t.byID[event.Peer]
+		if peer == nil {
+			return false
+		}
+		delete(t.byID, event.Peer)
+		t.ordered = slices.DeleteFunc(t.ordered, func(other *Peer) bool { return other == peer })
+		if peer.Record != nil {
+			// A short backoff stops a dial loop against a peer that closes at once.
+			t.dials[event.Peer] = &dialState{retryAt: now + initialDialBackoff/2}
+		}
+	case DialFailed:
+		if dial := t.dials[event.Peer]; dial != nil {
+			dial.backoff = min(max(2*dial.backoff, initialDialBackoff), maxDialBackoff)
+			dial.isPending, dial.retryAt = false, now+dial.backoff
+		}
+	case DirectoryChanged:
+		for _, peer := range t.ordered {
+			peer.Record = event.Directory.GetRecord(peer.ID)
+		}
+	}
+	return true
+}
+
+func (t *PeerTable) addPeer(event PeerConnected) bool {
+	delete(t.dials, event.Peer)
+	if t.IsBanned(event.Peer) {
+		t.Disconnect(event.Peer, "peer is banned")
+		return false
+	}
+	now := t.context.Now
+	peer := &Peer{
+		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer),
+		RoundTrip: event.RoundTrip, ConnectedAt: now, HeardAt: now, UsedAt: now,
+	}
+	if peer.RoundTrip <= 0 {
+		peer.RoundTrip = defaultRoundTrip
+	}
+	t.byID[peer.ID] = peer
+	t.ordered = append(t.ordered, peer)
+	return true
+}

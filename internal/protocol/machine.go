@@ -1,0 +1,37 @@
+// Package protocol assembles a node's protocol logic into one state machine.
+//
+// The machine performs no I/O, starts no goroutine and reads no clock. A driver
+// (the node, or the simulator) owns it from one goroutine and loops:
+//
+//  1. Pass the next event to Step, core.Started first.
+//  2. Perform the returned actions in order, without blocking.
+//  3. Arrange for core.TimerExpired at the time that GetDeadline returns.
+//
+// The events and actions, and what the driver owes for each, are in package core.
+package protocol
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+)
+
+// Stepper is the part of a Machine that a driver's loop uses.
+type Stepper interface {
+	Step(core.Clock, core.Event) []core.Action
+	GetDeadline() (deadline time.Duration, ok bool)
+}
+
+// Machine is a node's protocol logic.
+type Machine struct {
+	*core.Context
+}
+
+// NewMachine returns a machine that awaits core.Started.
+func NewMachine(config *core.Config, initial core.InitialState) *Machine {
+	context := core.NewContext(config, initial)
+	scheduler := upload.NewScheduler(context)
+	context.AddComponents(scheduler)
+	return &Machine{Context: context}
+}

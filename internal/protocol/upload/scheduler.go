@@ -1,0 +1,195 @@
+// Package upload paces everything that a node sends in bulk to its uplink, so
+// that queueing happens here, by priority, and not in the router.
+package upload
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Class is a priority class. Lower values go first.
+type Class int
+
+// The classes, in order of priority. Small control messages bypass the scheduler.
+const (
+	// ClassRelay is a chunk that its receiver forwards.
+	ClassRelay Class = iota
+	// ClassLeaf is a custody chunk that its receiver does not forward.
+	ClassLeaf
+	// ClassSample is a chunk for a sampler.
+	ClassSample
+	// ClassRebuild is a rebuilt chunk, or a second copy from the publisher.
+	ClassRebuild
+	// ClassBulk is reads, backfill and directory transfers. It has a guaranteed share.
+	ClassBulk
+	classCount
+)
+
+const (
+	// WireOverhead is the ratio of bytes on the link, acknowledgments included,
+	// to message bytes.
+	WireOverhead = 1.08
+	// burstDuration is how far the scheduler runs ahead of the link.
+	burstDuration = 10 * time.Millisecond
+	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
+	// controller, so that a stalled peer does not consume the link's budget.
+	maxUnsentChunks = 2
+	// bulkShareInterval guarantees ClassBulk one of this many items.
+	bulkShareInterval = 32
+)
+
+// Item is one message that waits for the uplink: Chunk, or else Message.
+type Item struct {
+	Peer      identity.NodeID
+	Class     Class
+	Chunk     commitment.VerifiedChunk
+	RequestID uint64
+	Message   wire.Control
+	// OnSent, if not nil, is called when the item is passed to the transport. It
+	// is not called for an item that is canceled or whose peer disconnects.
+	OnSent func()
+
+	isDone bool
+}
+
+// Cancel withdraws the item and reports whether it was still queued.
+func (i *Item) Cancel() bool {
+	wasQueued := !i.isDone
+	i.isDone = true
+	return wasQueued
+}
+
+type peerQueue struct {
+	items       [classCount][]*Item
+	isScheduled [classCount]bool
+	unsentCount int
+}
+
+// Scheduler sends items by class, round-robin among the peers of a class, and
+// in order for one peer and class. Callers bound what they enqueue.
+type Scheduler struct {
+	context    *core.Context
+	peers      map[identity.NodeID]*peerQueue
+	rotation   [classCount][]*peerQueue
+	linkFreeAt time.Duration
+	timer      *core.Timer
+	sentCount  int
+}
+
+// NewScheduler returns an empty scheduler.
+func NewScheduler(context *core.Context) *Scheduler {
+	return &Scheduler{context: context, peers: map[identity.NodeID]*peerQueue{}}
+}
+
+// GetTransferTime returns how long messageBytes occupy a link of the given rate.
+func GetTransferTime(messageBytes int, bitsPerSecond int64) time.Duration {
+	return time.Duration(float64(messageBytes) * 8 * WireOverhead / float64(bitsPerSecond) * float64(time.Second))
+}
+
+// Enqueue queues item, or drops it if its peer is not connected.
+func (s *Scheduler) Enqueue(item *Item) {
+	if s.context.Peers.Get(item.Peer) == nil {
+		item.Cancel()
+		return
+	}
+	queue := s.peers[item.Peer]
+	if queue == nil {
+		queue = &peerQueue{}
+		s.peers[item.Peer] = queue
+	}
+	queue.items[item.Class] = append(queue.items[item.Class], item)
+	s.schedulePeer(queue, item.Class)
+}
+
+// HandleEvent implements core.Component.
+func (s *Scheduler) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.ChunkSent:
+		if queue := s.peers[event.Peer]; queue != nil {
+			queue.unsentCount = max(0, queue.unsentCount-1)
+			for class := range classCount {
+				s.schedulePeer(queue, class)
+			}
+		}
+	case core.PeerDisconnected:
+		if queue := s.peers[event.Peer]; queue != nil {
+			for _, items := range queue.items {
+				for _, item := range items {
+					item.Cancel()
+				}
+			}
+			delete(s.peers, event.Peer)
+		}
+	}
+}
+
+func (s *Scheduler) schedulePeer(queue *peerQueue, class Class) {
+	if queue.isScheduled[class] || len(queue.items[class]) == 0 {
+		return
+	}
+	queue.isScheduled[class] = true
+	s.rotation[class] = append(s.rotation[class], queue)
+	if !s.timer.IsPending() {
+		s.timer = s.context.After(0, s.sendItems)
+	}
+}
+
+func (s *Scheduler) sendItems() {
+	now := s.context.Now
+	for s.linkFreeAt-now < burstDuration {
+		queue, item := s.takeNextItem()
+		if item == nil {
+			return
+		}
+		messageBytes := len(item.Chunk.Chunk().Data)
+		if item.Message != nil {
+			messageBytes = wire.GetFrameBytes(item.Message)
+			s.context.Send(item.Peer, item.Message)
+		} else {
+			queue.unsentCount++
+			s.context.Emit(core.SendChunk{Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID})
+		}
+		s.linkFreeAt = max(s.linkFreeAt, now) + GetTransferTime(messageBytes, s.context.Config.UplinkBitsPerSecond)
+		if item.OnSent != nil {
+			item.OnSent()
+		}
+	}
+	s.timer.Stop()
+	s.timer = s.context.After(s.linkFreeAt-now-burstDuration/2, s.sendItems)
+}
+
+func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
+	if s.sentCount++; s.sentCount%bulkShareInterval == 0 {
+		if queue, item := s.takeFromClass(ClassBulk); item != nil {
+			return queue, item
+		}
+	}
+	for class := range classCount {
+		if queue, item := s.takeFromClass(class); item != nil {
+			return queue, item
+		}
+	}
+	return nil, nil
+}
+
+func (s *Scheduler) takeFromClass(class Class) (*peerQueue, *Item) {
+	for len(s.rotation[class]) > 0 {
+		queue := s.rotation[class][0]
+		s.rotation[class] = s.rotation[class][1:]
+		queue.isScheduled[class] = false
+		for queue.unsentCount < maxUnsentChunks && len(queue.items[class]) > 0 {
+			item := queue.items[class][0]
+			queue.items[class][0] = nil
+			queue.items[class] = queue.items[class][1:]
+			if item.Cancel() {
+				s.schedulePeer(queue, class)
+				return queue, item
+			}
+		}
+	}
+	return nil, nil
+}

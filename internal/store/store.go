@@ -1,0 +1,88 @@
+// Package store keeps headers, columns, verdicts and small state on disk.
+package store
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// MaxVariants bounds the headers kept for one round number.
+const MaxVariants = 4
+
+var (
+	// ErrNotFound reports that the item is not stored.
+	ErrNotFound = errors.New("not stored")
+	// ErrDamaged reports a failed checksum or a truncated or missing file. The
+	// store no longer lists the item, so that it can be written again.
+	ErrDamaged = errors.New("stored data is damaged")
+)
+
+// Store is a node's durable state. It is safe for concurrent use.
+type Store interface {
+	// GetBounds returns the lowest round that is not pruned (1 or more) and the
+	// highest round with a header (0 if there is none).
+	GetBounds() (oldest, newest round.Number)
+	// ListRounds describes the rounds in [first, last] that have a header, in
+	// ascending order. It reads no column data.
+	ListRounds(first, last round.Number) ([]Round, error)
+	// ReadHeader returns a stored header.
+	ReadHeader(id round.ID) (*round.Header, error)
+	// ReadColumn returns a whole column after checking its checksum.
+	ReadColumn(id round.ID, column int) (commitment.VerifiedChunk, error)
+	// ReadVerdict returns a stored verdict.
+	ReadVerdict(id round.ID) (Verdict, error)
+	// Commit writes all batches. If it returns nil, they and everything they
+	// refer to survive power loss. Items that are already stored are skipped, as
+	// are pruned rounds and variants beyond MaxVariants. A verdict is refused
+	// unless its custody columns are stored and the round has one variant.
+	Commit(batches ...Batch) error
+	// PruneBefore deletes the rounds below number. Space is freed by segment.
+	PruneBefore(number round.Number) error
+	// ReadState returns the value last written under key.
+	ReadState(key string) ([]byte, error)
+	// WriteState atomically and durably replaces the value under key, a name of
+	// lower-case letters, digits and hyphens.
+	WriteState(key string, value []byte) error
+	// GetUsage returns the bytes that the store occupies and those still free.
+	GetUsage() (usedBytes, freeBytes int64, err error)
+}
+
+// Batch is a set of writes for one variant of a round.
+type Batch struct {
+	Header *round.Header
+	// PinnedGroupCount is the custody count that the round's verdict uses. Only
+	// the value of the batch that first stores Header is kept.
+	PinnedGroupCount int
+	// Columns holds whole columns, each as its chunks in row order. A round
+	// without rows needs none: all its columns count as stored.
+	Columns [][]commitment.VerifiedChunk
+	// Verdict, if not nil, records acceptance.
+	Verdict *Verdict
+}
+
+// Verdict is the durable evidence that a round was accepted.
+type Verdict struct {
+	AcceptedAt     time.Time
+	CustodyColumns round.ColumnSet
+	SampledColumns round.ColumnSet
+}
+
+// Round describes what is stored for one round number.
+type Round struct {
+	Number round.Number
+	// Variants has one entry per stored header, the first stored first.
+	Variants []Variant
+}
+
+// Variant describes what is stored under one header.
+type Variant struct {
+	Hash             round.Hash
+	ReleasedAt       time.Time
+	RowCount         int
+	PinnedGroupCount int
+	Columns          round.ColumnSet
+	IsAccepted       bool
+}
