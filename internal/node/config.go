@@ -1,0 +1,174 @@
+package node
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/multiformats/go-multiaddr"
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// ConfigFileName is the name of the configuration file in a data directory.
+const ConfigFileName = "config.toml"
+
+const (
+	minLinkMbit  = 0.01
+	maxLinkMbit  = 1e6
+	maxCoreCount = 4096
+)
+
+// Config is a node's configuration. A relative path is relative to the data
+// directory. Each key is also a flag and an environment variable: see AddFlags.
+type Config struct {
+	NetworkFile          string      `toml:"network_file" comment:"Path of the network file."`
+	ListenAddresses      []string    `toml:"listen_addresses" comment:"QUIC multiaddresses to listen on."`
+	AnnounceAddresses    []string    `toml:"announce_addresses" comment:"Multiaddresses that peers dial. Empty: detect them."`
+	IsPortMappingEnabled bool        `toml:"port_mapping" comment:"Ask the router for a port mapping by UPnP or NAT-PMP."`
+	UplinkMbit           float64     `toml:"uplink_mbit" comment:"Upload rate of the link in Mbit/s."`
+	DownlinkMbit         float64     `toml:"downlink_mbit" comment:"Download rate of the link in Mbit/s."`
+	GroupCount           int         `toml:"group_count" comment:"Custody groups offered, 8 to 128. 0: only what the stake requires."`
+	Dissemination        core.Design `toml:"dissemination" comment:"Dissemination design: gossipsub, pull or forest. Empty: the default."`
+	CoreCount            int         `toml:"core_count" comment:"Cores for verification and rebuilding. 0: chosen by role."`
+	PublisherKeyFile     string      `toml:"publisher_key_file" comment:"Path of the publisher key. Empty: this node is not the publisher."`
+	APIAddress           string      `toml:"api_address" comment:"HOST:PORT of the HTTP API."`
+	APIAllowedHosts      []string    `toml:"api_allowed_hosts" comment:"Host names that the API answers to, besides localhost and IP addresses."`
+	TokenFile            string      `toml:"token_file" comment:"Path of the API's bearer token, created on the first start."`
+	LogLevel             string      `toml:"log_level" comment:"Log level: debug, info, warn or error."`
+	LogFormat            string      `toml:"log_format" comment:"Log format: text or json."`
+}
+
+// DefaultConfig returns the configuration of a member on a home link.
+func DefaultConfig() Config {
+	return Config{
+		NetworkFile:     "network.toml",
+		ListenAddresses: []string{"/ip4/0.0.0.0/udp/7594/quic-v1"},
+		UplinkMbit:      25,
+		DownlinkMbit:    25,
+		APIAddress:      "127.0.0.1:7595",
+		TokenFile:       "api-token",
+		LogLevel:        "info",
+		LogFormat:       "text",
+	}
+}
+
+// LoadConfig reads a data directory's configuration file. Keys that are absent,
+// or all keys if the file is, have the values of DefaultConfig.
+func LoadConfig(dataDirectory string) (Config, error) {
+	path := filepath.Join(dataDirectory, ConfigFileName)
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return Config{}, fmt.Errorf("read configuration: %w", err)
+	}
+	config, err := parseConfig(text)
+	if err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// WriteConfig writes config, with a comment on each key, to a data directory.
+func WriteConfig(dataDirectory string, config Config) error {
+	if err := config.Validate(); err != nil {
+		return err
+	}
+	text, err := toml.Marshal(config)
+	if err != nil {
+		return fmt.Errorf("encode configuration: %w", err)
+	}
+	return os.WriteFile(filepath.Join(dataDirectory, ConfigFileName), text, 0o600)
+}
+
+func parseConfig(text []byte) (Config, error) {
+	config := DefaultConfig()
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	if err == nil {
+		err = config.Validate()
+	}
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return Config{}, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := syntax.Position()
+		return Config{}, fmt.Errorf("line %d: %w", line, err)
+	}
+	if invalid, ok := errors.AsType[*invalidValueError](err); ok {
+		return Config{}, fmt.Errorf("line %d: %w", findKeyLine(text, invalid.key), err)
+	}
+	return config, err
+}
+
+// findKeyLine returns the number of the line that assigns a top-level key.
+func findKeyLine(text []byte, key string) int {
+	return 1 + slices.IndexFunc(strings.Split(string(text), "\n"), func(line string) bool {
+		name, _, _ := strings.Cut(line, "=")
+		return strings.EqualFold(strings.Trim(name, " \t\"'"), key)
+	})
+}
+
+type invalidValueError struct {
+	key      string
+	value    any
+	expected string
+}
+
+func (e *invalidValueError) Error() string {
+	return fmt.Sprintf("%s is %q, expected %s", e.key, fmt.Sprint(e.value), e.expected)
+}
+
+// Validate returns an error that names the first key with an invalid value.
+func (c Config) Validate() error {
+	const expectedAddresses = "multiaddresses such as /ip4/0.0.0.0/udp/7594/quic-v1"
+	expectedRate := fmt.Sprintf("%g to %.0f", minLinkMbit, maxLinkMbit)
+	_, _, apiAddressError := net.SplitHostPort(c.APIAddress)
+	designs := []core.Design{"", core.DesignGossipsub, core.DesignPull, core.DesignForest}
+	for _, check := range []struct {
+		isValid bool
+		invalidValueError
+	}{
+		{c.NetworkFile != "", invalidValueError{"network_file", c.NetworkFile, "a path"}},
+		{len(c.ListenAddresses) > 0 && areMultiaddresses(c.ListenAddresses), invalidValueError{"listen_addresses", c.ListenAddresses, expectedAddresses}},
+		{areMultiaddresses(c.AnnounceAddresses), invalidValueError{"announce_addresses", c.AnnounceAddresses, expectedAddresses}},
+		{c.UplinkMbit >= minLinkMbit && c.UplinkMbit <= maxLinkMbit, invalidValueError{"uplink_mbit", c.UplinkMbit, expectedRate}},
+		{c.DownlinkMbit >= minLinkMbit && c.DownlinkMbit <= maxLinkMbit, invalidValueError{"downlink_mbit", c.DownlinkMbit, expectedRate}},
+		{c.GroupCount == 0 || c.GroupCount >= custody.MinGroupCount && c.GroupCount <= round.ColumnCount, invalidValueError{"group_count", c.GroupCount, "0, or 8 to 128"}},
+		{slices.Contains(designs, c.Dissemination), invalidValueError{"dissemination", c.Dissemination, "gossipsub, pull or forest"}},
+		{c.CoreCount >= 0 && c.CoreCount <= maxCoreCount, invalidValueError{"core_count", c.CoreCount, fmt.Sprintf("0 to %d", maxCoreCount)}},
+		{apiAddressError == nil, invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
+		{c.TokenFile != "", invalidValueError{"token_file", c.TokenFile, "a path"}},
+		{new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, invalidValueError{"log_level", c.LogLevel, "debug, info, warn or error"}},
+		{c.LogFormat == "text" || c.LogFormat == "json", invalidValueError{"log_format", c.LogFormat, "text or json"}},
+	} {
+		if !check.isValid {
+			return &check.invalidValueError
+		}
+	}
+	return nil
+}
+
+func areMultiaddresses(addresses []string) bool {
+	return !slices.ContainsFunc(addresses, func(address string) bool {
+		_, err := multiaddr.NewMultiaddr(address)
+		return err != nil
+	})
+}
+
+// ResolvePath returns the location of a path that a Config holds.
+func ResolvePath(dataDirectory, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(dataDirectory, path)
+}

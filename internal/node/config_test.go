@@ -1,0 +1,86 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+func TestConfigRoundTrip(t *testing.T) {
+	directory := t.TempDir()
+	config, err := LoadConfig(directory)
+	require.NoError(t, err)
+	require.Equal(t, DefaultConfig(), config)
+
+	config.GroupCount, config.Dissemination = 16, core.DesignPull
+	config.AnnounceAddresses, config.APIAllowedHosts = []string{"/ip4/192.0.2.1/udp/1/quic-v1"}, []string{"node.example"}
+	require.NoError(t, WriteConfig(directory, config))
+	loaded, err := LoadConfig(directory)
+	require.NoError(t, err)
+	require.Equal(t, config, loaded)
+}
+
+func TestConfigErrorsNameTheLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"uplink_mbit = 5\n\nuplink = 3":           `line 3: unknown key "uplink"`,
+		"# group_count = 9\ngroup_count = 129":    `line 2: group_count is "129", expected 0, or 8 to 128`,
+		"\ngroup_count = 'many'":                  "line 2: ",
+		"\n\n\nlog_level = ":                      "line 4: ",
+		"uplink_mbit = nan":                       "line 1: uplink_mbit",
+		"\nlisten_addresses = ['127.0.0.1:7594']": "line 2: listen_addresses",
+		"dissemination = 'flood'":                 "line 1: dissemination",
+	} {
+		directory := t.TempDir()
+		require.NoError(t, os.WriteFile(filepath.Join(directory, ConfigFileName), []byte(text), 0o600))
+		_, err := LoadConfig(directory)
+		require.ErrorContains(t, err, ConfigFileName+": "+expected)
+	}
+}
+
+func applyOverrides(t *testing.T, environment map[string]string, arguments ...string) (Config, error) {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	AddFlags(flags)
+	require.NoError(t, flags.Parse(arguments))
+	config := DefaultConfig()
+	config.GroupCount, config.UplinkMbit, config.DownlinkMbit = 9, 1, 2
+	err := config.ApplyOverrides(flags, func(name string) (string, bool) {
+		value, ok := environment[name]
+		return value, ok
+	})
+	return config, err
+}
+
+func TestFlagOverridesEnvironmentOverridesFile(t *testing.T) {
+	config, err := applyOverrides(t,
+		map[string]string{"COLONNADE_GROUP_COUNT": "10", "COLONNADE_UPLINK_MBIT": "5", "COLONNADE_DISSEMINATION": "pull"},
+		"--group-count=11", "--port-mapping", "--api-allowed-hosts=a,b", "--network-file=other.toml")
+	require.NoError(t, err)
+	expected := DefaultConfig()
+	expected.GroupCount, expected.UplinkMbit, expected.DownlinkMbit, expected.Dissemination = 11, 5, 2, core.DesignPull
+	expected.IsPortMappingEnabled, expected.APIAllowedHosts = true, []string{"a", "b"}
+	expected.NetworkFile, err = filepath.Abs("other.toml")
+	require.NoError(t, err)
+	require.Equal(t, expected, config)
+}
+
+func TestOverrideErrorsNameTheSource(t *testing.T) {
+	_, err := applyOverrides(t, map[string]string{"COLONNADE_CORE_COUNT": "all"})
+	require.ErrorContains(t, err, `COLONNADE_CORE_COUNT: "all"`)
+	_, err = applyOverrides(t, nil, "--group-count=7")
+	require.ErrorContains(t, err, `--group-count: group_count is "7"`)
+}
+
+func FuzzParseConfig(f *testing.F) {
+	f.Add("group_count = 16\nlisten_addresses = ['/ip4/127.0.0.1/udp/0/quic-v1']")
+	f.Add("[table]\nkey = 1")
+	f.Fuzz(func(t *testing.T, text string) {
+		if config, err := parseConfig([]byte(text)); err == nil {
+			require.NoError(t, config.Validate())
+		}
+	})
+}

@@ -1,0 +1,78 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+	"reflect"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+// AddFlags defines one flag for each key of Config: uplink_mbit is --uplink-mbit.
+func AddFlags(flags *pflag.FlagSet) {
+	defaults := DefaultConfig()
+	defaults.bindFlags(flags)
+}
+
+// ApplyOverrides overrides each key by its flag, if that was given, or else by
+// its environment variable: uplink_mbit is COLONNADE_UPLINK_MBIT. Lists are
+// comma-separated, and paths are relative to the working directory. flags must
+// have been passed to AddFlags and parsed.
+func (c *Config) ApplyOverrides(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) error {
+	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
+	c.bindFlags(bound)
+	for field := range reflect.TypeFor[Config]().Fields() {
+		name := getFlagName(field)
+		source := "COLONNADE_" + strings.ToUpper(field.Tag.Get("toml"))
+		text, isSet := lookupEnv(source)
+		if flag := flags.Lookup(name); flag.Changed {
+			source, text, isSet = "--"+name, flag.Value.String(), true
+			if list, ok := flag.Value.(pflag.SliceValue); ok {
+				text = strings.Join(list.GetSlice(), ",")
+			}
+		}
+		if !isSet {
+			continue
+		}
+		if err := c.applyOverride(bound.Lookup(name), text); err != nil {
+			return fmt.Errorf("%s: %w", source, err)
+		}
+	}
+	return nil
+}
+
+func (c *Config) applyOverride(flag *pflag.Flag, text string) (err error) {
+	if strings.HasSuffix(flag.Name, "-file") && text != "" {
+		if text, err = filepath.Abs(text); err != nil {
+			return err
+		}
+	}
+	if flag.Value.Set(text) != nil {
+		return fmt.Errorf("%q is not a valid %s", text, flag.Value.Type())
+	}
+	return c.Validate()
+}
+
+func (c *Config) bindFlags(flags *pflag.FlagSet) {
+	for field, value := range reflect.ValueOf(c).Elem().Fields() {
+		name, usage := getFlagName(field), field.Tag.Get("comment")
+		switch pointer := value.Addr().Interface().(type) {
+		case *bool:
+			flags.BoolVar(pointer, name, *pointer, usage)
+		case *int:
+			flags.IntVar(pointer, name, *pointer, usage)
+		case *float64:
+			flags.Float64Var(pointer, name, *pointer, usage)
+		case *[]string:
+			flags.StringSliceVar(pointer, name, *pointer, usage)
+		default:
+			text, _ := reflect.TypeAssert[*string](value.Addr().Convert(reflect.TypeFor[*string]()))
+			flags.StringVar(text, name, *text, usage)
+		}
+	}
+}
+
+func getFlagName(field reflect.StructField) string {
+	return strings.ReplaceAll(field.Tag.Get("toml"), "_", "-")
+}
