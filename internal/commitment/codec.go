@@ -73,6 +73,16 @@ func (c Codec) Rebuild(header *round.Header, known []VerifiedChunk, missing roun
 	return c.Verify(header, rebuilt)
 }
 
+// DecodeRows returns the rows that known covers, each of round.RowBytes. known
+// is as in Rebuild.
+func (c Codec) DecodeRows(known []VerifiedChunk) ([][]byte, error) {
+	chunks, err := unwrapStripe(known)
+	if err != nil {
+		return nil, err
+	}
+	return c.RecoverRows(chunks)
+}
+
 func unwrapStripe(known []VerifiedChunk) ([]round.Chunk, error) {
 	var columns round.ColumnSet
 	chunks := make([]round.Chunk, len(known))

@@ -71,3 +71,11 @@ type Chunk struct {
 	// Data holds, for each row in order, the cell followed by its proof.
 	Data []byte
 }
+
+// GetCell returns the cell and proof at index in [0, Rows.Count), without
+// copying. len(Data) must be a multiple of Rows.Count.
+func (c Chunk) GetCell(index int) (cell, proof []byte) {
+	entryBytes := len(c.Data) / c.Rows.Count
+	entry := c.Data[index*entryBytes : (index+1)*entryBytes]
+	return entry[:CellBytes:CellBytes], entry[CellBytes:]
+}
