@@ -41,6 +41,9 @@ type Context struct {
 	Directory *membership.Directory
 	// Custody is this node's advertisement. Its writer raises CustodyChanged.
 	Custody custody.History
+	// IsCustodyProvisional is set by Custody's writer while peers may still know
+	// a higher advertisement, as after a start with an empty or old disk.
+	IsCustodyProvisional bool
 	// NewestRound is the highest round number of a verified or stored header.
 	NewestRound round.Number
 	// NewestRoundSeenAt is when NewestRound last rose.

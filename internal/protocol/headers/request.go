@@ -1,0 +1,152 @@
+package headers
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	pollTimeout  = 1500 * time.Millisecond
+	rangeTimeout = 4 * time.Second
+	// floorQuorum is the number of members that must all have pruned a round,
+	// which is also a window old by its number, before it counts as expired.
+	floorQuorum = 3
+)
+
+type request struct {
+	id    uint64
+	peer  identity.NodeID
+	timer *core.Timer
+	// onFinished receives the reply after its headers are observed, or nil.
+	onFinished func(*wire.HeadersReply)
+}
+
+type oldestReport struct {
+	peer   identity.NodeID
+	oldest round.Number
+}
+
+// FetchRange asks one random member for the headers of count rounds from first
+// on, and stores those that it gets. In a later step it calls onFinished with
+// the number of headers received, when they are stored or have failed to be.
+func (s *Syncer) FetchRange(first round.Number, count int, onFinished func(headerCount int)) {
+	peers := s.chooseMembers(1, nil)
+	if len(peers) == 0 {
+		s.context.After(catchUpPeriod, func() { onFinished(0) })
+		return
+	}
+	s.sendRequest(peers[0], first, count, func(reply *wire.HeadersReply) {
+		s.context.After(0, func() { s.waitUntilRecorded(func() { onFinished(len(reply.GetHeaders())) }) })
+	})
+}
+
+// chooseMembers returns up to count random connected members for which
+// isExcluded, which may be nil, is false. Members that are suspect or have an
+// unanswered request are left out. The publisher comes last.
+func (s *Syncer) chooseMembers(count int, isExcluded func(identity.NodeID) bool) []identity.NodeID {
+	if count <= 0 {
+		return nil
+	}
+	var members, publisher []identity.NodeID
+	for _, peer := range s.context.Peers.List() {
+		isBusy := slices.ContainsFunc(s.requests, func(r *request) bool { return r.peer == peer.ID })
+		switch {
+		case peer.Record == nil || peer.IsSuspect || isBusy || isExcluded != nil && isExcluded(peer.ID):
+		case peer.Record.IsPublisher && len(s.context.Peers.List()) > 2*publisherRule.quorum:
+			publisher = append(publisher, peer.ID)
+		default:
+			members = append(members, peer.ID)
+		}
+	}
+	s.context.Random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	members = append(members, publisher...)
+	return members[:min(count, len(members))]
+}
+
+func (s *Syncer) sendRequest(peer identity.NodeID, first round.Number, count int, onFinished func(*wire.HeadersReply)) {
+	sent := &request{id: s.context.AllocateID(), peer: peer, onFinished: onFinished}
+	timeout := pollTimeout
+	if count > 1 {
+		timeout = rangeTimeout
+	}
+	sent.timer = s.context.After(timeout, func() {
+		s.removeRequest(sent)
+		onFinished(nil)
+	})
+	s.requests = append(s.requests, sent)
+	s.context.Send(peer, &wire.HeadersRequest{RequestId: sent.id, FirstRound: first, RoundCount: uint32(count)})
+}
+
+func (s *Syncer) removeRequest(removed *request) {
+	removed.timer.Stop()
+	s.requests = slices.DeleteFunc(s.requests, func(other *request) bool { return other == removed })
+}
+
+func (s *Syncer) failRequests(peer identity.NodeID) {
+	for _, failed := range slices.Clone(s.requests) {
+		if failed.peer == peer {
+			s.removeRequest(failed)
+			failed.onFinished(nil)
+		}
+	}
+}
+
+func (s *Syncer) handleReply(peer identity.NodeID, reply *wire.HeadersReply) {
+	index := slices.IndexFunc(s.requests, func(r *request) bool { return r.id == reply.RequestId && r.peer == peer })
+	if index < 0 {
+		return
+	}
+	answered := s.requests[index]
+	s.removeRequest(answered)
+	job := &verifyJob{parameters: s.context.Config.Parameters, encoded: reply.Headers}
+	s.context.StartJob(job, func() {
+		if job.err != nil {
+			s.context.Peers.Ban(peer, job.err.Error())
+			answered.onFinished(nil)
+			return
+		}
+		for _, header := range slices.Backward(job.headers) {
+			s.context.ObserveHeader(header)
+		}
+		s.updateFloorRound(oldestReport{peer: peer, oldest: reply.OldestRound})
+		answered.onFinished(reply)
+	})
+}
+
+func (s *Syncer) updateFloorRound(latest oldestReport) {
+	s.oldestReports = slices.DeleteFunc(s.oldestReports, func(other oldestReport) bool { return other.peer == latest.peer })
+	s.oldestReports = append(s.oldestReports[max(0, len(s.oldestReports)+1-floorQuorum):], latest)
+	if len(s.oldestReports) < min(floorQuorum, s.getCatchUpRule().quorum) {
+		return
+	}
+	newest := s.context.NewestRound
+	floor := newest - min(newest, s.context.Config.RetentionRounds) + 1
+	for _, report := range s.oldestReports {
+		floor = min(floor, report.oldest)
+	}
+	s.RaiseFloorRound(floor)
+}
+
+// verifyJob checks the signatures of a reply's headers.
+type verifyJob struct {
+	parameters round.Parameters
+	encoded    [][]byte
+	headers    []*round.Header
+	err        error
+}
+
+func (*verifyJob) GetQueue() core.Queue { return core.QueueRead }
+
+func (j *verifyJob) Run(core.Resources) {
+	j.headers = make([]*round.Header, len(j.encoded))
+	for index, encoded := range j.encoded {
+		if j.headers[index], j.err = j.parameters.VerifyHeader(encoded); j.err != nil {
+			return
+		}
+	}
+}

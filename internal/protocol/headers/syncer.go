@@ -1,0 +1,151 @@
+// Package headers keeps a node's headers in step with the network's. It learns
+// the newest round at the start and after any silence, fetches ranges on
+// request, stores the headers of rounds that are not active, and detects and
+// spreads equivocation.
+package headers
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// CaughtUp is a notice, raised once, that the node has learned the network's
+// newest round.
+type CaughtUp struct {
+	// NewestHeader is nil if no round has been released.
+	NewestHeader *round.Header
+}
+
+// Status describes what the node knows about the chain of headers.
+type Status struct {
+	// IsCaughtUp is set from the CaughtUp notice on.
+	IsCaughtUp bool
+	// NewestHeader is the first verified header of the highest round, or nil.
+	NewestHeader *round.Header
+	// FloorRound is the lowest round that is neither pruned here nor expired in
+	// the network. Lower rounds are not backfilled.
+	FloorRound round.Number
+	// HorizonRound is the highest round that may have been released, given the
+	// time since the newest one. A partition and a stopped publisher look alike,
+	// so rounds up to it are never called unknown.
+	HorizonRound round.Number
+}
+
+// Syncer is the headers component.
+type Syncer struct {
+	context      *core.Context
+	newestHeader *round.Header
+	floorRound   round.Number
+	requests     []*request
+	// oldestReports holds the oldest_round of the latest distinct members to reply.
+	oldestReports []oldestReport
+	// catchUp is nil once the node has caught up.
+	catchUp  *catchUp
+	polledAt time.Duration
+	recorder recorder
+}
+
+// NewSyncer returns a syncer that has not caught up.
+func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
+	return &Syncer{
+		context: context, floorRound: max(1, initial.OldestRound),
+		catchUp:  &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}},
+		recorder: recorder{known: map[round.ID]bool{}, reported: map[round.ID]bool{}},
+	}
+}
+
+// GetStatus returns what the node knows about the chain of headers.
+func (s *Syncer) GetStatus() Status {
+	return Status{
+		IsCaughtUp: s.catchUp == nil, NewestHeader: s.newestHeader,
+		FloorRound: s.GetFloorRound(), HorizonRound: s.getHorizonRound(),
+	}
+}
+
+// GetFloorRound returns Status.FloorRound. It is at most two windows below the
+// newest round, which bounds the state that backfill keeps.
+func (s *Syncer) GetFloorRound() round.Number {
+	newest := s.context.NewestRound
+	return max(s.floorRound, newest-min(newest, 2*s.context.Config.RetentionRounds+wire.MaxRoundsPerRequest))
+}
+
+// RaiseFloorRound records that the rounds below number are pruned or expired.
+func (s *Syncer) RaiseFloorRound(number round.Number) { s.floorRound = max(s.floorRound, number) }
+
+func (s *Syncer) getHorizonRound() round.Number {
+	c := s.context
+	if c.Config.IsPublisher {
+		return c.NewestRound
+	}
+	elapsed := c.Now - c.NewestRoundSeenAt
+	if s.newestHeader != nil {
+		elapsed = max(elapsed, c.Wall.Sub(s.newestHeader.ReleasedAt))
+	}
+	return c.NewestRound + uint64(elapsed/c.Config.Interval)
+}
+
+// HandleEvent implements core.Component.
+func (s *Syncer) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started:
+		s.start()
+	case core.PeerConnected, core.DirectoryChanged:
+		if s.catchUp != nil {
+			s.pollNewMembers()
+		}
+	case core.PeerDisconnected:
+		s.failRequests(event.Peer)
+	case core.HeaderVerified:
+		s.updateNewestHeader(event.Header)
+		s.recordHeader(event.Header)
+	case core.RoundReleased:
+		s.updateNewestHeader(event.Header)
+	case core.RoundHandedOver:
+		s.enqueueHeader(event.Header)
+	case core.EquivocationDetected:
+		s.spreadEvidence(event)
+	case core.MessageReceived:
+		switch message := event.Message.(type) {
+		case *wire.HeadersReply:
+			s.handleReply(event.Peer, message)
+		case *wire.EquivocationEvidence:
+			s.handleEvidence(event.Peer, message)
+		}
+	}
+}
+
+func (s *Syncer) updateNewestHeader(header *round.Header) {
+	if header != nil && (s.newestHeader == nil || header.Number > s.newestHeader.Number) {
+		s.newestHeader = header
+	}
+}
+
+func (s *Syncer) start() {
+	// Until a header arrives, silence is measured from the start.
+	s.context.NewestRoundSeenAt = s.context.Now
+	s.polledAt = s.context.Now
+	job := &newestHeaderJob{}
+	s.context.StartJob(job, func() {
+		s.updateNewestHeader(job.header)
+		s.catchUp.isStoreRead = true
+		s.continueCatchUp()
+	})
+	s.context.Every(max(s.context.Config.Interval/8, 50*time.Millisecond), s.pollAfterSilence)
+}
+
+// newestHeaderJob reads the newest stored header. If that is unreadable, header
+// stays nil and a peer supplies it.
+type newestHeaderJob struct{ header *round.Header }
+
+func (*newestHeaderJob) GetQueue() core.Queue { return core.QueueRead }
+
+func (j *newestHeaderJob) Run(resources core.Resources) {
+	_, newest := resources.Store.GetBounds()
+	if headers := readVariants(resources.Store, newest); len(headers) > 0 {
+		j.header = headers[0]
+	}
+}

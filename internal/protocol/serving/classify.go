@@ -1,0 +1,122 @@
+package serving
+
+import (
+	"errors"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// View is the part of a machine's state that classifies a read. It is an
+// immutable snapshot, so its methods may run outside the event loop.
+type View struct {
+	NodeID  identity.NodeID
+	Custody custody.History
+	// IsCustodyProvisional is set while peers may know a higher advertisement.
+	IsCustodyProvisional bool
+	// IsCaughtUp is false until the node has learned the network's newest round.
+	IsCaughtUp bool
+	// FloorRound is the lowest round that the node backfills.
+	FloorRound round.Number
+	// HorizonRound is the highest round that may have been released.
+	HorizonRound round.Number
+}
+
+// RepairNeeded is an event that makes the machine compare a round with its
+// advertisement again. Whoever receives it in a Result passes it to the machine.
+type RepairNeeded struct {
+	Number round.Number
+	// Err is the store's error, or nil if the data is merely absent.
+	Err error
+}
+
+// Result is the answer to a read of one column.
+type Result struct {
+	Status wire.ColumnStatus
+	// Round is the selected variant. Its Hash is zero if none is stored.
+	Round round.ID
+	// Column is the whole column if Status is served and the round has rows.
+	Column commitment.VerifiedChunk
+	// Repair is not nil if the read found advertised or damaged data missing.
+	Repair *RepairNeeded
+}
+
+// SelectVariant returns the variant with the given hash. The zero hash selects
+// the accepted variant, or else the first one stored.
+func SelectVariant(stored store.Round, hash round.Hash) (store.Variant, bool) {
+	for _, variant := range stored.Variants {
+		if variant.Hash == hash || hash == (round.Hash{}) && variant.IsAccepted {
+			return variant, true
+		}
+	}
+	if hash != (round.Hash{}) || len(stored.Variants) == 0 {
+		return store.Variant{}, false
+	}
+	return stored.Variants[0], true
+}
+
+// ReadColumn reads and classifies one column. A zero id.Hash selects the default
+// variant. A stored column is served whether or not it is advertised, and a
+// store error is never reported as anything but missing data.
+func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
+	result := Result{Round: round.ID{Number: id.Number}}
+	if oldest, _ := source.GetBounds(); id.Number > 0 && id.Number < oldest {
+		result.Status = wire.ColumnStatus_COLUMN_STATUS_EXPIRED
+		return result
+	}
+	rounds, err := source.ListRounds(id.Number, id.Number)
+	if err == nil && len(rounds) > 0 {
+		variant, isStored := SelectVariant(rounds[0], id.Hash)
+		if !isStored && v.IsCaughtUp {
+			result.Status = wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND
+			return result
+		}
+		result.Round.Hash = variant.Hash
+		if variant.RowCount > 0 && variant.Columns.Has(column) {
+			result.Column, err = source.ReadColumn(result.Round, column)
+		}
+		if isStored && err == nil && (variant.RowCount == 0 || !result.Column.IsZero()) {
+			result.Status = wire.ColumnStatus_COLUMN_STATUS_SERVED
+			return result
+		}
+	}
+	if errors.Is(err, store.ErrNotFound) {
+		err = nil
+	}
+	result.Status = v.classifyMissing(id.Number, column, len(rounds) > 0)
+	if err != nil || result.Status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING {
+		result.Repair = &RepairNeeded{Number: id.Number, Err: err}
+	}
+	return result
+}
+
+// ClassifyMissingHeader returns expired, unknown round or backfilling for a
+// round whose header is not stored.
+func (v View) ClassifyMissingHeader(number round.Number) wire.ColumnStatus {
+	switch {
+	case number == 0 || v.IsCaughtUp && number > v.HorizonRound:
+		return wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND
+	case number < v.FloorRound:
+		return wire.ColumnStatus_COLUMN_STATUS_EXPIRED
+	default:
+		return wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
+	}
+}
+
+func (v View) classifyMissing(number round.Number, column int, hasHeader bool) wire.ColumnStatus {
+	status := v.ClassifyMissingHeader(number)
+	if status == wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND && hasHeader {
+		// The header was stored after the snapshot was taken.
+		status = wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
+	}
+	mayBeAdvertised := v.IsCustodyProvisional || len(v.Custody) == 0 ||
+		custody.GetColumns(v.NodeID, v.Custody.GetCount(number)).Has(column)
+	if status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING && !mayBeAdvertised {
+		return wire.ColumnStatus_COLUMN_STATUS_NOT_CUSTODIED
+	}
+	return status
+}

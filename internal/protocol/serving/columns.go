@@ -1,0 +1,186 @@
+package serving
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxAwaitedRounds bounds the refusals that are remembered for one member.
+const maxAwaitedRounds = 64
+
+// cursor is the position of the next column to read.
+type cursor struct {
+	// round has the hash of the variant that the round's earlier columns came from.
+	round     round.ID
+	remaining round.ColumnSet
+}
+
+// request is an unfinished ColumnsRequest.
+type request struct {
+	message     *wire.ColumnsRequest
+	cursor      cursor
+	isThrottled bool
+	isCanceled  bool
+	// items are enqueued and not yet sent, in order.
+	items       []*upload.Item
+	unsentBytes int
+}
+
+func newRequest(message *wire.ColumnsRequest, isThrottled bool) *request {
+	start := cursor{round: round.ID{Number: message.FirstRound}, remaining: round.DecodeColumnSet(message.Columns)}
+	copy(start.round.Hash[:], message.HeaderHash)
+	return &request{message: message, cursor: start, isThrottled: isThrottled}
+}
+
+func (r *request) cancelItems() {
+	r.isCanceled = true
+	for _, item := range r.items {
+		item.Cancel()
+	}
+}
+
+// getNextRequest returns the oldest request with columns left to read, or nil.
+func (r *reader) getNextRequest() *request {
+	for _, request := range r.requests {
+		if !request.cursor.remaining.IsEmpty() {
+			return request
+		}
+	}
+	return nil
+}
+
+type columnResult struct {
+	Result
+	index int
+}
+
+// columnsJob reads columns from cursor on, until it has readBatchBytes.
+type columnsJob struct {
+	view        View
+	message     *wire.ColumnsRequest
+	isThrottled bool
+	cursor      cursor
+	results     []columnResult
+}
+
+func (*columnsJob) GetQueue() core.Queue { return core.QueueRead }
+
+func (j *columnsJob) Run(resources core.Resources) {
+	for readBytes := 0; readBytes < readBatchBytes && !j.cursor.remaining.IsEmpty(); {
+		column := j.cursor.remaining.List()[0]
+		result := Result{Status: wire.ColumnStatus_COLUMN_STATUS_THROTTLED, Round: j.cursor.round}
+		if !j.isThrottled {
+			result = j.view.ReadColumn(resources.Store, j.cursor.round, column)
+		}
+		j.results = append(j.results, columnResult{result, column})
+		readBytes += resultBytes + len(result.Column.Chunk().Data)
+		if result.Round.Hash != (round.Hash{}) {
+			j.cursor.round = result.Round
+		}
+		j.cursor.remaining.Remove(column)
+		next := j.cursor.round.Number + 1
+		if j.cursor.remaining.IsEmpty() && next < j.message.FirstRound+uint64(j.message.RoundCount) {
+			j.cursor = cursor{round: round.ID{Number: next}, remaining: round.DecodeColumnSet(j.message.Columns)}
+		}
+	}
+}
+
+func (s *Server) prepareColumnsRead(reader *reader, request *request) (core.Job, func()) {
+	job := &columnsJob{view: s.GetView(), message: request.message, isThrottled: request.isThrottled, cursor: request.cursor}
+	return job, func() {
+		request.cursor = job.cursor
+		var reported round.Number
+		for _, result := range job.results {
+			if repair := result.Repair; repair != nil && (repair.Err != nil || repair.Number != reported) {
+				reported = repair.Number
+				s.context.Notify(*repair)
+			}
+			if !request.isCanceled {
+				s.sendColumn(reader, request, result)
+			}
+		}
+	}
+}
+
+// sendColumn enqueues the requested rows, split at stripe boundaries, and the
+// result. The whole column stays charged until the result is sent, because the
+// chunks share its memory.
+func (s *Server) sendColumn(reader *reader, request *request, result columnResult) {
+	message, column := request.message, result.Column.Chunk()
+	endRow := column.Rows.Count
+	if message.RowCount > 0 {
+		endRow = min(endRow, int(message.FirstRow+message.RowCount))
+	}
+	stripeRows := s.context.Config.StripeRows
+	for row := int(message.FirstRow); row < endRow; {
+		rows := round.RowRange{First: row, Count: min(endRow-row, stripeRows-row%stripeRows)}
+		s.enqueueReply(reader, request, &upload.Item{Chunk: result.Column.Slice(rows), RequestID: message.RequestId}, 0)
+		row = rows.End()
+	}
+	s.enqueueReply(reader, request, &upload.Item{Message: &wire.ColumnResult{
+		RequestId: message.RequestId, Round: result.Round.Number, Column: uint32(result.index), Status: result.Status,
+	}}, resultBytes+len(column.Data))
+	if result.Status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING && reader.group == &s.groups[0] {
+		s.rememberRefusal(reader, result.Round.Number, result.index)
+	}
+}
+
+func (s *Server) enqueueReply(reader *reader, owner *request, item *upload.Item, itemBytes int) {
+	owner.items = append(owner.items, item)
+	owner.unsentBytes += itemBytes
+	s.enqueueItem(reader, item, itemBytes, func() {
+		owner.items[0] = nil
+		owner.items = owner.items[1:]
+		owner.unsentBytes -= itemBytes
+		if len(owner.items) == 0 && owner.cursor.remaining.IsEmpty() {
+			reader.requests = slices.DeleteFunc(reader.requests, func(other *request) bool { return other == owner })
+		}
+	})
+}
+
+// rememberRefusal records that a member is to be told when a column is stored.
+// The newest rounds are kept.
+func (s *Server) rememberRefusal(reader *reader, number round.Number, column int) {
+	if reader.awaited == nil {
+		reader.awaited = map[round.Number]round.ColumnSet{}
+	}
+	columns, isKnown := reader.awaited[number]
+	if !isKnown {
+		s.awaitingReaders[number] = append(s.awaitingReaders[number], reader)
+	}
+	reader.awaited[number] = columns.Union(round.NewColumnSet(column))
+	if len(reader.awaited) > maxAwaitedRounds {
+		for other := range reader.awaited {
+			number = min(number, other)
+		}
+		s.forgetRefusal(reader, number)
+	}
+}
+
+func (s *Server) forgetRefusal(refused *reader, number round.Number) {
+	delete(refused.awaited, number)
+	s.awaitingReaders[number] = slices.DeleteFunc(s.awaitingReaders[number], func(other *reader) bool { return other == refused })
+	if len(s.awaitingReaders[number]) == 0 {
+		delete(s.awaitingReaders, number)
+	}
+}
+
+// announceColumns tells the members that were refused a column of batch.
+func (s *Server) announceColumns(batch store.Batch) {
+	number, stored := batch.Header.Number, batch.GetColumns()
+	for _, reader := range slices.Clone(s.awaitingReaders[number]) {
+		available := reader.awaited[number].Intersect(stored)
+		if available.IsEmpty() {
+			continue
+		}
+		s.context.Send(reader.id, &wire.ColumnsAvailable{Round: number, Columns: available.Encode()})
+		if reader.awaited[number] = reader.awaited[number].Subtract(stored); reader.awaited[number].IsEmpty() {
+			s.forgetRefusal(reader, number)
+		}
+	}
+}

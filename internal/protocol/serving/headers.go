@@ -1,0 +1,71 @@
+package serving
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxReplyBytes leaves room in a frame for the other fields of a HeadersReply.
+const maxReplyBytes = wire.MaxFrameBytes - 4096
+
+// headersJob fills reply with the headers of [first, last].
+type headersJob struct {
+	first, last round.Number
+	// newest is the newest verified header, which may not be stored yet.
+	newest  *round.Header
+	reply   *wire.HeadersReply
+	repairs []RepairNeeded
+}
+
+func (*headersJob) GetQueue() core.Queue { return core.QueueRead }
+
+func (j *headersJob) Run(resources core.Resources) {
+	j.reply.OldestRound, _ = resources.Store.GetBounds()
+	rounds, err := resources.Store.ListRounds(j.first, j.last)
+	if err != nil {
+		j.repairs = append(j.repairs, RepairNeeded{Number: j.first, Err: err})
+	}
+	var headers []*round.Header
+	lacksNewest := j.newest != nil && j.first <= j.newest.Number && j.newest.Number <= j.last
+	for _, stored := range rounds {
+		for _, variant := range stored.Variants {
+			header, err := resources.Store.ReadHeader(round.ID{Number: stored.Number, Hash: variant.Hash})
+			if err != nil {
+				j.repairs = append(j.repairs, RepairNeeded{Number: stored.Number, Err: err})
+				continue
+			}
+			headers = append(headers, header)
+			lacksNewest = lacksNewest && header.ID != j.newest.ID
+		}
+	}
+	if lacksNewest {
+		headers = append(headers, j.newest)
+	}
+	replyBytes := 0
+	for _, header := range headers {
+		if replyBytes += len(header.Encode()); replyBytes > maxReplyBytes {
+			break
+		}
+		j.reply.Headers = append(j.reply.Headers, header.Encode())
+	}
+}
+
+func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func()) {
+	request, status := reader.headerRequests[0], s.syncer.GetStatus()
+	reader.headerRequests = reader.headerRequests[1:]
+	job := &headersJob{
+		first: request.FirstRound, last: request.FirstRound + uint64(max(request.RoundCount, 1)) - 1, newest: status.NewestHeader,
+		reply: &wire.HeadersReply{RequestId: request.RequestId, NewestRound: s.context.NewestRound, IsCatchingUp: !status.IsCaughtUp},
+	}
+	if request.FirstRound == 0 {
+		job.first, job.last = s.context.NewestRound, s.context.NewestRound
+	}
+	return job, func() {
+		for _, repair := range job.repairs {
+			s.context.Notify(repair)
+		}
+		s.enqueueItem(reader, &upload.Item{Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
+	}
+}

@@ -1,0 +1,296 @@
+// Package serving answers any peer's requests for stored headers and columns.
+//
+// Load never causes a refusal. Each peer has a bounded queue of requests, peers
+// take turns at the disk, and the upload scheduler interleaves their chunks.
+// Members and other peers have separate budgets for data that is read but not
+// yet sent, so that neither group can exhaust the other's.
+package serving
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// MaxRequestsPerPeer is the number of unfinished requests that one peer may
+	// have. Further ColumnsRequests are throttled, and twice as many disconnect it.
+	MaxRequestsPerPeer = 256
+	// readBatchBytes ends a read job. It is also the unsent data below which a
+	// peer's next read starts.
+	readBatchBytes = 64 << 10
+	// groupBudgetBytes bounds the unsent data of members, and that of other peers.
+	groupBudgetBytes = 12 << 20
+	// stallTimeout disconnects a peer that accepts none of its data, and
+	// contendedStallTimeout does so while other peers wait for its budget.
+	stallTimeout          = time.Minute
+	contendedStallTimeout = 2 * time.Second
+	// resultBytes is the memory charged for a queued ColumnResult.
+	resultBytes = 256
+)
+
+// Status describes the server's load.
+type Status struct {
+	QueuedRequestCount int
+	UnsentBytes        int
+	// ServedBytes counts the chunk data sent since the start.
+	ServedBytes int64
+}
+
+// group is the peers that share a budget.
+type group struct {
+	ready       []*reader
+	unsentBytes int
+}
+
+// reader is the state of one peer that has sent a request.
+type reader struct {
+	id             identity.NodeID
+	group          *group
+	headerRequests []*wire.HeadersRequest
+	requests       []*request
+	unsentBytes    int
+	// isScheduled is set while the reader is in group.ready or has a read job.
+	isScheduled bool
+	isClosed    bool
+	progressAt  time.Duration
+	// isBlocked is set from handing a chunk to the transport until ChunkSent.
+	isBlocked bool
+	// awaited holds the columns that were refused to a member as backfilling.
+	awaited map[round.Number]round.ColumnSet
+}
+
+// Server is the serving component.
+type Server struct {
+	context         *core.Context
+	scheduler       *upload.Scheduler
+	syncer          *headers.Syncer
+	readers         map[identity.NodeID]*reader
+	awaitingReaders map[round.Number][]*reader
+	groups          [2]group
+	turn            int
+	runningJobCount int
+	stallTimer      *core.Timer
+	servedBytes     int64
+}
+
+// NewServer returns a server without readers.
+func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *headers.Syncer) *Server {
+	return &Server{
+		context: context, scheduler: scheduler, syncer: syncer,
+		readers: map[identity.NodeID]*reader{}, awaitingReaders: map[round.Number][]*reader{},
+	}
+}
+
+// GetView returns the current state for classifying reads.
+func (s *Server) GetView() View {
+	status := s.syncer.GetStatus()
+	return View{
+		NodeID: s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyProvisional: s.context.IsCustodyProvisional,
+		IsCaughtUp: status.IsCaughtUp, FloorRound: status.FloorRound, HorizonRound: status.HorizonRound,
+	}
+}
+
+// GetStatus returns the server's load.
+func (s *Server) GetStatus() Status {
+	status := Status{UnsentBytes: s.groups[0].unsentBytes + s.groups[1].unsentBytes, ServedBytes: s.servedBytes}
+	for _, reader := range s.readers {
+		status.QueuedRequestCount += reader.countRequests()
+	}
+	return status
+}
+
+// HandleEvent implements core.Component.
+func (s *Server) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.MessageReceived:
+		s.handleMessage(event.Peer, event.Message)
+	case core.ChunkSent:
+		if reader := s.readers[event.Peer]; reader != nil {
+			reader.isBlocked, reader.progressAt = false, s.context.Now
+		}
+	case core.PeerDisconnected:
+		s.removeReader(event.Peer)
+	case core.BatchCommitted:
+		s.announceColumns(event.Batch)
+	}
+}
+
+func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.HeadersRequest:
+		if reader := s.admitRequest(peer); reader != nil {
+			reader.headerRequests = append(reader.headerRequests, message)
+			s.scheduleReader(reader)
+		}
+	case *wire.ColumnsRequest:
+		if reader := s.admitRequest(peer); reader != nil {
+			reader.requests = append(reader.requests, newRequest(message, len(reader.requests) >= MaxRequestsPerPeer))
+			s.scheduleReader(reader)
+		}
+	case *wire.ColumnsCancel:
+		if reader := s.readers[peer]; reader != nil {
+			s.cancelRequest(reader, message.RequestId)
+		}
+	}
+}
+
+func (r *reader) countRequests() int { return len(r.requests) + len(r.headerRequests) }
+
+// admitRequest returns the peer's reader, or nil after disconnecting the peer.
+func (s *Server) admitRequest(peer identity.NodeID) *reader {
+	admitted := s.readers[peer]
+	if admitted == nil {
+		admitted = &reader{id: peer}
+		s.readers[peer] = admitted
+	}
+	if admitted.unsentBytes == 0 && !admitted.isScheduled {
+		admitted.group = &s.groups[0]
+		if s.context.Peers.Get(peer).Record == nil {
+			admitted.group = &s.groups[1]
+		}
+	}
+	if admitted.countRequests() >= 2*MaxRequestsPerPeer {
+		s.disconnectReader(peer, "too many unfinished requests")
+		return nil
+	}
+	return admitted
+}
+
+func (s *Server) disconnectReader(peer identity.NodeID, reason string) {
+	s.context.Peers.Disconnect(peer, reason)
+	s.removeReader(peer)
+}
+
+func (s *Server) removeReader(peer identity.NodeID) {
+	removed := s.readers[peer]
+	if removed == nil {
+		return
+	}
+	delete(s.readers, peer)
+	removed.isClosed = true
+	removed.group.unsentBytes -= removed.unsentBytes
+	removed.group.ready = slices.DeleteFunc(removed.group.ready, func(other *reader) bool { return other == removed })
+	for _, request := range removed.requests {
+		request.cancelItems()
+	}
+	for number := range removed.awaited {
+		s.forgetRefusal(removed, number)
+	}
+	s.startReads()
+}
+
+func (s *Server) cancelRequest(reader *reader, requestID uint64) {
+	index := slices.IndexFunc(reader.requests, func(r *request) bool { return r.message.RequestId == requestID })
+	if index < 0 {
+		return
+	}
+	canceled := reader.requests[index]
+	reader.requests = slices.Delete(reader.requests, index, index+1)
+	canceled.cancelItems()
+	s.releaseBytes(reader, canceled.unsentBytes)
+}
+
+func (s *Server) scheduleReader(reader *reader) {
+	hasWork := len(reader.headerRequests) > 0 || reader.getNextRequest() != nil
+	if hasWork && !reader.isScheduled && !reader.isClosed && reader.unsentBytes < readBatchBytes {
+		reader.isScheduled = true
+		reader.group.ready = append(reader.group.ready, reader)
+	}
+	s.startReads()
+}
+
+// startReads keeps the read workers busy, alternating between the groups.
+func (s *Server) startReads() {
+	for idleCount := 0; idleCount < len(s.groups) && s.runningJobCount < core.ReadWorkerCount; {
+		s.turn = (s.turn + 1) % len(s.groups)
+		group := &s.groups[s.turn]
+		if len(group.ready) == 0 || group.unsentBytes >= groupBudgetBytes {
+			idleCount++
+			continue
+		}
+		idleCount = 0
+		next := group.ready[0]
+		group.ready = group.ready[1:]
+		s.startRead(next)
+	}
+}
+
+func (s *Server) startRead(reader *reader) {
+	var job core.Job
+	var sendReply func()
+	if len(reader.headerRequests) > 0 {
+		job, sendReply = s.prepareHeadersRead(reader)
+	} else if request := reader.getNextRequest(); request != nil {
+		job, sendReply = s.prepareColumnsRead(reader, request)
+	} else {
+		reader.isScheduled = false
+		return
+	}
+	s.runningJobCount++
+	s.context.StartJob(job, func() {
+		s.runningJobCount--
+		if !reader.isClosed {
+			sendReply()
+		}
+		reader.isScheduled = false
+		s.scheduleReader(reader)
+	})
+}
+
+// enqueueItem charges itemBytes to the reader until item is sent, then calls onSent.
+func (s *Server) enqueueItem(reader *reader, item *upload.Item, itemBytes int, onSent func()) {
+	if reader.unsentBytes == 0 {
+		reader.progressAt = s.context.Now
+	}
+	reader.unsentBytes += itemBytes
+	reader.group.unsentBytes += itemBytes
+	item.Peer, item.Class = reader.id, upload.ClassBulk
+	item.OnSent = func() {
+		if reader.isClosed {
+			return
+		}
+		reader.progressAt = s.context.Now
+		if item.Message == nil {
+			reader.isBlocked = true
+			s.servedBytes += int64(len(item.Chunk.Chunk().Data))
+		}
+		onSent()
+		s.releaseBytes(reader, itemBytes)
+	}
+	s.scheduler.Enqueue(item)
+	if !s.stallTimer.IsPending() {
+		s.stallTimer = s.context.After(contendedStallTimeout/2, s.disconnectStalledReaders)
+	}
+}
+
+func (s *Server) releaseBytes(reader *reader, releasedBytes int) {
+	reader.unsentBytes -= releasedBytes
+	reader.group.unsentBytes -= releasedBytes
+	s.scheduleReader(reader)
+}
+
+func (s *Server) disconnectStalledReaders() {
+	for _, peer := range s.context.Peers.List() {
+		reader := s.readers[peer.ID]
+		if reader == nil || reader.unsentBytes == 0 {
+			continue
+		}
+		timeout := stallTimeout
+		if reader.isBlocked && reader.group.unsentBytes >= groupBudgetBytes {
+			timeout = contendedStallTimeout
+		}
+		if s.context.Now-reader.progressAt > timeout {
+			s.disconnectReader(peer.ID, "peer does not read its replies")
+		}
+	}
+	if s.groups[0].unsentBytes+s.groups[1].unsentBytes > 0 {
+		s.stallTimer = s.context.After(contendedStallTimeout/2, s.disconnectStalledReaders)
+	}
+}
