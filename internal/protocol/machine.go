@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -26,12 +28,18 @@ type Stepper interface {
 // Machine is a node's protocol logic.
 type Machine struct {
 	*core.Context
+	Headers *headers.Syncer
+	Serving *serving.Server
 }
 
 // NewMachine returns a machine that awaits core.Started.
 func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context := core.NewContext(config, initial)
 	scheduler := upload.NewScheduler(context)
+	m := &Machine{Context: context}
+	m.Headers = headers.NewSyncer(context, initial)
+	m.Serving = serving.NewServer(context, scheduler, m.Headers)
 	context.AddComponents(scheduler)
-	return &Machine{Context: context}
+	context.AddComponents(m.Headers, m.Serving)
+	return m
 }
