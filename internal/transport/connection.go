@@ -1,0 +1,118 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/quic-go/quic-go"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+)
+
+const (
+	// sessionTimeout is how long a connection may exist without a session.
+	sessionTimeout = 10 * time.Second
+	// maxConnectionsPerPeer leaves capacity for simultaneous dials to several
+	// addresses, a relayed connection and the connection of an earlier process.
+	maxConnectionsPerPeer = 8
+)
+
+var errSessionTimeout = fmt.Errorf("no session within %s", sessionTimeout)
+
+// connection is an admitted libp2p connection. Its mutable fields are guarded
+// by Transport.mutex.
+type connection struct {
+	network.Conn
+	nodeID identity.NodeID
+	// quic is nil for a relayed connection, which only coordinates hole punching.
+	quic          *quic.Conn
+	remoteAddress netip.AddrPort
+	// releaseSlot returns the capacity that an inbound connection took.
+	releaseSlot   func()
+	sessionTimer  *time.Timer
+	expectsStream bool
+	// isEnded is set once the session on this connection has ended.
+	isEnded bool
+}
+
+// addConnection admits or refuses a new connection. The swarm calls it before
+// it accepts a stream.
+func (t *Transport) addConnection(swarm network.Network, conn network.Conn) {
+	c, err := t.admitConnection(conn, len(swarm.ConnsToPeer(conn.RemotePeer())))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err != nil {
+		t.startGoroutineLocked(func() { t.closeConnection(conn, network.ConnResourceLimitExceeded, err) })
+		return
+	}
+	t.connections[conn] = c
+	c.sessionTimer = time.AfterFunc(sessionTimeout, func() { t.closeConnection(conn, network.ConnNoError, errSessionTimeout) })
+	if c.quic != nil && !c.expectsStream {
+		t.startGoroutineLocked(func() { t.openSession(c) })
+	}
+}
+
+func (t *Transport) admitConnection(conn network.Conn, peerConnectionCount int) (*connection, error) {
+	nodeID, err := GetNodeID(conn.RemotePeer())
+	if err != nil {
+		return nil, err
+	}
+	if nodeID == t.nodeID {
+		return nil, errors.New("peer uses this node's identity")
+	}
+	if peerConnectionCount > maxConnectionsPerPeer {
+		return nil, fmt.Errorf("peer has more than %d connections", maxConnectionsPerPeer)
+	}
+	c := &connection{Conn: conn, nodeID: nodeID, releaseSlot: func() {}}
+	if !conn.Stat().Limited && conn.As(&c.quic) {
+		c.remoteAddress = toAddrPort(c.quic.RemoteAddr())
+		c.expectsStream = getInboundState(c.quic) != nil
+	}
+	isMember := t.options.IsMember(nodeID)
+	// A hole punch that this node did not ask for is outbound to the swarm.
+	if c.expectsStream || conn.Stat().Direction == network.DirInbound || (c.quic != nil && t.hasInboundCircuit(conn)) {
+		if c.releaseSlot, err = t.admission.admitPeer(isMember, c.remoteAddress.Addr()); err != nil {
+			return nil, err
+		}
+	}
+	if c.expectsStream {
+		getInboundState(c.quic).isMember.Store(isMember)
+	}
+	return c, nil
+}
+
+func (t *Transport) hasInboundCircuit(conn network.Conn) bool {
+	for _, other := range t.host.Network().ConnsToPeer(conn.RemotePeer()) {
+		if stat := other.Stat(); stat.Limited && stat.Direction == network.DirInbound {
+			return true
+		}
+	}
+	return false
+}
+
+func (t *Transport) removeConnection(_ network.Network, conn network.Conn) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if c := t.connections[conn]; c != nil {
+		delete(t.connections, conn)
+		c.sessionTimer.Stop()
+		c.releaseSlot()
+		if state := t.peers[c.nodeID]; state != nil {
+			// This wakes a reader that waits for capacity when Close is the cause.
+			state.drained.Broadcast()
+			if state.dial != nil {
+				state.dial.signalConnectionClosed()
+				return
+			}
+		}
+	}
+	t.host.forgetPeer(conn.RemotePeer())
+}
+
+func (t *Transport) closeConnection(conn network.Conn, code network.ConnErrorCode, reason error) {
+	err := conn.CloseWithError(code)
+	t.options.Logger.Debug("closed connection", "address", conn.RemoteMultiaddr(), "reason", errors.Join(reason, err))
+}

@@ -1,0 +1,111 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+const (
+	// dialTimeout covers the QUIC handshake, hole punching and the hello.
+	dialTimeout = 12 * time.Second
+	// duplicateDelay is how long a dial whose connection was closed waits for a
+	// connection that the peer dialed at the same time.
+	duplicateDelay = 500 * time.Millisecond
+)
+
+// pendingDial is a Dial action that has no answer yet. A new session cancels it.
+type pendingDial struct {
+	cancel           context.CancelFunc
+	connectionClosed chan struct{}
+}
+
+func (d *pendingDial) signalConnectionClosed() {
+	select {
+	case d.connectionClosed <- struct{}{}:
+	default:
+	}
+}
+
+func (t *Transport) startDial(action core.Dial) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.ensurePeerLocked(action.Peer)
+	if state.current != nil || state.dial != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(t.context, dialTimeout)
+	dial := &pendingDial{cancel: cancel, connectionClosed: make(chan struct{}, 1)}
+	state.dial = dial
+	t.startGoroutineLocked(func() {
+		defer cancel()
+		peerID, err := t.runDial(ctx, action, dial)
+		if t.failDial(state, dial, peerID) {
+			t.options.Logger.Debug("dial failed", "peer", action.Peer, "error", err)
+		}
+	})
+}
+
+// failDial answers dial with DialFailed, unless a session has answered it.
+func (t *Transport) failDial(state *peerState, dial *pendingDial, peerID peer.ID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state.dial != dial {
+		return false
+	}
+	state.dial = nil
+	t.host.forgetPeer(peerID)
+	t.pushEventLocked(state, queuedEvent{event: core.DialFailed{Peer: state.id}})
+	return true
+}
+
+// runDial returns when ctx ends or no connection is left that could become a session.
+func (t *Transport) runDial(ctx context.Context, action core.Dial, dial *pendingDial) (peer.ID, error) {
+	target, err := parseDialTarget(action)
+	if err != nil {
+		return target.ID, err
+	}
+	// The connection of a session that has just ended may still be in the swarm.
+	for t.hasEndedConnection(target.ID) {
+		select {
+		case <-ctx.Done():
+			return target.ID, ctx.Err()
+		case <-dial.connectionClosed:
+		}
+	}
+	if err := t.host.Connect(network.WithAllowLimitedConn(ctx, "hole punching"), target); err != nil {
+		return target.ID, err
+	}
+	var gracePeriod <-chan time.Time
+	for {
+		if gracePeriod == nil && !t.host.hasConnection(target.ID) {
+			gracePeriod = time.After(duplicateDelay)
+		}
+		select {
+		case <-ctx.Done():
+			return target.ID, fmt.Errorf("wait for a session: %w", ctx.Err())
+		case <-dial.connectionClosed:
+		case <-gracePeriod:
+			if gracePeriod = nil; !t.host.hasConnection(target.ID) {
+				return target.ID, errors.New("peer refused the connection")
+			}
+		}
+	}
+}
+
+func (t *Transport) hasEndedConnection(peerID peer.ID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, conn := range t.host.Network().ConnsToPeer(peerID) {
+		if c := t.connections[conn]; c != nil && c.isEnded {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"context"
+	"crypto/hkdf"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/quic-go/quic-go"
+)
+
+const (
+	idleTimeout     = 30 * time.Second
+	keepAlivePeriod = 15 * time.Second
+	// initialWindowBytes sustains 35 Mbit/s at a round trip of 120 ms. Windows grow
+	// with the reader's rate, and maxWindowBytes sustains 1 Gbit/s.
+	initialWindowBytes = 512 << 10
+	maxWindowBytes     = 16 << 20
+	// maxStreamCount covers the session, gossipsub and concurrent relay circuits.
+	maxStreamCount = 32
+)
+
+// endpoint is the node's one UDP socket. libp2p has no option for the QUIC
+// configuration, so the endpoint owns the quic.Transport and lends it to libp2p.
+type endpoint struct {
+	*quic.Transport
+	config       *quic.Config
+	localAddress netip.AddrPort
+	manager      *quicreuse.ConnManager
+}
+
+// inboundState is attached to the context of each connection that this node accepted.
+type inboundState struct {
+	finishHandshake func()
+	isMember        atomic.Bool
+}
+
+type inboundStateKey struct{}
+
+// getInboundState returns nil if this node is the QUIC client of conn.
+func getInboundState(conn *quic.Conn) *inboundState {
+	state, _ := conn.Context().Value(inboundStateKey{}).(*inboundState)
+	return state
+}
+
+func openEndpoint(options Options, admission *admission) (*endpoint, error) {
+	socket := options.PacketConn
+	if socket == nil {
+		var err error
+		if socket, err = ListenUDP(options.ListenAddress); err != nil {
+			return nil, err
+		}
+	}
+	e := &endpoint{config: newQUICConfig(), localAddress: toAddrPort(socket.LocalAddr()), Transport: &quic.Transport{
+		Conn: socket,
+		VerifySourceAddress: func(net.Addr) bool {
+			handshakeCount, _ := admission.handshakes.getCounts()
+			return handshakeCount >= retryHandshakeCount
+		},
+		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
+			release, err := admission.handshakes.acquire(toAddrPort(client.RemoteAddr).Addr())
+			if err != nil {
+				return nil, err
+			}
+			context.AfterFunc(ctx, release)
+			return context.WithValue(ctx, inboundStateKey{}, &inboundState{finishHandshake: release}), nil
+		},
+	}}
+	// With a key that survives restarts, the first packet of an old connection
+	// gets a stateless reset, and the peer need not wait for idleTimeout.
+	resetKey, err := hkdf.Key(sha256.New, options.PrivateKey.Seed(), nil, "colonnade/stateless-reset/v1", len(quic.StatelessResetKey{}))
+	if err != nil {
+		return e, err
+	}
+	e.StatelessResetKey = (*quic.StatelessResetKey)(resetKey)
+	return e, e.lendToLibp2p()
+}
+
+func newQUICConfig() *quic.Config {
+	return &quic.Config{
+		Versions:                       []quic.Version{quic.Version1},
+		MaxIdleTimeout:                 idleTimeout,
+		KeepAlivePeriod:                keepAlivePeriod,
+		DisablePathMTUDiscovery:        true, // Packets stay at 1,280 bytes; see journal/transport.md.
+		MaxIncomingStreams:             maxStreamCount,
+		MaxIncomingUniStreams:          -1,
+		InitialStreamReceiveWindow:     initialWindowBytes,
+		InitialConnectionReceiveWindow: initialWindowBytes,
+		MaxStreamReceiveWindow:         maxWindowBytes,
+		MaxConnectionReceiveWindow:     maxWindowBytes,
+		// A client only sends requests, so its window never grows.
+		AllowConnectionWindowIncrease: func(conn *quic.Conn, _ uint64) bool {
+			state := getInboundState(conn)
+			return state == nil || state.isMember.Load()
+		},
+	}
+}
+
+// wildcardSocket presents the socket as bound to every interface, the only kind
+// that libp2p borrows. libp2p calls no other method.
+type wildcardSocket struct {
+	net.PacketConn
+	port int
+}
+
+func (s wildcardSocket) LocalAddr() net.Addr { return &net.UDPAddr{IP: net.IPv4zero, Port: s.port} }
+
+func (e *endpoint) lendToLibp2p() (err error) {
+	e.manager, err = quicreuse.NewConnManager(*e.StatelessResetKey, quic.TokenGeneratorKey{},
+		quicreuse.OverrideListenUDP(func(string, *net.UDPAddr) (net.PacketConn, error) { return nil, net.ErrClosed }))
+	if err != nil {
+		return err
+	}
+	for _, family := range []string{"udp4", "udp6"} {
+		if _, err := e.manager.LendTransport(family, e, wildcardSocket{e.Conn, int(e.localAddress.Port())}); err != nil {
+			return err
+		}
+		// This reference is never released: libp2p returns a transport that has none.
+		if _, err := e.manager.TransportForDial(family, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *endpoint) getListenAddress() multiaddr.Multiaddr {
+	return multiaddr.StringCast(FormatAddress(netip.AddrPortFrom(netip.IPv4Unspecified(), e.localAddress.Port())))
+}
+
+// Dial implements quicreuse.QUICTransport.
+func (e *endpoint) Dial(ctx context.Context, address net.Addr, tlsConfig *tls.Config, _ *quic.Config) (*quic.Conn, error) {
+	return e.Transport.Dial(ctx, address, tlsConfig, e.config)
+}
+
+// Listen implements quicreuse.QUICTransport.
+func (e *endpoint) Listen(tlsConfig *tls.Config, _ *quic.Config) (quicreuse.QUICListener, error) {
+	inner, err := e.Transport.Listen(tlsConfig, e.config)
+	if err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", e.localAddress, err)
+	}
+	return listener{inner}, nil
+}
+
+type listener struct{ *quic.Listener }
+
+func (l listener) Accept(ctx context.Context) (*quic.Conn, error) {
+	conn, err := l.Listener.Accept(ctx)
+	if err == nil {
+		getInboundState(conn).finishHandshake()
+	}
+	return conn, err
+}
+
+func (e *endpoint) close() error {
+	var err error
+	if e.manager != nil {
+		err = e.manager.Close()
+	}
+	return errors.Join(err, e.Close(), e.Conn.Close())
+}

@@ -1,0 +1,168 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/multiformats/go-multistream"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+// The QUIC client opens the session stream, and each side sends a hello. The
+// side with the lower node ID then either sends confirmationByte or closes the
+// connection as a duplicate. One side decides, so simultaneous dials end with
+// the same session at both.
+const (
+	helloBytes       = 8 + 16 + 2 + 1
+	confirmationByte = 1
+	relayFlag        = 1
+	// duplicateWindow is the age up to which a session is preferred to a second
+	// connection from the same process. A peer that connects later has lost it.
+	duplicateWindow = 5 * time.Second
+)
+
+var (
+	errDuplicate = errors.New("another connection to the peer is in use")
+	errReplaced  = errors.New("peer opened a new connection")
+)
+
+// hello is encoded as incarnation (8 bytes), IP address (16), port (2) and flags (1).
+type hello struct {
+	incarnation uint64
+	// observedAddress is the receiver's address as the sender sees it.
+	observedAddress netip.AddrPort
+	// isRelay is set if the sender accepts relay reservations.
+	isRelay bool
+}
+
+func (h hello) encode() []byte {
+	address := h.observedAddress.Addr().As16()
+	encoded := binary.BigEndian.AppendUint64(make([]byte, 0, helloBytes), h.incarnation)
+	encoded = binary.BigEndian.AppendUint16(append(encoded, address[:]...), h.observedAddress.Port())
+	if h.isRelay {
+		return append(encoded, relayFlag)
+	}
+	return append(encoded, 0)
+}
+
+func readHello(reader io.Reader) (hello, error) {
+	var encoded [helloBytes]byte
+	if _, err := io.ReadFull(reader, encoded[:]); err != nil {
+		return hello{}, fmt.Errorf("read hello: %w", err)
+	}
+	return hello{
+		incarnation:     binary.BigEndian.Uint64(encoded[:]),
+		observedAddress: netip.AddrPortFrom(netip.AddrFrom16([16]byte(encoded[8:])).Unmap(), binary.BigEndian.Uint16(encoded[24:])),
+		isRelay:         encoded[26]&relayFlag != 0,
+	}, nil
+}
+
+// openSession runs a session on a connection whose QUIC client is this node.
+func (t *Transport) openSession(connection *connection) {
+	stream, err := connection.NewStream(context.Background())
+	if err != nil {
+		t.closeConnection(connection.Conn, network.ConnNoError, err)
+		return
+	}
+	// The lazy negotiation shares its round trip with the hello.
+	t.runSession(connection, stream, multistream.NewMSSelect(stream, t.protocolID))
+}
+
+// acceptSession runs a session on a stream that the peer opened.
+func (t *Transport) acceptSession(stream network.Stream) {
+	t.mutex.Lock()
+	connection := t.connections[stream.Conn()]
+	isExpected := connection != nil && connection.expectsStream
+	if isExpected {
+		connection.expectsStream = false
+	}
+	t.mutex.Unlock()
+	if !isExpected {
+		t.closeConnection(stream.Conn(), network.ConnProtocolViolation, errors.New("unexpected session stream"))
+		return
+	}
+	t.runSession(connection, stream, stream)
+}
+
+func (t *Transport) runSession(connection *connection, stream network.Stream, negotiated io.ReadWriter) {
+	s := &session{transport: t, connection: connection, stream: stream}
+	if err := s.exchangeHellos(negotiated); err != nil {
+		code := network.ConnProtocolNegotiationFailed
+		if errors.Is(err, errDuplicate) {
+			code = network.ConnSupplanted
+		}
+		t.closeConnection(connection.Conn, code, err)
+		return
+	}
+	t.host.announcePeer(connection.Conn)
+	s.readMessages()
+}
+
+func (s *session) exchangeHellos(negotiated io.ReadWriter) (err error) {
+	t := s.transport
+	own := hello{incarnation: t.incarnation, observedAddress: s.connection.remoteAddress}
+	if _, err := negotiated.Write(own.encode()); err != nil {
+		return fmt.Errorf("write hello: %w", err)
+	}
+	if s.peerHello, err = readHello(negotiated); err != nil {
+		return err
+	}
+	isDeciding := bytes.Compare(t.nodeID[:], s.connection.nodeID[:]) < 0
+	if !isDeciding {
+		var confirmation [1]byte
+		if _, err := io.ReadFull(s.stream, confirmation[:]); err != nil {
+			return fmt.Errorf("read confirmation: %w", err)
+		}
+		if confirmation[0] != confirmationByte {
+			return fmt.Errorf("confirmation is %d, expected %d", confirmation[0], confirmationByte)
+		}
+	}
+	return s.activate(isDeciding)
+}
+
+// activate makes s the peer's session, in place of any other.
+func (s *session) activate(isDeciding bool) error {
+	t := s.transport
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.connections[s.connection.Conn] == nil {
+		return network.ErrNoConn
+	}
+	s.state = t.ensurePeerLocked(s.connection.nodeID)
+	if previous := s.state.current; previous != nil {
+		if isDeciding && previous.peerHello.incarnation == s.peerHello.incarnation && time.Since(previous.openedAt) < duplicateWindow {
+			return errDuplicate
+		}
+		previous.closeLocked(network.ConnSupplanted, errReplaced)
+	}
+	s.connection.sessionTimer.Stop()
+	s.state.current, s.openedAt = s, time.Now()
+	if s.state.dial != nil {
+		s.state.dial.cancel()
+		s.state.dial = nil
+	}
+	connected := core.PeerConnected{Peer: s.state.id, RoundTrip: s.connection.quic.ConnectionStats().MinRTT}
+	t.pushEventLocked(s.state, queuedEvent{event: connected, session: s})
+	if isDeciding {
+		// Messages wait in sendQueue until the confirmation is written.
+		s.isWriting = true
+		t.startGoroutineLocked(s.writeConfirmation)
+	}
+	return nil
+}
+
+func (s *session) writeConfirmation() {
+	if _, err := s.stream.Write([]byte{confirmationByte}); err != nil {
+		s.close(network.ConnNoError, err)
+		return
+	}
+	s.writeMessages()
+}

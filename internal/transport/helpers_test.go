@@ -1,0 +1,84 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const eventTimeout = 30 * time.Second
+
+func deriveTestKey(index int) ed25519.PrivateKey {
+	seed := sha256.Sum256(fmt.Append(nil, index))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// openTestTransport opens a transport on loopback and consumes its first AddressesChanged.
+func openTestTransport(t testing.TB, keyIndex int, options Options) *Transport {
+	t.Helper()
+	options.PrivateKey = deriveTestKey(keyIndex)
+	if options.ListenAddress == "" {
+		options.ListenAddress = "127.0.0.1:0"
+	}
+	transport, err := Open(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, transport.Close()) })
+	if !options.IsDialOnly {
+		expectEvent[core.AddressesChanged](t, transport)
+	}
+	return transport
+}
+
+func waitForEvent(t testing.TB, transport *Transport) core.Event {
+	t.Helper()
+	timeout := time.After(eventTimeout)
+	for {
+		select {
+		case <-transport.Ready():
+			if event := transport.NextEvent(); event != nil {
+				return event
+			}
+		case <-timeout:
+			t.Fatalf("no event within %s", eventTimeout)
+		}
+	}
+}
+
+func expectEvent[T core.Event](t testing.TB, transport *Transport) T {
+	t.Helper()
+	event := waitForEvent(t, transport)
+	require.IsType(t, *new(T), event)
+	return event.(T)
+}
+
+func newDial(target *Transport) core.Dial {
+	return core.Dial{Peer: target.nodeID, PublicKey: target.options.PrivateKey.Public().(ed25519.PublicKey), Addresses: target.GetAddresses()}
+}
+
+func connectPair(t testing.TB, dialer, target *Transport) {
+	t.Helper()
+	dialer.Perform(newDial(target))
+	require.Equal(t, target.nodeID, expectEvent[core.PeerConnected](t, dialer).Peer)
+	require.Equal(t, dialer.nodeID, expectEvent[core.PeerConnected](t, target).Peer)
+}
+
+// exchangePings checks that the next event of each side is a Ping from the other.
+func exchangePings(t testing.TB, first, second *Transport) {
+	t.Helper()
+	first.Perform(core.Send{Peer: second.nodeID, Message: &wire.Ping{Nonce: 1}})
+	second.Perform(core.Send{Peer: first.nodeID, Message: &wire.Ping{Nonce: 2}})
+	require.EqualValues(t, 1, expectEvent[core.MessageReceived](t, second).Message.(*wire.Ping).Nonce)
+	require.EqualValues(t, 2, expectEvent[core.MessageReceived](t, first).Message.(*wire.Ping).Nonce)
+}
+
+func waitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, eventTimeout, 5*time.Millisecond, description)
+}

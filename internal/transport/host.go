@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/event"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+	blankhost "github.com/libp2p/go-libp2p/p2p/host/blank"
+	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
+	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
+	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
+)
+
+// sessionHost is a libp2p host without identify, AutoNAT, a connection manager
+// or a resource manager. The hello and admission replace them, without their
+// traffic and without limits that treat many members on one address as an attack.
+type sessionHost struct {
+	*blankhost.BlankHost
+	swarm      *swarm.Swarm
+	key        crypto.PrivKey
+	identified event.Emitter
+}
+
+func newSessionHost(t *Transport) (*sessionHost, error) {
+	key, err := crypto.UnmarshalEd25519PrivateKey(t.options.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	peerID, err := peer.IDFromPrivateKey(key)
+	if err != nil {
+		return nil, err
+	}
+	quicTransport, err := libp2pquic.NewTransport(key, t.endpoint.manager, nil, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	bus := eventbus.NewBus()
+	h := &sessionHost{key: key}
+	if h.identified, err = bus.Emitter(new(event.EvtPeerIdentificationCompleted)); err != nil {
+		return nil, err
+	}
+	peers, err := pstoremem.NewPeerstore()
+	if err != nil {
+		return nil, err
+	}
+	h.swarm, err = swarm.NewSwarm(peerID, peers, bus, swarm.WithDialRanker(swarm.NoDelayDialRanker),
+		swarm.WithDialTimeout(dialTimeout), swarm.WithDialTimeoutLocal(dialTimeout),
+		swarm.WithUDPBlackHoleSuccessCounter(nil), swarm.WithIPv6BlackHoleSuccessCounter(nil))
+	if err != nil {
+		return nil, errors.Join(err, peers.Close())
+	}
+	if err := errors.Join(peers.AddPrivKey(peerID, key), h.swarm.AddTransport(quicTransport)); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	h.BlankHost = blankhost.NewBlankHost(h.swarm, blankhost.WithEventBus(bus))
+	h.swarm.SetStreamHandler(h.negotiateStream)
+	return h, nil
+}
+
+// Close implements host.Host.
+func (h *sessionHost) Close() error { return errors.Join(h.swarm.Close(), h.swarm.Peerstore().Close()) }
+
+// Connect implements host.Host. It ignores libp2p's dial backoff, since the
+// machine has its own.
+func (h *sessionHost) Connect(ctx context.Context, target peer.AddrInfo) error {
+	h.swarm.Backoff().Clear(target.ID)
+	if len(target.Addrs) > 0 {
+		h.Peerstore().ClearAddrs(target.ID)
+		h.Peerstore().AddAddrs(target.ID, target.Addrs, dialTimeout)
+	}
+	_, err := h.swarm.DialPeer(ctx, target.ID)
+	return err
+}
+
+// NewStream implements host.Host. It uses an existing connection.
+func (h *sessionHost) NewStream(ctx context.Context, id peer.ID, protocols ...protocol.ID) (network.Stream, error) {
+	return h.BlankHost.NewStream(network.WithNoDial(ctx, "only the machine dials"), id, protocols...)
+}
+
+func (h *sessionHost) negotiateStream(stream network.Stream) {
+	timer := time.AfterFunc(sessionTimeout, func() { _ = stream.Reset() })
+	protocolID, handleStream, err := h.Mux().Negotiate(stream)
+	if !timer.Stop() || err != nil || handleStream(protocolID, stream) != nil {
+		_ = stream.Reset()
+	}
+}
+
+// announcePeer tells gossipsub about a session. All nodes of a network run the
+// same protocols, so this node's list stands for the peer's.
+func (h *sessionHost) announcePeer(conn network.Conn) {
+	// Emit fails only on an emitter that is closed, and this one never is.
+	_ = h.identified.Emit(event.EvtPeerIdentificationCompleted{Peer: conn.RemotePeer(), Conn: conn, Protocols: h.Mux().Protocols()})
+}
+
+func (h *sessionHost) hasConnection(id peer.ID) bool { return len(h.swarm.ConnsToPeer(id)) > 0 }
+
+// forgetPeer frees what libp2p stores about a peer that has no connection.
+func (h *sessionHost) forgetPeer(id peer.ID) {
+	if id != "" && id != h.ID() && !h.hasConnection(id) {
+		h.swarm.Backoff().Clear(id)
+		h.Peerstore().ClearAddrs(id)
+		h.Peerstore().RemovePeer(id)
+	}
+}

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"log/slog"
+	"net"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Limits bound the connections that other nodes open. Connections that this
+// node dials count toward neither limit and are never refused.
+type Limits struct {
+	// MemberConnections bounds inbound connections from members.
+	MemberConnections int
+	// ClientConnections bounds inbound connections from everyone else.
+	ClientConnections int
+}
+
+// GetMemberLimits returns the limits for a member on a home link.
+func GetMemberLimits() Limits { return Limits{MemberConnections: 384, ClientConnections: 128} }
+
+// GetFullCustodyLimits returns the limits for a full-custody node or the publisher.
+func GetFullCustodyLimits() Limits { return Limits{MemberConnections: 2048, ClientConnections: 1024} }
+
+// Options configure a Transport.
+type Options struct {
+	// PrivateKey is the node's identity. Nil generates a temporary one.
+	PrivateKey ed25519.PrivateKey
+	// NetworkID must be equal at both ends of a connection.
+	NetworkID round.Hash
+
+	// ListenAddress is "host:port" or "/ip4/IP/udp/PORT/quic-v1". Empty means
+	// every interface and a free port.
+	ListenAddress string
+	// PacketConn, if not nil, replaces ListenAddress. Its LocalAddr must be a
+	// *net.UDPAddr. Close closes it, and so does an Open that fails.
+	PacketConn net.PacketConn
+	// AdvertisedAddresses, in the formats of ListenAddress, are reported by
+	// AddressesChanged. Empty means that the transport detects the addresses.
+	AdvertisedAddresses []string
+	// IsDialOnly makes a client: it accepts no connection and has no address.
+	IsDialOnly bool
+	// EnablePortMapping asks the router for a port mapping by UPnP or NAT-PMP. It
+	// makes the node reachable without hole punching, and is off by default
+	// because it reconfigures the router. Turn it on behind a symmetric NAT. See
+	// journal/nat-traversal.md.
+	EnablePortMapping bool
+
+	// Limits defaults, field by field, to GetMemberLimits.
+	Limits Limits
+	// IsMember reports whether a peer is in the registry. It is called
+	// concurrently and must neither block nor call the Transport. Nil means that
+	// no peer is.
+	IsMember func(identity.NodeID) bool
+	// Logger defaults to no logging.
+	Logger *slog.Logger
+}
+
+func (o *Options) applyDefaults() (err error) {
+	o.Limits.MemberConnections = cmp.Or(o.Limits.MemberConnections, GetMemberLimits().MemberConnections)
+	o.Limits.ClientConnections = cmp.Or(o.Limits.ClientConnections, GetMemberLimits().ClientConnections)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.IsMember == nil {
+		o.IsMember = func(identity.NodeID) bool { return false }
+	}
+	if o.PrivateKey == nil {
+		_, o.PrivateKey, err = ed25519.GenerateKey(nil)
+	}
+	return err
+}

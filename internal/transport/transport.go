@@ -1,0 +1,169 @@
+// Package transport connects a protocol machine to its peers, with libp2p over QUIC.
+//
+// The driver passes network actions to Perform and takes events from NextEvent:
+//
+//	case <-network.Ready():
+//		if event := network.NextEvent(); event != nil {
+//			// Give event to the machine, and its actions to network.Perform.
+//		}
+//
+// A session is one QUIC connection with one bidirectional stream of wire frames.
+// A peer has at most one session. Perform addresses the session that NextEvent
+// reported last, so a message meant for a session that has ended never reaches
+// its successor.
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Transport is one node's network endpoint. It is safe for concurrent use.
+type Transport struct {
+	options    Options
+	nodeID     identity.NodeID
+	protocolID protocol.ID
+	// incarnation distinguishes this process from earlier ones with the same key.
+	incarnation uint64
+	endpoint    *endpoint
+	host        *sessionHost
+	admission   *admission
+	traffic     trafficCounters
+
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+	closeError error
+
+	// mutex guards the fields below and every peerState.
+	mutex       sync.Mutex
+	peers       map[identity.NodeID]*peerState
+	connections map[network.Conn]*connection
+	readyPeers  []*peerState
+	// local holds the events that belong to no peer.
+	local     *peerState
+	addresses []string
+	ready     chan struct{}
+}
+
+// Open binds the socket and starts accepting connections. Unless the transport
+// is dial-only, its first event is AddressesChanged.
+func Open(options Options) (*Transport, error) {
+	if err := options.applyDefaults(); err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		options:     options,
+		nodeID:      identity.DeriveNodeID(options.PrivateKey.Public().(ed25519.PublicKey)),
+		protocolID:  protocol.ID(fmt.Sprintf("/colonnade/%x/1", options.NetworkID[:])),
+		incarnation: rand.Uint64(),
+		admission:   newAdmission(options.Limits),
+		peers:       map[identity.NodeID]*peerState{},
+		connections: map[network.Conn]*connection{},
+		ready:       make(chan struct{}, 1),
+	}
+	t.local = t.newPeerState(t.nodeID)
+	t.context, t.cancel = context.WithCancel(context.Background())
+	if err := t.startServices(); err != nil {
+		return nil, errors.Join(err, t.Close())
+	}
+	return t, nil
+}
+
+func (t *Transport) startServices() (err error) {
+	if t.endpoint, err = openEndpoint(t.options, t.admission); err != nil {
+		return err
+	}
+	if t.host, err = newSessionHost(t); err != nil {
+		return err
+	}
+	t.host.SetStreamHandler(t.protocolID, t.acceptSession)
+	t.host.Network().Notify(&network.NotifyBundle{ConnectedF: t.addConnection, DisconnectedF: t.removeConnection})
+	if t.options.IsDialOnly {
+		return nil
+	}
+	addresses, err := listInitialAddresses(t.options.AdvertisedAddresses, t.endpoint.localAddress)
+	if err != nil {
+		return err
+	}
+	t.setAddresses(addresses)
+	return t.host.Network().Listen(t.endpoint.getListenAddress())
+}
+
+// Close closes every connection and the socket. No event follows it.
+func (t *Transport) Close() error {
+	t.closeOnce.Do(func() {
+		t.mutex.Lock()
+		t.cancel()
+		t.local.drained.Broadcast()
+		t.mutex.Unlock()
+		if t.host != nil {
+			t.closeError = t.host.Close()
+		}
+		t.goroutines.Wait()
+		if t.endpoint != nil {
+			t.closeError = errors.Join(t.closeError, t.endpoint.close())
+		}
+	})
+	return t.closeError
+}
+
+// Perform executes Send, SendChunk, Dial and Disconnect, and reports whether
+// action was one of them. It never blocks.
+func (t *Transport) Perform(action core.Action) bool {
+	switch action := action.(type) {
+	case core.Send:
+		if session := t.getReportedSession(action.Peer); session != nil {
+			session.enqueueMessage(action.Message)
+		}
+	case core.SendChunk:
+		if session := t.getReportedSession(action.Peer); session != nil {
+			session.enqueueMessage(wire.NewChunk(action.Chunk, action.RequestID))
+		}
+	case core.Dial:
+		t.startDial(action)
+	case core.Disconnect:
+		if session := t.getReportedSession(action.Peer); session != nil {
+			session.close(network.ConnNoError, errors.New(action.Reason))
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// GetNodeID returns this node's ID.
+func (t *Transport) GetNodeID() identity.NodeID { return t.nodeID }
+
+// GetAddresses returns the addresses of the latest AddressesChanged. The caller
+// must not modify them.
+func (t *Transport) GetAddresses() []string {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.addresses
+}
+
+// GetHost returns the libp2p host, for protocols that share the connections.
+// The host announces each session as an identified peer, and never dials for a stream.
+func (t *Transport) GetHost() host.Host { return t.host }
+
+// startGoroutineLocked runs function in a goroutine that Close waits for, unless
+// Close has begun.
+func (t *Transport) startGoroutineLocked(function func()) {
+	if t.context.Err() == nil {
+		t.goroutines.Go(function)
+	}
+}
