@@ -33,3 +33,14 @@ func GetColumns(id identity.NodeID, groupCount int) round.ColumnSet {
 	}
 	return columns
 }
+
+// GetStakeGroupCount returns the custody count that stake requires.
+func GetStakeGroupCount(stake, stakePerGroup uint64) int {
+	return int(min(max(stake/stakePerGroup, MinGroupCount), round.ColumnCount))
+}
+
+// GetStorageBytes returns the size of groupCount columns over roundCount rounds
+// of rowCount rows, without the store's overhead.
+func GetStorageBytes(groupCount int, roundCount uint64, rowCount float64, proofBytes int) int64 {
+	return int64(float64(groupCount) * float64(roundCount) * rowCount * float64(round.CellBytes+proofBytes))
+}

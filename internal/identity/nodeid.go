@@ -2,6 +2,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 
@@ -21,3 +22,6 @@ func (id NodeID) MarshalText() ([]byte, error) { return round.Hash(id).MarshalTe
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (id *NodeID) UnmarshalText(text []byte) error { return (*round.Hash)(id).UnmarshalText(text) }
+
+// Compare orders node IDs as integers.
+func (id NodeID) Compare(other NodeID) int { return bytes.Compare(id[:], other[:]) }

@@ -1,7 +1,6 @@
 package membership
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -22,7 +21,7 @@ type Directory struct {
 // NewDirectory indexes records, which must have distinct node IDs.
 func NewDirectory(records []*Record) *Directory {
 	d := &Directory{records: slices.Clone(records), byNodeID: make(map[identity.NodeID]*Record, len(records))}
-	slices.SortFunc(d.records, func(a, b *Record) int { return bytes.Compare(a.NodeID[:], b.NodeID[:]) })
+	slices.SortFunc(d.records, func(a, b *Record) int { return a.NodeID.Compare(b.NodeID) })
 	for _, record := range d.records {
 		d.byNodeID[record.NodeID] = record
 		switch {

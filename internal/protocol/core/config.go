@@ -6,6 +6,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -30,7 +31,15 @@ type Config struct {
 	PrivateKey  ed25519.PrivateKey
 	NodeID      identity.NodeID
 	IsPublisher bool
-	Design      Design
+	// PublisherPrivateKey countersigns the publisher's record. It is nil on other nodes.
+	PublisherPrivateKey ed25519.PrivateKey
+	// Network is nil if the driver supplies the directory through DirectoryChanged,
+	// as the simulator does. The machine then signs and exchanges no records.
+	Network *network.File
+	// OfferedGroupCount is the custody capacity in the configuration; 0 means none.
+	OfferedGroupCount int
+
+	Design Design
 
 	UplinkBitsPerSecond   int64
 	DownlinkBitsPerSecond int64
@@ -48,6 +57,11 @@ type InitialState struct {
 	// Directory is not nil; it is empty on a first start.
 	Directory *membership.Directory
 	Custody   custody.History
+	// Registry is nil until the node has learned one.
+	Registry *membership.Registry
+	// Advertisement is the state behind Custody. If it is zero, Custody's current
+	// count is taken as the operator's offer.
+	Advertisement membership.Advertisement
 	// OldestRound and NewestRound are the store's bounds.
 	OldestRound, NewestRound round.Number
 }

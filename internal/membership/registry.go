@@ -1,0 +1,224 @@
+package membership
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// MaxMemberCount bounds a registry.
+	MaxMemberCount = 100_000
+	// MaxStake bounds a member's stake.
+	MaxStake = math.MaxInt64
+	// RegistryHeadBytes is the size of an encoded RegistryHead.
+	RegistryHeadBytes = registryBodyBytes + ed25519.SignatureSize
+	// MaxRegistryUpdateBytes bounds the result of Registry.EncodeUpdate.
+	MaxRegistryUpdateBytes = RegistryHeadBytes + 2*MaxMemberCount*memberBytes
+
+	registryFormat    = 1
+	registryDomain    = "colonnade/registry/v1"
+	registryBodyBytes = 1 + 8 + sha256.Size
+	memberBytes       = len(identity.NodeID{}) + 8
+	// removedStake marks a removal in an update.
+	removedStake = math.MaxUint64
+)
+
+// ErrInvalidRegistry is wrapped by every error about a registry's content or signature.
+var ErrInvalidRegistry = errors.New("invalid registry")
+
+// Member is one entry of the registry.
+type Member struct {
+	NodeID identity.NodeID `json:"node_id"`
+	Stake  uint64          `json:"stake"`
+}
+
+// RegistryHead is the signed part of a registry, which proves that a version
+// exists before its members are transferred. The zero value precedes every head.
+//
+// The encoding is: format (1 byte), version (8, big-endian), Digest (32), and
+// the signature (64) over a domain string, the network ID and those fields.
+type RegistryHead struct {
+	Version uint64
+	// Digest is the SHA-256 of the members in ascending order, each as node ID
+	// and big-endian stake.
+	Digest    round.Hash
+	signature [ed25519.SignatureSize]byte
+}
+
+// DecodeRegistryHead parses a head and does not check its signature. Empty input
+// gives the zero head.
+func DecodeRegistryHead(encoded []byte) (RegistryHead, error) {
+	if len(encoded) == 0 {
+		return RegistryHead{}, nil
+	}
+	if len(encoded) != RegistryHeadBytes || encoded[0] != registryFormat {
+		return RegistryHead{}, fmt.Errorf("%w: %d bytes are not a format %d head", ErrInvalidRegistry, len(encoded), registryFormat)
+	}
+	return RegistryHead{
+		Version: binary.BigEndian.Uint64(encoded[1:]), Digest: round.Hash(encoded[9:]),
+		signature: [ed25519.SignatureSize]byte(encoded[registryBodyBytes:]),
+	}, nil
+}
+
+// Encode is the inverse of DecodeRegistryHead.
+func (h RegistryHead) Encode() []byte {
+	if h == (RegistryHead{}) {
+		return nil
+	}
+	return slices.Concat(binary.BigEndian.AppendUint64([]byte{registryFormat}, h.Version), h.Digest[:], h.signature[:])
+}
+
+// Verify checks the head's signature.
+func (h RegistryHead) Verify(networkID round.Hash, registryKey ed25519.PublicKey) error {
+	if h.Version == 0 || !ed25519.Verify(registryKey, h.getSignedMessage(networkID), h.signature[:]) {
+		return fmt.Errorf("%w: version %d is not signed by the registry key of network %s", ErrInvalidRegistry, h.Version, networkID)
+	}
+	return nil
+}
+
+func (h RegistryHead) getSignedMessage(networkID round.Hash) []byte {
+	return getSignedMessage(registryDomain, networkID, h.Encode()[:registryBodyBytes])
+}
+
+// Supersedes reports whether h replaces other. If one version was signed twice,
+// the higher digest wins, so that all nodes converge.
+func (h RegistryHead) Supersedes(other RegistryHead) bool {
+	return h.Version > other.Version || h.Version == other.Version && slices.Compare(h.Digest[:], other.Digest[:]) > 0
+}
+
+// Registry is one signed version of the member list. It is immutable. A nil
+// Registry is valid and has version 0 and no members.
+type Registry struct {
+	head    RegistryHead
+	members []Member
+}
+
+// SignRegistry returns the registry of members, which may be in any order.
+// version counts from 1.
+func SignRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, members []Member) (*Registry, error) {
+	members = slices.Clone(members)
+	slices.SortFunc(members, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
+	if err := validateMembers(members); err != nil {
+		return nil, err
+	}
+	head := RegistryHead{Version: version, Digest: sha256.Sum256(appendMembers(nil, members))}
+	copy(head.signature[:], ed25519.Sign(key, head.getSignedMessage(networkID)))
+	return &Registry{head: head, members: members}, nil
+}
+
+func validateMembers(members []Member) error {
+	if len(members) > MaxMemberCount {
+		return fmt.Errorf("%w: member count %d exceeds %d", ErrInvalidRegistry, len(members), MaxMemberCount)
+	}
+	for index, member := range members {
+		if member.Stake > MaxStake {
+			return fmt.Errorf("%w: stake %d of node %s exceeds %d", ErrInvalidRegistry, member.Stake, member.NodeID, uint64(MaxStake))
+		}
+		if index > 0 && members[index-1].NodeID.Compare(member.NodeID) >= 0 {
+			return fmt.Errorf("%w: node %s is repeated or out of order", ErrInvalidRegistry, member.NodeID)
+		}
+	}
+	return nil
+}
+
+func appendMembers(encoded []byte, members []Member) []byte {
+	for _, member := range members {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, member.NodeID[:]...), member.Stake)
+	}
+	return encoded
+}
+
+// GetHead returns the signed head.
+func (r *Registry) GetHead() RegistryHead {
+	if r == nil {
+		return RegistryHead{}
+	}
+	return r.head
+}
+
+// ListMembers returns the members by ascending node ID. The caller must not modify them.
+func (r *Registry) ListMembers() []Member {
+	if r == nil {
+		return nil
+	}
+	return r.members
+}
+
+// GetStake returns the stake of id, and whether id is a member.
+func (r *Registry) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
+	members := r.ListMembers()
+	index, isMember := slices.BinarySearchFunc(members, id, func(member Member, id identity.NodeID) int { return member.NodeID.Compare(id) })
+	if !isMember {
+		return 0, false
+	}
+	return members[index].Stake, true
+}
+
+// HasMember reports whether id is a member.
+func (r *Registry) HasMember(id identity.NodeID) bool {
+	_, isMember := r.GetStake(id)
+	return isMember
+}
+
+// EncodeUpdate returns the head, followed by the members that differ from base
+// in ascending order. A removed member has the stake 2^64-1. With a nil base the
+// update is the whole registry, which is also the format of a registry file.
+func (r *Registry) EncodeUpdate(base *Registry) []byte {
+	var changes []Member
+	for _, member := range r.members {
+		if stake, isMember := base.GetStake(member.NodeID); !isMember || stake != member.Stake {
+			changes = append(changes, member)
+		}
+	}
+	for _, member := range base.ListMembers() {
+		if !r.HasMember(member.NodeID) {
+			changes = append(changes, Member{NodeID: member.NodeID, Stake: removedStake})
+		}
+	}
+	slices.SortFunc(changes, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
+	return appendMembers(r.head.Encode(), changes)
+}
+
+// ApplyRegistryUpdate is the inverse of EncodeUpdate. It verifies the result
+// against the head's digest and signature.
+func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, base *Registry, update []byte) (*Registry, error) {
+	if len(update) < RegistryHeadBytes || len(update) > MaxRegistryUpdateBytes || (len(update)-RegistryHeadBytes)%memberBytes != 0 {
+		return nil, fmt.Errorf("%w: %d bytes are not a head and whole members", ErrInvalidRegistry, len(update))
+	}
+	head, err := DecodeRegistryHead(update[:RegistryHeadBytes])
+	if err == nil {
+		err = head.Verify(networkID, registryKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var members []Member
+	remaining := base.ListMembers()
+	for encoded := range slices.Chunk(update[RegistryHeadBytes:], memberBytes) {
+		change := Member{NodeID: identity.NodeID(encoded), Stake: binary.BigEndian.Uint64(encoded[memberBytes-8:])}
+		for ; len(remaining) > 0 && remaining[0].NodeID.Compare(change.NodeID) <= 0; remaining = remaining[1:] {
+			if remaining[0].NodeID != change.NodeID {
+				members = append(members, remaining[0])
+			}
+		}
+		if change.Stake != removedStake {
+			members = append(members, change)
+		}
+	}
+	members = slices.Concat(members, remaining)
+	if sha256.Sum256(appendMembers(nil, members)) != head.Digest {
+		return nil, fmt.Errorf("%w: members do not match the digest of version %d", ErrInvalidRegistry, head.Version)
+	}
+	if err := validateMembers(members); err != nil {
+		return nil, err
+	}
+	return &Registry{head: head, members: members}, nil
+}

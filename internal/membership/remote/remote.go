@@ -1,0 +1,161 @@
+// Package remote exchanges the registry and the directory with one node, for a
+// client that is not a member. Everything it returns is verified.
+package remote
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Connection is a connection to one node. The functions of this package discard
+// the received messages that they do not need, and rely on ctx for timeouts.
+type Connection interface {
+	Send(ctx context.Context, message wire.Control) error
+	Receive(ctx context.Context) (wire.Message, error)
+}
+
+// requestID is constant because each function has one request outstanding.
+const requestID = 1
+
+func receiveMessage[T wire.Message](ctx context.Context, connection Connection) (T, error) {
+	for {
+		message, err := connection.Receive(ctx)
+		if typed, ok := message.(T); ok || err != nil {
+			return typed, err
+		}
+	}
+}
+
+// DownloadRegistry returns the node's registry, or nil if it has none.
+func DownloadRegistry(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, error) {
+	if err := connection.Send(ctx, &wire.RegistryRequest{RequestId: requestID}); err != nil {
+		return nil, err
+	}
+	var update []byte
+	for isLast := false; !isLast && len(update) <= membership.MaxRegistryUpdateBytes; {
+		page, err := receiveMessage[*wire.RegistryPage](ctx, connection)
+		if err != nil {
+			return nil, fmt.Errorf("download registry: %w", err)
+		}
+		update, isLast = append(update, page.Data...), page.IsLast
+	}
+	if len(update) == 0 {
+		return nil, nil
+	}
+	return file.ApplyRegistryUpdate(nil, update)
+}
+
+// DownloadDirectory returns the node's registry and the records of its members.
+// It fails if the node knows no member yet.
+func DownloadDirectory(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, *membership.Directory, error) {
+	registry, err := DownloadRegistry(ctx, connection, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	download := directoryDownload{registry: registry, records: map[identity.NodeID]*membership.Record{}}
+	buckets := make([]byte, wire.BucketCount)
+	for index := range buckets {
+		buckets[index] = byte(index)
+	}
+	for len(buckets) > 0 {
+		countBefore := len(download.records)
+		if buckets, err = download.requestBuckets(ctx, connection, buckets); err != nil {
+			return nil, nil, fmt.Errorf("download directory: %w", err)
+		}
+		if len(download.records) == countBefore {
+			break
+		}
+	}
+	if len(download.records) == 0 {
+		return nil, nil, errors.New("the node has no member records yet")
+	}
+	records := slices.Collect(maps.Values(download.records))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for _, record := range records {
+		group.Go(func() error { return record.Verify(file.Parameters) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	return registry, membership.NewDirectory(records), nil
+}
+
+type directoryDownload struct {
+	registry *membership.Registry
+	records  map[identity.NodeID]*membership.Record
+}
+
+// requestBuckets adds the records of one answer and returns the buckets that remain.
+func (d *directoryDownload) requestBuckets(ctx context.Context, connection Connection, buckets []byte) ([]byte, error) {
+	request := &wire.RecordsRequest{RequestId: requestID, Buckets: buckets}
+	for id, record := range d.records {
+		if id[0] == buckets[0] && len(request.KnownFingerprints) < wire.MaxKnownFingerprints {
+			request.KnownFingerprints = append(request.KnownFingerprints, record.GetFingerprint())
+		}
+	}
+	if err := connection.Send(ctx, request); err != nil {
+		return nil, err
+	}
+	for {
+		page, err := receiveMessage[*wire.RecordsPage](ctx, connection)
+		if err != nil {
+			return nil, err
+		}
+		for _, encoded := range page.Records {
+			record, err := membership.DecodeRecord(encoded)
+			if err != nil {
+				return nil, err
+			}
+			if d.registry.HasMember(record.NodeID) && record.Supersedes(d.records[record.NodeID]) {
+				d.records[record.NodeID] = record
+			}
+		}
+		if page.IsLast {
+			return page.RemainingBuckets, nil
+		}
+	}
+}
+
+// SubmitRegistry offers registry to the node and returns nil once the node has
+// stored it. It fails if the node has a registry that supersedes it.
+func SubmitRegistry(ctx context.Context, connection Connection, file *network.File, registry *membership.Registry) error {
+	head := registry.GetHead()
+	if err := connection.Send(ctx, &wire.DirectorySummary{RegistryHead: head.Encode(), ExpectsReply: true}); err != nil {
+		return err
+	}
+	for {
+		message, err := connection.Receive(ctx)
+		if err != nil {
+			return fmt.Errorf("submit registry: %w", err)
+		}
+		switch message := message.(type) {
+		case *wire.RegistryRequest:
+			for _, page := range wire.NewRegistryPages(message.RequestId, registry.EncodeUpdate(nil), false) {
+				if err := connection.Send(ctx, page); err != nil {
+					return err
+				}
+			}
+		case *wire.DirectorySummary:
+			if bytes.Equal(message.RegistryHead, head.Encode()) {
+				return nil
+			}
+			other, err := membership.DecodeRegistryHead(message.RegistryHead)
+			if err == nil && other.Supersedes(head) && other.Verify(file.NetworkID, file.RegistryKey) == nil {
+				return fmt.Errorf("the node has a different registry of version %d, which supersedes version %d", other.Version, head.Version)
+			}
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package network
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+)
+
+// The files that belong together in the directory of a network file.
+const (
+	FileName             = "network.toml"
+	PublisherKeyFileName = "publisher.key"
+	RegistryKeyFileName  = "registry.key"
+	// RegistryFileName is the signed registry. A node starts from it if it is
+	// newer than the node's own copy.
+	RegistryFileName = "registry.bin"
+	// DirectoryFileName holds preloaded records, for test networks. A node without
+	// a stored directory starts from it and trusts it as it trusts the network file.
+	DirectoryFileName = "directory.bin"
+)
+
+// GetSiblingPath returns the path of name in the directory of the network file.
+func (f *File) GetSiblingPath(name string) string { return filepath.Join(filepath.Dir(f.Path), name) }
+
+// Save atomically writes f to f.Path.
+func (f *File) Save() error {
+	text, err := f.Encode()
+	if err != nil {
+		return err
+	}
+	return replaceFile(f.Path, text)
+}
+
+// WriteRegistry atomically writes a registry file.
+func WriteRegistry(path string, registry *membership.Registry) error {
+	return replaceFile(path, registry.EncodeUpdate(nil))
+}
+
+// ApplyRegistryUpdate is membership.ApplyRegistryUpdate with this network's ID and key.
+func (f *File) ApplyRegistryUpdate(base *membership.Registry, update []byte) (*membership.Registry, error) {
+	return membership.ApplyRegistryUpdate(f.NetworkID, f.RegistryKey, base, update)
+}
+
+// ReadRegistry reads and verifies the registry file beside the network file. It
+// returns nil if there is none.
+func (f *File) ReadRegistry() (*membership.Registry, error) {
+	return readSibling(f, RegistryFileName, func(encoded []byte) (*membership.Registry, error) { return f.ApplyRegistryUpdate(nil, encoded) })
+}
+
+// WritePreloadedRecords writes signed records beside the network file.
+func (f *File) WritePreloadedRecords(records []*membership.Record) error {
+	return replaceFile(f.GetSiblingPath(DirectoryFileName), membership.EncodeSnapshot(f.NetworkID, records))
+}
+
+// ReadPreloadedRecords returns what WritePreloadedRecords wrote, or nil.
+func (f *File) ReadPreloadedRecords() ([]*membership.Record, error) {
+	return readSibling(f, DirectoryFileName, func(encoded []byte) ([]*membership.Record, error) {
+		return membership.DecodeSnapshot(f.NetworkID, encoded)
+	})
+}
+
+func readSibling[T any](f *File, name string, decode func([]byte) (T, error)) (value T, err error) {
+	if f.Path == "" {
+		return value, nil
+	}
+	path := f.GetSiblingPath(name)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return value, nil
+	}
+	if err == nil {
+		value, err = decode(encoded)
+	}
+	if err != nil {
+		return value, fmt.Errorf("read %s: %w", path, err)
+	}
+	return value, nil
+}
+
+func replaceFile(path string, content []byte) error {
+	if err := os.WriteFile(path+".tmp", content, 0o644); err != nil {
+		return err
+	}
+	return os.Rename(path+".tmp", path)
+}

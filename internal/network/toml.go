@@ -1,0 +1,157 @@
+package network
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	formatVersion = 1
+	byteOrderMark = "\ufeff"
+)
+
+type document struct {
+	Version       int                 `toml:"version" comment:"Colonnade network file. It is public. Only the bootstrap entries may ever change."`
+	NetworkID     round.Hash          `toml:"network_id"`
+	PublisherKey  round.Hash          `toml:"publisher_key"`
+	RegistryKey   round.Hash          `toml:"registry_key"`
+	Scheme        string              `toml:"scheme"`
+	MaxBlobs      int                 `toml:"max_blobs"`
+	StripeRows    int                 `toml:"stripe_rows"`
+	RoundInterval Duration            `toml:"round_interval"`
+	Retention     Duration            `toml:"retention"`
+	StakePerGroup uint64              `toml:"stake_per_group"`
+	Bootstrap     []bootstrapDocument `toml:"bootstrap,omitempty"`
+}
+
+type bootstrapDocument struct {
+	PublicKey round.Hash `toml:"public_key"`
+	Addresses []string   `toml:"addresses"`
+}
+
+// Duration is a time.Duration whose text may also be whole days, such as "18d".
+type Duration struct{ time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) {
+	if d.Duration > 0 && d.Duration%day == 0 {
+		return fmt.Appendf(nil, "%dd", d.Duration/day), nil
+	}
+	return []byte(d.String()), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if digits, isDays := strings.CutSuffix(string(text), "d"); isDays {
+		var dayCount uint64
+		dayCount, err = strconv.ParseUint(digits, 10, 16)
+		d.Duration = time.Duration(dayCount) * day
+	} else {
+		d.Duration, err = time.ParseDuration(string(text))
+	}
+	if err != nil {
+		return fmt.Errorf("%.40q is not a duration such as \"12s\" or \"18d\"", text)
+	}
+	return nil
+}
+
+// Load reads and validates a network file.
+func Load(path string) (*File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read network file: %w", err)
+	}
+	file, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("network file %s: %w", path, err)
+	}
+	file.Path = path
+	return file, nil
+}
+
+// Parse parses and validates the text of a network file.
+func Parse(text []byte) (*File, error) {
+	var parsed document
+	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark))))
+	if err := decoder.DisallowUnknownFields().Decode(&parsed); err != nil {
+		return nil, describeDecodeError(err)
+	}
+	var zero round.Hash
+	switch {
+	case parsed.Version != formatVersion:
+		return nil, fmt.Errorf("version is %d, expected %d", parsed.Version, formatVersion)
+	case parsed.NetworkID == zero || parsed.PublisherKey == zero || parsed.RegistryKey == zero:
+		return nil, errors.New("network_id, publisher_key and registry_key are all required")
+	}
+	file := &File{RegistryKey: parsed.RegistryKey[:]}
+	file.NetworkID, file.PublisherKey = parsed.NetworkID, parsed.PublisherKey[:]
+	err := file.applySettings(Settings{
+		Scheme: parsed.Scheme, MaxRows: parsed.MaxBlobs, StripeRows: parsed.StripeRows,
+		Interval: parsed.RoundInterval.Duration, Retention: parsed.Retention.Duration, StakePerGroup: parsed.StakePerGroup,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for index, entry := range parsed.Bootstrap {
+		if entry.PublicKey == zero {
+			return nil, fmt.Errorf("bootstrap entry %d: public_key is required", index+1)
+		}
+		if err := file.SetBootstrapNode(BootstrapNode{PublicKey: entry.PublicKey[:], Addresses: entry.Addresses}); err != nil {
+			return nil, fmt.Errorf("bootstrap entry %d: %w", index+1, err)
+		}
+	}
+	return file, nil
+}
+
+func describeDecodeError(err error) error {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ := decodeError.Position()
+		return fmt.Errorf("line %d: %w", line, err)
+	}
+	return err
+}
+
+// New returns the file of a new network without bootstrap nodes.
+func New(networkID round.Hash, publisherKey, registryKey ed25519.PublicKey, settings Settings) (*File, error) {
+	file := &File{RegistryKey: registryKey}
+	file.NetworkID, file.PublisherKey = networkID, publisherKey
+	maxRows := cmp.Or(settings.MaxRows, DefaultMaxRows)
+	err := file.applySettings(Settings{
+		Scheme: cmp.Or(settings.Scheme, DefaultScheme), MaxRows: maxRows,
+		StripeRows: cmp.Or(settings.StripeRows, min(DefaultStripeRows, maxRows)),
+		Interval:   cmp.Or(settings.Interval, DefaultInterval), Retention: cmp.Or(settings.Retention, DefaultRetention),
+		StakePerGroup: cmp.Or(settings.StakePerGroup, DefaultStakePerGroup),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+// Encode is the inverse of Parse.
+func (f *File) Encode() ([]byte, error) {
+	encoded := document{
+		Version: formatVersion, NetworkID: f.NetworkID, PublisherKey: round.Hash(f.PublisherKey), RegistryKey: round.Hash(f.RegistryKey),
+		Scheme: f.Scheme, MaxBlobs: f.MaxRows, StripeRows: f.StripeRows, StakePerGroup: f.StakePerGroup,
+		RoundInterval: Duration{f.Interval}, Retention: Duration{f.GetRetention()},
+	}
+	for _, node := range f.Bootstrap {
+		encoded.Bootstrap = append(encoded.Bootstrap, bootstrapDocument{PublicKey: round.Hash(node.PublicKey), Addresses: node.Addresses})
+	}
+	return toml.Marshal(encoded)
+}
