@@ -1,0 +1,175 @@
+package netmodel
+
+import "time"
+
+const (
+	// DialTimeout is how long a handshake waits for a silent peer.
+	DialTimeout = 5 * time.Second
+	// IdleTimeout is how long a connection waits for a silent peer.
+	IdleTimeout     = 30 * time.Second
+	keepAlivePeriod = 15 * time.Second
+)
+
+// handshakeFlights are the sizes of the alternating flights of a handshake: TLS
+// with an ML-KEM key share, then libp2p's identify and stream negotiation. The
+// listener is connected after the third flight and the dialer after the fourth.
+var handshakeFlights = [...]int{2400, 2400, 1400, 1000}
+
+// handshakeFlight is the payload of a flight: its index in handshakeFlights.
+type handshakeFlight int
+
+type connectionState uint8
+
+const (
+	// stateUnknown is a listener's end before its first packet.
+	stateUnknown connectionState = iota
+	stateHandshake
+	stateOpen
+	stateClosed
+)
+
+// endpoint is one end of a connection. Only its host modifies it.
+type endpoint struct {
+	// These fields are fixed by dialConnection; the peer's host may read them.
+	host     *Host
+	peer     *endpoint
+	address  int32
+	dialedAt time.Duration
+	delay    time.Duration
+
+	state connectionState
+	// isDialed is set if the process awaits the result of a dial, and isAnnounced
+	// once it has been told of this connection.
+	isDialed, isAnnounced, isUnflushed, isInbound bool
+	timerAt, heardAt, lastArrivalAt               time.Duration
+	sender
+	receiver
+}
+
+func dialConnection(dialer, listener *Host) {
+	ends := new([2]endpoint)
+	options := &dialer.network.options
+	for index, host := range []*Host{dialer, listener} {
+		stream := &streamEntry{}
+		end := &ends[index]
+		end.host, end.peer, end.address, end.dialedAt, end.timerAt = host, &ends[1-index], host.address, dialer.now, never
+		end.sender = newSender(stream)
+		end.peer.receiver = receiver{lastDelivered: stream, ackAt: never}
+	}
+	ends[0].delay = max(options.MinDelay, options.GetDelay(dialer.Index, listener.Index))
+	ends[1].delay = max(options.MinDelay, options.GetDelay(listener.Index, dialer.Index))
+	ends[0].startHandshake()
+	ends[0].queueFlight(0)
+}
+
+func (e *endpoint) startHandshake() {
+	host := e.host
+	e.state, e.heardAt = stateHandshake, host.now
+	host.endpoints[e.peer.host] = e
+	host.Counters.HandshakeCount++
+	host.UseCPU(host.HandshakeCPU)
+	host.addTimer(host.now+DialTimeout, timer{endpoint: e, isIdle: true})
+}
+
+// acceptConnection reports whether the listener takes a new connection. Of two
+// between the same hosts, both sides keep the one that was dialed later.
+func (e *endpoint) acceptConnection() bool {
+	if existing := e.host.endpoints[e.peer.host]; existing != nil {
+		if existing.dialedAt > e.dialedAt || existing.dialedAt == e.dialedAt && e.host.Index < e.peer.host.Index {
+			return false
+		}
+		e.isDialed, existing.isDialed = existing.isDialed && existing.state == stateHandshake, false
+		existing.closeEndpoint()
+	}
+	class := e.peer.host.PeerClass
+	if limit := e.host.InboundLimits[class]; limit > 0 && e.host.inboundCounts[class] >= limit {
+		e.host.Counters.RefusedCount++
+		e.sendClose()
+		e.state = stateClosed
+		return false
+	}
+	e.isInbound = true
+	e.host.inboundCounts[class]++
+	e.startHandshake()
+	return true
+}
+
+func (e *endpoint) queueFlight(flight handshakeFlight) {
+	e.queueMessage(Message{Payload: flight, Bytes: handshakeFlights[flight]})
+}
+
+func (e *endpoint) receiveFlight(flight handshakeFlight, readyAt time.Duration) {
+	if int(flight)+1 < len(handshakeFlights) {
+		e.queueFlight(flight + 1)
+	}
+	if int(flight)+2 >= len(handshakeFlights) {
+		e.state = stateOpen
+		e.host.inbox.push(readyAt, notification{kind: notifyConnected, endpoint: e})
+	}
+}
+
+func (e *endpoint) receivePacket(received *packet) {
+	readyAt := e.host.UseCPU(e.host.PacketCPU)
+	switch {
+	case e.state == stateUnknown && (received.isClose || !e.acceptConnection()):
+	case received.isClose:
+		e.closeEndpoint()
+	case e.state == stateClosed:
+		if received.number != 0 {
+			e.sendClose()
+		}
+	default:
+		e.heardAt = e.host.now
+		if received.ack.largest != 0 {
+			e.receiveAck(&received.ack)
+		}
+		if received.number != 0 {
+			e.recordPacketNumber(received.number)
+			e.receiveData(received.data, readyAt)
+		}
+		e.sendPackets()
+	}
+}
+
+func (e *endpoint) checkIdleTimeout() {
+	silence := e.host.now - e.heardAt
+	next := keepAlivePeriod
+	switch {
+	case e.state == stateHandshake && silence >= DialTimeout, silence >= IdleTimeout:
+		e.closeEndpoint()
+		return
+	case e.state == stateHandshake:
+		next = DialTimeout
+	case silence >= keepAlivePeriod:
+		next = IdleTimeout
+		e.sendAckEliciting(byteRange{}, 0)
+		e.armTimer(never)
+	}
+	e.host.addTimer(e.heardAt+next, timer{endpoint: e, isIdle: true})
+}
+
+// sendClose sends a CONNECTION_CLOSE frame or a stateless reset.
+func (e *endpoint) sendClose() {
+	e.host.enterUplink(e, packet{isClose: true, bytes: packetOverheadBytes + ackFrameBytes})
+}
+
+func (e *endpoint) closeAndNotifyPeer() {
+	e.sendClose()
+	e.closeEndpoint()
+}
+
+func (e *endpoint) closeEndpoint() {
+	switch {
+	case e.state == stateClosed:
+		return
+	case e.state == stateOpen:
+		e.host.inbox.push(e.host.now, notification{kind: notifyDisconnected, endpoint: e})
+	case e.isDialed:
+		e.host.inbox.push(e.host.now, notification{kind: notifyDialFailed, endpoint: e})
+	}
+	if e.isInbound {
+		e.host.inboundCounts[e.peer.host.PeerClass]--
+	}
+	e.state = stateClosed
+	delete(e.host.endpoints, e.peer.host)
+}

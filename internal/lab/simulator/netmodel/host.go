@@ -1,0 +1,282 @@
+package netmodel
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// HostOptions describe a host's hardware. Link may be changed between runs.
+type HostOptions struct {
+	Link      Link
+	CoreCount int
+	// PacketCPU is the CPU time to send or receive one packet.
+	PacketCPU time.Duration
+	// HandshakeCPU is the CPU time of one side of a handshake.
+	HandshakeCPU time.Duration
+	// PeerClass is the class under which other hosts count this host's connections.
+	PeerClass PeerClass
+	// InboundLimits bounds accepted connections by the dialer's class; 0 is no bound.
+	InboundLimits [peerClassCount]int
+}
+
+// PeerClass selects one of a listener's connection limits.
+type PeerClass int
+
+// The peer classes.
+const (
+	ClassMember PeerClass = iota
+	ClassClient
+	peerClassCount
+)
+
+// Handler is the process on a host. Calls are never nested. HandleConnected and
+// HandleDisconnected alternate for each peer, with its messages in between.
+type Handler interface {
+	HandleConnected(peer *Host, roundTrip time.Duration)
+	HandleDisconnected(peer *Host)
+	HandleDialFailed(peer *Host)
+	// HandleMessage receives a message and the time at which Send queued it.
+	HandleMessage(peer *Host, message Message, queuedAt time.Duration)
+	// HandleSent reports that the last byte of a message with ReportsSent set
+	// has passed the congestion controller.
+	HandleSent(peer *Host)
+}
+
+// Message is one unit on a connection's ordered stream.
+type Message struct {
+	Payload     any
+	Bytes       int
+	ReportsSent bool
+}
+
+// Counters are a host's totals over all its processes. Bytes include all headers.
+type Counters struct {
+	SentBytes, ReceivedBytes           int64
+	UplinkDropCount, DownlinkDropCount int64
+	// RetransmissionCount counts packets declared lost or resent as a probe.
+	RetransmissionCount int64
+	HandshakeCount      int64
+	// RefusedCount counts connections refused because of InboundLimits.
+	RefusedCount int64
+	CPUTime      time.Duration
+}
+
+// Host is one machine with its access link, its cores and at most one process.
+type Host struct {
+	HostOptions
+	Index    int
+	Counters Counters
+	// Partition is the host's side of a network partition. Packets pass only
+	// between hosts with equal values. It may be changed between runs.
+	Partition int
+
+	network  *Network
+	worker   *worker
+	random   *rand.Rand
+	now      time.Duration
+	sequence uint64
+	address  int32
+
+	uplinkFreeAt, downlinkFreeAt time.Duration
+	coreFreeAt                   []time.Duration
+	arrivals                     eventHeap[packet]
+	process
+}
+
+// process is the state that Stop discards.
+type process struct {
+	handler       Handler
+	isPaused      bool
+	endpoints     map[*Host]*endpoint
+	unflushed     []*endpoint
+	inboundCounts [peerClassCount]int
+	timers        eventHeap[timer]
+	downlink      eventFIFO[packet]
+	inbox         eventFIFO[notification]
+}
+
+// timer is a callback of the process, or else a timer of a connection.
+type timer struct {
+	callback func()
+	endpoint *endpoint
+	isIdle   bool
+}
+
+type notificationKind uint8
+
+const (
+	notifyConnected notificationKind = iota
+	notifyDisconnected
+	notifyDialFailed
+	notifyMessage
+	notifySent
+)
+
+type notification struct {
+	kind     notificationKind
+	endpoint *endpoint
+	entry    *streamEntry
+}
+
+// Now returns the host's current virtual time.
+func (h *Host) Now() time.Duration { return h.now }
+
+// Start starts a process on a stopped host.
+func (h *Host) Start(handler Handler) {
+	h.process = process{handler: handler, endpoints: map[*Host]*endpoint{}}
+}
+
+// Stop ends the process silently and cancels its timers. A later process
+// answers packets of the old connections with stateless resets.
+func (h *Host) Stop() {
+	for _, endpoint := range h.endpoints {
+		endpoint.state = stateClosed
+	}
+	h.process = process{}
+	clear(h.coreFreeAt)
+}
+
+// CloseConnections closes every connection, as a process does when it shuts down.
+func (h *Host) CloseConnections() {
+	byPeerIndex := func(a, b *endpoint) int { return a.peer.host.Index - b.peer.host.Index }
+	for _, endpoint := range slices.SortedFunc(maps.Values(h.endpoints), byPeerIndex) {
+		endpoint.closeAndNotifyPeer()
+	}
+}
+
+// SetPaused freezes or resumes the process. While it is frozen, packets collect
+// in the socket buffer and its timers wait.
+func (h *Host) SetPaused(isPaused bool) { h.isPaused = isPaused }
+
+// ChangeAddress makes every packet of the existing connections undeliverable.
+func (h *Host) ChangeAddress() { h.address++ }
+
+// CountConnections returns the number of connections, handshakes included.
+func (h *Host) CountConnections() int { return len(h.endpoints) }
+
+// After calls callback once delay has passed, unless the process stops first.
+func (h *Host) After(delay time.Duration, callback func()) {
+	h.addTimer(h.now+max(0, delay), timer{callback: callback})
+}
+
+// UseCPU occupies the first core to become free for cost, and returns the time
+// at which that work ends.
+func (h *Host) UseCPU(cost time.Duration) time.Duration {
+	core := &h.coreFreeAt[0]
+	for index := 1; index < len(h.coreFreeAt) && *core > h.now; index++ {
+		if h.coreFreeAt[index] < *core {
+			core = &h.coreFreeAt[index]
+		}
+	}
+	*core = max(*core, h.now) + cost
+	h.Counters.CPUTime += cost
+	return *core
+}
+
+// Dial connects to peer. HandleConnected or HandleDialFailed follows, unless
+// HandleConnected was already called.
+func (h *Host) Dial(peer *Host) {
+	if h.endpoints[peer] == nil {
+		dialConnection(h, peer)
+	}
+	h.endpoints[peer].isDialed = true
+}
+
+// Send queues message, or drops it if peer is not connected.
+func (h *Host) Send(peer *Host, message Message) {
+	if endpoint := h.endpoints[peer]; endpoint != nil && endpoint.isAnnounced {
+		endpoint.queueMessage(message)
+	}
+}
+
+// Disconnect closes the connection to peer. What the congestion controller
+// cannot send at once is discarded.
+func (h *Host) Disconnect(peer *Host) {
+	if endpoint := h.endpoints[peer]; endpoint != nil && endpoint.isAnnounced {
+		endpoint.sendPackets()
+		endpoint.closeAndNotifyPeer()
+	}
+}
+
+func (h *Host) allocateOrder() uint64 {
+	h.sequence++
+	return h.sequence<<20 | uint64(h.Index)
+}
+
+func (h *Host) addTimer(at time.Duration, value timer) {
+	h.timers.push(timed[timer]{at: at, order: h.allocateOrder(), value: value})
+}
+
+func (h *Host) getNextTime() time.Duration {
+	if h.isPaused {
+		return h.arrivals.getNextTime()
+	}
+	return max(h.now, min(h.arrivals.getNextTime(), h.downlink.getNextTime(), h.inbox.getNextTime(), h.timers.getNextTime()))
+}
+
+// runEvents runs the events due before end and returns the time of the next.
+func (h *Host) runEvents(end time.Duration) time.Duration {
+	for {
+		next := h.getNextTime()
+		if next >= end {
+			return next
+		}
+		h.now = next
+		h.worker.eventCount++
+		switch {
+		case h.arrivals.getNextTime() <= next:
+			h.enterDownlink(h.arrivals.pop())
+		case h.downlink.getNextTime() <= next:
+			received := h.downlink.pop()
+			received.receiver.receivePacket(&received)
+		case h.inbox.getNextTime() <= next:
+			h.deliverNotification(h.inbox.pop())
+		default:
+			h.runTimer(h.timers.pop())
+		}
+		h.flushEndpoints()
+	}
+}
+
+func (h *Host) runTimer(expired timer) {
+	switch {
+	case expired.callback != nil:
+		expired.callback()
+	case expired.endpoint.state == stateClosed:
+	case expired.isIdle:
+		expired.endpoint.checkIdleTimeout()
+	default:
+		expired.endpoint.handleTimer()
+	}
+}
+
+func (h *Host) deliverNotification(n notification) {
+	peer := n.endpoint.peer.host
+	switch n.kind {
+	case notifyConnected:
+		n.endpoint.isAnnounced = true
+		h.handler.HandleConnected(peer, n.endpoint.roundTrip.smoothed)
+	case notifyDisconnected:
+		h.handler.HandleDisconnected(peer)
+	case notifyDialFailed:
+		h.handler.HandleDialFailed(peer)
+	case notifyMessage:
+		message := n.entry.Message
+		n.entry.Payload = nil
+		h.handler.HandleMessage(peer, message, n.entry.queuedAt)
+	case notifySent:
+		h.handler.HandleSent(peer)
+	}
+}
+
+// flushEndpoints sends what the last event queued, so that its messages to one
+// peer share packets.
+func (h *Host) flushEndpoints() {
+	for _, endpoint := range h.unflushed {
+		endpoint.isUnflushed = false
+		endpoint.sendPackets()
+	}
+	h.unflushed = h.unflushed[:0]
+}
