@@ -1,0 +1,108 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// ErrVerdictRefused reports a verdict whose custody columns are not stored or
+// whose round has several variants. Commit still writes everything else.
+var ErrVerdictRefused = errors.New("verdict refused")
+
+var stateKeyPattern = regexp.MustCompile(`^[a-z0-9-]{1,128}$`)
+
+// CheckStateKey returns an error unless key is valid for Store.WriteState.
+func CheckStateKey(key string) error {
+	if !stateKeyPattern.MatchString(key) {
+		return fmt.Errorf("state key %q is not 1 to 128 lower-case letters, digits and hyphens", key)
+	}
+	return nil
+}
+
+// CheckBatches returns an error unless every batch has a header and only whole
+// columns of that header.
+func CheckBatches(batches []Batch) error {
+	for index, batch := range batches {
+		if batch.Header == nil {
+			return fmt.Errorf("batches[%d] has no header", index)
+		}
+		if uint(batch.PinnedGroupCount) > round.ColumnCount {
+			return fmt.Errorf("batches[%d]: PinnedGroupCount %d is outside [0, %d]", index, batch.PinnedGroupCount, round.ColumnCount)
+		}
+		for _, chunks := range batch.Columns {
+			if err := commitment.CheckColumn(batch.Header, chunks); err != nil {
+				return fmt.Errorf("batches[%d]: %w", index, err)
+			}
+		}
+	}
+	return nil
+}
+
+// Plan is what a Store must write for one batch.
+type Plan struct {
+	// IsSkipped is true for a pruned round and for a variant beyond MaxVariants.
+	IsSkipped bool
+	// VariantIndex is the index of the batch's variant in its round. For a new
+	// variant it is the number of stored variants.
+	VariantIndex int
+	// Variant describes the variant after the write.
+	Variant Variant
+	// Columns holds the columns that are not yet stored, in ascending order.
+	Columns [][]commitment.VerifiedChunk
+	// Verdict is the verdict to write, or nil.
+	Verdict *Verdict
+}
+
+// PlanBatch applies the rules of Store.Commit to a batch that passed
+// CheckBatches, given the stored variants of its round and the oldest round
+// that is not pruned. The plan is valid even with an error, which then matches
+// ErrVerdictRefused.
+func PlanBatch(batch Batch, stored []Variant, oldest round.Number) (Plan, error) {
+	header := batch.Header
+	plan := Plan{VariantIndex: slices.IndexFunc(stored, func(v Variant) bool { return v.Hash == header.Hash })}
+	variantCount := len(stored)
+	if plan.VariantIndex >= 0 {
+		plan.Variant = stored[plan.VariantIndex]
+	} else {
+		plan.VariantIndex, variantCount = variantCount, variantCount+1
+		plan.Variant = Variant{Hash: header.Hash, ReleasedAt: header.ReleasedAt, RowCount: header.RowCount(), PinnedGroupCount: batch.PinnedGroupCount}
+		if header.RowCount() == 0 {
+			plan.Variant.Columns = round.AllColumns()
+		}
+	}
+	plan.IsSkipped = header.Number < oldest || plan.VariantIndex >= MaxVariants
+	if !plan.IsSkipped {
+		plan.addColumns(batch.Columns)
+	}
+	if batch.Verdict == nil || plan.Variant.IsAccepted {
+		return plan, nil
+	}
+	missing := batch.Verdict.CustodyColumns.Subtract(plan.Variant.Columns)
+	switch {
+	case variantCount > 1:
+		return plan, fmt.Errorf("%w: round %d has %d variants", ErrVerdictRefused, header.Number, variantCount)
+	case plan.IsSkipped:
+		return plan, fmt.Errorf("%w: round %d is pruned", ErrVerdictRefused, header.Number)
+	case !missing.IsEmpty():
+		return plan, fmt.Errorf("%w: round %d lacks custody columns %v", ErrVerdictRefused, header.Number, missing.List())
+	}
+	plan.Verdict, plan.Variant.IsAccepted = batch.Verdict, true
+	return plan, nil
+}
+
+func (p *Plan) addColumns(columns [][]commitment.VerifiedChunk) {
+	for _, chunks := range columns {
+		if len(chunks) > 0 && !p.Variant.Columns.Has(getColumnIndex(chunks)) {
+			p.Variant.Columns.Add(getColumnIndex(chunks))
+			p.Columns = append(p.Columns, chunks)
+		}
+	}
+	slices.SortFunc(p.Columns, func(a, b []commitment.VerifiedChunk) int { return getColumnIndex(a) - getColumnIndex(b) })
+}
+
+func getColumnIndex(chunks []commitment.VerifiedChunk) int { return chunks[0].Chunk().Column }

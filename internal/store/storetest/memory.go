@@ -1,0 +1,257 @@
+// Package storetest provides an in-memory store and test rounds for component
+// tests and the simulator.
+package storetest
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+const defaultFreeBytes = 1 << 50
+
+// Memory is a store.Store that retains headers and chunks without copying
+// their data. Every successful write counts as durable.
+type Memory struct {
+	mutex          sync.Mutex
+	oldest, newest round.Number
+	variants       map[round.Number][]store.Variant
+	contents       map[round.ID]*content
+	states         map[string][]byte
+	usedBytes      int64
+	freeBytes      int64
+	writeErr       error
+}
+
+type content struct {
+	header  *round.Header
+	verdict *store.Verdict
+	columns [][]commitment.VerifiedChunk
+	damaged round.ColumnSet
+}
+
+// NewMemory returns an empty store.
+func NewMemory() *Memory {
+	return &Memory{
+		oldest:    1,
+		variants:  map[round.Number][]store.Variant{},
+		contents:  map[round.ID]*content{},
+		states:    map[string][]byte{},
+		freeBytes: defaultFreeBytes,
+	}
+}
+
+// SetWriteError makes Commit and WriteState fail with err; nil ends the fault.
+func (m *Memory) SetWriteError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeErr = err
+}
+
+// SetFreeBytes sets the free space that GetUsage reports.
+func (m *Memory) SetFreeBytes(freeBytes int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.freeBytes = freeBytes
+}
+
+// DamageColumn makes the next read of a stored column return store.ErrDamaged.
+// As on a disk, the column stays listed until that read.
+func (m *Memory) DamageColumn(id round.ID, column int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if stored := m.contents[id]; stored != nil && stored.findColumn(column) >= 0 {
+		stored.damaged.Add(column)
+	}
+}
+
+// GetBounds implements store.Store.
+func (m *Memory) GetBounds() (oldest, newest round.Number) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.newest < m.oldest {
+		return m.oldest, 0
+	}
+	return m.oldest, m.newest
+}
+
+// ListRounds implements store.Store.
+func (m *Memory) ListRounds(first, last round.Number) ([]store.Round, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var rounds []store.Round
+	for _, number := range m.listNumbers(first, last) {
+		rounds = append(rounds, store.Round{Number: number, Variants: slices.Clone(m.variants[number])})
+	}
+	return rounds, nil
+}
+
+// listNumbers returns the stored rounds in [first, last], ascending, in time
+// proportional to the range or to the store, whichever is smaller.
+func (m *Memory) listNumbers(first, last round.Number) []round.Number {
+	first, last = max(first, m.oldest), min(last, m.newest)
+	if first > last {
+		return nil
+	}
+	var numbers []round.Number
+	if last-first >= uint64(len(m.variants)) {
+		numbers = slices.Sorted(maps.Keys(m.variants))
+	} else {
+		for offset := range last - first + 1 {
+			numbers = append(numbers, first+offset)
+		}
+	}
+	return slices.DeleteFunc(numbers, func(n round.Number) bool { return n < first || n > last || m.variants[n] == nil })
+}
+
+// ReadHeader implements store.Store.
+func (m *Memory) ReadHeader(id round.ID) (*round.Header, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if stored := m.contents[id]; stored != nil {
+		return stored.header, nil
+	}
+	return nil, fmt.Errorf("header of round %d: %w", id.Number, store.ErrNotFound)
+}
+
+// ReadColumn implements store.Store.
+func (m *Memory) ReadColumn(id round.ID, column int) (commitment.VerifiedChunk, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	stored := m.contents[id]
+	if stored != nil && stored.header.RowCount() == 0 && round.AllColumns().Has(column) {
+		return commitment.NewEmptyColumn(id, column), nil
+	}
+	if stored == nil || stored.findColumn(column) < 0 {
+		return commitment.VerifiedChunk{}, fmt.Errorf("column %d of round %d: %w", column, id.Number, store.ErrNotFound)
+	}
+	index := stored.findColumn(column)
+	if !stored.damaged.Has(column) {
+		return commitment.JoinColumn(stored.columns[index]), nil
+	}
+	m.usedBytes -= countBytes(stored.columns[index : index+1])
+	stored.columns = slices.Delete(stored.columns, index, index+1)
+	stored.damaged.Remove(column)
+	variants := m.variants[id.Number]
+	variants[slices.IndexFunc(variants, func(v store.Variant) bool { return v.Hash == id.Hash })].Columns.Remove(column)
+	return commitment.VerifiedChunk{}, fmt.Errorf("column %d of round %d: %w", column, id.Number, store.ErrDamaged)
+}
+
+// ReadVerdict implements store.Store.
+func (m *Memory) ReadVerdict(id round.ID) (store.Verdict, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if stored := m.contents[id]; stored != nil && stored.verdict != nil {
+		return *stored.verdict, nil
+	}
+	return store.Verdict{}, fmt.Errorf("verdict of round %d: %w", id.Number, store.ErrNotFound)
+}
+
+// Commit implements store.Store.
+func (m *Memory) Commit(batches ...store.Batch) error {
+	if err := store.CheckBatches(batches); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.writeErr != nil {
+		return m.writeErr
+	}
+	var refusals error
+	for _, batch := range batches {
+		plan, err := store.PlanBatch(batch, m.variants[batch.Header.Number], m.oldest)
+		refusals = errors.Join(refusals, err)
+		if !plan.IsSkipped {
+			m.applyPlan(batch.Header, plan)
+		}
+	}
+	return refusals
+}
+
+func (m *Memory) applyPlan(header *round.Header, plan store.Plan) {
+	if plan.VariantIndex == len(m.variants[header.Number]) {
+		m.variants[header.Number] = append(m.variants[header.Number], store.Variant{})
+		m.contents[header.ID] = &content{header: header}
+		m.newest = max(m.newest, header.Number)
+	}
+	m.variants[header.Number][plan.VariantIndex] = plan.Variant
+	stored := m.contents[header.ID]
+	for _, chunks := range plan.Columns {
+		stored.columns = append(stored.columns, slices.Clone(chunks))
+	}
+	m.usedBytes += countBytes(plan.Columns)
+	if plan.Verdict != nil {
+		stored.verdict = new(*plan.Verdict)
+	}
+}
+
+// PruneBefore implements store.Store.
+func (m *Memory) PruneBefore(number round.Number) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if number <= m.oldest {
+		return nil
+	}
+	for _, pruned := range m.listNumbers(m.oldest, number-1) {
+		for _, variant := range m.variants[pruned] {
+			id := round.ID{Number: pruned, Hash: variant.Hash}
+			m.usedBytes -= countBytes(m.contents[id].columns)
+			delete(m.contents, id)
+		}
+		delete(m.variants, pruned)
+	}
+	m.oldest = number
+	return nil
+}
+
+// ReadState implements store.Store.
+func (m *Memory) ReadState(key string) ([]byte, error) {
+	if err := store.CheckStateKey(key); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if value, isStored := m.states[key]; isStored {
+		return slices.Clone(value), nil
+	}
+	return nil, fmt.Errorf("state %q: %w", key, store.ErrNotFound)
+}
+
+// WriteState implements store.Store.
+func (m *Memory) WriteState(key string, value []byte) error {
+	if err := store.CheckStateKey(key); err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.writeErr == nil {
+		m.states[key] = slices.Clone(value)
+	}
+	return m.writeErr
+}
+
+// GetUsage implements store.Store. It counts column data only.
+func (m *Memory) GetUsage() (usedBytes, freeBytes int64, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.usedBytes, m.freeBytes, nil
+}
+
+func (c *content) findColumn(column int) int {
+	return slices.IndexFunc(c.columns, func(chunks []commitment.VerifiedChunk) bool { return chunks[0].Chunk().Column == column })
+}
+
+func countBytes(columns [][]commitment.VerifiedChunk) (byteCount int64) {
+	for _, chunks := range columns {
+		for _, chunk := range chunks {
+			byteCount += int64(len(chunk.Chunk().Data))
+		}
+	}
+	return byteCount
+}
