@@ -12,10 +12,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/multiformats/go-multiaddr"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -33,8 +33,8 @@ const (
 // directory. Each key is also a flag and an environment variable: see AddFlags.
 type Config struct {
 	NetworkFile          string      `toml:"network_file" comment:"Path of the network file."`
-	ListenAddresses      []string    `toml:"listen_addresses" comment:"QUIC multiaddresses to listen on."`
-	AnnounceAddresses    []string    `toml:"announce_addresses" comment:"Multiaddresses that peers dial. Empty: detect them."`
+	ListenAddress        string      `toml:"listen_address" comment:"IP:PORT of the UDP socket for peers."`
+	AnnounceAddresses    []string    `toml:"announce_addresses" comment:"IP:PORT addresses that peers dial. Empty: detect them."`
 	IsPortMappingEnabled bool        `toml:"port_mapping" comment:"Ask the router for a port mapping by UPnP or NAT-PMP."`
 	UplinkMbit           float64     `toml:"uplink_mbit" comment:"Upload rate of the link in Mbit/s."`
 	DownlinkMbit         float64     `toml:"downlink_mbit" comment:"Download rate of the link in Mbit/s."`
@@ -52,14 +52,14 @@ type Config struct {
 // DefaultConfig returns the configuration of a member on a home link.
 func DefaultConfig() Config {
 	return Config{
-		NetworkFile:     "network.toml",
-		ListenAddresses: []string{"/ip4/0.0.0.0/udp/7594/quic-v1"},
-		UplinkMbit:      25,
-		DownlinkMbit:    25,
-		APIAddress:      "127.0.0.1:7595",
-		TokenFile:       "api-token",
-		LogLevel:        "info",
-		LogFormat:       "text",
+		NetworkFile:   "network.toml",
+		ListenAddress: "0.0.0.0:7594",
+		UplinkMbit:    25,
+		DownlinkMbit:  25,
+		APIAddress:    "127.0.0.1:7595",
+		TokenFile:     "api-token",
+		LogLevel:      "info",
+		LogFormat:     "text",
 	}
 }
 
@@ -130,7 +130,7 @@ func (e *invalidValueError) Error() string {
 
 // Validate returns an error that names the first key with an invalid value.
 func (c Config) Validate() error {
-	const expectedAddresses = "multiaddresses such as /ip4/0.0.0.0/udp/7594/quic-v1"
+	const expectedAddresses = "IP:PORT or /ip4/IP/udp/PORT/quic-v1"
 	expectedRate := fmt.Sprintf("%g to %.0f", minLinkMbit, maxLinkMbit)
 	_, _, apiAddressError := net.SplitHostPort(c.APIAddress)
 	designs := []core.Design{"", core.DesignGossipsub, core.DesignPull, core.DesignForest}
@@ -139,8 +139,8 @@ func (c Config) Validate() error {
 		invalidValueError
 	}{
 		{c.NetworkFile != "", invalidValueError{"network_file", c.NetworkFile, "a path"}},
-		{len(c.ListenAddresses) > 0 && areMultiaddresses(c.ListenAddresses), invalidValueError{"listen_addresses", c.ListenAddresses, expectedAddresses}},
-		{areMultiaddresses(c.AnnounceAddresses), invalidValueError{"announce_addresses", c.AnnounceAddresses, expectedAddresses}},
+		{!isInvalidAddress(c.ListenAddress), invalidValueError{"listen_address", c.ListenAddress, expectedAddresses}},
+		{!slices.ContainsFunc(c.AnnounceAddresses, isInvalidAddress), invalidValueError{"announce_addresses", c.AnnounceAddresses, expectedAddresses}},
 		{c.UplinkMbit >= minLinkMbit && c.UplinkMbit <= maxLinkMbit, invalidValueError{"uplink_mbit", c.UplinkMbit, expectedRate}},
 		{c.DownlinkMbit >= minLinkMbit && c.DownlinkMbit <= maxLinkMbit, invalidValueError{"downlink_mbit", c.DownlinkMbit, expectedRate}},
 		{c.GroupCount == 0 || c.GroupCount >= custody.MinGroupCount && c.GroupCount <= round.ColumnCount, invalidValueError{"group_count", c.GroupCount, "0, or 8 to 128"}},
@@ -158,11 +158,9 @@ func (c Config) Validate() error {
 	return nil
 }
 
-func areMultiaddresses(addresses []string) bool {
-	return !slices.ContainsFunc(addresses, func(address string) bool {
-		_, err := multiaddr.NewMultiaddr(address)
-		return err != nil
-	})
+func isInvalidAddress(address string) bool {
+	_, _, err := net.SplitHostPort(address)
+	return err != nil && network.ValidateAddress(address) != nil
 }
 
 // ResolvePath returns the location of a path that a Config holds.

@@ -27,13 +27,13 @@ func TestConfigRoundTrip(t *testing.T) {
 
 func TestConfigErrorsNameTheLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"uplink_mbit = 5\n\nuplink = 3":           `line 3: unknown key "uplink"`,
-		"# group_count = 9\ngroup_count = 129":    `line 2: group_count is "129", expected 0, or 8 to 128`,
-		"\ngroup_count = 'many'":                  "line 2: ",
-		"\n\n\nlog_level = ":                      "line 4: ",
-		"uplink_mbit = nan":                       "line 1: uplink_mbit",
-		"\nlisten_addresses = ['127.0.0.1:7594']": "line 2: listen_addresses",
-		"dissemination = 'flood'":                 "line 1: dissemination",
+		"uplink_mbit = 5\n\nuplink = 3":        `line 3: unknown key "uplink"`,
+		"# group_count = 9\ngroup_count = 129": `line 2: group_count is "129", expected 0, or 8 to 128`,
+		"\ngroup_count = 'many'":               "line 2: ",
+		"\n\n\nlog_level = ":                   "line 4: ",
+		"uplink_mbit = nan":                    "line 1: uplink_mbit",
+		"\nlisten_address = '7594'":            "line 2: listen_address",
+		"dissemination = 'flood'":              "line 1: dissemination",
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(directory, ConfigFileName), []byte(text), 0o600))
@@ -76,7 +76,7 @@ func TestOverrideErrorsNameTheSource(t *testing.T) {
 }
 
 func FuzzParseConfig(f *testing.F) {
-	f.Add("group_count = 16\nlisten_addresses = ['/ip4/127.0.0.1/udp/0/quic-v1']")
+	f.Add("group_count = 16\nannounce_addresses = ['/ip4/127.0.0.1/udp/0/quic-v1']")
 	f.Add("[table]\nkey = 1")
 	f.Fuzz(func(t *testing.T, text string) {
 		if config, err := parseConfig([]byte(text)); err == nil {

@@ -1,0 +1,133 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+const (
+	// inboxCapacity bounds the injected events and calls that wait for the loop.
+	// Senders block beyond it.
+	inboxCapacity = 64
+	// completionCapacity lets a worker start its next job without waiting for the loop.
+	completionCapacity = 64
+)
+
+// ErrStopped reports a call to a node whose event loop has ended.
+var ErrStopped = errors.New("node is stopped")
+
+// loopCall is an inbox entry that the loop runs instead of passing it to the machine.
+type loopCall func()
+
+// eventSource is the transport's queue of events, which it bounds itself.
+type eventSource interface {
+	Ready() <-chan struct{}
+	NextEvent() core.Event
+}
+
+// eventLoop feeds a machine with events and performs its actions.
+type eventLoop struct {
+	stepper     protocol.Stepper
+	getWallTime func() time.Time
+	// perform must not block.
+	perform     func(core.Action)
+	observeStep func(time.Duration)
+
+	origin      time.Time
+	inbox       chan core.Event
+	completions chan core.JobFinished
+	stopped     chan struct{}
+}
+
+func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perform func(core.Action), observeStep func(time.Duration)) *eventLoop {
+	return &eventLoop{
+		stepper: stepper, getWallTime: getWallTime, perform: perform, observeStep: observeStep, origin: time.Now(),
+		inbox: make(chan core.Event, inboxCapacity), completions: make(chan core.JobFinished, completionCapacity),
+		stopped: make(chan struct{}),
+	}
+}
+
+// run steps the machine until ctx ends. Finished jobs overtake other events, so a
+// verified chunk is forwarded without waiting behind a burst of messages.
+func (l *eventLoop) run(ctx context.Context, source eventSource) {
+	defer close(l.stopped)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	armedDeadline := time.Duration(-1)
+	for event := core.Event(core.Started{}); ctx.Err() == nil; {
+		if event != nil {
+			l.handleEvent(event)
+		}
+		if deadline, ok := l.stepper.GetDeadline(); ok && deadline != armedDeadline {
+			armedDeadline = deadline
+			timer.Reset(deadline - time.Since(l.origin))
+		}
+		select {
+		case event = <-l.completions:
+			continue
+		default:
+		}
+		select {
+		case event = <-l.completions:
+		case event = <-l.inbox:
+		case <-source.Ready():
+			event = source.NextEvent()
+		case <-timer.C:
+			event, armedDeadline = core.TimerExpired{}, -1
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (l *eventLoop) handleEvent(event core.Event) {
+	now := time.Since(l.origin)
+	call, isCall := event.(loopCall)
+	if isCall {
+		event = core.TimerExpired{} // The call must see the current time.
+	}
+	for _, action := range l.stepper.Step(core.Clock{Now: now, Wall: l.getWallTime()}, event) {
+		l.perform(action)
+	}
+	if isCall {
+		call()
+	}
+	l.observeStep(time.Since(l.origin) - now)
+}
+
+// post queues event, and blocks while the inbox is full.
+func (l *eventLoop) post(ctx context.Context, event core.Event) error {
+	select {
+	case l.inbox <- event:
+		return nil
+	case <-l.stopped:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// call runs function on the loop, after the events posted earlier. function
+// does not run after call has returned.
+func (l *eventLoop) call(ctx context.Context, function func()) error {
+	done := make(chan struct{})
+	if err := l.post(ctx, loopCall(func() { function(); close(done) })); err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-l.stopped:
+		return ErrStopped
+	}
+}
+
+func (l *eventLoop) reportJobFinished(id uint64) {
+	select {
+	case l.completions <- core.JobFinished{ID: id}:
+	case <-l.stopped:
+	}
+}

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+type componentFunc func(core.Event)
+
+func (f componentFunc) HandleEvent(event core.Event) { f(event) }
+
+type idleSource struct{}
+
+func (idleSource) Ready() <-chan struct{} { return nil }
+func (idleSource) NextEvent() core.Event  { return nil }
+
+func newTestLoop(handleEvent func(*core.Context, core.Event), perform func(core.Action)) *eventLoop {
+	machine := core.NewContext(&core.Config{}, core.InitialState{})
+	machine.AddComponents(componentFunc(func(event core.Event) { handleEvent(machine, event) }))
+	return newEventLoop(machine, time.Now, perform, func(time.Duration) {})
+}
+
+func TestLoopFiresTimersAtTheirDeadlines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var firedAt []time.Duration
+		loop := newTestLoop(func(machine *core.Context, event core.Event) {
+			if delay, ok := event.(time.Duration); ok {
+				machine.After(delay, func() { firedAt = append(firedAt, machine.Now) })
+			}
+		}, nil)
+		go loop.run(t.Context(), idleSource{})
+		for _, delay := range []time.Duration{time.Second, time.Microsecond, time.Minute} {
+			require.NoError(t, loop.post(t.Context(), delay))
+		}
+		time.Sleep(time.Hour)
+		require.NoError(t, loop.call(t.Context(), func() {}))
+		require.Equal(t, []time.Duration{time.Microsecond, time.Second, time.Minute}, firedAt)
+	})
+}
+
+func TestFinishedJobOvertakesInbox(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var order []core.Event
+		var loop *eventLoop
+		loop = newTestLoop(func(machine *core.Context, event core.Event) {
+			order = append(order, event)
+			if event == (core.Started{}) {
+				machine.StartJob(&core.VerifyJob{}, func() { order = append(order, "job") })
+			}
+		}, func(action core.Action) { loop.reportJobFinished(action.(core.RunJob).ID) })
+		require.NoError(t, loop.post(t.Context(), "message"))
+		go loop.run(t.Context(), idleSource{})
+		require.NoError(t, loop.call(t.Context(), func() {}))
+		require.Equal(t, []core.Event{core.Started{}, "job", "message"}, order)
+	})
+}
+
+func TestStoppedLoopReleasesCallers(t *testing.T) {
+	loop := newTestLoop(func(*core.Context, core.Event) {}, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	loop.run(ctx, idleSource{})
+	for range 2 * inboxCapacity {
+		require.ErrorIs(t, loop.call(t.Context(), func() { t.Error("call ran on a stopped loop") }), ErrStopped)
+		loop.reportJobFinished(1)
+	}
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"sync"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+// jobPool starts jobs in submission order on at most workerLimit goroutines,
+// which exist only while there is work. The machine's components bound how many
+// jobs they have outstanding, so submit never has to block or refuse.
+type jobPool struct {
+	workerLimit int
+	run         func(core.RunJob)
+
+	mutex       sync.Mutex
+	pending     []core.RunJob
+	workerCount int
+	workers     sync.WaitGroup
+}
+
+func (p *jobPool) submit(job core.RunJob) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pending = append(p.pending, job)
+	if p.workerCount < p.workerLimit {
+		p.workerCount++
+		p.workers.Go(p.runJobs)
+	}
+}
+
+func (p *jobPool) runJobs() {
+	for job, ok := p.takeJob(); ok; job, ok = p.takeJob() {
+		p.run(job)
+	}
+}
+
+// takeJob returns the oldest pending job, or retires the calling worker.
+func (p *jobPool) takeJob() (job core.RunJob, ok bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.pending) == 0 {
+		p.workerCount--
+		return job, false
+	}
+	job, p.pending[0] = p.pending[0], core.RunJob{}
+	p.pending = p.pending[1:]
+	return job, true
+}
+
+func (p *jobPool) countPending() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.pending)
+}
+
+// stop drops the pending jobs and waits for the running ones. No submit may follow.
+func (p *jobPool) stop() {
+	p.mutex.Lock()
+	p.pending = nil
+	p.mutex.Unlock()
+	p.workers.Wait()
+}
