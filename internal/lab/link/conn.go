@@ -1,0 +1,173 @@
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	pool "github.com/libp2p/go-buffer-pool"
+	"github.com/quic-go/quic-go"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	socketBufferBytes = 8 << 20
+	// udpSegmentOption is Linux's UDP_SEGMENT.
+	udpSegmentOption = 103
+)
+
+// Conn is a UDP socket behind an emulated link. It is safe for concurrent use.
+// It implements the optional interfaces by which quic-go writes and reads bursts.
+type Conn struct {
+	socket    *net.UDPConn
+	rawSocket syscall.RawConn
+	epoch     time.Time
+
+	// mutex guards the fields below. It is never held while waiting.
+	mutex            sync.Mutex
+	profile          Profile
+	uplink, downlink shaper
+	sendErrorCount   uint64
+	readDeadline     time.Time
+
+	receiver receiver
+}
+
+var _ quic.OOBCapablePacketConn = (*Conn)(nil)
+
+// Listen binds a socket to address. seed seeds loss and jitter.
+func Listen(address *net.UDPAddr, profile Profile, seed uint64) (*Conn, error) {
+	socket, err := net.ListenUDP("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	c := &Conn{socket: socket, epoch: time.Now(), profile: profile}
+	c.uplink.random, c.downlink.random = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
+	if err := c.configureSocket(); err != nil {
+		return nil, errors.Join(fmt.Errorf("configure socket %s: %w", address, err), socket.Close())
+	}
+	return c, nil
+}
+
+// configureSocket enables arrival timestamps, so that a process that is
+// scheduled late does not shift its packets or queue them as one burst.
+func (c *Conn) configureSocket() (err error) {
+	if c.rawSocket, err = c.socket.SyscallConn(); err != nil {
+		return err
+	}
+	var optionError error
+	err = c.rawSocket.Control(func(fd uintptr) {
+		optionError = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
+	})
+	return errors.Join(err, optionError, c.SetReadBuffer(socketBufferBytes), c.SetWriteBuffer(socketBufferBytes))
+}
+
+// UpdateProfile changes the link. update must not call the Conn.
+func (c *Conn) UpdateProfile(update func(*Profile)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	update(&c.profile)
+}
+
+// GetCounters returns the link's counters.
+func (c *Conn) GetCounters() Counters {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return Counters{Uplink: c.uplink.counters, Downlink: c.downlink.counters, SendErrorCount: c.sendErrorCount}
+}
+
+// WriteTo implements net.PacketConn. Like a router, it reports no drop.
+func (c *Conn) WriteTo(payload []byte, address net.Addr) (int, error) {
+	udpAddress, isUDP := address.(*net.UDPAddr)
+	if !isUDP {
+		return 0, fmt.Errorf("address %s is a %T, expected *net.UDPAddr", address, address)
+	}
+	writtenBytes, _, err := c.WriteMsgUDP(payload, nil, udpAddress)
+	return writtenBytes, err
+}
+
+// WriteMsgUDP sends one packet, or several if control holds a UDP_SEGMENT size.
+func (c *Conn) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (payloadBytes, controlBytes int, err error) {
+	segmentBytes := max(1, len(payload))
+	if data := findControlMessage(control, unix.IPPROTO_UDP, udpSegmentOption); len(data) >= 2 {
+		segmentBytes = max(1, int(binary.NativeEndian.Uint16(data)))
+	}
+	buffer := pool.Get(headerBytes + len(payload) + packetPrefixBytes*(len(payload)/segmentBytes+1))
+	defer pool.Put(buffer)
+	if datagram := c.shapeUplink(buffer[:0], payload, segmentBytes); len(datagram) > headerBytes {
+		if _, err = c.socket.WriteToUDP(datagram, address); errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, 0, err
+		} else if err != nil {
+			c.mutex.Lock()
+			c.sendErrorCount++
+			c.mutex.Unlock()
+		}
+	}
+	return len(payload), len(control), nil
+}
+
+func (c *Conn) shapeUplink(datagram, payload []byte, segmentBytes int) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := time.Since(c.epoch)
+	datagram = appendHeader(datagram, datagramHeader{position: c.profile.Position, partition: c.profile.Partition})
+	for segment := range slices.Chunk(payload, segmentBytes) {
+		if exitAt, isAdmitted := c.uplink.admitPacket(&c.profile, c.profile.UplinkBitsPerSecond, now, len(segment)); isAdmitted {
+			datagram = appendPacket(datagram, exitAt-now, segment)
+		}
+	}
+	return datagram
+}
+
+func findControlMessage(control []byte, level, messageType int32) []byte {
+	for len(control) >= unix.CmsgLen(0) {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		if err != nil {
+			break
+		}
+		if header.Level == level && header.Type == messageType {
+			return data
+		}
+		control = rest
+	}
+	return nil
+}
+
+// SetReadDeadline implements net.PacketConn.
+func (c *Conn) SetReadDeadline(deadline time.Time) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.readDeadline = deadline
+	// This wakes the reader, which then computes its next deadline.
+	return c.socket.SetReadDeadline(c.epoch)
+}
+
+// SetWriteDeadline implements net.PacketConn.
+func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.socket.SetWriteDeadline(deadline) }
+
+// SetDeadline implements net.PacketConn.
+func (c *Conn) SetDeadline(deadline time.Time) error {
+	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
+}
+
+// LocalAddr implements net.PacketConn.
+func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
+
+// Close implements net.PacketConn.
+func (c *Conn) Close() error { return c.socket.Close() }
+
+// SetReadBuffer sets the receive buffer of the host's socket.
+func (c *Conn) SetReadBuffer(bytes int) error { return c.socket.SetReadBuffer(bytes) }
+
+// SetWriteBuffer sets the send buffer of the host's socket.
+func (c *Conn) SetWriteBuffer(bytes int) error { return c.socket.SetWriteBuffer(bytes) }
+
+// SyscallConn returns the host's socket, for setting options.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.rawSocket, nil }
