@@ -1,0 +1,172 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+)
+
+// History is a whole history in memory. After Sort, Nodes[i].Index is i and
+// every list of records with a time is in the order of At.
+type History struct {
+	Run         Run
+	Nodes       []Node
+	Releases    []Release
+	Disclosures []Disclosure
+	Faults      []Fault
+	Processes   []Process
+	Statuses    []Status
+	Verdicts    []Verdict
+	Reads       []Read
+	Recoveries  []Recovery
+	Acceptances []Acceptance
+	Bans        []Ban
+	Traffic     []Traffic
+	Usage       []Usage
+	HostLoads   []HostLoad
+	Hosts       []Host
+}
+
+// Record is one line of a history file. Exactly one field is set.
+type Record struct {
+	Run        *Run        `json:"run,omitempty"`
+	Node       *Node       `json:"node,omitempty"`
+	Release    *Release    `json:"release,omitempty"`
+	Disclosure *Disclosure `json:"disclosure,omitempty"`
+	Fault      *Fault      `json:"fault,omitempty"`
+	Process    *Process    `json:"process,omitempty"`
+	Status     *Status     `json:"status,omitempty"`
+	Verdict    *Verdict    `json:"verdict,omitempty"`
+	Read       *Read       `json:"read,omitempty"`
+	Recovery   *Recovery   `json:"recovery,omitempty"`
+	Acceptance *Acceptance `json:"acceptance,omitempty"`
+	Ban        *Ban        `json:"ban,omitempty"`
+	Traffic    *Traffic    `json:"traffic,omitempty"`
+	Usage      *Usage      `json:"usage,omitempty"`
+	HostLoad   *HostLoad   `json:"host_load,omitempty"`
+	Host       *Host       `json:"host,omitempty"`
+}
+
+// list connects a list of a History to its field of a Record.
+type list interface {
+	addFrom(*Record)
+	writeAll(write func(Record))
+	sortByKey()
+	checkNodes(nodeCount int) error
+}
+
+type typedList[T any] struct {
+	values   *[]T
+	getField func(*Record) **T
+	// describe returns the sort key of a value, and the node that it refers to or 0.
+	describe func(*T) (key Time, node int)
+}
+
+func newList[T any](values *[]T, getField func(*Record) **T, describe func(*T) (Time, int)) list {
+	return typedList[T]{values, getField, describe}
+}
+
+func (l typedList[T]) addFrom(record *Record) {
+	if value := *l.getField(record); value != nil {
+		*l.values = append(*l.values, *value)
+	}
+}
+
+func (l typedList[T]) writeAll(write func(Record)) {
+	for index := range *l.values {
+		var record Record
+		*l.getField(&record) = &(*l.values)[index]
+		write(record)
+	}
+}
+
+func (l typedList[T]) sortByKey() {
+	slices.SortStableFunc(*l.values, func(a, b T) int {
+		first, _ := l.describe(&a)
+		second, _ := l.describe(&b)
+		return cmp.Compare(first, second)
+	})
+}
+
+func (l typedList[T]) checkNodes(nodeCount int) error {
+	for index := range *l.values {
+		if _, node := l.describe(&(*l.values)[index]); node < 0 || node >= nodeCount {
+			encoded, _ := json.Marshal((*l.values)[index]) // The value was decoded from JSON.
+			return fmt.Errorf("record %s refers to node %d, expected 0 to %d", encoded, node, nodeCount-1)
+		}
+	}
+	return nil
+}
+
+func (h *History) getLists() []list {
+	return []list{
+		newList(&h.Nodes, func(r *Record) **Node { return &r.Node }, func(v *Node) (Time, int) { return Time(v.Index), v.Index }),
+		newList(&h.Releases, func(r *Record) **Release { return &r.Release }, func(v *Release) (Time, int) { return v.At, 0 }),
+		newList(&h.Disclosures, func(r *Record) **Disclosure { return &r.Disclosure }, func(v *Disclosure) (Time, int) { return v.At, 0 }),
+		newList(&h.Faults, func(r *Record) **Fault { return &r.Fault }, func(v *Fault) (Time, int) { return v.At, v.Node }),
+		newList(&h.Processes, func(r *Record) **Process { return &r.Process }, func(v *Process) (Time, int) { return v.At, v.Node }),
+		newList(&h.Statuses, func(r *Record) **Status { return &r.Status }, func(v *Status) (Time, int) { return v.At, v.Node }),
+		newList(&h.Verdicts, func(r *Record) **Verdict { return &r.Verdict }, func(v *Verdict) (Time, int) { return v.At, v.Node }),
+		newList(&h.Reads, func(r *Record) **Read { return &r.Read }, func(v *Read) (Time, int) { return v.At, v.Node }),
+		newList(&h.Recoveries, func(r *Record) **Recovery { return &r.Recovery }, func(v *Recovery) (Time, int) { return v.At, 0 }),
+		newList(&h.Acceptances, func(r *Record) **Acceptance { return &r.Acceptance }, func(v *Acceptance) (Time, int) { return v.At, v.Node }),
+		newList(&h.Bans, func(r *Record) **Ban { return &r.Ban }, func(v *Ban) (Time, int) { return v.At, max(v.Node, v.Peer) }),
+		newList(&h.Traffic, func(r *Record) **Traffic { return &r.Traffic }, func(v *Traffic) (Time, int) { return Time(v.Node), v.Node }),
+		newList(&h.Usage, func(r *Record) **Usage { return &r.Usage }, func(v *Usage) (Time, int) { return v.At, v.Node }),
+		newList(&h.HostLoads, func(r *Record) **HostLoad { return &r.HostLoad }, func(v *HostLoad) (Time, int) { return Time(v.Round), 0 }),
+		newList(&h.Hosts, func(r *Record) **Host { return &r.Host }, func(v *Host) (Time, int) { return Time(v.Index), 0 }),
+	}
+}
+
+// New returns a history with the "run" and "node" records of plan. Node i runs
+// on host i modulo hostCount.
+func New(plan *scenario.Plan, mode Mode, proofBytes, hostCount int) *History {
+	h := &History{Run: Run{
+		Version: FormatVersion, Mode: mode, Scenario: plan.Name, Seed: plan.Seed, Scheme: plan.Scheme, Dissemination: string(plan.Design),
+		Scale: plan.Scale, RowCount: plan.RowCount, StripeRows: plan.StripeRows, ProofBytes: proofBytes, Interval: plan.Interval,
+		RetentionRounds: plan.RetentionRounds, StakePerGroup: plan.StakePerGroup, PreloadedRounds: plan.PreloadedRounds,
+		LiveRoundCount: len(plan.Rounds), HostCount: hostCount,
+	}}
+	for _, node := range plan.Nodes {
+		h.Nodes = append(h.Nodes, Node{
+			Index: node.Index, Host: node.Index % hostCount, Name: node.Name, Class: node.Class, Role: node.Role, Behavior: node.Behavior,
+			NodeID: node.ID, OfferedGroupCount: node.OfferedGroupCount, Stake: node.Stake, GroupCount: node.GroupCount, IsAbsent: node.IsAbsent,
+			UplinkBitsPerSecond: node.Link.UplinkBitsPerSecond, DownlinkBitsPerSecond: node.Link.DownlinkBitsPerSecond,
+		})
+	}
+	return h
+}
+
+// Sort puts every list in order.
+func (h *History) Sort() {
+	for _, list := range h.getLists() {
+		list.sortByKey()
+	}
+}
+
+// NewRelease returns the record of one variant of a planned round.
+func NewRelease(planned scenario.Round, variant int, headerHash [32]byte, at Time) Release {
+	release := Release{At: at, Round: planned.Number, Variant: variant, HeaderHash: headerHash, Behavior: planned.Behavior, Recipients: planned.Recipients}
+	if planned.Behavior == scenario.ReleaseWithhold {
+		release.Columns = planned.Columns.List()
+	}
+	if planned.RevealAfter > 0 {
+		release.RevealAt = at.Add(planned.RevealAfter)
+	}
+	return release
+}
+
+// NewFault returns the record of a planned fault on one of its nodes.
+func NewFault(planned scenario.Fault, node int, at, end Time) Fault {
+	fault := Fault{
+		At: at, End: end, Node: node, Action: planned.Action, Cause: planned.Cause,
+		GroupCount: planned.GroupCount, Delay: planned.Delay, ClockError: planned.ClockError,
+	}
+	if planned.Action == scenario.ActionPartition {
+		fault.Side = planned.Nodes[0] + 1
+	}
+	return fault
+}

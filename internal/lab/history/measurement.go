@@ -1,0 +1,81 @@
+package history
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Acceptance is the moment at which a node's "accepted" became visible.
+type Acceptance struct {
+	At    Time         `json:"at"`
+	Node  int          `json:"node"`
+	Round round.Number `json:"round"`
+}
+
+// Ban says that Node banned the node Peer, or a client if Peer is -1.
+type Ban struct {
+	At     Time   `json:"at"`
+	Node   int    `json:"node"`
+	Peer   int    `json:"peer"`
+	Reason string `json:"reason"`
+}
+
+// Traffic is what one node sent and received from the first release to the end
+// of the run, summed over its restarts.
+type Traffic struct {
+	Node int `json:"node"`
+	// ReceivedBytes and SentBytes count packets on the link, headers included.
+	ReceivedBytes int64 `json:"received_bytes"`
+	SentBytes     int64 `json:"sent_bytes"`
+	// DroppedPacketCount counts overflows of the link's queues, not random loss.
+	DroppedPacketCount int64 `json:"dropped_packet_count,omitempty"`
+	// ReceivedByType counts frame bytes by message type.
+	ReceivedByType map[string]int64 `json:"received_by_type,omitempty"`
+	CPUSeconds     float64          `json:"cpu_seconds"`
+}
+
+// Usage is a sample of one node's resources.
+type Usage struct {
+	At              Time  `json:"at"`
+	Node            int   `json:"node"`
+	ResidentBytes   int64 `json:"resident_bytes"`
+	GoroutineCount  int   `json:"goroutine_count"`
+	DescriptorCount int   `json:"descriptor_count"`
+	PeerCount       int   `json:"peer_count"`
+	DiskBytes       int64 `json:"disk_bytes"`
+}
+
+// HostLoad is the share of a host's cores that was busy while one round was confirmed.
+type HostLoad struct {
+	Host  int          `json:"host"`
+	Round round.Number `json:"round"`
+	// Peak is the highest share over any LoadWindow.
+	Peak float64 `json:"peak"`
+}
+
+// LoadWindow is the averaging time of HostLoad.Peak.
+const LoadWindow = 500 * time.Millisecond
+
+// Host summarizes one host's share of a run. It is the share's last record, so
+// a host without one did not finish.
+type Host struct {
+	Index     int `json:"index"`
+	CoreCount int `json:"core_count"`
+	// LaunchedAt is when the first node was started, ReadyAt when the last one
+	// knew all the nodes that were running, and End when the scenario ended.
+	LaunchedAt Time `json:"launched_at"`
+	ReadyAt    Time `json:"ready_at"`
+	End        Time `json:"end"`
+	// ClockOffset is this host's clock minus that of host 0, if it was measured.
+	ClockOffset time.Duration `json:"clock_offset_nanoseconds"`
+}
+
+// Violation is a broken promise, or with Promise 0 a run that cannot be trusted.
+type Violation struct {
+	Promise int          `json:"promise"`
+	Node    string       `json:"node,omitempty"`
+	Round   round.Number `json:"round,omitempty"`
+	At      Time         `json:"at,omitempty"`
+	Message string       `json:"message"`
+}

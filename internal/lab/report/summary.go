@@ -1,0 +1,101 @@
+package report
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+)
+
+const (
+	maxListedRounds     = 20
+	maxListedViolations = 20
+)
+
+// figure is one labelled line of a summary.
+type figure struct{ Label, Value string }
+
+// DescribeMethod says how the figures were obtained.
+func (r *Report) DescribeMethod() string {
+	return fmt.Sprintf("%s, %d members, %d full-custody nodes, %d rows (scale %d), %s, %s, seed %d",
+		r.Mode, r.MemberCount, r.FullCustodyCount, r.RowCount, r.Scale, r.Scheme, r.Dissemination, r.Seed)
+}
+
+func (r *Report) listFigures() []figure {
+	var figures []figure
+	add := func(condition bool, label, format string, arguments ...any) {
+		if condition {
+			figures = append(figures, figure{label, fmt.Sprintf(format, arguments...)})
+		}
+	}
+	add(true, "Acceptance", "%v (%d waits)", r.AcceptSeconds, r.AcceptSeconds.Count)
+	for _, group := range r.Groups {
+		add(true, "  "+group.Name, "%v (%d waits)", group.AcceptSeconds, group.AcceptSeconds.Count)
+	}
+	add(true, "Worst round p99", "%v", r.WorstRoundP99Seconds)
+	add(true, "Not accepted", "%d (%.2f%% accepted within %v)", r.NotAcceptedCount, 100*r.WithinIntervalShare, r.Interval)
+	add(true, "Traffic", "%.2f bytes received per useful byte, %.2f copies from the publisher, %d queue drops",
+		r.ReceivedPerUsefulByte, r.PublisherCopyCount, r.DroppedPacketCount)
+	add(true, "Member CPU", "%.3f core-seconds per round", r.MemberCPUSeconds)
+	if len(r.Usage) > 0 {
+		last := r.Usage[len(r.Usage)-1]
+		add(true, "Member at the end", "%.0f MB resident (max %.0f), %.0f goroutines, %.0f peers, max %d descriptors",
+			last.MeanResidentBytes/1e6, float64(last.MaxResidentBytes)/1e6, last.MeanGoroutineCount, last.MeanPeerCount, last.MaxDescriptorCount)
+	}
+	add(len(r.Reads.Outcomes) > 0, "Column reads", "%v", r.Reads)
+	add(len(r.Recoveries.Outcomes) > 0, "Recoveries", "%v", r.Recoveries)
+	add(r.HonestBanCount+r.HostileBanCount > 0, "Bans", "%d of honest nodes, %d of hostile nodes", r.HonestBanCount, r.HostileBanCount)
+	add(len(r.Hosts) > 0, "Hosts", "%d, CPU peak %.0f%%, cold start %.1f s", len(r.Hosts), 100*r.HostCPUPeak, r.ColdStartSeconds)
+	add(len(r.Hosts) > 1, "Clock error", "%.1f ms between hosts, corrected", 1000*r.ClockErrorSeconds)
+	add(len(r.Caveats) > 0, "Not a headline latency", "%s", strings.Join(r.Caveats, "; "))
+	return figures
+}
+
+func (r Requests) String() string {
+	var outcomes []string
+	for _, outcome := range slices.Sorted(maps.Keys(r.Outcomes)) {
+		outcomes = append(outcomes, fmt.Sprintf("%d %s", r.Outcomes[outcome], outcome))
+	}
+	return fmt.Sprintf("%s; %v", strings.Join(outcomes, ", "), r.Seconds)
+}
+
+// WriteSummary writes the report for a terminal.
+func (r *Report) WriteSummary(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s: %s\n\n", r.Scenario, r.DescribeMethod())
+	if len(r.Rounds) <= maxListedRounds {
+		fmt.Fprintln(table, "Round\tPublisher\tAccepted\tp50\tp99\tmax\tHost CPU")
+		for _, summary := range r.Rounds {
+			waits := summary.AcceptSeconds
+			fmt.Fprintf(table, "%d\t%s\t%d/%d\t%v\t%v\t%v\t%.0f%%\n", summary.Number, summary.Behavior,
+				waits.Count-summary.NotAcceptedCount, waits.Count, waits.P50, waits.P99, waits.Max, 100*summary.HostCPUPeak)
+		}
+		fmt.Fprintln(table)
+	}
+	for _, figure := range r.listFigures() {
+		fmt.Fprintf(table, "%s\t%s\n", figure.Label, figure.Value)
+	}
+	fmt.Fprintf(table, "Violations\t%d\n", len(r.Violations))
+	for _, violation := range r.Violations[:min(len(r.Violations), maxListedViolations)] {
+		fmt.Fprintf(table, "  %s\n", describeViolation(violation))
+	}
+	return table.Flush()
+}
+
+func describeViolation(violation history.Violation) string {
+	parts := []string{"run"}
+	if violation.Promise != 0 {
+		parts[0] = fmt.Sprintf("promise %d", violation.Promise)
+	}
+	if violation.Node != "" {
+		parts = append(parts, violation.Node)
+	}
+	if violation.Round != 0 {
+		parts = append(parts, fmt.Sprintf("round %d", violation.Round))
+	}
+	return strings.Join(parts, ", ") + ": " + violation.Message
+}

@@ -1,0 +1,218 @@
+// Package scenario reads scenario files and resolves them into plans.
+//
+// A File says what should happen in general terms: classes of members, shares
+// of them that fail, rounds that the publisher withholds. Resolve applies the
+// overrides and the scaling rules and draws every random choice from the seed,
+// which gives a Plan that names concrete nodes and times. The runner and the
+// simulator execute the same Plan. docs/lab.md describes every key.
+package scenario
+
+import (
+	"fmt"
+	"time"
+)
+
+// Duration is a time.Duration written as text, such as "1.5s".
+type Duration struct{ time.Duration }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) (err error) {
+	if d.Duration, err = time.ParseDuration(string(text)); err != nil {
+		return fmt.Errorf("%.40q is not a duration such as \"1.5s\"", text)
+	}
+	return nil
+}
+
+// File is a parsed and validated scenario file.
+type File struct {
+	Description   string `toml:"description"`
+	Seed          uint64 `toml:"seed"`
+	Scheme        string `toml:"scheme"`
+	Dissemination string `toml:"dissemination"`
+	MemberCount   int    `toml:"members"`
+	RoundCount    int    `toml:"rounds"`
+	// RowCount and ChunkRowCount are the values before scaling.
+	RowCount        int      `toml:"rows"`
+	ChunkRowCount   int      `toml:"chunk_rows"`
+	Scale           int      `toml:"scale"`
+	RoundInterval   Duration `toml:"round_interval"`
+	RetentionRounds int      `toml:"retention_rounds"`
+	StakePerGroup   int      `toml:"stake_per_group"`
+	PreloadedRounds int      `toml:"preloaded_rounds"`
+	WarmUp          Duration `toml:"warm_up"`
+	Settle          Duration `toml:"settle"`
+	MinRoundTrip    Duration `toml:"min_round_trip"`
+	MaxRoundTrip    Duration `toml:"max_round_trip"`
+
+	Links       map[string]LinkProfile `toml:"link"`
+	Publisher   PublisherSection       `toml:"publisher"`
+	FullCustody FullCustodySection     `toml:"full_custody"`
+	Classes     []Class                `toml:"class"`
+	Events      []Event                `toml:"event"`
+	Releases    []Release              `toml:"release"`
+	Clients     []ClientClass          `toml:"clients"`
+	Checks      ChecksSection          `toml:"checks"`
+
+	source source
+}
+
+// LinkProfile describes an access link before scaling.
+type LinkProfile struct {
+	UplinkMbit   float64 `toml:"uplink_mbit"`
+	DownlinkMbit float64 `toml:"downlink_mbit"`
+	// Queue is the depth of the drop-tail queue; 0 means 100 ms.
+	Queue  Duration `toml:"queue"`
+	Jitter Duration `toml:"jitter"`
+	Loss   float64  `toml:"loss"`
+}
+
+// PublisherSection describes the publisher.
+type PublisherSection struct {
+	Link      string `toml:"link"`
+	CoreCount int    `toml:"cores"`
+}
+
+// FullCustodySection describes the full-custody nodes other than the publisher.
+type FullCustodySection struct {
+	// Count is the node count at FullSizeMemberCount members. A smaller network
+	// gets a proportional count, but at least MinCount. A Count of MinCount or
+	// less is not scaled, nor is its link.
+	Count     int    `toml:"count"`
+	MinCount  int    `toml:"min_count"`
+	Link      string `toml:"link"`
+	CoreCount int    `toml:"cores"`
+}
+
+// Class describes a group of members. With neither Share nor Count it takes the
+// members that no other class takes.
+type Class struct {
+	Name       string   `toml:"name"`
+	Share      float64  `toml:"share"`
+	Count      int      `toml:"count"`
+	Link       string   `toml:"link"`
+	CoreCount  int      `toml:"cores"`
+	GroupCount int      `toml:"groups"`
+	Stake      int      `toml:"stake"`
+	Behavior   Behavior `toml:"behavior"`
+}
+
+// Target selects nodes among those that are up.
+type Target struct {
+	// Class is a class name, "full" or "publisher". Empty means any member.
+	Class string `toml:"class"`
+	// Columns keeps only the nodes that custody at least one of these columns.
+	Columns []int `toml:"columns"`
+	// Share or Count limits the selection; with neither, every match is selected.
+	Share float64 `toml:"share"`
+	Count int     `toml:"count"`
+	// KeepCount and KeepShare protect a member whose loss would leave one of its
+	// columns with fewer member custodians that are up.
+	KeepCount int     `toml:"keep_custodians"`
+	KeepShare float64 `toml:"keep_custodian_share"`
+}
+
+// Event is one entry of the timeline.
+type Event struct {
+	Action EventAction `toml:"action"`
+	// Round and Offset give the time, relative to the release of a live round.
+	Round  int      `toml:"round"`
+	Offset Duration `toml:"offset"`
+	// Spread gives each target its own time, uniform in [0, Spread) later.
+	Spread Duration `toml:"spread"`
+	// Every repeats the event, with new targets, until the last release.
+	Every Duration `toml:"every"`
+	// Duration is the time until the fault is undone.
+	Duration Duration `toml:"duration"`
+	Target
+
+	GroupCount int      `toml:"groups"`
+	Method     string   `toml:"method"`
+	Age        Duration `toml:"age"`
+	Delay      Duration `toml:"delay"`
+	ClockError Duration `toml:"clock_error"`
+	BitCount   int      `toml:"bits"`
+}
+
+// Release makes the publisher misbehave in some live rounds.
+type Release struct {
+	Rounds   []int           `toml:"rounds"`
+	Behavior ReleaseBehavior `toml:"behavior"`
+	// Columns lists the released columns; otherwise ColumnCount are drawn.
+	Columns     []int `toml:"columns"`
+	ColumnCount int   `toml:"column_count"`
+	// RecipientClass and RecipientCount restrict who gets the released columns.
+	RecipientClass string   `toml:"to_class"`
+	RecipientCount int      `toml:"to_count"`
+	RevealAfter    Duration `toml:"reveal_after"`
+}
+
+// ClientClass describes a group of open-loop readers that are not members.
+type ClientClass struct {
+	Protocol Protocol `toml:"protocol"`
+	// The client count is Count plus Share times the member count.
+	Count      int     `toml:"count"`
+	Share      float64 `toml:"share"`
+	Link       string  `toml:"link"`
+	Rate       float64 `toml:"rate"`
+	RoundSkew  float64 `toml:"round_skew"`
+	ColumnSkew float64 `toml:"column_skew"`
+}
+
+// ChecksSection sets the traffic that exists only to check the promises.
+type ChecksSection struct {
+	ReadsPerNode    int      `toml:"reads_per_node"`
+	RecoveryEvery   Duration `toml:"recovery_every"`
+	FinalRecoveries int      `toml:"final_recoveries"`
+}
+
+// EventAction is what an Event does. Resolve expands it into Fault actions.
+type EventAction string
+
+// The event actions.
+const (
+	EventKill          EventAction = "kill"
+	EventPause         EventAction = "pause"
+	EventRestart       EventAction = "restart"
+	EventPowerLoss     EventAction = "power_loss"
+	EventWipeDisk      EventAction = "wipe_disk"
+	EventOldDisk       EventAction = "old_disk"
+	EventBitFlip       EventAction = "bit_flip"
+	EventFullDisk      EventAction = "full_disk"
+	EventSlowDisk      EventAction = "slow_disk"
+	EventPartition     EventAction = "partition"
+	EventAddressChange EventAction = "address_change"
+	EventClockError    EventAction = "clock_error"
+	EventCustodyChange EventAction = "custody_change"
+	EventJoin          EventAction = "join"
+	EventLeave         EventAction = "leave"
+)
+
+// The methods of a custody change.
+const (
+	methodAPI    = "api"
+	methodStake  = "stake"
+	methodConfig = "config"
+)
+
+// The built-in link profiles.
+const (
+	linkHome       = "home"
+	linkDatacenter = "datacenter"
+)
+
+// newDefaultFile returns the reference network at a size that fits one machine.
+func newDefaultFile() *File {
+	return &File{
+		Seed: 1, Scheme: "kzg", MemberCount: 256, RoundCount: 5, RowCount: 48, ChunkRowCount: 8, Scale: 1,
+		RoundInterval: Duration{12 * time.Second}, RetentionRounds: 129_600, StakePerGroup: 32,
+		WarmUp: Duration{15 * time.Second}, Settle: Duration{12 * time.Second},
+		MinRoundTrip: Duration{20 * time.Millisecond}, MaxRoundTrip: Duration{120 * time.Millisecond},
+		Links: map[string]LinkProfile{
+			linkHome:       {UplinkMbit: 25, DownlinkMbit: 25},
+			linkDatacenter: {UplinkMbit: 1000, DownlinkMbit: 1000},
+		},
+		Publisher:   PublisherSection{Link: linkDatacenter, CoreCount: 8},
+		FullCustody: FullCustodySection{Count: 40, MinCount: 2, Link: linkDatacenter, CoreCount: 8},
+		Checks:      ChecksSection{ReadsPerNode: 1, FinalRecoveries: 2},
+	}
+}

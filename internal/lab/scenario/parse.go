@@ -1,0 +1,113 @@
+package scenario
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+	"github.com/pelletier/go-toml/v2/unstable"
+)
+
+// Load reads and validates a scenario file. Its errors start with "PATH:LINE: ".
+func Load(path string) (*File, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	return Parse(path, text)
+}
+
+// Parse is Load for text in memory. path names the scenario and its errors.
+func Parse(path string, text []byte) (*File, error) {
+	file := newDefaultFile()
+	if err := decodeFile(text, file); err != nil {
+		return nil, describeDecodeError(path, text, err)
+	}
+	file.source = source{path: path, lines: indexKeyLines(text)}
+	if err := file.validate(); err != nil {
+		return nil, err
+	}
+	return file, nil
+}
+
+func decodeFile(text []byte, file *File) error {
+	return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(file)
+}
+
+// findErrorLine returns the line count of the shortest prefix of text that
+// fails with err, for the errors to which the decoder attaches no position.
+func findErrorLine(text []byte, err error) int {
+	lineCount, prefixBytes := 0, 0
+	for line := range bytes.Lines(text) {
+		lineCount, prefixBytes = lineCount+1, prefixBytes+len(line)
+		if prefixError := decodeFile(text[:prefixBytes], newDefaultFile()); prefixError != nil && prefixError.Error() == err.Error() {
+			break
+		}
+	}
+	return lineCount
+}
+
+func describeDecodeError(path string, text []byte, err error) error {
+	var unknownKeys *toml.StrictMissingError
+	var decodeError *toml.DecodeError
+	switch {
+	case errors.As(err, &unknownKeys):
+		first := unknownKeys.Errors[0]
+		line, _ := first.Position()
+		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(first.Key(), "."))
+	case errors.As(err, &decodeError):
+		line, _ := decodeError.Position()
+		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(decodeError.Error(), "toml: "))
+	default:
+		return fmt.Errorf("%s:%d: %w", path, findErrorLine(text, err), err)
+	}
+}
+
+// source locates keys, written as in "event[2].share", in a scenario file.
+type source struct {
+	path  string
+	lines map[string]int
+}
+
+// newError returns an error at the line of key or, if the file does not have
+// the key, at the line of its table.
+func (s source) newError(key, format string, arguments ...any) error {
+	location := s.path
+	for prefix := key; prefix != ""; prefix = prefix[:max(0, strings.LastIndexAny(prefix, ".["))] {
+		if line, ok := s.lines[prefix]; ok {
+			location = fmt.Sprintf("%s:%d", s.path, line)
+			break
+		}
+	}
+	return fmt.Errorf("%s: %s %s", location, key, fmt.Sprintf(format, arguments...))
+}
+
+func indexKeyLines(text []byte) map[string]int {
+	lines, tableCounts, table := map[string]int{}, map[string]int{}, ""
+	var parser unstable.Parser
+	for parser.Reset(text); parser.NextExpression(); {
+		expression := parser.Expression()
+		var parts []string
+		line := 0
+		for keys := expression.Key(); keys.Next(); {
+			parts = append(parts, string(keys.Node().Data))
+			line = parser.Shape(keys.Node().Raw).Start.Line
+		}
+		key := strings.Join(parts, ".")
+		switch expression.Kind {
+		case unstable.ArrayTable:
+			tableCounts[key]++
+			key = fmt.Sprintf("%s[%d]", key, tableCounts[key]-1)
+			table = key + "."
+		case unstable.Table:
+			table = key + "."
+		default:
+			key = table + key
+		}
+		lines[key] = line
+	}
+	return lines
+}

@@ -1,0 +1,250 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/provision"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// FullSizeMemberCount is the member count at which no scaling rule applies.
+const FullSizeMemberCount = 6000
+
+const (
+	defaultQueue           = 100 * time.Millisecond
+	defaultMemberCoreCount = 2
+)
+
+// Overrides replace values of a file. A zero field keeps the file's value.
+type Overrides struct {
+	MemberCount   int
+	Scale         int
+	RoundCount    int
+	Seed          *uint64
+	Scheme        string
+	Dissemination string
+}
+
+// Resolve returns the plan of f. Equal arguments give equal plans on any host.
+func (f *File) Resolve(overrides Overrides) (*Plan, error) {
+	f = f.applyOverrides(overrides)
+	if err := f.validate(); err != nil {
+		return nil, err
+	}
+	rowCount := f.RowCount / f.Scale
+	plan := &Plan{
+		Name: strings.TrimSuffix(filepath.Base(f.source.path), ".toml"), Description: f.Description,
+		Seed: f.Seed, Scheme: f.Scheme, Design: f.getDesign(), Scale: f.Scale,
+		RowCount: rowCount, StripeRows: min(rowCount, max(1, f.ChunkRowCount/f.Scale)), Interval: f.RoundInterval.Duration,
+		RetentionRounds: uint64(f.RetentionRounds), StakePerGroup: uint64(f.StakePerGroup), PreloadedRounds: uint64(f.PreloadedRounds),
+		WarmUp: f.WarmUp.Duration, MinRoundTrip: f.MinRoundTrip.Duration, MaxRoundTrip: f.MaxRoundTrip.Duration, Checks: f.Checks,
+	}
+	if err := f.resolveNodes(plan); err != nil {
+		return nil, err
+	}
+	lastRelease := time.Duration(f.RoundCount-1) * plan.Interval
+	plan.End = lastRelease + f.Settle.Duration
+	timeline := newTimeline(plan)
+	timeline.addEvents(f.Events, lastRelease)
+	plan.Faults = timeline.listFaults()
+	f.resolveRounds(plan, timeline)
+	f.resolveClients(plan)
+	return plan, nil
+}
+
+// applyOverrides returns a copy of f, in which errors no longer attribute an
+// overridden value to a line.
+func (f *File) applyOverrides(overrides Overrides) *File {
+	result := *f
+	result.MemberCount = cmp.Or(overrides.MemberCount, f.MemberCount)
+	result.Scale = cmp.Or(overrides.Scale, f.Scale)
+	result.RoundCount = cmp.Or(overrides.RoundCount, f.RoundCount)
+	result.Seed = *cmp.Or(overrides.Seed, &f.Seed)
+	result.Scheme = cmp.Or(overrides.Scheme, f.Scheme)
+	result.Dissemination = cmp.Or(overrides.Dissemination, f.Dissemination)
+	result.source.lines = map[string]int{}
+	for key, line := range f.source.lines {
+		if strings.ContainsAny(key, ".[") {
+			result.source.lines[key] = line
+		}
+	}
+	return &result
+}
+
+func (f *File) getDesign() core.Design {
+	return cmp.Or(core.Design(f.Dissemination), core.DefaultDesign)
+}
+
+func (c Class) isRemainder() bool { return c.Share == 0 && c.Count == 0 }
+
+// getClasses returns the classes, of which exactly one takes the remaining members.
+func (f *File) getClasses() []Class {
+	if slices.ContainsFunc(f.Classes, Class.isRemainder) {
+		return f.Classes
+	}
+	return append([]Class{{Name: string(RoleMember)}}, f.Classes...)
+}
+
+// scaleLink divides the rates by the same factor as the rows, which is not
+// f.Scale when that does not divide the row count.
+func (f *File) scaleLink(name string) Link {
+	profile := f.Links[cmp.Or(name, linkHome)]
+	factor := 1e6 * float64(f.RowCount/f.Scale) / float64(f.RowCount)
+	return Link{
+		UplinkBitsPerSecond: int64(profile.UplinkMbit * factor), DownlinkBitsPerSecond: int64(profile.DownlinkMbit * factor),
+		Queue: cmp.Or(profile.Queue.Duration, defaultQueue), Jitter: profile.Jitter.Duration, Loss: profile.Loss,
+	}
+}
+
+// scaleFullCustody returns the count and link of the full-custody nodes. Below
+// full size their total uplink per member stays what it is at full size.
+func (f *File) scaleFullCustody() (int, Link) {
+	section, link := f.FullCustody, f.scaleLink(f.FullCustody.Link)
+	if section.Count <= section.MinCount {
+		return section.Count, link
+	}
+	exactCount := float64(section.Count) * min(1, float64(f.MemberCount)/FullSizeMemberCount)
+	count := max(section.MinCount, int(math.Ceil(exactCount)))
+	link.UplinkBitsPerSecond = int64(float64(link.UplinkBitsPerSecond) * exactCount / float64(count))
+	return count, link
+}
+
+// countShare returns count, or else share of total rounded to at least one.
+func countShare(share float64, count, total int) int {
+	if share == 0 {
+		return count
+	}
+	return max(1, int(math.Round(share*float64(total))))
+}
+
+func (f *File) resolveNodes(plan *Plan) error {
+	plan.addNodes(1, Node{
+		Class: string(RolePublisher), Role: RolePublisher, Link: f.scaleLink(f.Publisher.Link),
+		CoreCount: f.Publisher.CoreCount, OfferedGroupCount: round.ColumnCount,
+	})
+	fullCount, fullLink := f.scaleFullCustody()
+	plan.addNodes(fullCount, Node{
+		Class: string(RoleFull), Role: RoleFull, Link: fullLink, CoreCount: f.FullCustody.CoreCount, OfferedGroupCount: round.ColumnCount,
+	})
+	remainingCount := f.MemberCount
+	for index, class := range f.Classes {
+		if remainingCount -= countShare(class.Share, class.Count, f.MemberCount); remainingCount < 0 {
+			return f.source.newError(fmt.Sprintf("class[%d]", index), "brings the classes to more than members = %d", f.MemberCount)
+		}
+	}
+	for _, class := range f.getClasses() {
+		count := countShare(class.Share, class.Count, f.MemberCount)
+		if class.isRemainder() {
+			count = remainingCount
+		}
+		plan.addNodes(count, Node{
+			Class: class.Name, Role: RoleMember, Behavior: class.Behavior, Link: f.scaleLink(class.Link), Stake: uint64(class.Stake),
+			CoreCount: cmp.Or(class.CoreCount, defaultMemberCoreCount), OfferedGroupCount: cmp.Or(class.GroupCount, custody.MinGroupCount),
+		})
+	}
+	return plan.provisionNetwork()
+}
+
+func (p *Plan) addNodes(count int, node Node) {
+	node.Behavior = cmp.Or(node.Behavior, BehaviorHonest)
+	node.Stake = cmp.Or(node.Stake, custody.MinGroupCount*p.StakePerGroup)
+	node.GroupCount = max(node.OfferedGroupCount, int(min(node.Stake/p.StakePerGroup, round.ColumnCount)))
+	for classIndex := range count {
+		node.Index, node.Name = len(p.Nodes), fmt.Sprintf("%s-%d", node.Class, classIndex)
+		node.Position = drawPosition(p.NewRandom("position", node.Index))
+		p.Nodes = append(p.Nodes, node)
+	}
+}
+
+func drawPosition(random *rand.Rand) Position { return Position{random.Float64(), random.Float64()} }
+
+// provisionNetwork chooses identities that cover the columns evenly.
+func (p *Plan) provisionNetwork() (err error) {
+	options := provision.Options{Seed: provision.NewSeed(p.Seed), Settings: network.Settings{
+		Scheme: p.Scheme, MaxRows: p.RowCount, StripeRows: p.StripeRows, Interval: p.Interval,
+		Retention: time.Duration(p.RetentionRounds) * p.Interval, StakePerGroup: p.StakePerGroup,
+	}}
+	for _, node := range p.Nodes {
+		options.Nodes = append(options.Nodes, provision.NodeOptions{
+			Name: node.Name, GroupCount: node.GroupCount, IsPublisher: node.Role == RolePublisher, UplinkBitsPerSecond: node.Link.UplinkBitsPerSecond,
+		})
+	}
+	if p.Network, err = provision.Generate(options); err != nil {
+		return fmt.Errorf("generate network: %w", err)
+	}
+	for index, provisioned := range p.Network.Nodes {
+		node := &p.Nodes[index]
+		node.Key, node.ID, node.Columns = provisioned.PrivateKey, provisioned.NodeID, custody.GetColumns(provisioned.NodeID, node.GroupCount)
+	}
+	p.Network.Registry, err = p.SignRegistry(0)
+	return err
+}
+
+// SignRegistry returns the registry after the first faultCount faults.
+func (p *Plan) SignRegistry(faultCount int) (*membership.Registry, error) {
+	members, version := make([]membership.Member, len(p.Nodes)), uint64(1)
+	for index, node := range p.Nodes {
+		members[index] = membership.Member{NodeID: node.ID, Stake: node.Stake}
+	}
+	for _, fault := range p.Faults[:faultCount] {
+		if fault.Action == ActionSetStake {
+			version++
+			for _, index := range fault.Nodes {
+				members[index].Stake = uint64(fault.GroupCount) * p.StakePerGroup
+			}
+		}
+	}
+	return membership.SignRegistry(p.Network.RegistryKey, p.Network.File.NetworkID, version, members)
+}
+
+func (f *File) resolveRounds(plan *Plan, timeline *timeline) {
+	for index := range f.RoundCount {
+		plan.Rounds = append(plan.Rounds, Round{
+			Number: plan.PreloadedRounds + uint64(index) + 1, At: time.Duration(index) * plan.Interval,
+			Behavior: ReleaseHonest, Columns: round.AllColumns(), ColumnLimit: round.ColumnCount,
+		})
+	}
+	for _, release := range f.Releases {
+		for _, index := range release.Rounds {
+			if index <= f.RoundCount {
+				release.applyTo(&plan.Rounds[index-1], plan.NewRandom("release", index), timeline)
+			}
+		}
+	}
+}
+
+func (r Release) applyTo(target *Round, random *rand.Rand, timeline *timeline) {
+	target.Behavior, target.RevealAfter = r.Behavior, r.RevealAfter.Duration
+	switch r.Behavior {
+	case ReleaseSelective:
+		target.ColumnLimit = cmp.Or(r.ColumnCount, round.DataColumnCount-1)
+	case ReleaseWithhold:
+		target.Columns = round.NewColumnSet(r.Columns...).Union(round.NewColumnSet(random.Perm(round.ColumnCount)[:r.ColumnCount]...))
+		target.ColumnLimit = target.Columns.Len()
+		if r.RecipientClass != "" || r.RecipientCount > 0 {
+			target.Recipients = timeline.selectNodes(Target{Class: r.RecipientClass, Count: r.RecipientCount}, interval{target.At, target.At + 1}, random)
+		}
+	}
+}
+
+func (f *File) resolveClients(plan *Plan) {
+	for _, class := range f.Clients {
+		for range class.Count + countShare(class.Share, 0, f.MemberCount) {
+			plan.Clients = append(plan.Clients, Client{
+				Protocol: class.Protocol, Link: f.scaleLink(class.Link), Position: drawPosition(plan.NewRandom("client", len(plan.Clients))),
+				Rate: class.Rate, RoundSkew: class.RoundSkew, ColumnSkew: class.ColumnSkew,
+			})
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package scenario
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func resolveText(t *testing.T, text string, overrides Overrides) *Plan {
+	t.Helper()
+	file, err := Parse("test.toml", []byte(text))
+	require.NoError(t, err)
+	plan, err := file.Resolve(overrides)
+	require.NoError(t, err)
+	return plan
+}
+
+func TestErrorsNameTheLine(t *testing.T) {
+	for text, expected := range map[string]string{
+		"members = 8\nmembrs = 9":         `test.toml:2: unknown key "membrs"`,
+		"\n\nmembers = \"many\"":          "test.toml:3: ",
+		"\nwarm_up = \"soon\"":            `test.toml:2: "soon" is not a duration`,
+		"\nwarm_up = 5":                   "test.toml:2: ",
+		"rounds = 2\nscale = 49":          "test.toml:2: scale is 49, expected 1 to 48",
+		"\n[link.dsl]\nuplink_mbit = 1":   "test.toml:2: link.dsl.downlink_mbit is 0",
+		"[[class]]\nname='a'\nlink='dsl'": `test.toml:3: class[0].link is "dsl"`,
+		"[[event]]\naction='kill'\nround=1\n[[event]]\naction='kill'\nround=1\nshare=2.0": "test.toml:7: event[1].share is 2, expected 0 to 1",
+		"\n[[event]]\naction='pause'\nround=1":                                            "test.toml:2: event[0].duration is required",
+		"[[release]]\nrounds=[1]\nbehavior='withhold'\ncolumns=[128]":                     "test.toml:4: release[0].columns is 128",
+	} {
+		_, err := Parse("test.toml", []byte(text))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestScalingKeepsTheJobAsHard(t *testing.T) {
+	for _, memberCount := range []int{24, 256, 1000} {
+		plan := resolveText(t, "", Overrides{MemberCount: memberCount, Scale: 4})
+		require.Equal(t, memberCount, plan.CountNodes(RoleMember))
+		require.Equal(t, []int{12, 2}, []int{plan.RowCount, plan.StripeRows})
+		require.EqualValues(t, 25e6/4, plan.Nodes[len(plan.Nodes)-1].Link.UplinkBitsPerSecond)
+		fullUplink := plan.Nodes[1].Link.UplinkBitsPerSecond * int64(plan.CountNodes(RoleFull))
+		require.InEpsilon(t, 40e9/6000/4, float64(fullUplink)/float64(memberCount), 1e-6)
+		require.LessOrEqual(t, plan.Nodes[1].Link.UplinkBitsPerSecond, int64(1e9/4))
+	}
+}
+
+func TestResolutionDependsOnlyOnTheSeed(t *testing.T) {
+	const text = "members = 40\n[[event]]\naction = 'restart'\nround = 2\nshare = 0.25\nspread = '10s'"
+	plan, otherSeed := resolveText(t, text, Overrides{}), uint64(2)
+	require.Equal(t, plan, resolveText(t, text, Overrides{}))
+	require.NotEqual(t, plan.Faults, resolveText(t, text, Overrides{Seed: &otherSeed}).Faults)
+	require.Len(t, plan.Faults, 20)
+}
+
+func TestTargetsByColumnKeepCustodians(t *testing.T) {
+	plan := resolveText(t, "members = 128\n[[event]]\naction = 'kill'\nround = 2\ncolumns = [7]\nkeep_custodians = 2", Overrides{})
+	survivorCount := 0
+	for _, node := range plan.Nodes {
+		isKilled := slices.Contains(plan.Faults[0].Nodes, node.Index)
+		require.True(t, !isKilled || node.Columns.Has(7) && node.Role == RoleMember)
+		if node.Role == RoleMember && node.Columns.Has(7) && !isKilled {
+			survivorCount++
+		}
+	}
+	require.Equal(t, 2, survivorCount)
+	require.Equal(t, 12*time.Second, plan.Faults[0].At)
+}
+
+func TestReleaseGoesToTheSurvivingRecipient(t *testing.T) {
+	plan := resolveText(t, `members = 16
+[[event]]
+action = "kill"
+round = 1
+class = "full"
+count = 1
+[[release]]
+rounds = [2]
+behavior = "withhold"
+column_count = 64
+to_class = "full"`, Overrides{})
+	require.Equal(t, round.DataColumnCount, plan.Rounds[1].Columns.Len())
+	require.ElementsMatch(t, []int{1, 2}, append(plan.Rounds[1].Recipients, plan.Faults[0].Nodes...))
+}
+
+func TestShippedScenariosNeverStartARunningNode(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		file, err := Load(path)
+		require.NoError(t, err)
+		plan, err := file.Resolve(Overrides{MemberCount: 64})
+		require.NoError(t, err)
+		isStopped := map[int]bool{}
+		for _, node := range plan.Nodes {
+			isStopped[node.Index] = node.IsAbsent
+		}
+		for _, fault := range plan.Faults {
+			for _, node := range fault.Nodes {
+				if slices.Contains([]Action{ActionStart, ActionKill, ActionStop, ActionPowerLoss}, fault.Action) {
+					require.Equal(t, fault.Action == ActionStart, isStopped[node], "%s: %+v", path, fault)
+					isStopped[node] = !isStopped[node]
+				}
+			}
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add("[[event]]\naction = 'old_disk'\nround = 1\nage = '3s'\n[[class]]\nname = 'a'\nshare = 0.5\n[link.a]\nloss = 0.1")
+	f.Fuzz(func(t *testing.T, text string) {
+		file, err := Parse("test.toml", []byte(text))
+		if err != nil {
+			require.ErrorContains(t, err, "test.toml")
+			return
+		}
+		if plan, err := file.Resolve(Overrides{MemberCount: 4, RoundCount: 2}); err == nil {
+			require.Equal(t, 4, plan.CountNodes(RoleMember))
+		}
+	})
+}

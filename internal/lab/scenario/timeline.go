@@ -1,0 +1,237 @@
+package scenario
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	defaultDowntime = 2 * time.Second
+	// startAllowance separates a node's start from its next fault.
+	startAllowance = 2 * time.Second
+	forever        = time.Duration(math.MaxInt64)
+)
+
+// interval is the half-open range [start, end).
+type interval struct{ start, end time.Duration }
+
+// timeline expands events into faults and tracks when each node is down, so
+// that no event selects a node that another event has taken down.
+type timeline struct {
+	plan    *Plan
+	faults  []Fault
+	outages [][]interval
+}
+
+func newTimeline(plan *Plan) *timeline {
+	return &timeline{plan: plan, outages: make([][]interval, len(plan.Nodes))}
+}
+
+// addEvents resolves joins first, since a node that joins is down until then,
+// and the other events in the order of their times.
+func (t *timeline) addEvents(events []Event, lastRelease time.Duration) {
+	type occurrence struct {
+		*Event
+		at     time.Duration
+		random *rand.Rand
+	}
+	var joins, others []occurrence
+	for index := range events {
+		event := &events[index]
+		if time.Duration(event.Round-1)*t.plan.Interval > lastRelease {
+			continue
+		}
+		list, random := &others, t.plan.NewRandom("event", index)
+		if event.Action == EventJoin {
+			list = &joins
+		}
+		at := time.Duration(event.Round-1)*t.plan.Interval + event.Offset.Duration
+		*list = append(*list, occurrence{event, at, random})
+		for at += event.Every.Duration; event.Every.Duration > 0 && at <= lastRelease; at += event.Every.Duration {
+			*list = append(*list, occurrence{event, at, random})
+		}
+	}
+	slices.SortStableFunc(others, func(a, b occurrence) int { return cmp.Compare(a.at, b.at) })
+	for _, next := range append(joins, others...) {
+		t.addOccurrence(next.Event, next.at, next.random)
+	}
+}
+
+func (t *timeline) addOccurrence(event *Event, at time.Duration, random *rand.Rand) {
+	steps := event.listSteps()
+	span := interval{at + steps[0].At, at + event.Spread.Duration + steps[len(steps)-1].At + 1}
+	if event.Action == EventJoin {
+		span.start = -forever
+	}
+	nodes := t.selectNodes(event.Target, span, random)
+	if event.Spread.Duration == 0 {
+		t.addSteps(event, steps, at, nodes)
+		return
+	}
+	for _, node := range nodes {
+		t.addSteps(event, steps, at+time.Duration(random.Int64N(int64(event.Spread.Duration))), []int{node})
+	}
+}
+
+// listSteps returns the faults of one occurrence, with times relative to it.
+func (e *Event) listSteps() []Fault {
+	duration := e.Duration.Duration
+	undo := func(do Fault, action Action) []Fault {
+		if duration == 0 {
+			return []Fault{do}
+		}
+		return []Fault{do, {At: duration, Action: action}}
+	}
+	restart := func(steps ...Fault) []Fault {
+		return append(steps, Fault{At: cmp.Or(duration, defaultDowntime), Action: ActionStart})
+	}
+	kill, stop := Fault{Action: ActionKill}, Fault{Action: ActionStop}
+	switch e.Action {
+	case EventKill:
+		return undo(kill, ActionStart)
+	case EventLeave:
+		return []Fault{stop}
+	case EventJoin:
+		return []Fault{{Action: ActionStart}}
+	case EventPause:
+		return undo(Fault{Action: ActionPause}, ActionResume)
+	case EventRestart:
+		return restart(stop)
+	case EventPowerLoss:
+		return restart(Fault{Action: ActionPowerLoss})
+	case EventWipeDisk:
+		return restart(kill, Fault{Action: ActionWipeDisk})
+	case EventOldDisk:
+		return restart(Fault{At: -e.Age.Duration, Action: ActionSnapshotDisk}, kill, Fault{Action: ActionRestoreDisk})
+	case EventAddressChange:
+		return restart(kill, Fault{Action: ActionChangeAddress})
+	case EventBitFlip:
+		return []Fault{{Action: ActionFlipBits, BitCount: max(1, e.BitCount)}}
+	case EventFullDisk:
+		return undo(Fault{Action: ActionFillDisk}, ActionFreeDisk)
+	case EventSlowDisk:
+		return undo(Fault{Action: ActionSlowDisk, Delay: e.Delay.Duration}, ActionSlowDisk)
+	case EventPartition:
+		return undo(Fault{Action: ActionPartition}, ActionHeal)
+	case EventClockError:
+		return undo(Fault{Action: ActionSetClock, ClockError: e.ClockError.Duration}, ActionSetClock)
+	}
+	switch e.Method {
+	case methodConfig:
+		return restart(stop, Fault{Action: ActionConfigureGroups, GroupCount: e.GroupCount})
+	case methodStake:
+		return []Fault{{Action: ActionSetStake, GroupCount: e.GroupCount}}
+	default:
+		return []Fault{{Action: ActionOfferGroups, GroupCount: e.GroupCount}}
+	}
+}
+
+func (t *timeline) addSteps(event *Event, steps []Fault, at time.Duration, nodes []int) {
+	if len(nodes) == 0 {
+		return
+	}
+	outage := interval{forever, forever}
+	for _, step := range steps {
+		step.At, step.Cause, step.Nodes = max(at+step.At, -t.plan.WarmUp), event.Action, nodes
+		t.faults = append(t.faults, step)
+		switch step.Action {
+		case ActionKill, ActionPowerLoss, ActionStop, ActionPause, ActionPartition:
+			outage.start = step.At
+		case ActionStart, ActionResume, ActionHeal:
+			outage.end = step.At + startAllowance
+		}
+	}
+	if event.Action == EventJoin {
+		outage.start = -forever
+	}
+	for _, node := range nodes {
+		t.plan.Nodes[node].IsAbsent = t.plan.Nodes[node].IsAbsent || event.Action == EventJoin
+		t.outages[node] = append(t.outages[node], outage)
+	}
+}
+
+// listFaults returns the faults up to the end of the run, in order.
+func (t *timeline) listFaults() []Fault {
+	slices.SortStableFunc(t.faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	return slices.DeleteFunc(t.faults, func(fault Fault) bool { return fault.At >= t.plan.End })
+}
+
+func (t *timeline) isUp(node int, span interval) bool {
+	return !slices.ContainsFunc(t.outages[node], func(outage interval) bool { return outage.start < span.end && span.start < outage.end })
+}
+
+func (target Target) matches(node *Node) bool {
+	if len(target.Columns) > 0 && !slices.ContainsFunc(target.Columns, node.Columns.Has) {
+		return false
+	}
+	return node.Class == target.Class || target.Class == "" && node.Role == RoleMember
+}
+
+// selectNodes draws the nodes of target among those that are up during span. A
+// share refers to all matching nodes, up or not.
+func (t *timeline) selectNodes(target Target, span interval, random *rand.Rand) []int {
+	var candidates []*Node
+	matchCount := 0
+	for index := range t.plan.Nodes {
+		if node := &t.plan.Nodes[index]; target.matches(node) {
+			matchCount++
+			if t.isUp(index, span) {
+				candidates = append(candidates, node)
+			}
+		}
+	}
+	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	limit := cmp.Or(countShare(target.Share, target.Count, matchCount), matchCount)
+	spareCounts := t.countSpareCustodians(target, span)
+	var selected []int
+	for _, node := range candidates {
+		if len(selected) < limit && (node.Role != RoleMember || spareCounts.take(node.Columns)) {
+			selected = append(selected, node.Index)
+		}
+	}
+	slices.Sort(selected)
+	return selected
+}
+
+// custodianCounts has one count per column.
+type custodianCounts [round.ColumnCount]int
+
+// take decrements the counts of columns, unless one of them is already 0 or less.
+func (c *custodianCounts) take(columns round.ColumnSet) bool {
+	for column := range columns.All() {
+		if c[column] <= 0 {
+			return false
+		}
+	}
+	for column := range columns.All() {
+		c[column]--
+	}
+	return true
+}
+
+// countSpareCustodians returns how many member custodians each column can lose.
+func (t *timeline) countSpareCustodians(target Target, span interval) *custodianCounts {
+	var totalCounts, spareCounts custodianCounts
+	for index := range t.plan.Nodes {
+		node := &t.plan.Nodes[index]
+		if node.Role != RoleMember {
+			continue
+		}
+		isUp := t.isUp(index, span)
+		for column := range node.Columns.All() {
+			totalCounts[column]++
+			if isUp {
+				spareCounts[column]++
+			}
+		}
+	}
+	for column, totalCount := range totalCounts {
+		spareCounts[column] -= max(target.KeepCount, int(math.Ceil(target.KeepShare*float64(totalCount))))
+	}
+	return &spareCounts
+}
