@@ -16,6 +16,9 @@ type ColumnSet [2]uint64
 // AllColumns returns the set of all columns.
 func AllColumns() ColumnSet { return ColumnSet{^uint64(0), ^uint64(0)} }
 
+// DataColumns returns the first DataColumnCount columns, which hold the rows themselves.
+func DataColumns() ColumnSet { return ColumnSet{^uint64(0)} }
+
 // NewColumnSet returns the set of the given columns, each in [0, ColumnCount).
 func NewColumnSet(columns ...int) ColumnSet {
 	var set ColumnSet

@@ -5,12 +5,16 @@ import (
 	"fmt"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/commitment/kzg"
 	"github.com/cobalt-relay/colonnade/internal/commitment/sha256"
 )
 
 // New returns the codec of the scheme called name.
 func New(name string) (commitment.Codec, error) {
 	switch name {
+	case kzg.Name:
+		scheme, err := kzg.New()
+		return commitment.Codec{Scheme: scheme}, err
 	case sha256.Name:
 		scheme, err := sha256.New()
 		return commitment.Codec{Scheme: scheme}, err

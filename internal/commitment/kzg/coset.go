@@ -1,0 +1,79 @@
+package kzg
+
+import (
+	"fmt"
+	"math/bits"
+
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr/fft"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const cellElementCount = round.CellBytes / round.FieldElementBytes
+
+// cosets converts between a cell and the coefficients of its remainder I_k. A
+// cell lists its values in bit-reversed order. It is immutable.
+type cosets struct {
+	domain *fft.Domain
+	// shifts[k] is h_k, and roots[k] is z_k.
+	shifts, inverseShifts, roots [round.ColumnCount]fr.Element
+}
+
+func newCosets() (*cosets, error) {
+	generator, err := fr.Generator(round.ColumnCount * cellElementCount)
+	if err != nil {
+		return nil, fmt.Errorf("compute root of unity: %w", err)
+	}
+	c := &cosets{domain: fft.NewDomain(cellElementCount)}
+	shift := fr.One()
+	for exponent := range uint8(round.ColumnCount) {
+		column := bits.Reverse8(exponent) >> 1
+		c.shifts[column], c.roots[column] = shift, shift
+		for range bits.TrailingZeros(cellElementCount) {
+			c.roots[column].Square(&c.roots[column])
+		}
+		shift.Mul(&shift, &generator)
+	}
+	copy(c.inverseShifts[:], fr.BatchInvert(c.shifts[:]))
+	return c, nil
+}
+
+// interpolate replaces the values of a cell of column by the coefficients of I_k.
+func (c *cosets) interpolate(values fr.Vector, column int) {
+	c.domain.FFTInverse(values, fft.DIT, fft.WithNbTasks(1))
+	scaleByPowers(values, &c.inverseShifts[column])
+}
+
+// evaluate is the inverse of interpolate.
+func (c *cosets) evaluate(coefficients fr.Vector, column int) {
+	scaleByPowers(coefficients, &c.shifts[column])
+	c.domain.FFT(coefficients, fft.DIF, fft.WithNbTasks(1))
+}
+
+// scaleByPowers multiplies values[i] by base^i.
+func scaleByPowers(values fr.Vector, base *fr.Element) {
+	power := *base
+	for index := 1; index < len(values); index++ {
+		values[index].Mul(&values[index], &power)
+		power.Mul(&power, base)
+	}
+}
+
+// decodeCell fills values from cell and rejects an element that is not reduced.
+func decodeCell(values fr.Vector, cell []byte) (err error) {
+	for index := range values {
+		if values[index], err = fr.BigEndian.Element((*[fr.Bytes]byte)(cell[index*fr.Bytes:])); err != nil {
+			return fmt.Errorf("field element %d: %w", index, err)
+		}
+	}
+	return nil
+}
+
+func appendCell(buffer []byte, values fr.Vector) []byte {
+	for index := range values {
+		encoded := values[index].Bytes()
+		buffer = append(buffer, encoded[:]...)
+	}
+	return buffer
+}
