@@ -85,6 +85,13 @@ func (t *PeerTable) HasFailedDial(id identity.NodeID) bool {
 	return t.dials[id] != nil && t.dials[id].backoff > 0
 }
 
+// ResetDialBackoff forgets the failed dials to id, as after its addresses changed.
+func (t *PeerTable) ResetDialBackoff(id identity.NodeID) {
+	if dial := t.dials[id]; dial != nil {
+		dial.backoff, dial.retryAt = 0, 0
+	}
+}
+
 // IsBanned reports whether id is banned.
 func (t *PeerTable) IsBanned(id identity.NodeID) bool { return t.bannedUntil[id] > t.context.Now }
 

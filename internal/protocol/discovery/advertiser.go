@@ -1,0 +1,293 @@
+package discovery
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	maxQueuedOffers = 16
+	// maxConflictDelay bounds the backoff between re-signings when another process
+	// signs records with the same key.
+	maxConflictDelay = time.Minute
+)
+
+type offer struct {
+	CustodyOffered
+	isConfigured bool
+}
+
+func (o offer) reportResult(err error) {
+	if o.OnFinished != nil {
+		o.OnFinished(err)
+	}
+}
+
+// advertiser maintains this node's advertisement. Every change goes the same
+// way: compute the next state from the durable one, write it, and only then
+// expose it. One write is in progress at a time.
+type advertiser struct {
+	context *core.Context
+	durable membership.Advertisement
+	// onRecordChanged receives each new own record once it is durable.
+	onRecordChanged func(*membership.Record)
+
+	registry  *membership.Registry
+	addresses []string
+	offers    []offer
+	// networkRecord is the newest own record that a peer has shown.
+	networkRecord *membership.Record
+	// isRecovered is set once enough peers were asked for networkRecord.
+	isRecovered bool
+
+	lastActivated   round.Number
+	lastActivatedAt time.Duration
+	isAdvanceDue    bool
+
+	isWriting bool
+	// isStoreStale is set when the store may hold another value than durable.
+	isStoreStale  bool
+	timer         *core.Timer
+	conflictDelay time.Duration
+	spaceError    error
+	storeError    error
+}
+
+func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser {
+	a := &advertiser{
+		context: context, durable: initial.Advertisement, registry: initial.Registry,
+		onRecordChanged: func(*membership.Record) {}, isRecovered: context.Config.Network == nil,
+	}
+	if len(a.durable.Schedule.History) == 0 {
+		a.durable.OfferedCount, a.durable.Schedule.History = initial.Custody.GetCurrentCount(), initial.Custody
+		a.durable.Schedule.RequiredCount = a.durable.OfferedCount
+	}
+	if configured := context.Config.OfferedGroupCount; configured != a.durable.ConfiguredCount {
+		a.offers = []offer{{CustodyOffered: CustodyOffered{GroupCount: configured}, isConfigured: true}}
+	}
+	context.IsCustodyProvisional = !a.isRecovered
+	return a
+}
+
+func (a *advertiser) handleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started, core.DirectoryChanged:
+		a.observeSuppliedRecord()
+		a.updateAdvertisement()
+	case core.AddressesChanged:
+		valid := slices.DeleteFunc(slices.Clone(event.Addresses), func(address string) bool { return !membership.IsValidAddress(address) })
+		a.addresses = valid[:min(len(valid), membership.MaxAddressCount)]
+		a.updateAdvertisement()
+	case RegistryChanged:
+		a.registry = event.Registry
+		a.updateAdvertisement()
+	case CustodyOffered:
+		a.queueOffer(offer{CustodyOffered: event})
+	case core.RoundActivated:
+		a.observeRound(event.Header.Number)
+	}
+}
+
+// observeSuppliedRecord recovers the own history from a directory that the
+// driver supplies. Its records have no reliable sequence, so only the history counts.
+func (a *advertiser) observeSuppliedRecord() {
+	if a.context.Config.Network != nil {
+		return
+	}
+	history := a.durable.Schedule.History
+	if record := a.context.Directory.GetRecord(a.context.Config.NodeID); record != nil && a.networkRecord == nil {
+		a.networkRecord = record
+		if slices.Equal(history.Merge(record.Custody), history) {
+			a.durable.Record = record
+		}
+	}
+}
+
+func (a *advertiser) queueOffer(o offer) {
+	err := validateOffer(o.GroupCount)
+	if err == nil && len(a.offers) >= maxQueuedOffers {
+		err = errors.New("too many custody changes are waiting for the disk")
+	}
+	if err != nil {
+		o.reportResult(err)
+		return
+	}
+	a.offers = append(a.offers, o)
+	a.updateAdvertisement()
+}
+
+// observeRound lets holds advance only when two consecutive rounds arrived at
+// about the network's pace. A node that is catching up would otherwise start a
+// hold, or place a fall, at a round that is long past.
+func (a *advertiser) observeRound(number round.Number) {
+	isLive := number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2
+	a.lastActivated, a.lastActivatedAt = number, a.context.Now
+	if isLive && !a.context.IsCustodyProvisional && len(a.durable.Schedule.Holds) > 0 && !a.timer.IsPending() {
+		// The delay keeps the write out of the round's confirmation.
+		a.timer = a.context.After(a.context.Config.Interval/4, func() {
+			a.isAdvanceDue = true
+			a.updateAdvertisement()
+		})
+	}
+}
+
+// observeOwnRecord takes a verified record of this node that a peer has.
+func (a *advertiser) observeOwnRecord(record *membership.Record) {
+	if !record.Supersedes(a.networkRecord) || !record.Supersedes(a.durable.Record) {
+		return
+	}
+	a.networkRecord = record
+	if !a.isRecovered {
+		a.updateAdvertisement()
+		return
+	}
+	if !slices.Equal(a.context.Custody.Merge(record.Custody), a.context.Custody) {
+		a.context.IsCustodyProvisional = true
+		a.conflictDelay = 0
+	}
+	a.timer.Stop()
+	a.timer = a.context.After(a.conflictDelay, a.updateAdvertisement)
+	a.conflictDelay = min(2*a.conflictDelay+time.Second, maxConflictDelay)
+}
+
+func (a *advertiser) finishRecovery() {
+	a.isRecovered = true
+	a.updateAdvertisement()
+}
+
+// updateAdvertisement starts a write if any input changed the advertisement.
+func (a *advertiser) updateAdvertisement() {
+	if a.isWriting {
+		return
+	}
+	config := a.context.Config
+	next := a.durable
+	if !a.timer.IsPending() || a.context.IsCustodyProvisional {
+		next = restoreRecord(next, a.networkRecord)
+	}
+	if a.isRecovered && next.Record == a.durable.Record {
+		a.context.IsCustodyProvisional = false
+	}
+	stakeCount := getStakeGroupCount(config, a.registry)
+	job := &advertisementJob{config: config}
+	var current offer
+	hasOffer := len(a.offers) > 0
+	if hasOffer {
+		current, a.offers = a.offers[0], a.offers[1:]
+		next.OfferedCount = current.GroupCount
+		if current.isConfigured {
+			next.ConfiguredCount = current.GroupCount
+		}
+		job.isRefusable = current.GroupCount > max(stakeCount, next.Schedule.History.GetCurrentCount())
+	}
+	next = applyRequiredCount(next, stakeCount)
+	if a.isAdvanceDue {
+		next.Schedule, a.isAdvanceDue = next.Schedule.Advance(config.Parameters, a.context.NewestRound, a.context.Wall), false
+	}
+	next.Record, job.writeError = a.signRecord(next)
+	if !hasOffer && !a.isStoreStale && job.writeError == nil && isSameAdvertisement(next, a.durable) {
+		a.storeError = nil
+		return
+	}
+	job.next, job.isRise = next, next.Schedule.History.GetCurrentCount() > a.context.Custody.GetCurrentCount()
+	a.isWriting = true
+	a.context.StartJob(job, func() { a.finishWrite(job, current) })
+}
+
+// signRecord returns next.Record if it is current or none may be signed yet.
+func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Record, error) {
+	config, previous := a.context.Config, next.Record
+	if config.Network == nil || !a.isRecovered || len(a.addresses) == 0 || !a.registry.HasMember(config.NodeID) {
+		return previous, nil
+	}
+	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, config.UplinkBitsPerSecond, next.Schedule.History)
+	if previous != nil {
+		// A rise during a hold changes no field. The new sequence number tells a
+		// later start from an old disk that its holds are out of date.
+		isHoldCanceled := len(a.durable.Schedule.Holds) > 0 && next.Schedule.RequiredCount > a.durable.Schedule.RequiredCount
+		if !isHoldCanceled && slices.Equal(previous.Addresses, record.Addresses) && slices.Equal(previous.Custody, record.Custody) &&
+			previous.UplinkBitsPerSecond == record.UplinkBitsPerSecond && previous.IsPublisher == (config.PublisherPrivateKey != nil) {
+			return previous, nil
+		}
+		record.Sequence = previous.Sequence + 1
+	}
+	return record.Sign(config.NetworkID, config.PrivateKey, config.PublisherPrivateKey)
+}
+
+func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
+	a.isWriting = false
+	newest := a.context.NewestRound
+	switch {
+	case job.isRefused():
+		if current.isConfigured {
+			a.spaceError = job.spaceError
+		}
+		current.reportResult(job.spaceError)
+	case job.writeError != nil:
+		a.storeError, a.isStoreStale = job.writeError, true
+		a.timer.Stop()
+		a.timer = a.context.After(writeRetryDelay, a.updateAdvertisement)
+		if current.isConfigured {
+			a.offers = append(a.offers, current)
+		}
+		current.reportResult(job.writeError)
+		if !slices.ContainsFunc(a.offers, func(o offer) bool { return !o.isConfigured }) {
+			return
+		}
+	case job.next.Schedule.History.GetCount(newest) < a.context.Custody.GetCount(newest):
+		// The write was so slow that the fall's first round has already been
+		// advertised at the higher count. A later round places the fall again.
+		a.isStoreStale = true
+		if current.OnFinished != nil || job.next.OfferedCount != a.durable.OfferedCount {
+			a.offers = slices.Insert(a.offers, 0, current)
+		}
+	default:
+		a.applyAdvertisement(job)
+		current.reportResult(nil)
+	}
+	a.updateAdvertisement()
+}
+
+func (a *advertiser) applyAdvertisement(job *advertisementJob) {
+	previous := a.durable
+	a.durable, a.storeError, a.isStoreStale = job.next, nil, false
+	if job.isRise {
+		if a.spaceError = job.spaceError; job.spaceError != nil {
+			a.context.Notify(SpaceShortageDetected{Err: job.spaceError})
+		}
+	}
+	if history := a.durable.Schedule.History; !slices.Equal(history, a.context.Custody) {
+		a.context.Custody = history
+		a.context.Notify(core.CustodyChanged{})
+	}
+	if a.durable.Record != previous.Record {
+		a.onRecordChanged(a.durable.Record)
+	}
+}
+
+type advertisementJob struct {
+	config *core.Config
+	next   membership.Advertisement
+	// isRefusable is set for a rise that only the operator's offer causes.
+	isRise, isRefusable    bool
+	spaceError, writeError error
+}
+
+func (*advertisementJob) GetQueue() core.Queue { return core.QueueCommit }
+
+func (j *advertisementJob) isRefused() bool { return j.isRefusable && j.spaceError != nil }
+
+func (j *advertisementJob) Run(r core.Resources) {
+	if j.isRise {
+		j.spaceError = checkSpace(j.config, r.Store, j.next.Schedule.History.GetCurrentCount())
+	}
+	if !j.isRefused() && j.writeError == nil {
+		j.writeError = writeAdvertisement(r.Store, j.config.NodeID, j.next)
+	}
+}

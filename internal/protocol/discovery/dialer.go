@@ -1,0 +1,150 @@
+package discovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+)
+
+const (
+	// neighborCount is the number of random members that a node keeps for the
+	// exchange. Random choice keeps the graph connected and its diameter small.
+	neighborCount = 4
+	// neighborLifetime makes the graph change, so that a healed partition merges.
+	neighborLifetime = 4 * time.Minute
+	// pollInterval is the time between two idle exchanges, each with the next neighbor.
+	pollInterval = 2 * time.Second
+	// An isolated node dials joinDialCount further bootstrap nodes, and as many
+	// members, each joinInterval, without waiting for earlier dials to fail.
+	joinInterval  = 500 * time.Millisecond
+	joinDialCount = 3
+	// drawsPerDial bounds the random draws for one usable record.
+	drawsPerDial = 16
+)
+
+type neighbor struct {
+	peer      identity.NodeID
+	expiresAt time.Duration
+	// directorySize is the record count when the neighbor was drawn. A draw from
+	// a much smaller directory favors the bootstrap nodes and is repeated.
+	directorySize int
+}
+
+// dialer joins the network and keeps the neighbors.
+type dialer struct {
+	*exchange
+	bootstrap   []*membership.Record
+	isBootstrap map[identity.NodeID]bool
+	neighbors   []neighbor
+	pollCount   int
+}
+
+func newDialer(e *exchange) dialer {
+	d := dialer{exchange: e, isBootstrap: map[identity.NodeID]bool{}}
+	for _, node := range e.context.Config.Network.Bootstrap {
+		id := node.GetNodeID()
+		d.bootstrap = append(d.bootstrap, &membership.Record{NodeID: id, PublicKey: node.PublicKey, Addresses: node.Addresses})
+		d.isBootstrap[id] = true
+	}
+	return d
+}
+
+func (d *dialer) isNeighbor(peer identity.NodeID) bool {
+	return slices.ContainsFunc(d.neighbors, func(n neighbor) bool { return n.peer == peer })
+}
+
+func (d *dialer) runMaintenance() {
+	d.selectNeighbors()
+	d.recovery.checkCompletion()
+	delay := pollInterval
+	if d.isIsolated() {
+		delay = joinInterval
+		// A node with a directory tries its neighbors alone first, so that a
+		// restart of many nodes does not load the bootstrap nodes.
+		if d.pollCount > 0 || len(d.neighbors) < neighborCount {
+			d.dialRandom(d.bootstrap, joinDialCount)
+			d.dialRandom(d.context.Directory.ListRecords(), joinDialCount)
+		}
+	} else {
+		// A bootstrap node without a record may be part of a group that formed
+		// separately at the network's first start.
+		unknown := slices.DeleteFunc(slices.Clone(d.bootstrap), func(record *membership.Record) bool { return d.replica.getRecord(record.NodeID) != nil })
+		d.dialRandom(unknown, 1)
+		d.pollPeer()
+		d.puller.start.requestRun()
+	}
+	d.pollCount++
+	d.context.After(delay, func() { d.context.After(getQuietDelay(d.context), d.runMaintenance) })
+}
+
+func (d *dialer) isIsolated() bool {
+	return !slices.ContainsFunc(d.orderedLinks, func(l *link) bool { return l.isNode && d.isTrusted(l.peer) && d.context.Peers.IsReachable(l.peer) })
+}
+
+func (d *dialer) pollPeer() {
+	var target *link
+	if len(d.neighbors) > 0 {
+		target = d.links[d.neighbors[d.pollCount%len(d.neighbors)].peer]
+	}
+	if target == nil {
+		target = d.orderedLinks[d.context.Random.IntN(len(d.orderedLinks))]
+	}
+	d.sendSummary(target, true)
+}
+
+// drawRecord returns a random reachable record that isExcluded does not exclude, or nil.
+func (d *dialer) drawRecord(records []*membership.Record, isExcluded func(identity.NodeID) bool) *membership.Record {
+	if len(records) == 0 {
+		return nil
+	}
+	start := d.context.Random.IntN(len(records))
+	for offset := range min(len(records), drawsPerDial) {
+		if record := records[(start+offset)%len(records)]; d.context.Peers.IsReachable(record.NodeID) && !isExcluded(record.NodeID) {
+			return record
+		}
+	}
+	return nil
+}
+
+func (d *dialer) isConnectedOrDialing(peer identity.NodeID) bool {
+	return d.context.Peers.Get(peer) != nil || d.context.Peers.IsDialing(peer)
+}
+
+func (d *dialer) dialRandom(records []*membership.Record, count int) {
+	for range count {
+		if record := d.drawRecord(records, d.isConnectedOrDialing); record != nil {
+			d.dialRecord(record)
+		}
+	}
+}
+
+// dialRecord uses both the directory's and the network file's addresses of a
+// bootstrap node, since either may be out of date.
+func (d *dialer) dialRecord(record *membership.Record) {
+	if stored := d.replica.getRecord(record.NodeID); stored != nil && d.isBootstrap[record.NodeID] {
+		index := slices.IndexFunc(d.bootstrap, func(node *membership.Record) bool { return node.NodeID == record.NodeID })
+		addresses := slices.Concat(stored.Addresses, d.bootstrap[index].Addresses)
+		slices.Sort(addresses)
+		record = &membership.Record{NodeID: record.NodeID, PublicKey: record.PublicKey, Addresses: slices.Compact(addresses)}
+	}
+	d.context.Peers.Connect(record)
+}
+
+func (d *dialer) selectNeighbors() {
+	records := d.context.Directory.ListRecords()
+	d.neighbors = slices.DeleteFunc(d.neighbors, func(n neighbor) bool {
+		return n.expiresAt <= d.context.Now || len(records) > 4*n.directorySize || d.replica.getRecord(n.peer) == nil ||
+			!d.isConnectedOrDialing(n.peer) || !d.context.Peers.IsReachable(n.peer)
+	})
+	for len(d.neighbors) < neighborCount {
+		record := d.drawRecord(records, d.isNeighbor)
+		if record == nil {
+			return
+		}
+		lifetime := neighborLifetime/2 + time.Duration(d.context.Random.Int64N(int64(neighborLifetime)))
+		d.neighbors = append(d.neighbors, neighbor{peer: record.NodeID, expiresAt: d.context.Now + lifetime, directorySize: len(records)})
+		d.dialRecord(record)
+	}
+}

@@ -1,0 +1,115 @@
+// Package discovery keeps a node's registry and directory equal to its peers',
+// and maintains the node's own custody count and record.
+//
+// Nodes exchange small summaries: on each new connection, after a change, and
+// periodically with a few random members, the neighbors. A node that sees a newer
+// registry or an unknown directory digest pulls the difference from one peer at
+// a time, so it downloads and verifies each record once.
+//
+// With a nil Config.Network the driver supplies the directory, and only the
+// custody count is maintained.
+package discovery
+
+import (
+	"errors"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+)
+
+// Errors that CustodyOffered.OnFinished may receive, wrapped.
+var (
+	ErrInvalidGroupCount = errors.New("invalid group count")
+	ErrInsufficientSpace = errors.New("not enough disk space")
+)
+
+// CustodyOffered is the operator's request to change the offered capacity.
+type CustodyOffered struct {
+	// GroupCount is 0 to 128. The required count is never below the count from stake.
+	GroupCount int
+	// OnFinished, if not nil, is called on the event loop: with nil once the offer
+	// is durable and a rise is advertised, or with the reason for the refusal.
+	OnFinished func(error)
+}
+
+// RegistryChanged is a notice that the node adopted a newer registry.
+type RegistryChanged struct{ Registry *membership.Registry }
+
+// SpaceShortageDetected is a notice that the disk cannot hold a rise that stake
+// requires. It precedes the CustodyChanged of that rise.
+type SpaceShortageDetected struct{ Err error }
+
+// Status is a snapshot of the component's state.
+type Status struct {
+	// RegistryVersion is 0 while the node has no registry.
+	RegistryVersion uint64
+	// MemberCount counts the registry's members, and RecordCount those with a record.
+	MemberCount, RecordCount int
+	IsInRegistry             bool
+	Stake                    uint64
+
+	StakeGroupCount, OfferedGroupCount, RequiredGroupCount int
+	// AdvertisedGroupCount is the count for new rounds. It exceeds
+	// RequiredGroupCount while Holds is not empty.
+	AdvertisedGroupCount int
+	Holds                []custody.Hold
+	// RecordSequence is 0 until the node has a record.
+	RecordSequence uint64
+	// IsCustodyProvisional is set until members have reported this node's newest record.
+	IsCustodyProvisional bool
+	// SpaceError describes the last rise that the disk could not hold, whether it
+	// came from stake and is advertised, or from the configuration and is refused.
+	SpaceError error
+	// StoreError is set while membership state cannot be written.
+	StoreError error
+}
+
+// Service is the discovery component. It is the only writer of Context.Custody.
+type Service struct {
+	context    *core.Context
+	advertiser *advertiser
+	// exchange is nil if the driver supplies the directory.
+	exchange *exchange
+}
+
+// NewService returns the component for the state that LoadInitialState returned.
+func NewService(context *core.Context, scheduler *upload.Scheduler, initial core.InitialState) *Service {
+	s := &Service{context: context, advertiser: newAdvertiser(context, initial)}
+	if context.Config.Network != nil {
+		s.exchange = newExchange(context, scheduler, s.advertiser, initial)
+	}
+	return s
+}
+
+// HandleEvent implements core.Component.
+func (s *Service) HandleEvent(event core.Event) {
+	s.advertiser.handleEvent(event)
+	if s.exchange != nil {
+		s.exchange.handleEvent(event)
+	}
+}
+
+// GetRegistry returns the newest registry, or nil.
+func (s *Service) GetRegistry() *membership.Registry { return s.advertiser.registry }
+
+// GetStatus returns the current status.
+func (s *Service) GetStatus() Status {
+	a, config := s.advertiser, s.context.Config
+	status := Status{
+		RegistryVersion: a.registry.GetHead().Version, MemberCount: len(a.registry.ListMembers()),
+		RecordCount: len(s.context.Directory.ListRecords()), StakeGroupCount: getStakeGroupCount(config, a.registry),
+		OfferedGroupCount: a.durable.OfferedCount, RequiredGroupCount: a.durable.Schedule.RequiredCount,
+		AdvertisedGroupCount: s.context.Custody.GetCurrentCount(), Holds: a.durable.Schedule.Holds,
+		IsCustodyProvisional: s.context.IsCustodyProvisional, SpaceError: a.spaceError, StoreError: a.storeError,
+	}
+	status.Stake, status.IsInRegistry = a.registry.GetStake(config.NodeID)
+	if a.durable.Record != nil {
+		status.RecordSequence = a.durable.Record.Sequence
+	}
+	if s.exchange != nil {
+		status.StoreError = errors.Join(status.StoreError, s.exchange.replica.registryWriter.err, s.exchange.replica.directoryWriter.err)
+	}
+	return status
+}

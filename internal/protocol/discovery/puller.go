@@ -1,0 +1,251 @@
+package discovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	minPullInterval = 100 * time.Millisecond
+	// stallTimeout bounds the wait for the next message of an answer, and
+	// pullTimeout a whole pull. A peer that exceeds either is skipped for sourceBackoff.
+	stallTimeout  = 3 * time.Second
+	pullTimeout   = 30 * time.Second
+	sourceBackoff = 20 * time.Second
+	// coveredDigestCount is the length of puller.coveredDigests.
+	coveredDigestCount = 64
+)
+
+// pull is one transfer from one peer.
+type pull struct {
+	source    *link
+	requestID uint64
+	deadline  time.Duration
+	timer     *core.Timer
+
+	isRegistry bool
+	update     []byte
+
+	// digest is the source's digest when the pull started.
+	digest uint64
+	// unrequested holds the differing buckets that no request has covered yet.
+	unrequested []byte
+	hasBuckets  bool
+	records     [][]byte
+	recordBytes int
+}
+
+// puller fetches what a peer's summary shows and this node lacks.
+type puller struct {
+	*exchange
+	start throttle
+	// active is the pull in progress, or nil.
+	active *pull
+	// coveredDigests are recent digests of tables that hold nothing new: earlier
+	// states of the own table, and tables that were pulled.
+	coveredDigests []uint64
+}
+
+func (p *puller) markCovered(digest uint64) {
+	if !slices.Contains(p.coveredDigests, digest) {
+		p.coveredDigests = append(p.coveredDigests[max(0, len(p.coveredDigests)+1-coveredDigestCount):], digest)
+	}
+}
+
+func (p *puller) hasNewerRegistry(l *link) bool {
+	return l.head.Supersedes(p.replica.registry.GetHead())
+}
+
+func (p *puller) hasUnknownRecords(l *link) bool {
+	return l.digest != 0 && l.digest != p.replica.getDigest() && !slices.Contains(p.coveredDigests, l.digest) &&
+		p.replica.registry != nil && p.isTrusted(l.peer)
+}
+
+// selectSource returns a random peer among those with the most urgent difference.
+func (p *puller) selectSource() *link {
+	var selected *link
+	bestRank, tieCount := 1, 0
+	for _, l := range p.orderedLinks {
+		rank := 0
+		switch {
+		case l.skippedUntil > p.context.Now:
+		case p.hasNewerRegistry(l) && p.isTrusted(l.peer):
+			rank = 3
+		case p.hasNewerRegistry(l):
+			rank = 2
+		case p.hasUnknownRecords(l):
+			rank = 1
+		}
+		if rank > bestRank {
+			bestRank, tieCount = rank, 0
+		}
+		if rank == bestRank {
+			if tieCount++; p.context.Random.IntN(tieCount) == 0 {
+				selected = l
+			}
+		}
+	}
+	return selected
+}
+
+func (p *puller) startPull() time.Duration {
+	if p.active != nil {
+		return 0
+	}
+	source := p.selectSource()
+	if source == nil {
+		return 0
+	}
+	p.active = &pull{
+		source: source, requestID: p.context.AllocateID(), deadline: p.context.Now + pullTimeout,
+		isRegistry: p.hasNewerRegistry(source), digest: source.digest,
+	}
+	if p.active.isRegistry {
+		p.context.Send(source.peer, &wire.RegistryRequest{RequestId: p.active.requestID, BaseHead: p.replica.registry.GetHead().Encode()})
+	} else {
+		p.context.Send(source.peer, &wire.BucketsRequest{RequestId: p.active.requestID})
+	}
+	p.awaitMessage()
+	return minPullInterval
+}
+
+func (p *puller) awaitMessage() {
+	p.active.timer.Stop()
+	p.active.timer = p.context.After(max(0, min(stallTimeout, p.active.deadline-p.context.Now)), p.abortPull)
+}
+
+func (p *puller) abortPull() {
+	p.active.source.skippedUntil = p.context.Now + sourceBackoff
+	p.finishPull()
+}
+
+func (p *puller) finishPull() {
+	p.active.timer.Stop()
+	p.active = nil
+	p.start.requestRun()
+}
+
+// isAwaited reports whether a message answers the outstanding request.
+func (p *puller) isAwaited(peer identity.NodeID, requestID uint64) bool {
+	return p.active != nil && p.active.timer.IsPending() && p.active.source.peer == peer && p.active.requestID == requestID
+}
+
+func (p *puller) handleDisconnect(peer identity.NodeID) {
+	if p.active != nil && p.isAwaited(peer, p.active.requestID) {
+		p.finishPull()
+	}
+}
+
+func (p *puller) handleRegistryPage(peer identity.NodeID, page *wire.RegistryPage) {
+	if !p.isAwaited(peer, page.RequestId) || !p.active.isRegistry {
+		return
+	}
+	p.active.update = append(p.active.update, page.Data...)
+	if !page.IsLast && len(p.active.update) <= membership.MaxRegistryUpdateBytes {
+		p.awaitMessage()
+		return
+	}
+	p.active.timer.Stop()
+	job := &registryJob{network: p.context.Config.Network, current: p.replica.registry, update: p.active.update, isDifference: page.IsDifference}
+	p.context.StartJob(job, func() {
+		switch {
+		case job.err != nil:
+			p.context.Peers.Ban(peer, job.err.Error())
+			p.abortPull()
+		case job.registry == nil:
+			p.abortPull()
+		default:
+			p.coveredDigests = nil // Records that the old registry excluded may be admissible now.
+			p.finishPull()
+			p.adoptRegistry(job)
+		}
+	})
+}
+
+func (p *puller) handleBuckets(peer identity.NodeID, reply *wire.BucketsReply) {
+	if !p.isAwaited(peer, reply.RequestId) || p.active.isRegistry || p.active.hasBuckets {
+		return
+	}
+	_, digests := p.replica.getDigests()
+	for bucket, digest := range reply.Digests {
+		if digest != 0 && digest != digests[bucket] {
+			p.active.unrequested = append(p.active.unrequested, byte(bucket))
+		}
+	}
+	p.active.hasBuckets = true
+	p.requestRecords()
+}
+
+// requestRecords asks for as many unrequested buckets as one request can describe.
+func (p *puller) requestRecords() {
+	active := p.active
+	if len(active.unrequested) == 0 {
+		p.markCovered(active.digest)
+		if active.source.digest == active.digest {
+			active.source.digest = 0
+		}
+		p.finishPull()
+		return
+	}
+	active.requestID = p.context.AllocateID()
+	request := &wire.RecordsRequest{RequestId: active.requestID}
+	for ; len(active.unrequested) > 0; active.unrequested = active.unrequested[1:] {
+		bucket := active.unrequested[0]
+		records := p.replica.buckets[bucket]
+		spaceLeft := wire.MaxKnownFingerprints - len(request.KnownFingerprints)
+		if len(records) > spaceLeft && len(request.Buckets) > 0 {
+			break
+		}
+		request.Buckets = append(request.Buckets, bucket)
+		request.KnownFingerprints = appendFingerprints(request.KnownFingerprints, records[:min(len(records), spaceLeft)])
+	}
+	p.responder.scheduler.Enqueue(&upload.Item{Peer: active.source.peer, Class: upload.ClassBulk, Message: request})
+	p.awaitMessage()
+}
+
+func (p *puller) handleRecordsPage(peer identity.NodeID, page *wire.RecordsPage) {
+	if !p.isAwaited(peer, page.RequestId) || !p.active.hasBuckets {
+		return
+	}
+	active := p.active
+	for _, encoded := range page.Records {
+		active.records, active.recordBytes = append(active.records, encoded), active.recordBytes+len(encoded)
+	}
+	switch {
+	case active.recordBytes > wire.MaxRecordsAnswerBytes || len(active.unrequested)+len(page.RemainingBuckets) > wire.BucketCount:
+		p.abortPull()
+	case !page.IsLast:
+		p.awaitMessage()
+	default:
+		active.unrequested = slices.Concat(page.RemainingBuckets, active.unrequested)
+		p.verifyRecords()
+	}
+}
+
+func (p *puller) verifyRecords() {
+	active := p.active
+	active.timer.Stop()
+	job := &recordsJob{
+		parameters: p.context.Config.Parameters, registry: p.replica.registry, known: p.context.Directory, encoded: active.records,
+	}
+	active.records, active.recordBytes = nil, 0
+	p.context.StartJob(job, func() {
+		for _, record := range job.records {
+			p.addRecord(record)
+		}
+		if job.err != nil {
+			p.context.Peers.Ban(active.source.peer, job.err.Error())
+		}
+		if job.err != nil || p.links[active.source.peer] != active.source {
+			p.abortPull()
+			return
+		}
+		p.requestRecords()
+	})
+}

@@ -1,0 +1,162 @@
+package discovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+const (
+	// Components rebuild their own indexes on each DirectoryChanged, and a write
+	// stores all records, so both are spaced in proportion to the record count.
+	minPublishInterval       = 100 * time.Millisecond
+	publishIntervalPerRecord = 200 * time.Microsecond
+	minWriteInterval         = time.Second
+	writeIntervalPerRecord   = 5 * time.Millisecond
+	maxQuietPeriod           = 1500 * time.Millisecond
+)
+
+// getQuietDelay returns the rest of the period after a release, in which the
+// link and the processor belong to the round.
+func getQuietDelay(context *core.Context) time.Duration {
+	if context.NewestRoundSeenAt == 0 {
+		return 0
+	}
+	return max(0, context.NewestRoundSeenAt+min(maxQuietPeriod, context.Config.Interval/4)-context.Now)
+}
+
+// throttle runs an action soon after a request, but not in the quiet period and
+// not again before the interval that the action returns.
+type throttle struct {
+	context   *core.Context
+	runAction func() (interval time.Duration)
+	timer     *core.Timer
+	allowedAt time.Duration
+}
+
+func (t *throttle) requestRun() {
+	if !t.timer.IsPending() {
+		t.timer = t.context.After(max(0, t.allowedAt-t.context.Now), func() {
+			t.timer = t.context.After(getQuietDelay(t.context), func() { t.allowedAt = t.context.Now + t.runAction() })
+		})
+	}
+}
+
+// stateWriter keeps one key of the store up to date, and retries failed writes.
+type stateWriter struct {
+	throttle
+	isWriting, isOutdated bool
+	err                   error
+}
+
+// newStateWriter returns a writer that calls prepareJob for each write.
+func newStateWriter(context *core.Context, prepareJob func() (*writeJob, time.Duration)) *stateWriter {
+	w := &stateWriter{}
+	w.throttle = throttle{context: context, runAction: func() time.Duration {
+		if w.isOutdated = w.isWriting; w.isWriting {
+			return 0
+		}
+		job, interval := prepareJob()
+		w.isWriting = true
+		context.StartJob(job, func() {
+			if w.isWriting, w.err = false, job.err; w.err != nil {
+				w.allowedAt = context.Now + writeRetryDelay
+			}
+			if w.isOutdated || w.err != nil {
+				w.requestRun()
+			}
+		})
+		return interval
+	}}
+	return w
+}
+
+type writeJob struct {
+	key         string
+	encodeValue func() []byte
+	err         error
+}
+
+func (*writeJob) GetQueue() core.Queue   { return core.QueueBackground }
+func (j *writeJob) Run(r core.Resources) { j.err = r.Store.WriteState(j.key, j.encodeValue()) }
+
+// replica is this node's copy of the registry and the records. It passes changes
+// on to the other components and to the store, in batches.
+type replica struct {
+	context *core.Context
+	table
+	registry *membership.Registry
+	// wholeUpdate encodes registry, and lastUpdate its difference from previousHead.
+	wholeUpdate, lastUpdate []byte
+	previousHead            membership.RegistryHead
+
+	publication                     throttle
+	registryWriter, directoryWriter *stateWriter
+}
+
+func newReplica(context *core.Context, initial core.InitialState) *replica {
+	r := &replica{context: context, registry: initial.Registry}
+	for _, record := range initial.Directory.ListRecords() {
+		r.setRecord(record)
+	}
+	r.publication = throttle{context: context, runAction: func() time.Duration {
+		context.Notify(core.DirectoryChanged{Directory: membership.NewDirectory(r.listRecords())})
+		return max(minPublishInterval, time.Duration(r.recordCount)*publishIntervalPerRecord)
+	}}
+	r.registryWriter = newStateWriter(context, func() (*writeJob, time.Duration) {
+		registry := r.registry
+		return &writeJob{key: registryKey, encodeValue: func() []byte { return registry.EncodeUpdate(nil) }}, 0
+	})
+	r.directoryWriter = newStateWriter(context, func() (*writeJob, time.Duration) {
+		records, networkID := r.listRecords(), context.Config.NetworkID
+		job := &writeJob{key: directoryKey, encodeValue: func() []byte { return membership.EncodeSnapshot(networkID, records) }}
+		return job, max(minWriteInterval, time.Duration(len(records))*writeIntervalPerRecord)
+	})
+	return r
+}
+
+// isAdmissible reports whether record would be stored if its signatures are valid.
+func (r *replica) isAdmissible(record *membership.Record) bool {
+	return r.registry.HasMember(record.NodeID) && record.Supersedes(r.getRecord(record.NodeID))
+}
+
+// addRecord stores a verified record and reports whether it was new.
+func (r *replica) addRecord(record *membership.Record) bool {
+	if !r.isAdmissible(record) {
+		return false
+	}
+	if previous := r.getRecord(record.NodeID); previous != nil && !slices.Equal(previous.Addresses, record.Addresses) {
+		r.context.Peers.ResetDialBackoff(record.NodeID)
+	}
+	r.setRecord(record)
+	r.propagateRecords()
+	return true
+}
+
+func (r *replica) propagateRecords() {
+	r.publication.requestRun()
+	r.directoryWriter.requestRun()
+}
+
+// setRegistry adopts registry, whose difference from the current one is update.
+func (r *replica) setRegistry(registry *membership.Registry, update []byte) {
+	r.previousHead, r.lastUpdate = r.registry.GetHead(), update
+	r.registry, r.wholeUpdate = registry, nil
+	if r.removeNonMembers(registry) {
+		r.propagateRecords()
+	}
+	r.context.Notify(RegistryChanged{Registry: registry})
+}
+
+// getRegistryUpdate returns the smallest update for a peer that has base.
+func (r *replica) getRegistryUpdate(base membership.RegistryHead) (update []byte, isDifference bool) {
+	if base.Version > 0 && base == r.previousHead {
+		return r.lastUpdate, true
+	}
+	if r.wholeUpdate == nil && r.registry != nil {
+		r.wholeUpdate = r.registry.EncodeUpdate(nil)
+	}
+	return r.wholeUpdate, false
+}

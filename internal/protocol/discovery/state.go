@@ -1,0 +1,192 @@
+package discovery
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// The keys of the component's state in the store.
+const (
+	advertisementKey = "advertisement"
+	registryKey      = "registry"
+	directoryKey     = "directory"
+)
+
+const (
+	advertisementVersion = 1
+	writeRetryDelay      = 5 * time.Second
+)
+
+// storedAdvertisement is the JSON value under advertisementKey. The schedule and
+// the record are one value, so that a crash cannot separate them.
+type storedAdvertisement struct {
+	Version int
+	NodeID  identity.NodeID
+	membership.Advertisement
+	EncodedRecord []byte
+}
+
+func writeAdvertisement(s store.Store, id identity.NodeID, advertisement membership.Advertisement) error {
+	encoded, err := json.Marshal(storedAdvertisement{
+		Version: advertisementVersion, NodeID: id, Advertisement: advertisement, EncodedRecord: advertisement.Record.Encode(),
+	})
+	if err != nil {
+		return err
+	}
+	return s.WriteState(advertisementKey, encoded)
+}
+
+func decodeAdvertisement(id identity.NodeID, encoded []byte) (advertisement membership.Advertisement, err error) {
+	var stored storedAdvertisement
+	if err := json.Unmarshal(encoded, &stored); err != nil {
+		return advertisement, err
+	}
+	switch {
+	case stored.Version != advertisementVersion:
+		return advertisement, fmt.Errorf("format version is %d, expected %d", stored.Version, advertisementVersion)
+	case stored.NodeID != id:
+		return advertisement, fmt.Errorf("the store belongs to node %s, but the identity key is that of node %s", stored.NodeID, id)
+	case len(stored.EncodedRecord) > 0:
+		stored.Record, err = membership.DecodeRecord(stored.EncodedRecord)
+	}
+	return stored.Advertisement, errors.Join(err, stored.Schedule.History.Validate())
+}
+
+// readState returns nil for a missing or damaged value, which peers will supply.
+func readState(s store.Store, key string) ([]byte, error) {
+	value, err := s.ReadState(key)
+	if errors.Is(err, store.ErrNotFound) || errors.Is(err, store.ErrDamaged) {
+		return nil, nil
+	}
+	return value, err
+}
+
+// LoadInitialState reads a machine's initial state from s. It applies the
+// configured offer and the registry's stake and makes the result durable, so
+// that the custody count is right from the machine's first event.
+func LoadInitialState(config *core.Config, s store.Store) (core.InitialState, error) {
+	if err := validateOffer(config.OfferedGroupCount); err != nil {
+		return core.InitialState{}, err
+	}
+	initial := core.InitialState{Directory: membership.NewDirectory(nil)}
+	initial.OldestRound, initial.NewestRound = s.GetBounds()
+	var err error
+	if config.Network != nil {
+		if initial.Registry, err = loadRegistry(config, s); err != nil {
+			return initial, fmt.Errorf("load registry: %w", err)
+		}
+		if initial.Directory, err = loadDirectory(config, s, initial.Registry); err != nil {
+			return initial, fmt.Errorf("load directory: %w", err)
+		}
+	}
+	if initial.Advertisement, err = loadAdvertisement(config, s, initial); err != nil {
+		return initial, fmt.Errorf("load custody advertisement: %w", err)
+	}
+	initial.Custody = initial.Advertisement.Schedule.History
+	return initial, nil
+}
+
+func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, error) {
+	encoded, err := readState(s, registryKey)
+	var stored *membership.Registry
+	if encoded != nil {
+		stored, err = config.Network.ApplyRegistryUpdate(nil, encoded)
+	}
+	if err != nil {
+		return nil, err
+	}
+	supplied, err := config.Network.ReadRegistry()
+	if err != nil || supplied.GetHead().Supersedes(stored.GetHead()) {
+		return supplied, err
+	}
+	return stored, nil
+}
+
+func loadDirectory(config *core.Config, s store.Store, registry *membership.Registry) (*membership.Directory, error) {
+	encoded, err := readState(s, directoryKey)
+	if err != nil {
+		return nil, err
+	}
+	var records []*membership.Record
+	if encoded != nil {
+		records, err = membership.DecodeSnapshot(config.NetworkID, encoded)
+	} else {
+		records, err = config.Network.ReadPreloadedRecords()
+	}
+	if registry != nil { // Without a registry, the records still lead to peers that have one.
+		records = slices.DeleteFunc(records, func(record *membership.Record) bool { return !registry.HasMember(record.NodeID) })
+	}
+	return membership.NewDirectory(records), err
+}
+
+func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialState) (membership.Advertisement, error) {
+	var stored membership.Advertisement
+	encoded, err := readState(s, advertisementKey)
+	if encoded != nil {
+		stored, err = decodeAdvertisement(config.NodeID, encoded)
+	}
+	if err != nil {
+		return stored, err
+	}
+	next := restoreRecord(stored, initial.Directory.GetRecord(config.NodeID))
+	// A configured rise that does not fit is left to the advertiser, which tries
+	// it again and reports the refusal.
+	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount &&
+		(offered <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, offered) == nil) {
+		next.OfferedCount, next.ConfiguredCount = offered, offered
+	}
+	next = applyRequiredCount(next, getStakeGroupCount(config, initial.Registry))
+	if isSameAdvertisement(next, stored) {
+		return stored, nil
+	}
+	// On a full disk the node must still start and serve what it has advertised.
+	if err = writeAdvertisement(s, config.NodeID, next); err != nil && encoded != nil {
+		return stored, nil //nolint:nilerr // The advertiser repeats the write and reports its error.
+	}
+	return next, err
+}
+
+func validateOffer(groupCount int) error {
+	if groupCount < 0 || groupCount > round.ColumnCount {
+		return fmt.Errorf("%w: group_count is %d, expected 0 to %d", ErrInvalidGroupCount, groupCount, round.ColumnCount)
+	}
+	return nil
+}
+
+func getStakeGroupCount(config *core.Config, registry *membership.Registry) int {
+	stake, isMember := registry.GetStake(config.NodeID)
+	switch {
+	case config.IsPublisher:
+		return round.ColumnCount
+	case isMember && config.Network != nil:
+		return custody.GetStakeGroupCount(stake, config.Network.StakePerGroup)
+	}
+	return custody.MinGroupCount
+}
+
+// restoreRecord adopts record, this node's own or nil, if it is newer than a's.
+func restoreRecord(a membership.Advertisement, record *membership.Record) membership.Advertisement {
+	if record != nil && record.Supersedes(a.Record) {
+		a.Record, a.Schedule = record, a.Schedule.Restore(record.Custody)
+	}
+	return a
+}
+
+func applyRequiredCount(a membership.Advertisement, stakeGroupCount int) membership.Advertisement {
+	a.Schedule = a.Schedule.Require(max(stakeGroupCount, a.OfferedCount))
+	return a
+}
+
+func isSameAdvertisement(a, b membership.Advertisement) bool {
+	return a.Record == b.Record && a.OfferedCount == b.OfferedCount && a.ConfiguredCount == b.ConfiguredCount && a.Schedule.Equal(b.Schedule)
+}
