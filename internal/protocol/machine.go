@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -28,8 +29,9 @@ type Stepper interface {
 // Machine is a node's protocol logic.
 type Machine struct {
 	*core.Context
-	Headers *headers.Syncer
-	Serving *serving.Server
+	Discovery *discovery.Service
+	Headers   *headers.Syncer
+	Serving   *serving.Server
 }
 
 // NewMachine returns a machine that awaits core.Started.
@@ -37,9 +39,10 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context := core.NewContext(config, initial)
 	scheduler := upload.NewScheduler(context)
 	m := &Machine{Context: context}
+	m.Discovery = discovery.NewService(context, scheduler, initial)
 	m.Headers = headers.NewSyncer(context, initial)
 	m.Serving = serving.NewServer(context, scheduler, m.Headers)
-	context.AddComponents(scheduler)
+	context.AddComponents(scheduler, m.Discovery)
 	context.AddComponents(m.Headers, m.Serving)
 	return m
 }

@@ -105,6 +105,8 @@ func (a *advertiser) observeSuppliedRecord() {
 		a.networkRecord = record
 		if slices.Equal(history.Merge(record.Custody), history) {
 			a.durable.Record = record
+		} else {
+			a.context.IsCustodyProvisional = true
 		}
 	}
 }
