@@ -41,6 +41,8 @@ func GetDelay(a, b Position) time.Duration {
 // Profile describes one node's link. The zero value has only propagation delay.
 type Profile struct {
 	Position Position
+	// GetDelay, if not nil, replaces the package's GetDelay for received packets.
+	GetDelay func(a, b Position) time.Duration
 	// UplinkBitsPerSecond and DownlinkBitsPerSecond are unlimited if 0.
 	UplinkBitsPerSecond   int64
 	DownlinkBitsPerSecond int64

@@ -177,7 +177,11 @@ func (c *Conn) addDatagram(datagram []byte, source *net.UDPAddr, receivedAt time
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &c.receiver
-	delay := GetDelay(header.position, c.profile.Position)
+	getDelay := c.profile.GetDelay
+	if getDelay == nil {
+		getDelay = GetDelay
+	}
+	delay := getDelay(header.position, c.profile.Position)
 	for hold, payload := range iteratePackets(datagram) {
 		if len(r.propagating) >= maxPropagatingCount {
 			c.downlink.counters.QueueDropCount++

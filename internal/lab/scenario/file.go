@@ -144,6 +144,8 @@ type Release struct {
 	RecipientClass string   `toml:"to_class"`
 	RecipientCount int      `toml:"to_count"`
 	RevealAfter    Duration `toml:"reveal_after"`
+
+	SecondHeaderAfter Duration `toml:"second_header_after"`
 }
 
 // ClientClass describes a group of open-loop readers that are not members.

@@ -42,7 +42,7 @@ type Plan struct {
 	// End is when the run stops, apart from the final checks.
 	End time.Duration
 
-	MinRoundTrip, MaxRoundTrip time.Duration
+	Geography
 
 	// Network has the keys, the first registry and a network file without
 	// bootstrap nodes. Its nodes are in the order of Nodes.
@@ -88,9 +88,9 @@ type Link struct {
 	DownlinkBitsPerSecond int64
 	// Queue is the depth of the drop-tail queue in each direction, as a drain time.
 	Queue time.Duration
-	// Jitter bounds the uniform extra delay of a packet that this link sends.
+	// Jitter bounds the uniform extra delay of a packet, in each direction.
 	Jitter time.Duration
-	// Loss is the probability that a packet that this link sends is lost.
+	// Loss is the probability that a packet is lost, in each direction.
 	Loss float64
 }
 
@@ -131,7 +131,7 @@ const (
 	// ReleaseSelective disseminates nothing, and answers requests until
 	// Round.ColumnLimit distinct columns have left the publisher.
 	ReleaseSelective ReleaseBehavior = "selective"
-	// ReleaseEquivocate signs two headers and sends each to half of the peers.
+	// ReleaseEquivocate releases two headers, Round.SecondHeaderAfter apart.
 	ReleaseEquivocate ReleaseBehavior = "equivocate"
 )
 
@@ -148,6 +148,8 @@ type Round struct {
 	Recipients []int
 	// RevealAfter, if not 0, is when the publisher lifts these restrictions.
 	RevealAfter time.Duration
+	// SecondHeaderAfter separates the releases of an equivocation's two variants.
+	SecondHeaderAfter time.Duration
 }
 
 // CountVariants returns the number of headers that the publisher signs.
@@ -238,10 +240,13 @@ type Client struct {
 	RoundSkew, ColumnSkew float64
 }
 
+// Geography is the range of round trips between two positions.
+type Geography struct{ MinRoundTrip, MaxRoundTrip time.Duration }
+
 // GetDelay returns the one-way propagation delay between two positions.
-func (p *Plan) GetDelay(a, b Position) time.Duration {
+func (g Geography) GetDelay(a, b Position) time.Duration {
 	distance := min(1, math.Hypot(a.X-b.X, a.Y-b.Y))
-	return (p.MinRoundTrip + time.Duration(distance*float64(p.MaxRoundTrip-p.MinRoundTrip))) / 2
+	return (g.MinRoundTrip + time.Duration(distance*float64(g.MaxRoundTrip-g.MinRoundTrip))) / 2
 }
 
 // CountNodes returns the number of nodes with a role.

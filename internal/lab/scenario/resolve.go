@@ -48,7 +48,7 @@ func (f *File) Resolve(overrides Overrides) (*Plan, error) {
 		Seed: f.Seed, Scheme: f.Scheme, Design: f.getDesign(), Scale: f.Scale,
 		RowCount: rowCount, StripeRows: min(rowCount, max(1, f.ChunkRowCount/f.Scale)), Interval: f.RoundInterval.Duration,
 		RetentionRounds: uint64(f.RetentionRounds), StakePerGroup: uint64(f.StakePerGroup), PreloadedRounds: uint64(f.PreloadedRounds),
-		WarmUp: f.WarmUp.Duration, MinRoundTrip: f.MinRoundTrip.Duration, MaxRoundTrip: f.MaxRoundTrip.Duration, Checks: f.Checks,
+		WarmUp: f.WarmUp.Duration, Geography: Geography{f.MinRoundTrip.Duration, f.MaxRoundTrip.Duration}, Checks: f.Checks,
 	}
 	if err := f.resolveNodes(plan); err != nil {
 		return nil, err
@@ -225,7 +225,7 @@ func (f *File) resolveRounds(plan *Plan, timeline *timeline) {
 }
 
 func (r Release) applyTo(target *Round, random *rand.Rand, timeline *timeline) {
-	target.Behavior, target.RevealAfter = r.Behavior, r.RevealAfter.Duration
+	target.Behavior, target.RevealAfter, target.SecondHeaderAfter = r.Behavior, r.RevealAfter.Duration, r.SecondHeaderAfter.Duration
 	switch r.Behavior {
 	case ReleaseSelective:
 		target.ColumnLimit = cmp.Or(r.ColumnCount, round.DataColumnCount-1)

@@ -211,6 +211,7 @@ func (v validator) checkRelease(release Release, previous []Release) {
 	v.checkClassName("to_class", release.RecipientClass)
 	checkRange(v, "to_count", release.RecipientCount, 0, maxMemberCount)
 	v.checkDuration("reveal_after", release.RevealAfter)
+	checkRange(v, "second_header_after", release.SecondHeaderAfter.Duration, 0, v.file.RoundInterval.Duration/2)
 }
 
 func (v validator) checkClients(clients ClientClass) {

@@ -1,0 +1,153 @@
+package behavior
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// pushDuration is how long after a release a selective publisher takes the
+// machine's chunks to be pushed rather than requested.
+const pushDuration = 250 * time.Millisecond
+
+// Restriction limits what leaves the publisher in one round.
+type Restriction struct {
+	scenario.Round
+	RecipientIDs []identity.NodeID
+}
+
+// ListRestrictions returns the restrictions of the rounds that plan withholds.
+// Equivocation needs none: the driver releases both variants.
+func ListRestrictions(plan *scenario.Plan) []Restriction {
+	var restrictions []Restriction
+	for _, planned := range plan.Rounds {
+		if planned.Behavior == scenario.ReleaseWithhold || planned.Behavior == scenario.ReleaseSelective {
+			restriction := Restriction{Round: planned}
+			for _, index := range planned.Recipients {
+				restriction.RecipientIDs = append(restriction.RecipientIDs, plan.Nodes[index].ID)
+			}
+			restrictions = append(restrictions, restriction)
+		}
+	}
+	return restrictions
+}
+
+type restrictedRound struct {
+	Restriction
+	isReleased bool
+	releasedAt time.Duration
+	disclosed  round.ColumnSet
+}
+
+type publisher struct {
+	*protocol.Machine
+	rounds       map[round.Number]*restrictedRound
+	onDisclosure func(number round.Number, column int)
+	actions      []core.Action
+	// dropped has a peer for each dropped chunk that the machine still awaits ChunkSent for.
+	dropped []identity.NodeID
+}
+
+// WrapPublisher returns a stepper that drives the publisher's machine under
+// restrictions. It calls onDisclosure, during Step, when the first chunk of a
+// column of a restricted round leaves.
+func WrapPublisher(machine *protocol.Machine, restrictions []Restriction, onDisclosure func(number round.Number, column int)) protocol.Stepper {
+	if len(restrictions) == 0 {
+		return machine
+	}
+	p := &publisher{Machine: machine, rounds: map[round.Number]*restrictedRound{}, onDisclosure: onDisclosure}
+	for _, restriction := range restrictions {
+		p.rounds[restriction.Number] = &restrictedRound{Restriction: restriction}
+	}
+	return p
+}
+
+func (p *publisher) Step(clock core.Clock, event core.Event) []core.Action {
+	clear(p.actions)
+	p.actions = p.actions[:0]
+	released, isRelease := event.(core.RoundReleased)
+	var state *restrictedRound
+	if isRelease {
+		state = p.rounds[released.Header.Number]
+	}
+	if state != nil {
+		state.isReleased, state.releasedAt = true, clock.Now
+	}
+	p.filterActions(p.Machine.Step(clock, event))
+	if state != nil {
+		p.pushToRecipients(state, released)
+	}
+	for len(p.dropped) > 0 {
+		peer := p.dropped[0]
+		p.dropped = p.dropped[1:]
+		p.filterActions(p.Machine.Step(clock, core.ChunkSent{Peer: peer}))
+	}
+	return p.actions
+}
+
+// pushToRecipients sends the released columns to each recipient, stripe by stripe.
+func (p *publisher) pushToRecipients(state *restrictedRound, released core.RoundReleased) {
+	rowCount := released.Header.RowCount()
+	for _, peer := range state.RecipientIDs {
+		for stripe := range p.Config.CountStripes(rowCount) {
+			for column := range state.Columns.All() {
+				p.discloseColumn(state, column)
+				p.actions = append(p.actions, core.SendChunk{Peer: peer, Chunk: released.Columns[column].Slice(p.Config.GetStripeRows(stripe, rowCount))})
+			}
+		}
+	}
+}
+
+func (p *publisher) filterActions(actions []core.Action) {
+	for _, action := range actions {
+		switch typed := action.(type) {
+		case core.SendChunk:
+			if chunk := typed.Chunk.Chunk(); !p.admitColumn(chunk.Round.Number, chunk.Column, typed.Peer) {
+				p.dropped = append(p.dropped, typed.Peer)
+				continue
+			}
+		case core.GossipColumn:
+			if !p.admitColumn(typed.Header.Number, typed.Chunks[0].Chunk().Column, identity.NodeID{}) {
+				continue
+			}
+		case core.Send:
+			// Reporting success for a dropped column would prove the misbehavior.
+			if result, ok := typed.Message.(*wire.ColumnResult); ok && result.Status == wire.ColumnStatus_COLUMN_STATUS_SERVED &&
+				!p.admitColumn(result.Round, int(result.Column), typed.Peer) {
+				result.Status = wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
+			}
+		}
+		p.actions = append(p.actions, action)
+	}
+}
+
+// admitColumn reports whether a column may go to peer, and if so discloses it.
+func (p *publisher) admitColumn(number round.Number, column int, peer identity.NodeID) bool {
+	state := p.rounds[number]
+	if state == nil {
+		return true
+	}
+	age := p.Now - state.releasedAt
+	isRevealed := state.isReleased && state.RevealAfter > 0 && age >= state.RevealAfter
+	isAllowed := state.isReleased && state.Columns.Has(column) &&
+		(state.disclosed.Has(column) || state.disclosed.Len() < state.ColumnLimit) &&
+		(len(state.RecipientIDs) == 0 || slices.Contains(state.RecipientIDs, peer)) &&
+		(state.Behavior != scenario.ReleaseSelective || age >= pushDuration)
+	if isRevealed || isAllowed {
+		p.discloseColumn(state, column)
+	}
+	return isRevealed || isAllowed
+}
+
+func (p *publisher) discloseColumn(state *restrictedRound, column int) {
+	if !state.disclosed.Has(column) {
+		state.disclosed.Add(column)
+		p.onDisclosure(state.Number, column)
+	}
+}
