@@ -1,0 +1,65 @@
+package download
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// downlinkPercent is the share of the downlink that requests are paced to.
+	downlinkPercent = 97
+	// burstDuration is how far requests run ahead of the link.
+	burstDuration = 40 * time.Millisecond
+	// maxDrainTime is the time allowed for the last replies before a release.
+	maxDrainTime = 150 * time.Millisecond
+)
+
+// pacer spaces requests so that their replies fit the downlink between rounds.
+type pacer struct {
+	context     *core.Context
+	linkFreeAt  time.Duration
+	activeRound round.ID
+	activatedAt time.Duration
+}
+
+func (p *pacer) observeActivation(id round.ID) {
+	if id.Number > p.activeRound.Number {
+		p.activeRound, p.activatedAt = id, p.context.Now
+	}
+}
+
+func (p *pacer) getTransferTime(replyBytes int) time.Duration {
+	return upload.GetTransferTime(replyBytes, p.context.Config.DownlinkBitsPerSecond*downlinkPercent/100)
+}
+
+// getDelay returns how long a request for replyBytes must wait, or 0.
+func (p *pacer) getDelay(priority Priority, replyBytes int) time.Duration {
+	now, interval := p.context.Now, p.context.Config.Interval
+	if delay := p.linkFreeAt - now - burstDuration; delay > 0 {
+		return delay
+	}
+	if priority == PriorityUrgent || p.activeRound.Number == 0 {
+		return 0
+	}
+	// Each part of the pause is bounded, so a round that is late or never
+	// accepted does not stop the downloads.
+	if resumeAt := p.activatedAt + interval/3; p.context.ActiveRounds[p.activeRound] && now < resumeAt {
+		return resumeAt - now
+	}
+	releaseAt := p.activatedAt + interval
+	drainTime := min(p.getTransferTime(replyBytes)+maxDrainTime, interval/4)
+	if resumeAt := releaseAt + interval/8; max(now, p.linkFreeAt)+drainTime > releaseAt && now < resumeAt {
+		return resumeAt - now
+	}
+	return 0
+}
+
+func (p *pacer) chargeBytes(replyBytes int) {
+	p.linkFreeAt = max(p.linkFreeAt, p.context.Now) + p.getTransferTime(replyBytes)
+}
+
+// refundBytes returns the link time of a reply that will not come.
+func (p *pacer) refundBytes(replyBytes int) { p.linkFreeAt -= p.getTransferTime(replyBytes) }

@@ -1,0 +1,254 @@
+package download
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// A column is tried at this many members and full-custody nodes, and then at
+	// the publisher.
+	maxMemberTries = 4
+	maxFullTries   = 2
+	// maxSourceRequests stays below the limit at which a source throttles.
+	maxSourceRequests = 128
+	// sourceWindow is how much of a source's uplink may be requested at once.
+	sourceWindow = 150 * time.Millisecond
+	// enoughSourceCount connected sources of a column are not added to when busy.
+	enoughSourceCount = 8
+	// dialTimeout is how long one transfer waits for dials, in total.
+	dialTimeout = 2 * time.Second
+	// A dial older than promptDialTime no longer delays the next one, and no more
+	// than maxPromptDials are younger.
+	promptDialTime = 500 * time.Millisecond
+	maxPromptDials = 64
+	// maxPublisherDialers is about how many members of a large network dial the
+	// publisher for a round that nobody else has.
+	maxPublisherDialers = 256
+	explorePeriod       = time.Second
+	// failurePenaltyTime is how long a source that timed out is chosen last.
+	failurePenaltyTime = time.Minute
+)
+
+type sourceOutcome int
+
+const (
+	sourceChosen sourceOutcome = iota
+	sourceBusy
+	sourceDialing
+	sourceExhausted
+)
+
+// load is what this node has requested from one connected peer.
+type load struct {
+	requests       []*request
+	requestedBytes int
+	repliedAt      time.Duration
+	penalizedUntil time.Duration
+}
+
+type dial struct {
+	record    *membership.Record
+	startedAt time.Duration
+}
+
+// sourceTable chooses the peer for each transfer, and dials when none is connected.
+type sourceTable struct {
+	context *core.Context
+	loads   map[identity.NodeID]*load
+	dials   []dial
+	// reduced holds the members that advertise more for old rounds than for new ones.
+	reduced      []*membership.Record
+	isIndexStale bool
+	exploreAt    time.Duration
+}
+
+func newSourceTable(context *core.Context) sourceTable {
+	return sourceTable{context: context, loads: map[identity.NodeID]*load{}, isIndexStale: true}
+}
+
+func (s *sourceTable) getLoad(peer identity.NodeID) *load {
+	if s.loads[peer] == nil {
+		s.loads[peer] = &load{}
+	}
+	return s.loads[peer]
+}
+
+func (s *sourceTable) recordFailure(peer identity.NodeID) {
+	s.getLoad(peer).penalizedUntil = s.context.Now + failurePenaltyTime
+}
+
+func (t *transfer) recordTry(peer *core.Peer) {
+	t.tried = append(t.tried, peer.ID)
+	if peer.Record != nil && peer.Record.IsFullCustody() {
+		t.fullCount++
+	} else {
+		t.memberCount++
+	}
+}
+
+// mayTry reports whether record is a regular source that the transfer has tries left for.
+func (t *transfer) mayTry(record *membership.Record) bool {
+	if record == nil || record.IsPublisher || slices.Contains(t.tried, record.NodeID) {
+		return false
+	}
+	if record.IsFullCustody() {
+		return t.fullCount < maxFullTries
+	}
+	return t.memberCount < maxMemberTries &&
+		(record.Columns.Has(t.column) || len(record.Custody) > 1 && record.GetColumns(t.fetch.Header.Number).Has(t.column))
+}
+
+func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
+	if t.fetch.Rebuilder != nil {
+		return s.chooseFixedSource(t, t.fetch.Rebuilder)
+	}
+	if peer := s.context.Peers.Get(t.fetch.Announcer); peer != nil && !peer.IsSuspect && len(t.tried) == 0 &&
+		len(s.getLoad(peer.ID).requests) < maxSourceRequests {
+		return peer, sourceChosen
+	}
+	peer, connectedCount := s.findLeastLoaded(t)
+	switch {
+	case peer != nil:
+		return peer, sourceChosen
+	case connectedCount > 0:
+		if connectedCount < enoughSourceCount {
+			s.dialCustodian(t)
+		}
+		return nil, sourceBusy
+	case s.mayWaitForDial(t) && s.dialCustodian(t):
+		return nil, s.waitForDial(t)
+	}
+	publisher := s.context.Directory.GetPublisher()
+	if publisher == nil || !t.fetch.mayDialPublisher && s.context.Peers.Get(publisher.NodeID) == nil {
+		return nil, sourceExhausted
+	}
+	return s.chooseFixedSource(t, publisher)
+}
+
+func (s *sourceTable) chooseFixedSource(t *transfer, record *membership.Record) (*core.Peer, sourceOutcome) {
+	peers := s.context.Peers
+	if slices.Contains(t.tried, record.NodeID) || !peers.IsReachable(record.NodeID) {
+		return nil, sourceExhausted
+	}
+	if peer := peers.Get(record.NodeID); peer != nil {
+		if t.fetch.Rebuilder == nil && !s.hasRoom(peer) {
+			return nil, sourceBusy
+		}
+		return peer, sourceChosen
+	}
+	peers.Connect(record)
+	if !s.mayWaitForDial(t) {
+		return nil, sourceExhausted
+	}
+	return nil, s.waitForDial(t)
+}
+
+func (s *sourceTable) mayWaitForDial(t *transfer) bool {
+	return !t.isDialing || s.context.Now < t.dialDeadline
+}
+
+func (s *sourceTable) waitForDial(t *transfer) sourceOutcome {
+	if !t.isDialing {
+		t.isDialing, t.dialDeadline = true, s.context.Now+dialTimeout
+	}
+	return sourceDialing
+}
+
+func (s *sourceTable) hasRoom(peer *core.Peer) bool {
+	load := s.loads[peer.ID]
+	if load == nil || len(load.requests) == 0 {
+		return true
+	}
+	isTrusted := peer.Record != nil && load.penalizedUntil <= s.context.Now
+	return isTrusted && len(load.requests) < maxSourceRequests &&
+		float64(load.requestedBytes) < float64(peer.Record.UplinkBitsPerSecond/8)*sourceWindow.Seconds()
+}
+
+// findLeastLoaded returns the connected source with room that has the fewest
+// requested bytes, with ties broken at random, and the count of connected sources.
+func (s *sourceTable) findLeastLoaded(t *transfer) (best *core.Peer, connectedCount int) {
+	bestCost, tieCount := 0, 0
+	for _, peer := range s.context.Peers.List() {
+		if peer.IsSuspect || !t.mayTry(peer.Record) {
+			continue
+		}
+		if connectedCount++; !s.hasRoom(peer) {
+			continue
+		}
+		cost := 0
+		if load := s.loads[peer.ID]; load != nil {
+			if cost = load.requestedBytes; load.penalizedUntil > s.context.Now {
+				cost += maxWindowBytes
+			}
+		}
+		if best == nil || cost < bestCost {
+			bestCost, tieCount = cost, 0
+		}
+		if cost == bestCost {
+			if tieCount++; s.context.Random.IntN(tieCount) == 0 {
+				best = peer
+			}
+		}
+	}
+	return best, connectedCount
+}
+
+// dialCustodian makes sure that a recent dial to a source of t is in progress,
+// and reports whether waiting may give a new source.
+func (s *sourceTable) dialCustodian(t *transfer) bool {
+	peers, now := s.context.Peers, s.context.Now
+	s.dials = slices.DeleteFunc(s.dials, func(d dial) bool { return !peers.IsDialing(d.record.NodeID) || now-d.startedAt >= promptDialTime })
+	if len(s.dials) >= maxPromptDials || slices.ContainsFunc(s.dials, func(d dial) bool { return t.mayTry(d.record) }) {
+		return true
+	}
+	isAnyDialing := false
+	for _, records := range [][]*membership.Record{s.context.Directory.ListCustodians(t.column), s.context.Directory.ListFullCustody(), s.listReduced()} {
+		offset := s.context.Random.IntN(max(1, len(records)))
+		for index := range records {
+			record := records[(offset+index)%len(records)]
+			if !t.mayTry(record) || peers.Get(record.NodeID) != nil || !peers.IsReachable(record.NodeID) {
+				continue
+			}
+			if !peers.IsDialing(record.NodeID) {
+				peers.Connect(record)
+				s.dials = append(s.dials, dial{record: record, startedAt: now})
+				return true
+			}
+			// A peer whose last dial failed is not worth waiting for.
+			isAnyDialing = isAnyDialing || !peers.HasFailedDial(record.NodeID)
+		}
+	}
+	return isAnyDialing
+}
+
+// drawPublisherDial decides whether a fetch may dial the publisher.
+func (s *sourceTable) drawPublisherDial() bool {
+	return s.context.Random.IntN(len(s.context.Directory.ListRecords())+1) < maxPublisherDialers ||
+		s.context.Custody.GetCount(s.context.NewestRound) == round.ColumnCount
+}
+
+// exploreCustodians connects to one more source of a fetch that failed before.
+func (s *sourceTable) exploreCustodians(fetch *Fetch) {
+	if now := s.context.Now; now >= s.exploreAt {
+		s.exploreAt = now + explorePeriod
+		s.dialCustodian(fetch.transfers[s.context.Random.IntN(len(fetch.transfers))])
+	}
+}
+
+func (s *sourceTable) listReduced() []*membership.Record {
+	if s.isIndexStale {
+		s.reduced, s.isIndexStale = nil, false
+		for _, record := range s.context.Directory.ListRecords() {
+			if len(record.Custody) > 1 {
+				s.reduced = append(s.reduced, record)
+			}
+		}
+	}
+	return s.reduced
+}

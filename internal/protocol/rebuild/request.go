@@ -1,0 +1,101 @@
+package rebuild
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/download"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// attemptsPerCandidate attempts start with the same candidates. Later ones
+// start with the next, in case a rebuilder only pretends to lack the data.
+const attemptsPerCandidate = 3
+
+// StripeRebuild is a request to have members rebuild columns, one stripe each.
+type StripeRebuild struct {
+	Header  *round.Header
+	Columns round.ColumnSet
+	// Attempt counts the earlier requests for this round.
+	Attempt  int
+	Priority download.Priority
+	// OnFinished receives, in a later step, the columns for which every stripe
+	// arrived, each as its chunks in row order.
+	OnFinished func(columns [][]commitment.VerifiedChunk)
+
+	// chunks is indexed by column, then by stripe.
+	chunks       [round.ColumnCount][]commitment.VerifiedChunk
+	runningCount int
+}
+
+// RequestStripes asks each stripe's rebuilder, or else its substitutes.
+func (r *Rebuilder) RequestStripes(request *StripeRebuild) {
+	stripeCount := r.context.Config.CountStripes(request.Header.RowCount())
+	for column := range request.Columns.All() {
+		request.chunks[column] = make([]commitment.VerifiedChunk, stripeCount)
+	}
+	request.runningCount = stripeCount
+	r.context.After(0, func() {
+		for stripe := range stripeCount {
+			r.requestStripe(request, stripe, 0)
+		}
+	})
+}
+
+func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int) {
+	header, members := request.Header, r.rankMembers(request.Header)
+	var missing round.ColumnSet
+	for column := range request.Columns.All() {
+		if request.chunks[column][stripe].IsZero() {
+			missing.Add(column)
+		}
+	}
+	if missing.IsEmpty() || triedCount >= min(candidatesPerStripe, len(members)) {
+		request.finishStripe()
+		return
+	}
+	continueRequest := func(isDataMissing bool) {
+		if isDataMissing {
+			// A substitute would find the same fewer than 64 chunks.
+			request.finishStripe()
+		} else {
+			r.requestStripe(request, stripe, triedCount+1)
+		}
+	}
+	candidate := (triedCount + request.Attempt/attemptsPerCandidate) % candidatesPerStripe
+	index := stripe + candidate*r.context.Config.CountStripes(header.RowCount())
+	// Each wrap of a short ranking shifts by one, so that it names new members.
+	record := members[(index+index/len(members))%len(members)]
+	if record.NodeID == r.context.Config.NodeID {
+		r.obtainStripe(header.ID, stripe, waiter{peer: record.NodeID, onFinished: func(finished *session, status wire.ColumnStatus) {
+			if status == wire.ColumnStatus_COLUMN_STATUS_SERVED {
+				for column := range missing.All() {
+					request.chunks[column][stripe] = finished.chunks[column]
+				}
+			}
+			continueRequest(status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING)
+		}})
+		return
+	}
+	fetch := &download.Fetch{
+		Header: header, Columns: missing, Rows: r.context.Config.GetStripeRows(stripe, header.RowCount()),
+		Priority: request.Priority, Rebuilder: record,
+		OnColumn: func(column int, chunks []commitment.VerifiedChunk) { request.chunks[column][stripe] = chunks[0] },
+	}
+	fetch.OnFinished = func() { continueRequest(fetch.IsSourceBackfilling) }
+	r.downloader.Start(fetch)
+}
+
+func (s *StripeRebuild) finishStripe() {
+	if s.runningCount--; s.runningCount > 0 {
+		return
+	}
+	var columns [][]commitment.VerifiedChunk
+	for column := range s.Columns.All() {
+		if !slices.ContainsFunc(s.chunks[column], commitment.VerifiedChunk.IsZero) {
+			columns = append(columns, s.chunks[column])
+		}
+	}
+	s.OnFinished(columns)
+}
