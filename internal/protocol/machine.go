@@ -13,9 +13,13 @@ package protocol
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
@@ -32,6 +36,9 @@ type Machine struct {
 	Discovery *discovery.Service
 	Headers   *headers.Syncer
 	Serving   *serving.Server
+	Rebuild   *rebuild.Rebuilder
+	Backfill  *backfill.Backfiller
+	Retention *retention.Keeper
 }
 
 // NewMachine returns a machine that awaits core.Started.
@@ -42,7 +49,11 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Discovery = discovery.NewService(context, scheduler, initial)
 	m.Headers = headers.NewSyncer(context, initial)
 	m.Serving = serving.NewServer(context, scheduler, m.Headers)
+	downloader := download.NewDownloader(context)
+	m.Rebuild = rebuild.NewRebuilder(context, scheduler, downloader)
+	m.Backfill = backfill.NewBackfiller(context, m.Headers, downloader, m.Rebuild)
+	m.Retention = retention.NewKeeper(context, initial, m.Headers)
 	context.AddComponents(scheduler, m.Discovery)
-	context.AddComponents(m.Headers, m.Serving)
+	context.AddComponents(m.Headers, m.Serving, downloader, m.Rebuild, m.Backfill, m.Retention)
 	return m
 }

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -98,8 +99,8 @@ func (b *Backfiller) finishWrite(finished *write, err error) {
 		t.isWritingVerdict = false
 	}
 	switch {
-	case err != nil && finished.batch.Verdict != nil:
-		// The store may have refused the verdict because it lost a column.
+	case errors.Is(err, store.ErrVerdictRefused):
+		// The store lost a column or gained a variant, and wrote all the rest.
 		b.dropTask(t)
 		b.surveyRounds(t.header.Number, t.header.Number)
 	case err != nil:
@@ -145,6 +146,9 @@ func (b *Backfiller) updateTask(t *task, stored round.ColumnSet, isAccepted bool
 // suspendWrites stops new attempts for a while, so that a full disk does not
 // make the node download data only to drop it.
 func (b *Backfiller) suspendWrites(err error) {
+	if errors.Is(err, store.ErrVerdictRefused) {
+		return
+	}
 	w := &b.writer
 	if w.err = err; b.context.Now < w.resumeAt {
 		return

@@ -22,6 +22,9 @@ type View struct {
 	IsCaughtUp bool
 	// FloorRound is the lowest round that the node backfills.
 	FloorRound round.Number
+	// NewestRound is the highest released round that the node knows. The
+	// publisher stores a round before its release and must not serve it yet.
+	NewestRound round.Number
 	// HorizonRound is the highest round that may have been released.
 	HorizonRound round.Number
 }
@@ -68,7 +71,11 @@ func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
 		result.Status = wire.ColumnStatus_COLUMN_STATUS_EXPIRED
 		return result
 	}
-	rounds, err := source.ListRounds(id.Number, id.Number)
+	var rounds []store.Round
+	var err error
+	if id.Number <= v.NewestRound {
+		rounds, err = source.ListRounds(id.Number, id.Number)
+	}
 	if err == nil && len(rounds) > 0 {
 		variant, isStored := SelectVariant(rounds[0], id.Hash)
 		if !isStored && v.IsCaughtUp {
@@ -87,7 +94,7 @@ func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
 	if errors.Is(err, store.ErrNotFound) {
 		err = nil
 	}
-	result.Status = v.classifyMissing(id.Number, column, len(rounds) > 0)
+	result.Status = v.classifyMissing(id.Number, column)
 	if err != nil || result.Status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING {
 		result.Repair = &RepairNeeded{Number: id.Number, Err: err}
 	}
@@ -107,12 +114,8 @@ func (v View) ClassifyMissingHeader(number round.Number) wire.ColumnStatus {
 	}
 }
 
-func (v View) classifyMissing(number round.Number, column int, hasHeader bool) wire.ColumnStatus {
+func (v View) classifyMissing(number round.Number, column int) wire.ColumnStatus {
 	status := v.ClassifyMissingHeader(number)
-	if status == wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND && hasHeader {
-		// The header was stored after the snapshot was taken.
-		status = wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
-	}
 	mayBeAdvertised := v.IsCustodyProvisional || len(v.Custody) == 0 ||
 		custody.GetColumns(v.NodeID, v.Custody.GetCount(number)).Has(column)
 	if status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING && !mayBeAdvertised {

@@ -62,6 +62,8 @@ func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func()) {
 	if request.FirstRound == 0 {
 		job.first, job.last = s.context.NewestRound, s.context.NewestRound
 	}
+	// The publisher stores a round before its release.
+	job.last = min(job.last, s.context.NewestRound)
 	return job, func() {
 		for _, repair := range job.repairs {
 			s.context.Notify(repair)

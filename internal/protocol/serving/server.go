@@ -93,7 +93,7 @@ func (s *Server) GetView() View {
 	status := s.syncer.GetStatus()
 	return View{
 		NodeID: s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyProvisional: s.context.IsCustodyProvisional,
-		IsCaughtUp: status.IsCaughtUp, FloorRound: status.FloorRound, HorizonRound: status.HorizonRound,
+		IsCaughtUp: status.IsCaughtUp, FloorRound: status.FloorRound, NewestRound: s.context.NewestRound, HorizonRound: status.HorizonRound,
 	}
 }
 
