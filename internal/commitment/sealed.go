@@ -40,9 +40,26 @@ func JoinColumn(chunks []VerifiedChunk) VerifiedChunk {
 	if len(chunks) > 1 {
 		rowBytes := len(whole.chunk.Data) / whole.chunk.Rows.Count
 		whole.chunk.Rows.Count = chunks[len(chunks)-1].chunk.Rows.End()
-		whole.chunk.Data = appendChunkData(make([]byte, 0, whole.chunk.Rows.Count*rowBytes), chunks)
+		if wholeBytes := whole.chunk.Rows.Count * rowBytes; areAdjacent(chunks) {
+			whole.chunk.Data = whole.chunk.Data[:wholeBytes]
+		} else {
+			whole.chunk.Data = appendChunkData(make([]byte, 0, wholeBytes), chunks)
+		}
 	}
 	return whole
+}
+
+// areAdjacent reports whether the chunks' data are consecutive slices of one array.
+func areAdjacent(chunks []VerifiedChunk) bool {
+	remainder := chunks[0].chunk.Data[:cap(chunks[0].chunk.Data)]
+	for _, verified := range chunks {
+		data := verified.chunk.Data
+		if len(remainder) < len(data) || &remainder[0] != &data[0] {
+			return false
+		}
+		remainder = remainder[len(data):]
+	}
+	return true
 }
 
 // NewEmptyColumn returns a column of a round without rows.

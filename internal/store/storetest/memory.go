@@ -47,6 +47,21 @@ func NewMemory() *Memory {
 	}
 }
 
+// Clone returns a store with the same content, which later writes to m do not change.
+func (m *Memory) Clone() *Memory {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	clone := NewMemory()
+	clone.oldest, clone.newest, clone.usedBytes, clone.states = m.oldest, m.newest, m.usedBytes, maps.Clone(m.states)
+	for number, variants := range m.variants {
+		clone.variants[number] = slices.Clone(variants)
+	}
+	for id, stored := range m.contents {
+		clone.contents[id] = &content{stored.header, stored.verdict, slices.Clone(stored.columns), stored.damaged}
+	}
+	return clone
+}
+
 // SetWriteError makes Commit and WriteState fail with err; nil ends the fault.
 func (m *Memory) SetWriteError(err error) {
 	m.mutex.Lock()

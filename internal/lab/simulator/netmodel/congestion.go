@@ -5,10 +5,11 @@ import (
 	"time"
 )
 
-// Constants of quic-go v0.64.
+// Constants of quic-go v0.64. The transport disables path MTU discovery, so
+// packets keep their initial size.
 const (
-	initialPacketBytes   = 1280
-	initialWindowBytes   = 32 * initialPacketBytes
+	packetBytes          = 1280
+	initialWindowBytes   = 32 * packetBytes
 	minWindowPackets     = 2
 	maxWindowPackets     = 10000
 	windowSlackPackets   = 3
@@ -64,7 +65,6 @@ func (r *roundTripEstimator) getLossDelay() time.Duration {
 type congestionController struct {
 	roundTrip roundTripEstimator
 
-	packetBytes        int32
 	windowBytes        int32
 	slowStartThreshold int32
 	inFlightBytes      int32
@@ -83,8 +83,8 @@ type congestionController struct {
 func newCongestionController() congestionController {
 	return congestionController{
 		roundTrip:   roundTripEstimator{smoothed: initialRoundTrip},
-		packetBytes: initialPacketBytes, windowBytes: initialWindowBytes, slowStartThreshold: math.MaxInt32,
-		pacerBudget: pacerBurstPackets * initialPacketBytes,
+		windowBytes: initialWindowBytes, slowStartThreshold: math.MaxInt32,
+		pacerBudget: pacerBurstPackets * packetBytes,
 	}
 }
 
@@ -101,13 +101,13 @@ func (c *congestionController) getPacingRate() float64 {
 
 func (c *congestionController) getPacerBudget(now time.Duration) float64 {
 	rate := c.getPacingRate()
-	burst := max(rate*float64(2*timerGranularity), float64(pacerBurstPackets*c.packetBytes))
+	burst := max(rate*float64(2*timerGranularity), float64(pacerBurstPackets*packetBytes))
 	return min(burst, c.pacerBudget+rate*float64(now-c.pacerSentAt))
 }
 
 // getPacerDelay returns how long the next packet must wait.
 func (c *congestionController) getPacerDelay(now time.Duration) time.Duration {
-	deficit := float64(c.packetBytes) - c.getPacerBudget(now)
+	deficit := float64(packetBytes) - c.getPacerBudget(now)
 	if deficit <= 0 {
 		return 0
 	}
@@ -127,24 +127,24 @@ func (c *congestionController) recordAcked(number uint32, priorInFlightBytes int
 	if number > c.hyStartRoundEnd {
 		c.hyStartSamples = 0
 	}
-	isLimited := c.windowBytes-priorInFlightBytes <= windowSlackPackets*c.packetBytes ||
+	isLimited := c.windowBytes-priorInFlightBytes <= windowSlackPackets*packetBytes ||
 		c.isInSlowStart() && priorInFlightBytes > c.windowBytes/2
-	if number <= c.recoveryEnd || !isLimited || c.windowBytes >= maxWindowPackets*c.packetBytes {
+	if number <= c.recoveryEnd || !isLimited || c.windowBytes >= maxWindowPackets*packetBytes {
 		return
 	}
 	if !c.isInSlowStart() {
-		if c.avoidanceAckCount++; c.avoidanceAckCount < c.windowBytes/c.packetBytes {
+		if c.avoidanceAckCount++; c.avoidanceAckCount < c.windowBytes/packetBytes {
 			return
 		}
 		c.avoidanceAckCount = 0
 	}
-	c.windowBytes += c.packetBytes
+	c.windowBytes += packetBytes
 }
 
 // recordLost reduces the window, once for all packets of one flight.
 func (c *congestionController) recordLost(number uint32) {
 	if number > c.recoveryEnd {
-		c.windowBytes = max(int32(float64(c.windowBytes)*renoBeta), minWindowPackets*c.packetBytes)
+		c.windowBytes = max(int32(float64(c.windowBytes)*renoBeta), minWindowPackets*packetBytes)
 		c.slowStartThreshold, c.recoveryEnd, c.avoidanceAckCount = c.windowBytes, c.largestSent, 0
 	}
 }
@@ -162,7 +162,7 @@ func (c *congestionController) recordRoundTrip(sample, ackDelay time.Duration) {
 	c.hyStartMinimum = min(c.hyStartMinimum, c.roundTrip.latest)
 	threshold := min(max(c.roundTrip.minimum/8, hyStartMinThreshold), hyStartMaxThreshold)
 	if c.hyStartSamples == hyStartSampleCount && c.hyStartMinimum > c.roundTrip.minimum+threshold &&
-		c.windowBytes >= hyStartMinPackets*c.packetBytes {
+		c.windowBytes >= hyStartMinPackets*packetBytes {
 		c.slowStartThreshold = c.windowBytes
 	}
 }

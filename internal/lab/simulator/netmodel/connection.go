@@ -31,17 +31,18 @@ const (
 // endpoint is one end of a connection. Only its host modifies it.
 type endpoint struct {
 	// These fields are fixed by dialConnection; the peer's host may read them.
-	host     *Host
-	peer     *endpoint
-	address  int32
-	dialedAt time.Duration
-	delay    time.Duration
+	host      *Host
+	peer      *endpoint
+	peerIndex int32
+	address   int32
+	dialedAt  time.Duration
+	delay     time.Duration
 
 	state connectionState
 	// isDialed is set if the process awaits the result of a dial, and isAnnounced
 	// once it has been told of this connection.
 	isDialed, isAnnounced, isUnflushed, isInbound bool
-	timerAt, heardAt, lastArrivalAt               time.Duration
+	timerAt, heardAt                              time.Duration
 	sender
 	receiver
 }
@@ -56,6 +57,7 @@ func dialConnection(dialer, listener *Host) {
 		end.sender = newSender(stream)
 		end.peer.receiver = receiver{lastDelivered: stream, ackAt: never}
 	}
+	ends[0].peerIndex, ends[1].peerIndex = int32(listener.Index), int32(dialer.Index)
 	ends[0].delay = max(options.MinDelay, options.GetDelay(dialer.Index, listener.Index))
 	ends[1].delay = max(options.MinDelay, options.GetDelay(listener.Index, dialer.Index))
 	ends[0].startHandshake()
@@ -142,7 +144,7 @@ func (e *endpoint) checkIdleTimeout() {
 		next = DialTimeout
 	case silence >= keepAlivePeriod:
 		next = IdleTimeout
-		e.sendAckEliciting(byteRange{}, 0)
+		e.sendAckEliciting(byteRange{})
 		e.armTimer(never)
 	}
 	e.host.addTimer(e.heardAt+next, timer{endpoint: e, isIdle: true})

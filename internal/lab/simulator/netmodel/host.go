@@ -51,10 +51,13 @@ type Message struct {
 	ReportsSent bool
 }
 
-// Counters are a host's totals over all its processes. Bytes include all headers.
+// DirectionCounters count what passed one direction of a link, headers included,
+// and the packets that found its queue full.
+type DirectionCounters struct{ Bytes, DropCount int64 }
+
+// Counters are a host's totals over all its processes.
 type Counters struct {
-	SentBytes, ReceivedBytes           int64
-	UplinkDropCount, DownlinkDropCount int64
+	Uplink, Downlink DirectionCounters
 	// RetransmissionCount counts packets declared lost or resent as a probe.
 	RetransmissionCount int64
 	HandshakeCount      int64
@@ -68,9 +71,6 @@ type Host struct {
 	HostOptions
 	Index    int
 	Counters Counters
-	// Partition is the host's side of a network partition. Packets pass only
-	// between hosts with equal values. It may be changed between runs.
-	Partition int
 
 	network  *Network
 	worker   *worker
@@ -79,9 +79,9 @@ type Host struct {
 	sequence uint64
 	address  int32
 
-	uplinkFreeAt, downlinkFreeAt time.Duration
-	coreFreeAt                   []time.Duration
-	arrivals                     eventHeap[packet]
+	uplink, downlink direction
+	coreFreeAt       []time.Duration
+	arrivals         eventHeap[packet]
 	process
 }
 
@@ -93,8 +93,9 @@ type process struct {
 	unflushed     []*endpoint
 	inboundCounts [peerClassCount]int
 	timers        eventHeap[timer]
-	downlink      eventFIFO[packet]
-	inbox         eventFIFO[notification]
+	// socket holds the packets in the downlink's queue and the socket buffer.
+	socket eventFIFO[packet]
+	inbox  eventFIFO[notification]
 }
 
 // timer is a callback of the process, or else a timer of a connection.
@@ -150,6 +151,10 @@ func (h *Host) CloseConnections() {
 // in the socket buffer and its timers wait.
 func (h *Host) SetPaused(isPaused bool) { h.isPaused = isPaused }
 
+// SetPartition puts the host on one side of a network partition. Packets pass
+// only between hosts on the same side, which is 0 at first. Call it between runs.
+func (h *Host) SetPartition(side int) { h.network.partitions[h.Index] = int32(side) }
+
 // ChangeAddress makes every packet of the existing connections undeliverable.
 func (h *Host) ChangeAddress() { h.address++ }
 
@@ -184,18 +189,21 @@ func (h *Host) Dial(peer *Host) {
 	h.endpoints[peer].isDialed = true
 }
 
-// Send queues message, or drops it if peer is not connected.
+// Send queues message, or drops it if peer is not connected. A backlog of
+// more than 4 MiB closes the connection.
 func (h *Host) Send(peer *Host, message Message) {
-	if endpoint := h.endpoints[peer]; endpoint != nil && endpoint.isAnnounced {
+	switch endpoint := h.endpoints[peer]; {
+	case endpoint == nil || !endpoint.isAnnounced:
+	case endpoint.lastQueued.end-endpoint.sentOffset > maxUnsentBytes:
+		endpoint.closeAndNotifyPeer()
+	default:
 		endpoint.queueMessage(message)
 	}
 }
 
-// Disconnect closes the connection to peer. What the congestion controller
-// cannot send at once is discarded.
+// Disconnect closes the connection to peer and discards unsent messages.
 func (h *Host) Disconnect(peer *Host) {
 	if endpoint := h.endpoints[peer]; endpoint != nil && endpoint.isAnnounced {
-		endpoint.sendPackets()
 		endpoint.closeAndNotifyPeer()
 	}
 }
@@ -213,7 +221,7 @@ func (h *Host) getNextTime() time.Duration {
 	if h.isPaused {
 		return h.arrivals.getNextTime()
 	}
-	return max(h.now, min(h.arrivals.getNextTime(), h.downlink.getNextTime(), h.inbox.getNextTime(), h.timers.getNextTime()))
+	return max(h.now, min(h.arrivals.getNextTime(), h.socket.getNextTime(), h.inbox.getNextTime(), h.timers.getNextTime()))
 }
 
 // runEvents runs the events due before end and returns the time of the next.
@@ -228,8 +236,8 @@ func (h *Host) runEvents(end time.Duration) time.Duration {
 		switch {
 		case h.arrivals.getNextTime() <= next:
 			h.enterDownlink(h.arrivals.pop())
-		case h.downlink.getNextTime() <= next:
-			received := h.downlink.pop()
+		case h.socket.getNextTime() <= next:
+			received := h.socket.pop()
 			received.receiver.receivePacket(&received)
 		case h.inbox.getNextTime() <= next:
 			h.deliverNotification(h.inbox.pop())

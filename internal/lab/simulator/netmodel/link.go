@@ -14,11 +14,10 @@ type Link struct {
 	UplinkBitsPerSecond, DownlinkBitsPerSecond int64
 	// QueueDelay is the longest that a packet waits in either queue.
 	QueueDelay time.Duration
-	// Jitter is the largest extra delay of a sent packet. It never reorders the
-	// packets of a connection.
+	// Jitter is the largest extra delay in each direction. It never reorders packets.
 	Jitter time.Duration
-	// UplinkLoss and DownlinkLoss are the probabilities of losing a packet.
-	UplinkLoss, DownlinkLoss float64
+	// LossProbability applies to each packet in each direction.
+	LossProbability float64
 }
 
 // packet is one UDP datagram.
@@ -32,47 +31,55 @@ type packet struct {
 	isClose bool
 }
 
-func getSerializationTime(bytes uint16, bitsPerSecond int64) time.Duration {
-	return time.Duration((int64(bytes) + networkHeaderBytes) * 8 * int64(time.Second) / bitsPerSecond)
+type addressedPacket struct {
+	timed[packet]
+	hostIndex int32
 }
 
-func (h *Host) drawLoss(probability float64) bool {
-	return probability > 0 && h.random.Float64() < probability
+// direction is the state of one direction of a link.
+type direction struct {
+	// freeAt is when the queue becomes empty, and lastExitAt when the last packet leaves.
+	freeAt, lastExitAt time.Duration
+}
+
+// shapePacket returns when a packet that enters a direction at enterAt leaves
+// it, or false if it is dropped or lost.
+func (h *Host) shapePacket(d *direction, counters *DirectionCounters, bitsPerSecond int64, enterAt time.Duration, bytes uint16) (time.Duration, bool) {
+	if d.freeAt-enterAt > h.Link.QueueDelay {
+		counters.DropCount++
+		return 0, false
+	}
+	linkBytes := int64(bytes) + networkHeaderBytes
+	d.freeAt = max(d.freeAt, enterAt) + time.Duration(linkBytes*8*int64(time.Second)/bitsPerSecond)
+	if h.Link.LossProbability > 0 && h.random.Float64() < h.Link.LossProbability {
+		return 0, false
+	}
+	exitAt := d.freeAt
+	if h.Link.Jitter > 0 {
+		exitAt += time.Duration(h.random.Int64N(int64(h.Link.Jitter)))
+	}
+	d.lastExitAt = max(d.lastExitAt, exitAt)
+	counters.Bytes += linkBytes
+	return d.lastExitAt, true
 }
 
 // enterUplink passes a packet of sender through the uplink and across the network.
 func (h *Host) enterUplink(sender *endpoint, sent packet) {
+	exitAt, isSent := h.shapePacket(&h.uplink, &h.Counters.Uplink, h.Link.UplinkBitsPerSecond, h.UseCPU(h.PacketCPU), sent.bytes)
+	if !isSent || h.network.partitions[h.Index] != h.network.partitions[sender.peerIndex] || sender.address != h.address {
+		return
+	}
 	sent.receiver = sender.peer
-	readyAt := h.UseCPU(h.PacketCPU)
-	if h.uplinkFreeAt-readyAt > h.Link.QueueDelay {
-		h.Counters.UplinkDropCount++
-		return
-	}
-	h.uplinkFreeAt = max(h.uplinkFreeAt, readyAt) + getSerializationTime(sent.bytes, h.Link.UplinkBitsPerSecond)
-	h.Counters.SentBytes += int64(sent.bytes) + networkHeaderBytes
-	destination := sent.receiver.host
-	if h.drawLoss(h.Link.UplinkLoss) || h.Partition != destination.Partition || sender.address != h.address {
-		return
-	}
-	at := h.uplinkFreeAt + sender.delay
-	if h.Link.Jitter > 0 {
-		at = max(sender.lastArrivalAt, at+time.Duration(h.random.Int64N(int64(h.Link.Jitter))))
-		sender.lastArrivalAt = at
-	}
-	outbox := &h.worker.outboxes[h.network.parity][destination.Index%shardCount]
-	*outbox = append(*outbox, timed[packet]{at: at, order: h.allocateOrder(), value: sent})
-	h.worker.nextTime = min(h.worker.nextTime, at)
+	outbox := &h.worker.outboxes[h.network.parity][sender.peerIndex%shardCount]
+	*outbox = append(*outbox, addressedPacket{timed[packet]{at: exitAt + sender.delay, order: h.allocateOrder(), value: sent}, sender.peerIndex})
+	h.worker.nextTime = min(h.worker.nextTime, exitAt+sender.delay)
 }
 
 func (h *Host) enterDownlink(received packet) {
-	if h.handler == nil || received.receiver.address != h.address || h.drawLoss(h.Link.DownlinkLoss) {
+	if h.handler == nil || received.receiver.address != h.address || h.isPaused && h.socket.countEntries() >= socketBufferPackets {
 		return
 	}
-	if h.downlinkFreeAt-h.now > h.Link.QueueDelay || h.isPaused && h.downlink.countEntries() >= socketBufferPackets {
-		h.Counters.DownlinkDropCount++
-		return
+	if exitAt, isReceived := h.shapePacket(&h.downlink, &h.Counters.Downlink, h.Link.DownlinkBitsPerSecond, h.now, received.bytes); isReceived {
+		h.socket.push(exitAt, received)
 	}
-	h.downlinkFreeAt = max(h.downlinkFreeAt, h.now) + getSerializationTime(received.bytes, h.Link.DownlinkBitsPerSecond)
-	h.Counters.ReceivedBytes += int64(received.bytes) + networkHeaderBytes
-	h.downlink.push(h.downlinkFreeAt, received)
 }

@@ -44,7 +44,7 @@ func newTestNetwork(hostCount, workerCount int, loss float64) (*Network, []*reco
 		Seed: 1, MinDelay: 10 * time.Millisecond, WorkerCount: workerCount,
 		GetDelay: func(int, int) time.Duration { return oneWayDelay },
 	})
-	link := Link{UplinkBitsPerSecond: homeRate, DownlinkBitsPerSecond: homeRate, QueueDelay: 100 * time.Millisecond, UplinkLoss: loss}
+	link := Link{UplinkBitsPerSecond: homeRate, DownlinkBitsPerSecond: homeRate, QueueDelay: 100 * time.Millisecond, LossProbability: loss}
 	recorders := make([]*recorder, hostCount)
 	for index := range recorders {
 		recorders[index] = startRecorder(network.AddHost(HostOptions{Link: link}))
@@ -100,11 +100,11 @@ func TestBulkTransferFillsTheLink(t *testing.T) {
 	dialer.host.Send(listener.host, Message{Bytes: 60e6})
 	runFor(network, time.Minute)
 	require.InDelta(t, 0.93, 60e6*8/(listener.lastCallAt-start).Seconds()/homeRate, 0.03)
-	require.Positive(t, dialer.host.Counters.UplinkDropCount)
+	require.Positive(t, dialer.host.Counters.Uplink.DropCount)
 }
 
 func TestMessagesArriveInOrderUnderLoss(t *testing.T) {
-	network, dialer, listener := connectPair(t, 0.1)
+	network, dialer, listener := connectPair(t, 0.05)
 	var expected []any
 	for index := range 500 {
 		dialer.host.Send(listener.host, Message{Payload: index, Bytes: 1 + index*37%5000})
@@ -138,7 +138,7 @@ func TestConnectionEnds(t *testing.T) {
 		"restart":        {func(host, _ *Host) { host.Stop(); startRecorder(host) }, 2 * oneWayDelay, 3 * oneWayDelay},
 		"kill":           {func(host, _ *Host) { host.Stop() }, keepAlivePeriod, IdleTimeout},
 		"pause":          {func(host, _ *Host) { host.SetPaused(true) }, keepAlivePeriod, IdleTimeout},
-		"partition":      {func(host, _ *Host) { host.Partition = 1 }, keepAlivePeriod, IdleTimeout},
+		"partition":      {func(host, _ *Host) { host.SetPartition(1) }, keepAlivePeriod, IdleTimeout},
 		"address change": {func(host, _ *Host) { host.ChangeAddress() }, keepAlivePeriod, IdleTimeout},
 	} {
 		t.Run(name, func(t *testing.T) {

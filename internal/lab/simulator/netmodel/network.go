@@ -43,8 +43,10 @@ type Network struct {
 	options Options
 	now     time.Duration
 	hosts   []*Host
-	shards  [shardCount]shard
-	workers []*worker
+	// partitions is by host. It is compact because every packet reads it.
+	partitions []int32
+	shards     [shardCount]shard
+	workers    []*worker
 	// parity selects the outboxes that the current window fills.
 	parity int
 }
@@ -56,7 +58,7 @@ type shard struct {
 }
 
 type worker struct {
-	outboxes   [2][shardCount][]timed[packet]
+	outboxes   [2][shardCount][]addressedPacket
 	nextTime   time.Duration
 	eventCount int
 }
@@ -84,7 +86,7 @@ func (n *Network) AddHost(options HostOptions) *Host {
 		random:     rand.New(rand.NewPCG(n.options.Seed, uint64(index))),
 		coreFreeAt: make([]time.Duration, max(1, options.CoreCount)),
 	}
-	n.hosts = append(n.hosts, host)
+	n.hosts, n.partitions = append(n.hosts, host), append(n.partitions, 0)
 	shard := &n.shards[index%shardCount]
 	shard.hosts, shard.nextTimes = append(shard.hosts, host), append(shard.nextTimes, never)
 	return host
@@ -139,9 +141,8 @@ func (n *Network) collectPackets(shardIndex int) {
 			continue
 		}
 		for _, entry := range *outbox {
-			host := entry.value.receiver.host
-			host.arrivals.push(entry)
-			nextTime := &n.shards[shardIndex].nextTimes[host.Index/shardCount]
+			n.hosts[entry.hostIndex].arrivals.push(entry.timed)
+			nextTime := &n.shards[shardIndex].nextTimes[entry.hostIndex/shardCount]
 			*nextTime = min(*nextTime, entry.at)
 		}
 		*outbox = slices.Delete(*outbox, 0, len(*outbox))

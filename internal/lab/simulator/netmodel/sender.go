@@ -10,11 +10,8 @@ const (
 	packetOverheadBytes = 7 + 16
 	streamFrameBytes    = 6
 	ackFrameBytes       = 9
-	// Path MTU discovery bisects towards maxPacketBytes until it is within
-	// mtuToleranceBytes, with one probe per mtuProbeRoundTrips.
-	maxPacketBytes     = 1452
-	mtuToleranceBytes  = 20
-	mtuProbeRoundTrips = 5
+	// maxUnsentBytes is the backlog at which the transport closes a connection.
+	maxUnsentBytes = 4 << 20
 )
 
 type sentPacket struct {
@@ -36,7 +33,6 @@ type sender struct {
 	largestAcked    uint32
 	timeoutCount    uint8
 	lossAt          time.Duration
-	mtuProbeAt      time.Duration
 }
 
 func newSender(stream *streamEntry) sender {
@@ -58,17 +54,12 @@ func (e *endpoint) sendPackets() {
 		return
 	}
 	now, pacerAt := e.host.now, never
-	if e.state == stateOpen && e.packetBytes < maxPacketBytes-mtuToleranceBytes && now >= e.mtuProbeAt {
-		e.packetBytes = (e.packetBytes + maxPacketBytes) / 2
-		e.mtuProbeAt = now + mtuProbeRoundTrips*e.roundTrip.smoothed
-		e.sendAckEliciting(byteRange{}, e.packetBytes)
-	}
 	for (len(e.retransmissions) > 0 || e.sentOffset < e.lastQueued.end) && e.inFlightBytes < e.windowBytes {
 		if delay := e.getPacerDelay(now); delay > 0 {
 			pacerAt = now + delay
 			break
 		}
-		e.sendAckEliciting(e.takeData(), 0)
+		e.sendAckEliciting(e.takeData())
 	}
 	if e.ackAt <= now {
 		e.host.enterUplink(e, packet{ack: e.takeAck(), bytes: packetOverheadBytes + ackFrameBytes})
@@ -83,7 +74,7 @@ func (e *endpoint) takeData() byteRange {
 		e.retransmissions = e.retransmissions[1:]
 		return data
 	}
-	data := byteRange{e.sentOffset, min(e.lastQueued.end, e.sentOffset+int64(e.packetBytes)-packetOverheadBytes-streamFrameBytes)}
+	data := byteRange{e.sentOffset, min(e.lastQueued.end, e.sentOffset+packetBytes-packetOverheadBytes-streamFrameBytes)}
 	e.sentOffset = data.end
 	for e.lastSent.next != nil && e.lastSent.next.end <= data.end {
 		if e.lastSent = e.lastSent.next; e.lastSent.ReportsSent {
@@ -93,14 +84,13 @@ func (e *endpoint) takeData() byteRange {
 	return data
 }
 
-// sendAckEliciting sends data, or a PING if it is empty, padded to paddedBytes.
-func (e *endpoint) sendAckEliciting(data byteRange, paddedBytes int32) {
+// sendAckEliciting sends data, or a PING if it is empty.
+func (e *endpoint) sendAckEliciting(data byteRange) {
 	bytes := int32(data.end-data.start) + packetOverheadBytes + streamFrameBytes
 	ack := e.takeAck()
 	if ack.largest != 0 {
 		bytes += ackFrameBytes
 	}
-	bytes = max(bytes, paddedBytes)
 	e.inFlight = append(e.inFlight, sentPacket{data: data, sentAt: e.host.now, bytes: bytes})
 	e.host.enterUplink(e, packet{number: e.recordSent(e.host.now, bytes), data: data, ack: ack, bytes: uint16(bytes)})
 }
@@ -201,7 +191,7 @@ func (e *endpoint) sendProbes() {
 	for range probesPerTimeout {
 		e.queueRetransmission(&e.inFlight[0])
 		e.detectLosses()
-		e.sendAckEliciting(e.takeProbeData(), 0)
+		e.sendAckEliciting(e.takeProbeData())
 	}
 }
 

@@ -1,0 +1,53 @@
+package engine
+
+import (
+	"fmt"
+	"time"
+)
+
+// Costs are the CPU and disk times that the engine charges in place of the work.
+type Costs struct {
+	// ProofBytes and CommitmentBytes are the sizes of the modeled scheme.
+	ProofBytes, CommitmentBytes int
+	// A verification costs VerifyBatch, plus VerifyColumn for each distinct column
+	// and VerifyCell for each cell.
+	VerifyBatch, VerifyColumn, VerifyCell time.Duration
+	// A recovery costs RecoverRow for each row and RecoverCell for each missing cell.
+	RecoverRow, RecoverCell time.Duration
+
+	// Step is the cost of one event of the machine.
+	Step time.Duration
+	// Packet is the cost of sending or receiving one packet.
+	Packet time.Duration
+	// Handshake is the cost of one side of a connection's handshake.
+	Handshake time.Duration
+
+	// Sync is the duration of an fsync, and Seek the latency of a read.
+	Sync, Seek         time.Duration
+	DiskBytesPerSecond int64
+}
+
+// GetCosts returns the measured costs of a commitment scheme, "kzg" or "sha256".
+// docs/simulator.md says how they were measured.
+func GetCosts(scheme string) (Costs, error) {
+	costs := Costs{
+		Step: 5 * time.Microsecond, Packet: 25 * time.Microsecond, Handshake: time.Millisecond,
+		Sync: 4 * time.Millisecond, Seek: 100 * time.Microsecond, DiskBytesPerSecond: 500e6,
+	}
+	switch scheme {
+	case "kzg":
+		costs.ProofBytes, costs.CommitmentBytes = 48, 48
+		costs.VerifyBatch, costs.VerifyColumn, costs.VerifyCell = 2300*time.Microsecond, 50*time.Microsecond, 120*time.Microsecond
+		costs.RecoverRow, costs.RecoverCell = 3*time.Millisecond, 1480*time.Microsecond
+	case "sha256":
+		costs.ProofBytes, costs.CommitmentBytes = 224, 32
+		costs.VerifyCell, costs.RecoverRow = 2500*time.Nanosecond, 300*time.Microsecond
+	default:
+		return Costs{}, fmt.Errorf("no costs for commitment scheme %q, expected kzg or sha256", scheme)
+	}
+	return costs, nil
+}
+
+func (c *Costs) getTransferTime(bytes int) time.Duration {
+	return time.Duration(int64(bytes) * int64(time.Second) / c.DiskBytesPerSecond)
+}

@@ -1,0 +1,134 @@
+// Package engine runs the product's protocol.Machine on many nodes in virtual
+// time. It is the driver that package protocol describes, with netmodel in place
+// of sockets, and metered models in place of the commitment scheme and the disk.
+//
+// A run depends only on Options.Seed and the sequence of calls. Nodes run in
+// parallel inside Engine.Run; between runs, one goroutine may inspect and
+// change any node. A small test looks like this:
+//
+//	network, err := engine.NewNetwork(engine.NewOptions(1), 48, 2)
+//	network.Run(30 * time.Second) // Connect.
+//	header, err := network.Release(48)
+//	network.Run(12 * time.Second)
+//	verdict, err := network.Nodes[5].Store.ReadVerdict(header.ID)
+//
+// Nodes share one membership.Directory and do not exchange records. A changed
+// record reaches all nodes within DirectoryDelay.
+package engine
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// DirectoryDelay bounds the time from a change of a record until all nodes have it.
+const DirectoryDelay = time.Second
+
+// StartTime is the wall-clock time at virtual time 0.
+var StartTime = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Options configure an Engine. Start from NewOptions.
+type Options struct {
+	netmodel.Options
+	// Parameters are the network's constants. New sets PublisherKey.
+	Parameters round.Parameters
+	Design     core.Design
+	// Costs are the initial Node.Costs.
+	Costs Costs
+}
+
+// Engine is a simulated network.
+type Engine struct {
+	// Nodes holds the nodes in the order added.
+	Nodes []*Node
+	// Directory is the newest directory that the nodes were given.
+	Directory *membership.Directory
+	// Headers holds the chain that Release and Preload have built.
+	Headers []*round.Header
+
+	options      Options
+	network      *netmodel.Network
+	random       *rand.ChaCha8
+	publisherKey ed25519.PrivateKey
+	nodesByID    map[identity.NodeID]*Node
+	// nodeIDs is Node.ID by index. It is compact because every event reads it.
+	nodeIDs []identity.NodeID
+}
+
+// New returns an engine without nodes.
+func New(options Options) *Engine {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], options.Seed)
+	e := &Engine{
+		Directory: membership.NewDirectory(nil), options: options, network: netmodel.New(options.Options),
+		random: rand.NewChaCha8(seed), nodesByID: map[identity.NodeID]*Node{},
+	}
+	e.publisherKey = e.generateKey()
+	e.options.Parameters.PublisherKey = e.publisherKey.Public().(ed25519.PublicKey)
+	return e
+}
+
+// Now returns the virtual time. Call it between runs.
+func (e *Engine) Now() time.Duration { return e.network.Now() }
+
+// GetParameters returns the network's constants.
+func (e *Engine) GetParameters() round.Parameters { return e.options.Parameters }
+
+// GetNode returns the node with the given ID, or nil.
+func (e *Engine) GetNode(id identity.NodeID) *Node { return e.nodesByID[id] }
+
+// Run advances virtual time by duration.
+func (e *Engine) Run(duration time.Duration) {
+	for end := e.Now() + duration; e.Now() < end; {
+		e.publishDirectory()
+		e.network.RunUntil(min(end, e.Now().Truncate(DirectoryDelay)+DirectoryDelay))
+	}
+}
+
+// RunUntil runs in steps of 100 ms until isDone returns true or timeout has
+// passed, and returns the last result of isDone.
+func (e *Engine) RunUntil(timeout time.Duration, isDone func() bool) bool {
+	for end := e.Now() + timeout; !isDone(); e.Run(100 * time.Millisecond) {
+		if e.Now() >= end {
+			return false
+		}
+	}
+	return true
+}
+
+// publishDirectory gives all running members a new directory if a record changed.
+func (e *Engine) publishDirectory() {
+	var records []*membership.Record
+	isChanged := false
+	for _, node := range e.Nodes {
+		isChanged, node.isRecordChanged = isChanged || node.isRecordChanged, false
+		if node.Record != nil {
+			records = append(records, node.Record)
+		}
+	}
+	if !isChanged {
+		return
+	}
+	e.Directory = membership.NewDirectory(records)
+	for _, node := range e.Nodes {
+		node.Inject(core.DirectoryChanged{Directory: e.Directory})
+	}
+}
+
+func (e *Engine) drawSeed() (seed [32]byte) {
+	_, _ = e.random.Read(seed[:]) // ChaCha8.Read never fails.
+	return seed
+}
+
+func (e *Engine) generateKey() ed25519.PrivateKey {
+	seed := e.drawSeed()
+	return ed25519.NewKeyFromSeed(seed[:])
+}

@@ -1,0 +1,58 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+// timeSlice is how long a job keeps a core before packets and other jobs get
+// it. It is the preemption interval of Go's scheduler.
+const timeSlice = 10 * time.Millisecond
+
+type jobPool struct {
+	waiting      []core.RunJob
+	runningCount int
+}
+
+func (p *process) queueJob(job core.RunJob) {
+	queue := job.Job.GetQueue()
+	p.pools[queue].waiting = append(p.pools[queue].waiting, job)
+	p.startJobs(queue)
+}
+
+// startJobs runs waiting jobs on free workers. A job takes effect when it
+// starts, and is reported finished once its metered time has passed.
+func (p *process) startJobs(queue core.Queue) {
+	pool := &p.pools[queue]
+	for len(pool.waiting) > 0 && pool.runningCount < queue.CountWorkers(p.node.Host.CoreCount) {
+		job := pool.waiting[0]
+		pool.waiting[0] = core.RunJob{}
+		pool.waiting = pool.waiting[1:]
+		pool.runningCount++
+		p.meter = meter{}
+		job.Job.Run(core.Resources{
+			Store: meteredStore{Store: p.node.Store, node: p.node, meter: &p.meter},
+			Codec: commitment.Codec{Scheme: modelScheme{costs: &p.node.Costs, meter: &p.meter}},
+		})
+		p.spendTime(p.meter, func() {
+			pool.runningCount--
+			p.startJobs(queue)
+			p.step(core.JobFinished{ID: job.ID})
+		})
+	}
+}
+
+// spendTime calls onFinished after cost: CPU in time slices, then the disk.
+func (p *process) spendTime(cost meter, onFinished func()) {
+	host := p.node.Host
+	slice := min(cost.cpuTime, timeSlice)
+	cost.cpuTime -= slice
+	endsAt := host.UseCPU(slice)
+	if cost.cpuTime > 0 {
+		host.After(endsAt-host.Now(), func() { p.spendTime(cost, onFinished) })
+	} else {
+		host.After(endsAt+cost.diskTime-host.Now(), onFinished)
+	}
+}

@@ -1,0 +1,85 @@
+package engine
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// roundOffsetCount is the number of offsets at which a round can start in
+	// the payload pool, and columnOffsetBytes the distance between its columns.
+	roundOffsetCount  = 1 << 24
+	columnOffsetBytes = 4099
+	payloadPoolBytes  = roundOffsetCount + round.ColumnCount*columnOffsetBytes + round.RowCountLimit*2*round.CellBytes
+)
+
+// getPayloadPool returns the random bytes of which every column is a slice.
+var getPayloadPool = sync.OnceValue(func() []byte {
+	pool := make([]byte, payloadPoolBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(pool) // ChaCha8.Read never fails.
+	return pool
+})
+
+// meter accumulates the cost of the job that is running on a node.
+type meter struct{ cpuTime, diskTime time.Duration }
+
+// modelScheme is a commitment.Scheme that charges a meter in place of computing.
+// A column is the slice of the payload pool that the header hash and the column
+// index select, so nodes share all payload bytes, and a chunk with other bytes
+// or under another round, column or row fails verification.
+type modelScheme struct {
+	costs *Costs
+	meter *meter
+}
+
+func (s modelScheme) getData(id round.ID, column int, rows round.RowRange) []byte {
+	rowBytes := round.CellBytes + s.costs.ProofBytes
+	start := int(binary.LittleEndian.Uint32(id.Hash[:])%roundOffsetCount) + column*columnOffsetBytes
+	return getPayloadPool()[start+rows.First*rowBytes : start+rows.End()*rowBytes]
+}
+
+func (s modelScheme) isValid(chunk round.Chunk) bool {
+	// bytes.Equal returns at once for slices that share their first byte.
+	return bytes.Equal(chunk.Data, s.getData(chunk.Round, chunk.Column, chunk.Rows))
+}
+
+func (modelScheme) Name() string      { return "model" }
+func (s modelScheme) ProofBytes() int { return s.costs.ProofBytes }
+
+func (modelScheme) EncodeRow([]byte) (commitment.EncodedRow, error) {
+	return commitment.EncodedRow{}, fmt.Errorf("the simulator has no payload to encode: %w", errors.ErrUnsupported)
+}
+
+func (modelScheme) RecoverRows([]round.Chunk) ([][]byte, error) {
+	return nil, fmt.Errorf("the simulator has no payload to decode: %w", errors.ErrUnsupported)
+}
+
+func (s modelScheme) VerifyBatch(_ *round.Header, chunks []round.Chunk) (err error) {
+	var columns round.ColumnSet
+	for _, chunk := range chunks {
+		columns.Add(chunk.Column)
+		s.meter.cpuTime += time.Duration(chunk.Rows.Count) * s.costs.VerifyCell
+		if !s.isValid(chunk) {
+			err = fmt.Errorf("column %d differs from the released bytes", chunk.Column)
+		}
+	}
+	s.meter.cpuTime += s.costs.VerifyBatch + time.Duration(columns.Len())*s.costs.VerifyColumn
+	return err
+}
+
+func (s modelScheme) RecoverStripe(known []round.Chunk, missing round.ColumnSet) ([][]byte, error) {
+	s.meter.cpuTime += time.Duration(known[0].Rows.Count) * (s.costs.RecoverRow + time.Duration(missing.Len())*s.costs.RecoverCell)
+	recovered := make([][]byte, 0, missing.Len())
+	for column := range missing.All() {
+		recovered = append(recovered, s.getData(known[0].Round, column, known[0].Rows))
+	}
+	return recovered, nil
+}

@@ -1,0 +1,41 @@
+package engine
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// meteredStore charges a node's disk times to a meter.
+type meteredStore struct {
+	store.Store
+	node  *Node
+	meter *meter
+}
+
+func (s meteredStore) chargeAccess(latency time.Duration, bytes int) {
+	s.meter.diskTime += latency + s.node.DiskDelay + s.node.Costs.getTransferTime(bytes)
+}
+
+func (s meteredStore) ReadColumn(id round.ID, column int) (commitment.VerifiedChunk, error) {
+	verified, err := s.Store.ReadColumn(id, column)
+	s.chargeAccess(s.node.Costs.Seek, len(verified.Chunk().Data))
+	return verified, err
+}
+
+func (s meteredStore) Commit(batches ...store.Batch) error {
+	bytes := 0
+	for _, batch := range batches {
+		bytes += len(batch.Columns) * batch.Header.RowCount() * (round.CellBytes + s.node.Costs.ProofBytes)
+	}
+	s.chargeAccess(s.node.Costs.Sync, bytes)
+	return s.Store.Commit(batches...)
+}
+
+func (s meteredStore) WriteState(key string, value []byte) error {
+	// An atomic replacement syncs the file and then its directory.
+	s.chargeAccess(2*s.node.Costs.Sync, len(value))
+	return s.Store.WriteState(key, value)
+}

@@ -1,0 +1,197 @@
+package simulator
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxViolationsPerNode bounds what one broken node adds to a report.
+const maxViolationsPerNode = 4
+
+// nodeState is a node of the plan and what has been observed of it. During a
+// run of the engine only the node's own steps use it.
+type nodeState struct {
+	*engine.Node
+	planned    *scenario.Node
+	simulation *simulation
+
+	// isDisturbed is set once a fault has hit the node.
+	isDisturbed  bool
+	isDiskFull   bool
+	diskSnapshot *storetest.Memory
+	// offeredCount and stakeCount are the two inputs of the required custody count.
+	offeredCount, stakeCount int
+
+	received    []messageCount
+	traces      map[round.ID]*roundTrace
+	acceptances []history.Acceptance
+	disclosures []history.Disclosure
+	bans        []history.Ban
+	violations  []history.Violation
+}
+
+// messageCount counts the received messages of one type.
+type messageCount struct {
+	messageType  reflect.Type
+	name         string
+	count, bytes int64
+}
+
+// roundTrace is one node's view of one variant of a round. Times are virtual,
+// and 0 for what has not happened.
+type roundTrace struct {
+	headerAt, acceptedAt time.Duration
+	verdict              store.Verdict
+	// chunks holds every received chunk with the right bytes, in order of arrival.
+	chunks []chunkArrival
+}
+
+type chunkArrival struct {
+	sentAt, arrivedAt  time.Duration
+	sender             int32
+	firstRow, rowCount uint16
+	column             uint8
+	// isRead is set for the answer to a request for a stored round.
+	isRead bool
+}
+
+func (s *simulation) addNode(planned *scenario.Node) *nodeState {
+	n := &nodeState{planned: planned, simulation: s, traces: map[round.ID]*roundTrace{}}
+	n.Node = s.engine.AddNode(engine.NodeOptions{
+		Key: planned.Key, GroupCount: planned.GroupCount, IsPublisher: planned.Role == scenario.RolePublisher,
+		Link: convertLink(planned.Link), CoreCount: planned.CoreCount,
+	})
+	n.Observe, n.WrapMachine = n.observeStep, n.wrapMachine
+	n.offeredCount, n.stakeCount = planned.OfferedGroupCount, custody.GetStakeGroupCount(planned.Stake, s.plan.StakePerGroup)
+	return n
+}
+
+func (n *nodeState) wrapMachine(machine *protocol.Machine) protocol.Stepper {
+	if !n.IsPublisher {
+		return behavior.WrapMember(machine, n.planned.Behavior)
+	}
+	return behavior.WrapPublisher(machine, behavior.ListRestrictions(n.simulation.plan), func(number round.Number, column int) {
+		n.disclosures = append(n.disclosures, history.Disclosure{At: convertTime(n.Host.Now()), Round: number, Column: column})
+	})
+}
+
+func (n *nodeState) startProcess() { n.Start() }
+
+func (n *nodeState) isHonest() bool { return n.planned.Behavior == scenario.BehaviorHonest }
+
+func (n *nodeState) isHonestMember() bool {
+	return n.isHonest() && n.planned.Role == scenario.RoleMember
+}
+
+func (n *nodeState) getTrace(id round.ID) *roundTrace {
+	trace := n.traces[id]
+	if trace == nil {
+		trace = &roundTrace{}
+		n.traces[id] = trace
+	}
+	return trace
+}
+
+// getPeer returns the plan's node with the given ID, or nil for a client.
+func (n *nodeState) getPeer(id identity.NodeID) *nodeState {
+	if peer := n.simulation.engine.GetNode(id); peer != nil && peer.Index < len(n.simulation.nodes) {
+		return n.simulation.nodes[peer.Index]
+	}
+	return nil
+}
+
+func (n *nodeState) addViolation(promise int, number round.Number, format string, arguments ...any) {
+	if len(n.violations) < maxViolationsPerNode {
+		n.violations = append(n.violations, history.Violation{
+			Promise: promise, Node: n.planned.Name, Round: number, At: convertTime(n.Host.Now()), Message: fmt.Sprintf(format, arguments...),
+		})
+	}
+}
+
+func (n *nodeState) observeStep(step engine.Step) {
+	switch event := step.Event.(type) {
+	case core.MessageReceived:
+		n.observeMessage(step, event)
+	case engine.MessageRefused:
+		if peer := n.getPeer(event.Peer); peer != nil && peer.isHonest() {
+			n.addViolation(0, 0, "%s sent a malformed %s: %v", peer.planned.Name, wire.GetTypeName(event.Message), event.Err)
+		}
+	}
+	for _, action := range step.Actions {
+		switch action := action.(type) {
+		case core.Notice:
+			n.observeNotice(step.Now, action.Event)
+		case core.Disconnect:
+			n.observeDisconnect(step.Now, action)
+		}
+	}
+}
+
+func (n *nodeState) observeMessage(step engine.Step, event core.MessageReceived) {
+	n.countMessage(event.Message, step.MessageBytes)
+	message, ok := event.Message.(*wire.Chunk)
+	if !ok {
+		return
+	}
+	if chunk := message.ToChunk(); n.simulation.engine.IsReleasedData(chunk) {
+		trace := n.getTrace(chunk.Round)
+		trace.chunks = append(trace.chunks, chunkArrival{
+			sentAt: step.SentAt, arrivedAt: step.Now, sender: int32(n.simulation.engine.GetNode(event.Peer).Index), column: uint8(chunk.Column),
+			firstRow: uint16(chunk.Rows.First), rowCount: uint16(chunk.Rows.Count), isRead: message.RequestId != 0,
+		})
+	}
+}
+
+func (n *nodeState) countMessage(message wire.Message, bytes int) {
+	messageType, index := reflect.TypeOf(message), 0
+	for index < len(n.received) && n.received[index].messageType != messageType {
+		index++
+	}
+	if index == len(n.received) {
+		n.received = append(n.received, messageCount{messageType: messageType, name: wire.GetTypeName(message)})
+	}
+	n.received[index].count++
+	n.received[index].bytes += int64(bytes)
+}
+
+func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
+	switch notice := notice.(type) {
+	case core.HeaderVerified:
+		if trace := n.getTrace(notice.Header.ID); trace.headerAt == 0 {
+			trace.headerAt = now
+		}
+	case core.RoundAccepted:
+		n.acceptances = append(n.acceptances, history.Acceptance{At: convertTime(now), Node: n.Index, Round: notice.Header.Number})
+		if trace := n.getTrace(notice.Header.ID); trace.acceptedAt == 0 {
+			trace.acceptedAt, trace.verdict = now, notice.Verdict
+		}
+	}
+}
+
+func (n *nodeState) observeDisconnect(now time.Duration, action core.Disconnect) {
+	if !action.IsBan {
+		return
+	}
+	ban := history.Ban{At: convertTime(now), Node: n.Index, Peer: -1, Reason: action.Reason}
+	peer := n.getPeer(action.Peer)
+	if peer != nil {
+		ban.Peer = peer.Index
+	}
+	if n.bans = append(n.bans, ban); peer == nil || peer.isHonest() {
+		n.addViolation(0, 0, "banned honest peer %d: %s", ban.Peer, action.Reason)
+	}
+}
