@@ -29,9 +29,9 @@ func (o offer) reportResult(err error) {
 	}
 }
 
-// advertiser maintains this node's advertisement. Every change goes the same
-// way: compute the next state from the durable one, write it, and only then
-// expose it. One write is in progress at a time.
+// advertiser maintains this node's advertisement. It computes the next state
+// from the durable one, writes it, and only then exposes it.
+// One write is in progress at a time.
 type advertiser struct {
 	context *core.Context
 	durable membership.Advertisement
@@ -53,7 +53,8 @@ type advertiser struct {
 	isWriting bool
 	// isStoreStale is set when the store may hold another value than durable.
 	isStoreStale  bool
-	timer         *core.Timer
+	retryTimer    *core.Timer
+	conflictTimer *core.Timer
 	conflictDelay time.Duration
 	spaceError    error
 	storeError    error
@@ -128,11 +129,11 @@ func (a *advertiser) queueOffer(o offer) {
 // about the network's pace. A node that is catching up would otherwise start a
 // hold, or place a fall, at a round that is long past.
 func (a *advertiser) observeRound(number round.Number) {
-	isLive := number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2
+	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2
 	a.lastActivated, a.lastActivatedAt = number, a.context.Now
-	if isLive && !a.context.IsCustodyProvisional && len(a.durable.Schedule.Holds) > 0 && !a.timer.IsPending() {
+	if isLive && len(a.durable.Schedule.Holds) > 0 {
 		// The delay keeps the write out of the round's confirmation.
-		a.timer = a.context.After(a.context.Config.Interval/4, func() {
+		a.context.After(a.context.Config.Interval/4, func() {
 			a.isAdvanceDue = true
 			a.updateAdvertisement()
 		})
@@ -153,8 +154,8 @@ func (a *advertiser) observeOwnRecord(record *membership.Record) {
 		a.context.IsCustodyProvisional = true
 		a.conflictDelay = 0
 	}
-	a.timer.Stop()
-	a.timer = a.context.After(a.conflictDelay, a.updateAdvertisement)
+	a.conflictTimer.Stop()
+	a.conflictTimer = a.context.After(a.conflictDelay, a.updateAdvertisement)
 	a.conflictDelay = min(2*a.conflictDelay+time.Second, maxConflictDelay)
 }
 
@@ -168,9 +169,12 @@ func (a *advertiser) updateAdvertisement() {
 	if a.isWriting {
 		return
 	}
+	if a.isAdvanceDue {
+		a.advanceHolds()
+	}
 	config := a.context.Config
 	next := a.durable
-	if !a.timer.IsPending() || a.context.IsCustodyProvisional {
+	if !a.conflictTimer.IsPending() || a.context.IsCustodyProvisional {
 		next = restoreRecord(next, a.networkRecord)
 	}
 	if a.isRecovered && next.Record == a.durable.Record {
@@ -189,9 +193,6 @@ func (a *advertiser) updateAdvertisement() {
 		job.isRefusable = current.GroupCount > max(stakeCount, next.Schedule.History.GetCurrentCount())
 	}
 	next = applyRequiredCount(next, stakeCount)
-	if a.isAdvanceDue {
-		next.Schedule, a.isAdvanceDue = next.Schedule.Advance(config.Parameters, a.context.NewestRound, a.context.Wall), false
-	}
 	next.Record, job.writeError = a.signRecord(next)
 	if !hasOffer && !a.isStoreStale && job.writeError == nil && isSameAdvertisement(next, a.durable) {
 		a.storeError = nil
@@ -200,6 +201,26 @@ func (a *advertiser) updateAdvertisement() {
 	job.next, job.isRise = next, next.Schedule.History.GetCurrentCount() > a.context.Custody.GetCurrentCount()
 	a.isWriting = true
 	a.context.StartJob(job, func() { a.finishWrite(job, current) })
+}
+
+// advanceHolds applies a fall locally before it is written, the reverse of a
+// rise. The stored history is then never lower than an answer that the node gave,
+// however slow the write is. The record still follows the write.
+func (a *advertiser) advanceHolds() {
+	if a.isAdvanceDue = false; a.context.IsCustodyProvisional {
+		return
+	}
+	if schedule := a.durable.Schedule.Advance(a.context.Config.Parameters, a.context.NewestRound, a.context.Wall); !schedule.Equal(a.durable.Schedule) {
+		a.durable.Schedule, a.isStoreStale = schedule, true
+		a.exposeHistory()
+	}
+}
+
+func (a *advertiser) exposeHistory() {
+	if history := a.durable.Schedule.History; !slices.Equal(history, a.context.Custody) {
+		a.context.Custody = history
+		a.context.Notify(core.CustodyChanged{})
+	}
 }
 
 // signRecord returns next.Record if it is current or none may be signed yet.
@@ -224,7 +245,6 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 
 func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 	a.isWriting = false
-	newest := a.context.NewestRound
 	switch {
 	case job.isRefused():
 		if current.isConfigured {
@@ -233,21 +253,14 @@ func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 		current.reportResult(job.spaceError)
 	case job.writeError != nil:
 		a.storeError, a.isStoreStale = job.writeError, true
-		a.timer.Stop()
-		a.timer = a.context.After(writeRetryDelay, a.updateAdvertisement)
+		a.retryTimer.Stop()
+		a.retryTimer = a.context.After(writeRetryDelay, a.updateAdvertisement)
 		if current.isConfigured {
 			a.offers = append(a.offers, current)
 		}
 		current.reportResult(job.writeError)
 		if !slices.ContainsFunc(a.offers, func(o offer) bool { return !o.isConfigured }) {
 			return
-		}
-	case job.next.Schedule.History.GetCount(newest) < a.context.Custody.GetCount(newest):
-		// The write was so slow that the fall's first round has already been
-		// advertised at the higher count. A later round places the fall again.
-		a.isStoreStale = true
-		if current.OnFinished != nil || job.next.OfferedCount != a.durable.OfferedCount {
-			a.offers = slices.Insert(a.offers, 0, current)
 		}
 	default:
 		a.applyAdvertisement(job)
@@ -264,10 +277,7 @@ func (a *advertiser) applyAdvertisement(job *advertisementJob) {
 			a.context.Notify(SpaceShortageDetected{Err: job.spaceError})
 		}
 	}
-	if history := a.durable.Schedule.History; !slices.Equal(history, a.context.Custody) {
-		a.context.Custody = history
-		a.context.Notify(core.CustodyChanged{})
-	}
+	a.exposeHistory()
 	if a.durable.Record != previous.Record {
 		a.onRecordChanged(a.durable.Record)
 	}

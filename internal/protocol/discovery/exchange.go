@@ -29,6 +29,9 @@ type link struct {
 	// is newer than the own registry.
 	head   membership.RegistryHead
 	digest uint64
+	// pulledDigest is the peer's digest at the last finished pull. It is kept per
+	// peer, so that one peer's empty answer cannot hide another's records.
+	pulledDigest uint64
 	// isNode is set once the peer sent a first summary, which clients do not.
 	isNode, hasSentFirst bool
 	sentRecord           *membership.Record
@@ -221,6 +224,11 @@ func (e *exchange) adoptRegistry(job *registryJob) {
 	e.replica.setRegistry(job.registry, job.difference)
 	if e.replica.registryWriter.err = job.writeError; job.writeError != nil {
 		e.replica.registryWriter.requestRun()
+	}
+	// Records that the old registry excluded may be admissible now.
+	e.puller.coveredDigests = nil
+	for _, l := range e.orderedLinks {
+		l.pulledDigest = 0
 	}
 	if own := e.advertiser.durable.Record; own != nil {
 		e.replica.addRecord(own)

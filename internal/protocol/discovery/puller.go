@@ -47,8 +47,8 @@ type puller struct {
 	start throttle
 	// active is the pull in progress, or nil.
 	active *pull
-	// coveredDigests are recent digests of tables that hold nothing new: earlier
-	// states of the own table, and tables that were pulled.
+	// coveredDigests are recent digests of the own table. A peer that reports one
+	// is merely behind.
 	coveredDigests []uint64
 }
 
@@ -63,7 +63,7 @@ func (p *puller) hasNewerRegistry(l *link) bool {
 }
 
 func (p *puller) hasUnknownRecords(l *link) bool {
-	return l.digest != 0 && l.digest != p.replica.getDigest() && !slices.Contains(p.coveredDigests, l.digest) &&
+	return l.digest != 0 && l.digest != l.pulledDigest && l.digest != p.replica.getDigest() && !slices.Contains(p.coveredDigests, l.digest) &&
 		p.replica.registry != nil && p.isTrusted(l.peer)
 }
 
@@ -161,7 +161,6 @@ func (p *puller) handleRegistryPage(peer identity.NodeID, page *wire.RegistryPag
 		case job.registry == nil:
 			p.abortPull()
 		default:
-			p.coveredDigests = nil // Records that the old registry excluded may be admissible now.
 			p.finishPull()
 			p.adoptRegistry(job)
 		}
@@ -186,10 +185,7 @@ func (p *puller) handleBuckets(peer identity.NodeID, reply *wire.BucketsReply) {
 func (p *puller) requestRecords() {
 	active := p.active
 	if len(active.unrequested) == 0 {
-		p.markCovered(active.digest)
-		if active.source.digest == active.digest {
-			active.source.digest = 0
-		}
+		active.source.pulledDigest = active.digest
 		p.finishPull()
 		return
 	}

@@ -139,13 +139,18 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 		return stored, err
 	}
 	next := restoreRecord(stored, initial.Directory.GetRecord(config.NodeID))
-	// A configured rise that does not fit is left to the advertiser, which tries
-	// it again and reports the refusal.
-	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount &&
-		(offered <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, offered) == nil) {
+	// A rise that does not fit is left to the advertiser, which reports it.
+	fitsDisk := func(groupCount int) bool {
+		return groupCount <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, groupCount) == nil
+	}
+	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && fitsDisk(offered) {
 		next.OfferedCount, next.ConfiguredCount = offered, offered
 	}
-	next = applyRequiredCount(next, getStakeGroupCount(config, initial.Registry))
+	stakeCount := getStakeGroupCount(config, initial.Registry)
+	if !fitsDisk(stakeCount) {
+		stakeCount = max(custody.MinGroupCount, next.Schedule.RequiredCount)
+	}
+	next = applyRequiredCount(next, stakeCount)
 	if isSameAdvertisement(next, stored) {
 		return stored, nil
 	}

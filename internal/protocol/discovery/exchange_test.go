@@ -1,0 +1,274 @@
+package discovery_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func (c *cluster) resetCounters() {
+	for _, n := range c.nodes {
+		n.receivedBytes, n.recordsReceived, n.dialCount = 0, 0, 0
+	}
+}
+
+func (c *cluster) getMeanReceivedBytes() float64 {
+	total := 0
+	for _, n := range c.nodes {
+		total += n.receivedBytes
+	}
+	return float64(total) / float64(len(c.nodes))
+}
+
+func TestColdStartConvergesAndIdlesCheaply(t *testing.T) {
+	c := startCluster(t, 80, 8)
+	c.resetCounters()
+	c.runFor(time.Minute)
+	for _, n := range c.nodes {
+		require.Empty(t, n.banned)
+		require.Zero(t, n.recordsReceived)
+		require.Less(t, n.receivedBytes/60, 500, "idle bytes per second")
+		require.EqualValues(t, 1, n.service.GetStatus().RecordSequence)
+	}
+}
+
+func TestJoinThroughTheOnlyLiveBootstrapNode(t *testing.T) {
+	c := newCluster(t, 34, 32)
+	startNodes(c.nodes[31:]...)
+	c.waitForConvergence()
+}
+
+func TestGroupsThatStartedSeparatelyMerge(t *testing.T) {
+	c := newCluster(t, 8, 2)
+	startNodes(c.nodes[0], c.nodes[2], c.nodes[3])
+	c.runFor(20 * time.Second)
+	first := []*testNode{c.nodes[0], c.nodes[2], c.nodes[3]}
+	for _, n := range first {
+		n.stop()
+	}
+	startNodes(c.nodes[1], c.nodes[4], c.nodes[5])
+	c.runFor(20 * time.Second)
+	startNodes(first...)
+	c.waitForConvergence()
+}
+
+func TestWholeNetworkRestartsWithoutBootstrapNodes(t *testing.T) {
+	c := startCluster(t, 20, 4)
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	c.resetCounters()
+	startNodes(c.nodes[4:]...)
+	c.waitForConvergence()
+	for _, n := range c.nodes[4:] {
+		require.Zero(t, n.recordsReceived, "a restart fetched stored records again")
+		require.EqualValues(t, 1, n.service.GetStatus().RecordSequence)
+	}
+}
+
+func TestAddressChangeTransfersOneRecord(t *testing.T) {
+	c := startCluster(t, 30, 2)
+	observer, unchanged, moved := c.nodes[5], c.nodes[6], c.nodes[7]
+	before := observer.context.Directory.GetRecord(unchanged.config.NodeID)
+	c.resetCounters()
+	moved.address = formatAddress(999)
+	moved.restart()
+	c.waitForConvergence()
+	require.Same(t, before, observer.context.Directory.GetRecord(unchanged.config.NodeID))
+	for _, n := range c.nodes {
+		require.LessOrEqual(t, n.recordsReceived, 1)
+	}
+}
+
+func TestRegistryChangesSpreadAsDifferences(t *testing.T) {
+	c := startCluster(t, 12, 2)
+	changed := c.nodes[9]
+	differenceCount := 0
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if page, isPage := message.(*wire.RegistryPage); isPage && page.IsDifference {
+			require.Len(t, page.Data, membership.RegistryHeadBytes+40)
+			differenceCount++
+		}
+		return message
+	}
+	c.signRegistry(changed, -1)
+	c.publishRegistry()
+	c.waitForConvergence()
+	c.runFor(5 * time.Second)
+	require.False(t, changed.service.GetStatus().IsInRegistry)
+	require.Nil(t, c.nodes[4].context.Directory.GetRecord(changed.config.NodeID))
+
+	c.signRegistry(changed, 20)
+	c.publishRegistry()
+	c.waitForConvergence()
+	require.Equal(t, 20, c.nodes[4].context.Directory.GetRecord(changed.config.NodeID).Columns.Len())
+	require.Positive(t, differenceCount)
+}
+
+func TestNonMemberSignsNothingUntilItIsRegistered(t *testing.T) {
+	c := newCluster(t, 5, 2)
+	outsider := c.nodes[4]
+	c.signRegistry(outsider, -1)
+	c.nodes[0].storeRegistry(c.Registry)
+	c.nodes[1].storeRegistry(c.Registry)
+	startNodes(c.nodes...)
+	c.runFor(20 * time.Second)
+	status := outsider.service.GetStatus()
+	require.False(t, status.IsInRegistry)
+	require.Zero(t, status.RecordSequence)
+	require.Equal(t, 4, status.RecordCount)
+
+	c.signRegistry(outsider, 8)
+	c.publishRegistry()
+	c.waitForConvergence()
+}
+
+func TestOnlyProofCausesABan(t *testing.T) {
+	flipLastBit := func(encoded []byte) []byte {
+		return append(slices.Clone(encoded[:len(encoded)-1]), encoded[len(encoded)-1]^1)
+	}
+	for name, testCase := range map[string]struct {
+		isBanExpected bool
+		filterMessage func(wire.Message) wire.Message
+	}{
+		"forged record": {true, func(message wire.Message) wire.Message {
+			if page, ok := message.(*wire.RecordsPage); ok && len(page.Records) > 0 {
+				page.Records[0] = flipLastBit(page.Records[0])
+			}
+			return message
+		}},
+		"forged registry": {true, func(message wire.Message) wire.Message {
+			if page, ok := message.(*wire.RegistryPage); ok {
+				page.Data = flipLastBit(page.Data)
+			}
+			return message
+		}},
+		"forged registry head": {true, func(message wire.Message) wire.Message {
+			if summary, ok := message.(*wire.DirectorySummary); ok {
+				summary.RegistryHead = flipLastBit(summary.RegistryHead)
+			}
+			return message
+		}},
+		"empty answers": {false, func(message wire.Message) wire.Message {
+			if page, ok := message.(*wire.RecordsPage); ok {
+				page.Records = nil
+			}
+			return message
+		}},
+		"no answers": {false, func(message wire.Message) wire.Message {
+			if _, ok := message.(*wire.DirectorySummary); !ok {
+				return nil
+			}
+			return message
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 8, 2)
+			faulty, honest, joiner := c.nodes[0], c.nodes[1], c.nodes[7]
+			startNodes(c.nodes[:7]...)
+			c.waitForConvergence()
+			c.runFor(5 * time.Second)
+			honest.stop()
+			c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+				if sender == faulty {
+					return testCase.filterMessage(message)
+				}
+				return message
+			}
+			startNodes(joiner)
+			c.runFor(10 * time.Second)
+			require.Equal(t, testCase.isBanExpected, slices.Contains(joiner.banned, faulty.config.NodeID))
+
+			startNodes(honest)
+			c.waitUntil("the joiner's directory", func() bool { return joiner.service.GetStatus().RecordCount == 8 })
+			require.LessOrEqual(t, len(joiner.banned), 1)
+		})
+	}
+}
+
+func TestRequestFloodQueuesOneAnswer(t *testing.T) {
+	c := startCluster(t, 3, 1)
+	answerCount := 0
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if _, ok := message.(*wire.BucketsReply); ok {
+			answerCount++
+		}
+		return message
+	}
+	for range 10_000 {
+		c.nodes[0].step(core.MessageReceived{Peer: c.nodes[1].config.NodeID, Message: &wire.BucketsRequest{RequestId: 1}})
+	}
+	c.runFor(time.Minute)
+	require.Less(t, answerCount, 50)
+}
+
+func TestNoDirectoryTrafficRightAfterARelease(t *testing.T) {
+	c := startCluster(t, 10, 2)
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if summary, ok := message.(*wire.DirectorySummary); ok && summary.ExpectsReply {
+			require.GreaterOrEqual(t, c.now-c.nodes[0].context.NewestRoundSeenAt, time.Second)
+		}
+		return message
+	}
+	for range 10 {
+		c.releaseRound()
+	}
+}
+
+// joinLargeNetwork starts an empty node beside three that have memberCount records.
+func joinLargeNetwork(t testing.TB, memberCount int) (*testNode, time.Duration) {
+	c := newCluster(t, memberCount, 3)
+	records, err := c.SignRecords()
+	require.NoError(t, err)
+	for _, n := range c.nodes[:3] {
+		require.NoError(t, n.store.WriteState("directory", membership.EncodeSnapshot(c.File.NetworkID, records)))
+	}
+	startNodes(c.nodes[:4]...)
+	joiner := c.nodes[3]
+	return joiner, c.waitUntil("the whole directory", func() bool { return joiner.service.GetStatus().RecordCount == memberCount })
+}
+
+func TestJoinDownloadsEachRecordOnce(t *testing.T) {
+	joiner, _ := joinLargeNetwork(t, 6000)
+	require.LessOrEqual(t, joiner.recordsReceived, 6000)
+}
+
+func BenchmarkJoin(b *testing.B) {
+	for _, memberCount := range []int{6000, 24_000} {
+		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
+			for b.Loop() {
+				joiner, duration := joinLargeNetwork(b, memberCount)
+				b.ReportMetric(duration.Seconds(), "virtual-s")
+				b.ReportMetric(float64(joiner.receivedBytes), "received-B")
+			}
+		})
+	}
+}
+
+func BenchmarkColdStart(b *testing.B) {
+	for _, memberCount := range []int{100, 1000} {
+		b.Run(fmt.Sprint(memberCount), func(b *testing.B) {
+			for b.Loop() {
+				c := newCluster(b, memberCount, 32)
+				startNodes(c.nodes...)
+				b.ReportMetric(c.waitForConvergence().Seconds(), "start-virtual-s")
+				b.ReportMetric(c.getMeanReceivedBytes(), "start-B/node")
+				c.runFor(10 * time.Second)
+				c.resetCounters()
+				c.runFor(time.Minute)
+				b.ReportMetric(c.getMeanReceivedBytes()/60, "idle-B/s/node")
+				c.resetCounters()
+				require.NoError(b, c.nodes[50].offerCustody(16))
+				b.ReportMetric(c.waitForConvergence().Seconds(), "change-virtual-s")
+				b.ReportMetric(c.getMeanReceivedBytes(), "change-B/node")
+			}
+		})
+	}
+}
