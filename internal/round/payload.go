@@ -1,7 +1,5 @@
 package round
 
-import "fmt"
-
 // A round's payload is a byte string of RowCount*RowPayloadBytes. Each 31 bytes
 // of it become one big-endian field element whose first byte is zero, so any
 // payload is a valid EIP-7594 blob.
@@ -47,15 +45,6 @@ func AppendPayload(payload, packed []byte) []byte {
 // Extent is a non-empty byte range of one round's payload.
 type Extent struct{ Offset, Length int }
 
-// GetExtent returns the part of header's payload that holds the first of
-// remainingBytes (more than 0) bytes which start at offset.
-func (h *Header) GetExtent(offset int, remainingBytes int64) (Extent, error) {
-	if offset >= h.PayloadBytes() {
-		return Extent{}, fmt.Errorf("offset %d is outside the %d payload bytes of round %d", offset, h.PayloadBytes(), h.Number)
-	}
-	return Extent{Offset: offset, Length: int(min(remainingBytes, int64(h.PayloadBytes()-offset)))}, nil
-}
-
 // End returns the offset after the last byte.
 func (e Extent) End() int { return e.Offset + e.Length }
 
@@ -65,11 +54,12 @@ func (e Extent) GetRows() RowRange {
 	return RowRange{First: first, Count: CountRows(e.End()) - first}
 }
 
-// GetColumnRows returns the rows whose cell in a data column overlaps e. Count
-// is 0 if there is none.
-func (e Extent) GetColumnRows(column int) RowRange {
-	firstCell, lastCell := e.Offset/CellPayloadBytes, (e.End()-1)/CellPayloadBytes
-	first := (firstCell - column + DataColumnCount - 1) / DataColumnCount
-	end := (lastCell - column + DataColumnCount) / DataColumnCount
-	return RowRange{First: first, Count: end - first}
+// GetColumns returns the data columns that have a cell which overlaps e.
+func (e Extent) GetColumns() ColumnSet {
+	var columns ColumnSet
+	firstCell := e.Offset / CellPayloadBytes
+	for cell := firstCell; cell*CellPayloadBytes < e.End() && cell < firstCell+DataColumnCount; cell++ {
+		columns.Add(cell % DataColumnCount)
+	}
+	return columns
 }

@@ -26,8 +26,8 @@ type Connection interface {
 	Receive(ctx context.Context) (wire.Message, error)
 }
 
-// requestID is constant because each function has one request outstanding.
-const requestID = 1
+// RequestID is constant because each function has one request outstanding.
+const RequestID = 1
 
 func receiveMessage[T wire.Message](ctx context.Context, connection Connection) (T, error) {
 	for {
@@ -40,7 +40,7 @@ func receiveMessage[T wire.Message](ctx context.Context, connection Connection) 
 
 // DownloadRegistry returns the node's registry, or nil if it has none.
 func DownloadRegistry(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, error) {
-	if err := connection.Send(ctx, &wire.RegistryRequest{RequestId: requestID}); err != nil {
+	if err := connection.Send(ctx, &wire.RegistryRequest{RequestId: RequestID}); err != nil {
 		return nil, err
 	}
 	var update []byte
@@ -100,7 +100,7 @@ type directoryDownload struct {
 
 // requestBuckets adds the records of one answer and returns the buckets that remain.
 func (d *directoryDownload) requestBuckets(ctx context.Context, connection Connection, buckets []byte) ([]byte, error) {
-	request := &wire.RecordsRequest{RequestId: requestID, Buckets: buckets}
+	request := &wire.RecordsRequest{RequestId: RequestID, Buckets: buckets}
 	for id, record := range d.records {
 		if id[0] == buckets[0] && len(request.KnownFingerprints) < wire.MaxKnownFingerprints {
 			request.KnownFingerprints = append(request.KnownFingerprints, record.GetFingerprint())

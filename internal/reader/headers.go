@@ -1,0 +1,257 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// newestQuorum is the number of nodes that are asked for their newest header
+	// and for equivocation.
+	newestQuorum = 3
+	// absenceQuorum is the number of nodes that must lack a header before it is
+	// declared expired or unknown.
+	absenceQuorum = 6
+	// propagationDelay is how long a header that may have just been released is
+	// searched for.
+	propagationDelay = 2 * time.Second
+	headerRetryDelay = 200 * time.Millisecond
+)
+
+// HeadersReply is one peer's answer to a request for headers.
+type HeadersReply struct {
+	// Headers are signed by the publisher and lie in the requested range. A round
+	// may be absent, or have several variants.
+	Headers []*round.Header
+	// The other fields are the peer's claims.
+	OldestRound, NewestRound round.Number
+	IsCatchingUp             bool
+}
+
+// ReadHeadersFrom asks peer for the headers of 1 to wire.MaxRoundsPerRequest
+// rounds. If first is 0, it asks for the peer's newest round.
+func (r *Reader) ReadHeadersFrom(ctx context.Context, peer *membership.Record, first round.Number, count int) (HeadersReply, error) {
+	return askPeer(ctx, r.pool, peer, request[HeadersReply]{run: func(ctx context.Context, e *exchange) (HeadersReply, error) {
+		return r.exchangeHeaders(ctx, e, first, count)
+	}})
+}
+
+func (r *Reader) exchangeHeaders(ctx context.Context, e *exchange, first round.Number, count int) (HeadersReply, error) {
+	message := &wire.HeadersRequest{RequestId: e.requestID, FirstRound: first, RoundCount: uint32(count)}
+	if err := message.Validate(); err != nil {
+		return HeadersReply{}, err
+	}
+	if err := e.Send(ctx, message); err != nil {
+		return HeadersReply{}, err
+	}
+	received, err := e.Receive(ctx)
+	if err != nil {
+		return HeadersReply{}, err
+	}
+	answer, isAnswer := received.(*wire.HeadersReply)
+	if !isAnswer {
+		return HeadersReply{}, fmt.Errorf("%w: %s in answer to HeadersRequest", ErrInvalidReply, wire.GetTypeName(received))
+	}
+	reply := HeadersReply{OldestRound: answer.OldestRound, NewestRound: answer.NewestRound, IsCatchingUp: answer.IsCatchingUp}
+	for _, encoded := range answer.Headers {
+		header, err := r.options.Network.VerifyHeader(encoded)
+		if err != nil {
+			return HeadersReply{}, fmt.Errorf("%w: %w", ErrInvalidReply, err)
+		}
+		if first > 0 && (header.Number < first || header.Number-first >= uint64(count)) {
+			return HeadersReply{}, fmt.Errorf("%w: header of round %d was not requested", ErrInvalidReply, header.Number)
+		}
+		reply.Headers = append(reply.Headers, header)
+	}
+	return reply, nil
+}
+
+// survey collects headers from one node after another.
+type survey struct {
+	first round.Number
+	count int
+	// quorum ends the survey once that many nodes that are not catching up have answered.
+	quorum int
+	// isSufficient, if not nil, ends the survey earlier.
+	isSufficient func([]*round.Header) bool
+
+	mutex       sync.Mutex
+	headers     []*round.Header
+	respondents map[identity.NodeID]bool
+}
+
+// addReply reports whether the survey is complete.
+func (s *survey) addReply(peer identity.NodeID, reply HeadersReply) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, header := range reply.Headers {
+		if !slices.ContainsFunc(s.headers, func(known *round.Header) bool { return known.ID == header.ID }) {
+			s.headers = append(s.headers, header)
+		}
+	}
+	if !reply.IsCatchingUp {
+		s.respondents[peer] = true
+	}
+	return len(s.respondents) >= s.quorum || s.isSufficient != nil && s.isSufficient(s.headers)
+}
+
+func (s *survey) getResult() (headers []*round.Header, respondentCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.headers), len(s.respondents)
+}
+
+// runSurvey returns the distinct headers that s collected. If fewer nodes than
+// its quorum are reachable, those decide.
+func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, error) {
+	s.respondents = map[identity.NodeID]bool{}
+	_, err := runHedged(ctx, r.pool, hedgedRequest[struct{}]{
+		listPeers: func() []*membership.Record { return r.getCachedDirectory().ListRecords() },
+		onFailure: func(_ int, isExhausted bool) bool {
+			if isExhausted {
+				r.startDirectoryDownload(failingDirectoryLifetime)
+			}
+			_, respondentCount := s.getResult()
+			return isExhausted && respondentCount > 0
+		},
+		request: request[struct{}]{run: func(ctx context.Context, e *exchange) (struct{}, error) {
+			reply, err := r.exchangeHeaders(ctx, e, s.first, s.count)
+			if err == nil && !s.addReply(e.peer.id, reply) {
+				err = errInconclusive
+			}
+			return struct{}{}, err
+		}},
+	})
+	if err != nil && !errors.Is(err, errStopped) {
+		return nil, err
+	}
+	headers, _ := s.getResult()
+	return headers, nil
+}
+
+// ReadNewestHeader returns the newest header that any of several nodes has.
+func (r *Reader) ReadNewestHeader(ctx context.Context) (*round.Header, error) {
+	if _, err := r.GetDirectory(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := r.withTimeout(ctx, "no node supplied its newest header")
+	defer cancel()
+	headers, err := r.runSurvey(ctx, &survey{count: 1, quorum: newestQuorum})
+	if err != nil {
+		return nil, err
+	}
+	if len(headers) == 0 {
+		return nil, fmt.Errorf("%w: no round has been released", ErrUnknown)
+	}
+	return slices.MaxFunc(headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) }), nil
+}
+
+// ReadHeader returns the header with the given ID. A zero id.Hash selects any variant.
+func (r *Reader) ReadHeader(ctx context.Context, id round.ID) (*round.Header, error) {
+	isMatch := func(header *round.Header) bool { return id.Hash == round.Hash{} || header.ID == id }
+	headers, err := r.findHeaders(ctx, id.Number, 1, isMatch)
+	if err != nil {
+		return nil, err
+	}
+	return headers[slices.IndexFunc(headers, isMatch)], nil
+}
+
+// findHeaders returns headers of up to count rounds from first on. isMatch is
+// true for at least one header of round first.
+func (r *Reader) findHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
+	if first == 0 || (&wire.HeadersRequest{FirstRound: first}).Validate() != nil {
+		return nil, fmt.Errorf("%w: round number %d is out of range", ErrUnknown, first)
+	}
+	if _, err := r.GetDirectory(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := r.withTimeout(ctx, fmt.Sprintf("no node supplied the header of round %d", first))
+	defer cancel()
+	isFirst := func(header *round.Header) bool { return header.Number == first }
+	hasMatch := func(headers []*round.Header) bool {
+		return slices.ContainsFunc(headers, func(header *round.Header) bool { return isFirst(header) && isMatch(header) })
+	}
+	for startedAt := time.Now(); ; {
+		mayBePropagating := time.Since(startedAt) < propagationDelay
+		headers, err := r.runSurvey(ctx, &survey{first: first, count: count, quorum: absenceQuorum, isSufficient: hasMatch})
+		if err != nil || hasMatch(headers) {
+			return headers, err
+		}
+		if slices.ContainsFunc(headers, isFirst) {
+			return nil, fmt.Errorf("%w: round %d of this network has another header hash", ErrUnknown, first)
+		}
+		if err := r.explainAbsence(ctx, first, mayBePropagating); err != nil {
+			return nil, err
+		}
+		select {
+		case <-time.After(headerRetryDelay):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+// explainAbsence returns ErrExpired or ErrUnknown if the newest signed header
+// shows that nodes need not have a round, and nil if they should have it.
+func (r *Reader) explainAbsence(ctx context.Context, number round.Number, mayBePropagating bool) error {
+	var newestNumber round.Number
+	if newest, err := r.ReadNewestHeader(ctx); err == nil {
+		newestNumber = newest.Number
+	} else if !errors.Is(err, ErrUnknown) {
+		return err
+	}
+	retentionRounds := r.options.Network.RetentionRounds
+	switch {
+	case number > newestNumber+1 || number > newestNumber && !mayBePropagating:
+		return fmt.Errorf("%w: round %d has not been released; the newest is %d", ErrUnknown, number, newestNumber)
+	case number <= newestNumber && newestNumber-number >= retentionRounds:
+		return fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", ErrExpired, number, newestNumber-retentionRounds+1)
+	default:
+		return nil
+	}
+}
+
+// chain follows parent hashes forward from a header.
+type chain struct {
+	reader *Reader
+	tip    *round.Header
+	// ahead holds prefetched headers of later rounds.
+	ahead []*round.Header
+}
+
+// advance moves tip to its child, and prefetches expectedCount rounds if needed.
+// Among equivocating children it prefers the one that the chain continues from.
+func (c *chain) advance(ctx context.Context, expectedCount int64) (err error) {
+	child := selectChild(c.ahead, c.tip)
+	if child == nil {
+		count := int(min(expectedCount+1, wire.MaxRoundsPerRequest))
+		parentHash := c.tip.Hash
+		isChild := func(header *round.Header) bool { return header.ParentHash == parentHash }
+		if c.ahead, err = c.reader.findHeaders(ctx, c.tip.Number+1, count, isChild); err != nil {
+			return err
+		}
+		child = selectChild(c.ahead, c.tip)
+	}
+	c.tip = child
+	return nil
+}
+
+func selectChild(headers []*round.Header, parent *round.Header) (child *round.Header) {
+	for _, header := range headers {
+		hasChild := func(other *round.Header) bool { return other.ParentHash == header.Hash }
+		if header.Number == parent.Number+1 && header.ParentHash == parent.Hash && (child == nil || slices.ContainsFunc(headers, hasChild)) {
+			child = header
+		}
+	}
+	return child
+}

@@ -1,0 +1,106 @@
+package reader
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// DefaultSampleCount equals the custody and sampled columns of a member together.
+const DefaultSampleCount = 16
+
+// SampleResult is a light client's verdict on a round.
+type SampleResult struct {
+	Header *round.Header
+	// Sampled is the draw, and Missing its columns that did not arrive in time.
+	Sampled, Missing round.ColumnSet
+	// HasEquivocation is set if the publisher signed two headers for the round.
+	HasEquivocation bool
+}
+
+// IsAvailable reports whether the round is accepted.
+func (s SampleResult) IsAvailable() bool { return s.Missing.IsEmpty() && !s.HasEquivocation }
+
+// GetFalseAcceptanceProbability returns the probability that a draw of this
+// size succeeds although only 63 columns were released, one too few for recovery.
+func (s SampleResult) GetFalseAcceptanceProbability() float64 {
+	if s.Header.RowCount() == 0 {
+		return 0
+	}
+	probability := 1.0
+	for index := range s.Sampled.Len() {
+		probability *= float64(max(0, round.DataColumnCount-1-index)) / float64(round.ColumnCount-index)
+	}
+	return probability
+}
+
+// Sample reads and verifies sampleCount random whole columns of a round, or of
+// the newest round if number is 0. A column that does not arrive within
+// Options.Timeout is reported as missing, and is never replaced by another.
+func (r *Reader) Sample(ctx context.Context, number round.Number, sampleCount int) (SampleResult, error) {
+	if sampleCount < 1 || sampleCount > round.ColumnCount {
+		return SampleResult{}, fmt.Errorf("sample count is %d, expected 1 to %d", sampleCount, round.ColumnCount)
+	}
+	var result SampleResult
+	var err error
+	if number == 0 {
+		result.Header, err = r.ReadNewestHeader(ctx)
+	} else {
+		result.Header, err = r.ReadHeader(ctx, round.ID{Number: number})
+	}
+	if err != nil {
+		return result, err
+	}
+	if result.Header.RowCount() > 0 {
+		result.Sampled = drawColumns(sampleCount)
+		if result.Missing, err = r.readSamples(ctx, result.Header, result.Sampled); err != nil {
+			return result, err
+		}
+	}
+	if !result.Missing.IsEmpty() {
+		if err := r.explainAbsence(ctx, result.Header.Number, true); errors.Is(err, ErrExpired) {
+			return result, err
+		}
+		return result, nil
+	}
+	ctx, cancel := r.withTimeout(ctx, "no node answered the check for equivocation")
+	defer cancel()
+	variants, err := r.runSurvey(ctx, &survey{first: result.Header.Number, count: 1, quorum: newestQuorum})
+	result.HasEquivocation = slices.ContainsFunc(variants, func(variant *round.Header) bool { return variant.ID != result.Header.ID })
+	return result, err
+}
+
+func drawColumns(count int) round.ColumnSet {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return round.NewColumnSet(rand.New(rand.NewChaCha8(seed)).Perm(round.ColumnCount)[:count]...)
+}
+
+func (r *Reader) readSamples(ctx context.Context, header *round.Header, columns round.ColumnSet) (missing round.ColumnSet, err error) {
+	ctx, cancel := r.withTimeout(ctx, "no custodian supplied the column")
+	defer cancel()
+	type outcome struct {
+		column int
+		err    error
+	}
+	outcomes := make(chan outcome, columns.Len())
+	for column := range columns.All() {
+		go func() {
+			_, err := r.readColumn(ctx, header, column, round.RowRange{Count: header.RowCount()}, func() {})
+			outcomes <- outcome{column, err}
+		}()
+	}
+	for range columns.Len() {
+		if next := <-outcomes; errors.Is(next.err, ErrUnavailable) {
+			missing.Add(next.column)
+		} else if next.err != nil {
+			return missing, next.err
+		}
+	}
+	return missing, nil
+}

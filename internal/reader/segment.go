@@ -1,0 +1,166 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// maxSegmentRows bounds the memory of one segment to 6.4 MB of cells.
+	maxSegmentRows = 48
+	// If half of a segment's columns arrive within t, the others count as scarce
+	// after stragglerFactor*t + stragglerSlack, even if their peers still send.
+	stragglerFactor = 3
+	stragglerSlack  = time.Second
+)
+
+// segment is a part of one round's payload that covers the same data columns in
+// each of its rows: whole rows, or a part of one row.
+type segment struct {
+	header *round.Header
+	round.Extent
+}
+
+func splitExtent(header *round.Header, extent round.Extent) []segment {
+	var segments []segment
+	for offset := extent.Offset; offset < extent.End(); {
+		length := min(extent.End()-offset, round.RowPayloadBytes-offset%round.RowPayloadBytes)
+		if length == round.RowPayloadBytes {
+			length *= min((extent.End()-offset)/round.RowPayloadBytes, maxSegmentRows)
+		}
+		segments = append(segments, segment{header, round.Extent{Offset: offset, Length: length}})
+		offset += length
+	}
+	return segments
+}
+
+// columnEvent reports a verified column or, if chunk is zero, a scarce one.
+type columnEvent struct {
+	column int
+	chunk  commitment.VerifiedChunk
+}
+
+// segmentRead is the state of one readSegment call.
+type segmentRead struct {
+	segment
+	reader *Reader
+	// events has room for both events of every column.
+	events                            chan columnEvent
+	needed, started, scarce, received round.ColumnSet
+	chunks                            [round.ColumnCount]commitment.VerifiedChunk
+}
+
+// readSegment returns the segment's bytes. It reads the data cells that hold
+// them. Once one is scarce, it also reads any round.DataColumnCount columns of
+// the same rows, and decodes them if they arrive first.
+func (r *Reader) readSegment(ctx context.Context, target segment) ([]byte, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s := &segmentRead{segment: target, reader: r, events: make(chan columnEvent, 2*round.ColumnCount), needed: target.GetColumns()}
+	for column := range s.needed.All() {
+		s.startColumn(ctx, column)
+	}
+	if err := s.waitForColumns(ctx); err != nil {
+		return nil, err
+	}
+	cancel()
+	return s.extractPayload()
+}
+
+func (s *segmentRead) startColumn(ctx context.Context, column int) {
+	s.started.Add(column)
+	go func() {
+		// readColumn fails only if ctx ends or the reader closes, which waitForColumns sees.
+		if chunk, err := s.reader.readColumn(ctx, s.header, column, s.GetRows(), func() { s.events <- columnEvent{column: column} }); err == nil {
+			s.events <- columnEvent{column, chunk}
+		}
+	}()
+}
+
+// startSubstitutes keeps round.DataColumnCount columns received or expected.
+// Data columns come first, because they need no decoding.
+func (s *segmentRead) startSubstitutes(ctx context.Context) {
+	order := round.DataColumns().List()
+	for _, index := range rand.Perm(round.ColumnCount - round.DataColumnCount) {
+		order = append(order, round.DataColumnCount+index)
+	}
+	for _, column := range order {
+		if !s.started.Has(column) && s.started.Subtract(s.scarce).Union(s.received).Len() < round.DataColumnCount {
+			s.startColumn(ctx, column)
+		}
+	}
+}
+
+func (s *segmentRead) waitForColumns(ctx context.Context) error {
+	startedAt, timeout := time.Now(), s.reader.options.Timeout
+	deadline := time.NewTimer(timeout)
+	defer deadline.Stop()
+	var stragglerDeadline <-chan time.Time
+	hasCheckedExpiry := false
+	for !s.received.Contains(s.needed) && s.received.Len() < round.DataColumnCount {
+		select {
+		case event := <-s.events:
+			if event.chunk.IsZero() {
+				s.scarce.Add(event.column)
+				s.startSubstitutes(ctx)
+				break
+			}
+			s.chunks[event.column] = event.chunk
+			s.received.Add(event.column)
+			deadline.Reset(timeout)
+			if stragglerDeadline == nil && 2*s.received.Len() >= s.needed.Len() {
+				stragglerDeadline = time.After(time.Until(startedAt.Add(stragglerFactor*time.Since(startedAt) + stragglerSlack)))
+			}
+		case <-stragglerDeadline:
+			s.scarce = s.scarce.Union(s.needed)
+			s.startSubstitutes(ctx)
+		case <-deadline.C:
+			return fmt.Errorf("%w: round %d: no custodian supplied columns %v for %s, and only %d of the %d columns needed to decode them arrived",
+				ErrUnavailable, s.header.Number, s.needed.Subtract(s.received).List(), timeout, s.received.Len(), round.DataColumnCount)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-s.reader.pool.context.Done():
+			return ErrClosed
+		}
+		if !hasCheckedExpiry && s.scarce.Subtract(s.received).Len() > round.DataColumnCount {
+			hasCheckedExpiry = true
+			if err := s.reader.explainAbsence(ctx, s.header.Number, true); errors.Is(err, ErrExpired) {
+				return err
+			}
+			deadline.Reset(timeout)
+		}
+	}
+	return nil
+}
+
+func (s *segmentRead) extractPayload() ([]byte, error) {
+	rows := s.GetRows()
+	payload := make([]byte, 0, s.Length+2*round.CellPayloadBytes)
+	if s.received.Contains(s.needed) {
+		for index := range rows.Count {
+			for column := range s.needed.All() {
+				cell, _ := s.chunks[column].Chunk().GetCell(index)
+				payload = round.AppendPayload(payload, cell)
+			}
+		}
+		return payload[s.Offset%round.CellPayloadBytes:][:s.Length], nil
+	}
+	var known []commitment.VerifiedChunk
+	for column := range s.received.All() {
+		known = append(known, s.chunks[column])
+	}
+	decoded, err := s.reader.verifier.codec.DecodeRows(known)
+	if err != nil {
+		return nil, fmt.Errorf("decode round %d: %w", s.header.Number, err)
+	}
+	for _, row := range decoded {
+		payload = round.AppendPayload(payload, row)
+	}
+	return payload[s.Offset%round.RowPayloadBytes:][:s.Length], nil
+}
