@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -70,10 +71,7 @@ func PlanBatch(batch Batch, stored []Variant, oldest round.Number) (Plan, error)
 		plan.Variant = stored[plan.VariantIndex]
 	} else {
 		plan.VariantIndex, variantCount = variantCount, variantCount+1
-		plan.Variant = Variant{Hash: header.Hash, ReleasedAt: header.ReleasedAt, RowCount: header.RowCount(), PinnedGroupCount: batch.PinnedGroupCount}
-		if header.RowCount() == 0 {
-			plan.Variant.Columns = round.AllColumns()
-		}
+		plan.Variant = newVariant(header.Hash, header.ReleasedAt, header.RowCount(), batch.PinnedGroupCount)
 	}
 	plan.IsSkipped = header.Number < oldest || plan.VariantIndex >= MaxVariants
 	if !plan.IsSkipped {
@@ -93,6 +91,25 @@ func PlanBatch(batch Batch, stored []Variant, oldest round.Number) (Plan, error)
 	}
 	plan.Verdict, plan.Variant.IsAccepted = batch.Verdict, true
 	return plan, nil
+}
+
+// UpdateVariants applies a plan that is not skipped to the variants from which
+// it was made, in place, and returns them.
+func (p *Plan) UpdateVariants(stored []Variant) []Variant {
+	if p.VariantIndex == len(stored) {
+		return append(stored, p.Variant)
+	}
+	stored[p.VariantIndex] = p.Variant
+	return stored
+}
+
+// newVariant describes a variant of which only the header is stored.
+func newVariant(hash round.Hash, releasedAt time.Time, rowCount, pinnedGroupCount int) Variant {
+	variant := Variant{Hash: hash, ReleasedAt: releasedAt, RowCount: rowCount, PinnedGroupCount: pinnedGroupCount}
+	if rowCount == 0 {
+		variant.Columns = round.AllColumns()
+	}
+	return variant
 }
 
 func (p *Plan) addColumns(columns [][]commitment.VerifiedChunk) {

@@ -1,5 +1,5 @@
-// Package storetest provides an in-memory store and test rounds for component
-// tests and the simulator.
+// Package storetest provides an in-memory store for component tests and the
+// simulator.
 package storetest
 
 import (
@@ -191,11 +191,10 @@ func (m *Memory) Commit(batches ...store.Batch) error {
 
 func (m *Memory) applyPlan(header *round.Header, plan store.Plan) {
 	if plan.VariantIndex == len(m.variants[header.Number]) {
-		m.variants[header.Number] = append(m.variants[header.Number], store.Variant{})
 		m.contents[header.ID] = &content{header: header}
 		m.newest = max(m.newest, header.Number)
 	}
-	m.variants[header.Number][plan.VariantIndex] = plan.Variant
+	m.variants[header.Number] = plan.UpdateVariants(m.variants[header.Number])
 	stored := m.contents[header.ID]
 	for _, chunks := range plan.Columns {
 		stored.columns = append(stored.columns, slices.Clone(chunks))

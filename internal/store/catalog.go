@@ -1,0 +1,167 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// catalog is the in-memory form of one segment's index: the variants of each
+// round, in the order in which they were first stored.
+type catalog struct {
+	first  round.Number
+	rounds [][]storedVariant
+}
+
+// storedVariant locates the items of one variant. A variant whose header is
+// damaged keeps its columns and verdict but is not listed.
+type storedVariant struct {
+	Variant
+	verdict Verdict
+	// verdictOffset is the offset of the record that holds verdict.
+	verdictOffset int64
+	header        location
+	extents       []extent
+}
+
+// location is the position of one item in a log. The zero value means absent.
+type location struct {
+	recordOffset int64
+	offset       int64
+	size         int
+}
+
+// extent is the columns of one record.
+type extent struct {
+	// firstColumn locates the lowest of the written columns.
+	firstColumn location
+	written     round.ColumnSet
+	// live is the written columns that have no tombstone and no newer copy.
+	live round.ColumnSet
+}
+
+func newCatalog(first round.Number, roundCount uint64) *catalog {
+	return &catalog{first: first, rounds: make([][]storedVariant, roundCount)}
+}
+
+func (c *catalog) covers(number round.Number) bool {
+	return number >= c.first && number-c.first < uint64(len(c.rounds))
+}
+
+// getVariants returns the variants of a round that the catalog covers.
+func (c *catalog) getVariants(number round.Number) []storedVariant { return c.rounds[number-c.first] }
+
+// findVariant returns a variant of a round that the catalog covers, or nil.
+func (c *catalog) findVariant(id round.ID) *storedVariant {
+	variants := c.getVariants(id.Number)
+	for index := range variants {
+		if variants[index].Hash == id.Hash {
+			return &variants[index]
+		}
+	}
+	return nil
+}
+
+// applyEntry applies an index entry of a round that the catalog covers.
+func (c *catalog) applyEntry(entry *descriptor) {
+	variant := c.findVariant(entry.id)
+	if entry.hasFlag(flagTombstone) {
+		if variant != nil {
+			variant.applyTombstone(entry)
+		}
+		return
+	}
+	if variant == nil {
+		variants := &c.rounds[entry.id.Number-c.first]
+		if len(*variants) == MaxVariants {
+			return
+		}
+		*variants = append(*variants, storedVariant{Variant: newVariant(entry.id.Hash, entry.releasedAt, entry.rowCount, entry.pinnedGroupCount)})
+		variant = &(*variants)[len(*variants)-1]
+	}
+	variant.applyRecord(entry)
+}
+
+// appendRounds appends the listed rounds in [first, last].
+func (c *catalog) appendRounds(rounds []Round, first, last round.Number) []Round {
+	for number := max(first, c.first); number <= last && c.covers(number); number++ {
+		var listed []Variant
+		for index := range c.getVariants(number) {
+			if variant := &c.getVariants(number)[index]; variant.hasHeader() {
+				listed = append(listed, variant.Variant)
+			}
+		}
+		if listed != nil {
+			rounds = append(rounds, Round{Number: number, Variants: listed})
+		}
+	}
+	return rounds
+}
+
+// findNewest returns the highest round with a record, or 0.
+func (c *catalog) findNewest() round.Number {
+	for index, variants := range slices.Backward(c.rounds) {
+		if len(variants) > 0 {
+			return c.first + uint64(index)
+		}
+	}
+	return 0
+}
+
+func (v *storedVariant) hasHeader() bool { return v.header.size > 0 }
+
+func (v *storedVariant) applyRecord(entry *descriptor) {
+	if entry.headerBytes > 0 {
+		v.header = location{entry.offset, entry.offset + descriptorBytes, entry.headerBytes}
+	}
+	if !entry.columns.IsEmpty() {
+		v.withdrawColumns(func(*extent) round.ColumnSet { return entry.columns })
+		firstColumn := location{entry.offset, entry.getColumnsOffset(), entry.getSealedBytes()}
+		v.extents = append(v.extents, extent{firstColumn: firstColumn, written: entry.columns, live: entry.columns})
+		v.Columns = v.Columns.Union(entry.columns)
+	}
+	if entry.hasFlag(flagVerdict) {
+		v.IsAccepted, v.verdict, v.verdictOffset = true, entry.verdict, entry.offset
+	}
+}
+
+func (v *storedVariant) applyTombstone(entry *descriptor) {
+	if entry.headerBytes > 0 && v.header.recordOffset == entry.offset {
+		v.header = location{}
+	}
+	if entry.hasFlag(flagVerdict) && v.verdictOffset == entry.offset {
+		v.IsAccepted = false
+	}
+	v.withdrawColumns(func(candidate *extent) round.ColumnSet {
+		if candidate.firstColumn.recordOffset == entry.offset {
+			return entry.columns
+		}
+		return round.ColumnSet{}
+	})
+}
+
+// withdrawColumns removes from each extent the columns that selectColumns returns.
+func (v *storedVariant) withdrawColumns(selectColumns func(*extent) round.ColumnSet) {
+	for index := range v.extents {
+		candidate := &v.extents[index]
+		withdrawn := candidate.live.Intersect(selectColumns(candidate))
+		candidate.live, v.Columns = candidate.live.Subtract(withdrawn), v.Columns.Subtract(withdrawn)
+	}
+	v.extents = slices.DeleteFunc(v.extents, func(candidate extent) bool { return candidate.live.IsEmpty() })
+}
+
+func (v *storedVariant) locateColumn(column int) location {
+	for _, candidate := range v.extents {
+		if !candidate.live.Has(column) {
+			continue
+		}
+		found := candidate.firstColumn
+		for written := range candidate.written.All() {
+			if written == column {
+				return found
+			}
+			found.offset += int64(found.size)
+		}
+	}
+	return location{}
+}

@@ -1,0 +1,219 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+const (
+	// maxGroupBytes bounds the column data of a group of several batches. A
+	// larger commit releases the segment between groups, so a live commit waits
+	// for at most one group of each other commit.
+	maxGroupBytes = 4 << 20
+	// flushBytes is the size at which encoded records are written to the log.
+	flushBytes = 256 << 10
+)
+
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// record is a descriptor with the items that follow it.
+type record struct {
+	descriptor
+	header *round.Header
+	data   [][]commitment.VerifiedChunk
+}
+
+// Commit implements Store. It takes one fsync for each group: the batches of
+// one segment, up to maxGroupBytes of them. A batch is never split. After an
+// error, each item may be stored or not.
+func (d *Disk) Commit(batches ...Batch) error {
+	if err := CheckBatches(batches); err != nil {
+		return err
+	}
+	d.closeMutex.RLock()
+	defer d.closeMutex.RUnlock()
+	if d.isClosed {
+		return ErrClosed
+	}
+	findSegment := func(batch Batch) round.Number { return d.segments.getFirstRound(batch.Header.Number) }
+	pending := slices.SortedStableFunc(slices.Values(batches), func(a, b Batch) int { return cmp.Compare(findSegment(b), findSegment(a)) })
+	var refusals error
+	for len(pending) > 0 {
+		count, groupBytes := 1, countDataBytes(pending[0])
+		for ; count < len(pending) && findSegment(pending[count]) == findSegment(pending[0]); count++ {
+			if groupBytes += countDataBytes(pending[count]); groupBytes > maxGroupBytes {
+				break
+			}
+		}
+		refusal, err := d.commitGroup(pending[:count])
+		if err != nil {
+			return fmt.Errorf("commit round %d: %w", pending[0].Header.Number, err)
+		}
+		pending, refusals = pending[count:], errors.Join(refusals, refusal)
+	}
+	return refusals
+}
+
+func countDataBytes(batch Batch) (byteCount int) {
+	for _, chunks := range batch.Columns {
+		for _, chunk := range chunks {
+			byteCount += len(chunk.Chunk().Data)
+		}
+	}
+	return byteCount
+}
+
+func (d *Disk) commitGroup(batches []Batch) (refusals, err error) {
+	target := d.segments.acquire(batches[0].Header.Number, true)
+	if target == nil {
+		// Every batch is pruned, so the plan reads no catalog.
+		_, refusals = planRecords(batches, nil, 0, d.segments.getOldest())
+		return refusals, nil
+	}
+	defer d.segments.release(target)
+	target.lockWrites()
+	defer target.unlockWrites()
+	if !target.isWritable || target.isLogReplaced() {
+		if err := target.load(); err != nil {
+			return nil, err
+		}
+	}
+	// Pruning raises oldest before it takes writeLock, so a segment that it has
+	// removed gets no record.
+	oldest := d.segments.getOldest()
+	target.mutex.RLock()
+	records, refusals := planRecords(batches, target.catalog, getLogEnd(target.tail), oldest)
+	target.mutex.RUnlock()
+	if len(records) > 0 {
+		if err := target.appendRecords(records); err != nil {
+			return nil, err
+		}
+		entries := make([]descriptor, len(records))
+		for index := range records {
+			entries[index] = records[index].descriptor
+		}
+		target.applyEntries(entries...)
+		// The records are durable, and the next load indexes them from the log.
+		target.isWritable = target.appendToIndex(entries...) == nil
+	}
+	target.mutex.RLock()
+	defer target.mutex.RUnlock()
+	d.segments.raiseNewest(target.catalog.findNewest())
+	return refusals, nil
+}
+
+// planRecords returns the records, from offset on, that hold what stored lacks.
+func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Number) (records []record, refusals error) {
+	plannedVariants := map[round.Number][]Variant{}
+	plannedHeaders := map[round.ID]bool{}
+	for _, batch := range batches {
+		id := batch.Header.ID
+		variants, isPlanned := plannedVariants[id.Number]
+		if !isPlanned && id.Number >= oldest {
+			for _, variant := range stored.getVariants(id.Number) {
+				variants = append(variants, variant.Variant)
+				plannedHeaders[round.ID{Number: id.Number, Hash: variant.Hash}] = variant.hasHeader()
+			}
+		}
+		plan, err := PlanBatch(batch, variants, oldest)
+		refusals = errors.Join(refusals, err)
+		if plan.IsSkipped || (plannedHeaders[id] && len(plan.Columns) == 0 && plan.Verdict == nil) {
+			continue
+		}
+		next := newRecord(batch.Header, plan, !plannedHeaders[id])
+		next.offset = offset
+		if len(records) == 0 {
+			next.flags |= flagGroupStart
+		}
+		records, offset = append(records, next), next.getEnd()
+		plannedVariants[id.Number], plannedHeaders[id] = plan.UpdateVariants(variants), true
+	}
+	return records, refusals
+}
+
+func newRecord(header *round.Header, plan Plan, needsHeader bool) record {
+	created := record{header: header, data: plan.Columns, descriptor: descriptor{
+		id:               header.ID,
+		releasedAt:       header.ReleasedAt,
+		rowCount:         header.RowCount(),
+		pinnedGroupCount: plan.Variant.PinnedGroupCount,
+	}}
+	if needsHeader {
+		created.headerBytes = len(header.Encode()) + crc32.Size
+	}
+	for _, chunks := range plan.Columns {
+		chunk := chunks[0].Chunk()
+		created.columns.Add(chunk.Column)
+		created.rowBytes = len(chunk.Data) / chunk.Rows.Count
+	}
+	if plan.Verdict != nil {
+		created.flags, created.verdict = flagVerdict, *plan.Verdict
+		// Reads return the same value before and after a restart.
+		created.verdict.AcceptedAt = decodeTime(appendTime(nil, plan.Verdict.AcceptedAt))
+	}
+	return created
+}
+
+// appendRecords makes records durable. The caller holds writeLock.
+func (s *segment) appendRecords(records []record) error {
+	start, flag := records[0].offset, os.O_WRONLY
+	if start == 0 {
+		flag |= os.O_CREATE
+	}
+	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	if err = s.writeRecords(log, records); err == nil {
+		err = log.Sync()
+	}
+	if err == nil && start == 0 {
+		err = s.fileSystem.SyncDirectory(filepath.Dir(s.pathStem))
+	}
+	if err != nil {
+		// Truncation returns the space. If it fails too, load handles the tail.
+		s.isWritable = false
+		return errors.Join(err, log.Truncate(start))
+	}
+	s.logBytes.Store(records[len(records)-1].getEnd())
+	return nil
+}
+
+func (s *segment) writeRecords(log vfs.File, records []record) error {
+	pooled := writeBuffers.Get().(*[]byte)
+	buffer, offset := (*pooled)[:0], records[0].offset
+	defer func() { *pooled = buffer; writeBuffers.Put(pooled) }()
+	flushBuffer := func(minBytes int) error {
+		if len(buffer) < minBytes {
+			return nil
+		}
+		_, err := log.WriteAt(buffer, offset)
+		buffer, offset = buffer[:0], offset+int64(len(buffer))
+		return err
+	}
+	for index := range records {
+		next := &records[index]
+		buffer = appendDescriptor(buffer, &next.descriptor, s.seed)
+		if next.headerBytes > 0 {
+			buffer = appendChecksum(append(buffer, next.header.Encode()...), len(buffer), s.seed)
+		}
+		for _, chunks := range next.data {
+			buffer = commitment.AppendSealedColumn(buffer, chunks)
+			if err := flushBuffer(flushBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return flushBuffer(1)
+}

@@ -1,0 +1,276 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+const rewriteBufferBytes = 1 << 20
+
+// loader builds a segment's catalog from its index, and from its log wherever
+// the index has no valid entry.
+type loader struct {
+	*segment
+	// log is nil if the file does not exist.
+	log     vfs.File
+	logSize int64
+
+	result  *catalog
+	entries []descriptor
+	last    *descriptor
+	// isIndexStale is true if the index file differs from entries.
+	isIndexStale bool
+}
+
+// load replaces the catalog with what the files hold, and repairs the files so
+// that records can be appended. If only the repair fails, the segment is loaded
+// but not writable. The caller holds writeLock.
+func (s *segment) load() error {
+	s.isWritable = false
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	l := loader{segment: s, result: newCatalog(s.first, s.roundCount)}
+	var err error
+	if l.log, l.logSize, err = s.openLog(os.O_RDONLY); err == nil {
+		defer l.log.Close()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	s.logBytes.Store(l.logSize)
+
+	indexed, err := l.readIndex()
+	if err == nil {
+		err = l.replayIndex(l.trimIndex(indexed))
+	}
+	if err != nil {
+		return fmt.Errorf("load %s: %w", s.pathStem, err)
+	}
+	if err = l.recoverTail(); err == nil && l.isIndexStale {
+		// The rewrite is durable, or stale entries could return after a power
+		// loss and hide the records that are appended at their offsets.
+		if err = vfs.WriteFile(s.fileSystem, s.pathStem+indexSuffix, s.encodeEntries(l.entries)); err == nil {
+			s.indexBytes.Store(int64(len(l.entries)) * descriptorBytes)
+		}
+	}
+	s.mutex.Lock()
+	s.catalog, s.tail = l.result, l.last
+	s.mutex.Unlock()
+	if err != nil {
+		return fmt.Errorf("repair %s: %w", s.pathStem, err)
+	}
+	s.isWritable = true
+	return nil
+}
+
+// readIndex returns the valid entries of the index file.
+func (l *loader) readIndex() ([]descriptor, error) {
+	encoded, err := vfs.ReadFile(l.fileSystem, l.pathStem+indexSuffix)
+	var pathError *fs.PathError
+	switch {
+	case errors.As(err, &pathError) && pathError.Op == "read":
+		// The log replaces an index with an unreadable sector.
+		l.isIndexStale = true
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	l.indexBytes.Store(int64(len(encoded) - len(encoded)%descriptorBytes))
+	entries := make([]descriptor, 0, len(encoded)/descriptorBytes)
+	for encodedEntry := range slices.Chunk(encoded, descriptorBytes) {
+		if entry, isValid := l.decodeEntry(encodedEntry); isValid {
+			entries = append(entries, entry)
+		} else {
+			l.isIndexStale = true
+		}
+	}
+	l.entries = make([]descriptor, 0, len(entries))
+	return entries, nil
+}
+
+func (l *loader) decodeEntry(encoded []byte) (descriptor, bool) {
+	entry, isValid := decodeDescriptor(encoded, l.seed)
+	return entry, isValid && l.result.covers(entry.id.Number)
+}
+
+// trimIndex drops the entries after the last record that the log confirms. That
+// handles a log that is missing, truncated, older than its index or swapped.
+func (l *loader) trimIndex(entries []descriptor) []descriptor {
+	keptCount := len(entries)
+	for index := len(entries) - 1; index >= 0; index-- {
+		if entries[index].hasFlag(flagTombstone) {
+			continue
+		}
+		// An I/O error does not disprove an entry, and every read is checked.
+		if isContained, err := l.containsRecord(l.log, l.logSize, &entries[index]); isContained || err != nil {
+			break
+		}
+		keptCount, l.isIndexStale = index, true
+	}
+	return entries[:keptCount]
+}
+
+// replayIndex applies entries, and scans the log wherever they leave a gap.
+func (l *loader) replayIndex(entries []descriptor) error {
+	for index := range entries {
+		entry := &entries[index]
+		switch end := getLogEnd(l.last); {
+		case entry.hasFlag(flagTombstone) && entry.offset < end:
+		case entry.hasFlag(flagTombstone) || entry.offset < end || entry.getEnd() > l.logSize:
+			l.isIndexStale = true
+			continue
+		case entry.offset > end:
+			records, err := l.scanDescriptors(entry.offset)
+			if err == nil {
+				err = l.adoptRecords(records)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		l.addEntry(entry)
+	}
+	if l.last != nil {
+		// The copy releases the slice of entries.
+		l.last = new(*l.last)
+	}
+	return nil
+}
+
+func (l *loader) addEntry(entry *descriptor) {
+	l.entries = append(l.entries, *entry)
+	l.result.applyEntry(entry)
+	if !entry.hasFlag(flagTombstone) {
+		l.last = entry
+	}
+}
+
+// scanDescriptors returns the consecutive records from the last applied one up
+// to limit. It never searches for a descriptor after an invalid one, because
+// published data could imitate it.
+func (l *loader) scanDescriptors(limit int64) ([]descriptor, error) {
+	var records []descriptor
+	encoded := make([]byte, descriptorBytes)
+	for offset := getLogEnd(l.last); offset+descriptorBytes <= limit; {
+		if _, err := l.log.ReadAt(encoded, offset); err != nil {
+			return nil, err
+		}
+		record, isValid := l.decodeEntry(encoded)
+		if !isValid || record.hasFlag(flagTombstone) || record.offset != offset || record.getEnd() > limit {
+			break
+		}
+		records, offset = append(records, record), record.getEnd()
+	}
+	return records, nil
+}
+
+// adoptRecords checks every item of records that have no index entry, and
+// applies those that are intact.
+func (l *loader) adoptRecords(records []descriptor) error {
+	for index := range records {
+		record := &records[index]
+		tombstone, err := l.findDamage(record)
+		if err != nil {
+			return err
+		}
+		l.addEntry(record)
+		l.isIndexStale = true
+		if tombstone.headerBytes > 0 || !tombstone.columns.IsEmpty() {
+			l.addEntry(&tombstone)
+		}
+		// A verdict that was torn from its columns was never reported.
+		if variant := l.result.findVariant(record.id); variant != nil && record.hasFlag(flagVerdict) &&
+			!variant.Columns.Contains(record.verdict.CustodyColumns) {
+			l.addEntry(&descriptor{flags: flagTombstone | flagVerdict, id: record.id, offset: record.offset})
+		}
+	}
+	return nil
+}
+
+// findDamage returns a tombstone for the items of record that fail their checksum.
+func (l *loader) findDamage(record *descriptor) (descriptor, error) {
+	tombstone := descriptor{flags: flagTombstone, id: record.id, offset: record.offset}
+	if record.headerBytes > 0 {
+		encoded := make([]byte, record.headerBytes)
+		if _, err := l.log.ReadAt(encoded, record.offset+descriptorBytes); err != nil {
+			return tombstone, err
+		}
+		if _, err := decodeStoredHeader(record.id, encoded, l.seed); err != nil {
+			tombstone.headerBytes = record.headerBytes
+		}
+	}
+	sealed, offset := make([]byte, record.getSealedBytes()), record.getColumnsOffset()
+	for column := range record.columns.All() {
+		if _, err := l.log.ReadAt(sealed, offset); err != nil {
+			return tombstone, err
+		}
+		if _, err := commitment.UnsealColumn(record.id, column, record.rowCount, sealed); err != nil {
+			tombstone.columns.Add(column)
+		}
+		offset += int64(len(sealed))
+	}
+	return tombstone, nil
+}
+
+// recoverTail adopts the records after the last index entry and truncates what
+// follows them. The last group may be readable without being durable, after a
+// killed process or a failed fsync, so it is written and synced again first.
+func (l *loader) recoverTail() error {
+	if l.logSize == getLogEnd(l.last) {
+		return nil
+	}
+	records, err := l.scanDescriptors(l.logSize)
+	if err != nil {
+		return err
+	}
+	groupStart := 0
+	for index := range records {
+		if records[index].hasFlag(flagGroupStart) {
+			groupStart = index
+		}
+	}
+	if err := l.adoptRecords(records[:groupStart]); err != nil {
+		return err
+	}
+	start := getLogEnd(l.last)
+	end := start
+	if len(records) > 0 {
+		end = records[len(records)-1].getEnd()
+	}
+	if err := l.rewriteTail(start, end); err != nil {
+		return err
+	}
+	l.logBytes.Store(end)
+	return l.adoptRecords(records[groupStart:])
+}
+
+// rewriteTail makes the bytes in [start, end) durable and the last of the log.
+func (l *loader) rewriteTail(start, end int64) error {
+	log, err := l.fileSystem.OpenFile(l.pathStem+logSuffix, os.O_WRONLY)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	buffer := make([]byte, min(rewriteBufferBytes, end-start))
+	for offset := start; offset < end; offset += rewriteBufferBytes {
+		buffer = buffer[:min(rewriteBufferBytes, end-offset)]
+		if _, err := l.log.ReadAt(buffer, offset); err != nil {
+			return err
+		}
+		if _, err := log.WriteAt(buffer, offset); err != nil {
+			return err
+		}
+	}
+	if err := log.Truncate(end); err != nil {
+		return err
+	}
+	if err := log.Sync(); err != nil {
+		return err
+	}
+	return l.fileSystem.SyncDirectory(filepath.Dir(l.pathStem))
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"fmt"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// inspectSegment calls inspect with the catalog that covers number, if there is one.
+func (d *Disk) inspectSegment(number round.Number, inspect func(*catalog)) error {
+	source := d.segments.acquire(number, false)
+	if source == nil {
+		return nil
+	}
+	defer d.segments.release(source)
+	return source.inspectCatalog(inspect)
+}
+
+// readVariant calls locate under the catalog's lock and then, if it reports the
+// item as stored, read without the lock.
+func (d *Disk) readVariant(id round.ID, locate func(*storedVariant) bool, read func(*segment) error) error {
+	source := d.segments.acquire(id.Number, false)
+	if source == nil {
+		return ErrNotFound
+	}
+	defer d.segments.release(source)
+	isStored := false
+	err := source.inspectCatalog(func(stored *catalog) {
+		variant := stored.findVariant(id)
+		isStored = variant != nil && locate(variant)
+	})
+	if err == nil && isStored {
+		err = read(source)
+	}
+	// The bound is read last, so that concurrent pruning is not taken for damage.
+	if id.Number < d.segments.getOldest() || (err == nil && !isStored) {
+		return ErrNotFound
+	}
+	return err
+}
+
+// ListRounds implements Store.
+func (d *Disk) ListRounds(first, last round.Number) ([]Round, error) {
+	if first = max(first, d.segments.getOldest()); first > last {
+		return nil, nil
+	}
+	var rounds []Round
+	for _, segmentFirst := range d.segments.listFirstRounds(first, last) {
+		if err := d.inspectSegment(segmentFirst, func(stored *catalog) { rounds = stored.appendRounds(rounds, first, last) }); err != nil {
+			return nil, fmt.Errorf("list rounds %d to %d: %w", first, last, err)
+		}
+	}
+	return rounds, nil
+}
+
+// ReadHeader implements Store.
+func (d *Disk) ReadHeader(id round.ID) (*round.Header, error) {
+	var item location
+	var header *round.Header
+	err := d.readVariant(id, func(variant *storedVariant) bool {
+		item = variant.header
+		return variant.hasHeader()
+	}, func(source *segment) error {
+		return source.readItem(item, &descriptor{id: id, headerBytes: item.size}, func(encoded []byte) (err error) {
+			header, err = decodeStoredHeader(id, encoded, source.seed)
+			return err
+		})
+	})
+	if err != nil {
+		return nil, fmt.Errorf("header of round %d: %w", id.Number, err)
+	}
+	return header, nil
+}
+
+// ReadColumn implements Store.
+func (d *Disk) ReadColumn(id round.ID, column int) (commitment.VerifiedChunk, error) {
+	var item location
+	var rowCount int
+	var chunk commitment.VerifiedChunk
+	err := d.readVariant(id, func(variant *storedVariant) bool {
+		item, rowCount = variant.locateColumn(column), variant.RowCount
+		return variant.Columns.Has(column)
+	}, func(source *segment) error {
+		if rowCount == 0 {
+			chunk = commitment.NewEmptyColumn(id, column)
+			return nil
+		}
+		return source.readItem(item, &descriptor{id: id, columns: round.NewColumnSet(column)}, func(sealed []byte) (err error) {
+			chunk, err = commitment.UnsealColumn(id, column, rowCount, sealed)
+			return err
+		})
+	})
+	if err != nil {
+		return commitment.VerifiedChunk{}, fmt.Errorf("column %d of round %d: %w", column, id.Number, err)
+	}
+	return chunk, nil
+}
+
+// ReadVerdict implements Store.
+func (d *Disk) ReadVerdict(id round.ID) (Verdict, error) {
+	var verdict Verdict
+	err := d.readVariant(id, func(variant *storedVariant) bool {
+		verdict = variant.verdict
+		return variant.IsAccepted
+	}, func(*segment) error { return nil })
+	if err != nil {
+		return Verdict{}, fmt.Errorf("verdict of round %d: %w", id.Number, err)
+	}
+	return verdict, nil
+}

@@ -1,0 +1,156 @@
+package store
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	descriptorBytes     = 128
+	descriptorBodyBytes = descriptorBytes - crc32.Size
+	// maxProofBytes and maxHeaderBytes bound what a descriptor makes us allocate.
+	maxProofBytes  = 1024
+	maxHeaderBytes = 1 << 17
+)
+
+// Flags of a descriptor.
+const (
+	// flagVerdict marks a record that holds a verdict.
+	flagVerdict = 1 << iota
+	// flagGroupStart marks the first record of the writes that share one fsync.
+	// Every record before it was durable when it was written.
+	flagGroupStart
+	// flagTombstone marks an index entry that withdraws damaged items of the
+	// record at the same offset: its columns, its header if headerBytes > 0, and
+	// its verdict if flagVerdict is set.
+	flagTombstone
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// descriptor starts a record of a log, and a copy of it is the record's entry
+// in the index. The header with its checksum follows it, if the record has one,
+// and then the sealed columns in ascending order. See docs/storage.md.
+type descriptor struct {
+	flags            byte
+	rowCount         int
+	pinnedGroupCount int
+	// rowBytes is the size of one cell with its proof; 0 without columns.
+	rowBytes int
+	// headerBytes includes the header's checksum; 0 without a header.
+	headerBytes int
+	id          round.ID
+	// offset is the record's position in the log.
+	offset     int64
+	releasedAt time.Time
+	columns    round.ColumnSet
+	verdict    Verdict
+}
+
+func (d *descriptor) hasFlag(flag byte) bool { return d.flags&flag != 0 }
+
+func (d *descriptor) getSealedBytes() int { return d.rowCount*d.rowBytes + commitment.SealBytes }
+
+func (d *descriptor) getColumnsOffset() int64 {
+	return d.offset + descriptorBytes + int64(d.headerBytes)
+}
+
+// getEnd returns the offset of the next record.
+func (d *descriptor) getEnd() int64 {
+	return d.getColumnsOffset() + int64(d.columns.Len())*int64(d.getSealedBytes())
+}
+
+// appendDescriptor appends descriptorBytes bytes. seed initializes the checksum.
+func appendDescriptor(buffer []byte, d *descriptor, seed uint32) []byte {
+	start := len(buffer)
+	buffer = append(buffer, formatVersion, d.flags)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(d.rowCount))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(d.pinnedGroupCount))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(d.rowBytes))
+	buffer = binary.BigEndian.AppendUint32(buffer, uint32(d.headerBytes))
+	buffer = binary.BigEndian.AppendUint64(buffer, d.id.Number)
+	buffer = append(buffer, d.id.Hash[:]...)
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(d.offset))
+	buffer = appendTime(buffer, d.releasedAt)
+	buffer = append(buffer, d.columns.Encode()...)
+	buffer = appendTime(buffer, d.verdict.AcceptedAt)
+	buffer = append(buffer, d.verdict.CustodyColumns.Encode()...)
+	buffer = append(buffer, d.verdict.SampledColumns.Encode()...)
+	return appendChecksum(buffer, start, seed)
+}
+
+// decodeDescriptor parses descriptorBytes bytes.
+func decodeDescriptor(encoded []byte, seed uint32) (d descriptor, isValid bool) {
+	body, isValid := splitChecksum(encoded, seed)
+	if !isValid || len(body) != descriptorBodyBytes || body[0] != formatVersion {
+		return descriptor{}, false
+	}
+	d = descriptor{
+		flags:            body[1],
+		rowCount:         int(binary.BigEndian.Uint16(body[2:])),
+		pinnedGroupCount: int(binary.BigEndian.Uint16(body[4:])),
+		rowBytes:         int(binary.BigEndian.Uint16(body[6:])),
+		headerBytes:      int(binary.BigEndian.Uint32(body[8:])),
+		id:               round.ID{Number: binary.BigEndian.Uint64(body[12:]), Hash: round.Hash(body[20:52])},
+		offset:           int64(binary.BigEndian.Uint64(body[52:])),
+		releasedAt:       decodeTime(body[60:]),
+		columns:          round.DecodeColumnSet(body[68:84]),
+		verdict: Verdict{
+			AcceptedAt:     decodeTime(body[84:]),
+			CustodyColumns: round.DecodeColumnSet(body[92:108]),
+			SampledColumns: round.DecodeColumnSet(body[108:124]),
+		},
+	}
+	return d, d.rowCount <= round.RowCountLimit && d.pinnedGroupCount <= round.ColumnCount &&
+		d.rowBytes <= round.CellBytes+maxProofBytes && d.headerBytes <= maxHeaderBytes &&
+		d.offset >= 0 && d.getEnd() > d.offset
+}
+
+// appendTime encodes Unix nanoseconds, and the zero time as 1<<63.
+func appendTime(buffer []byte, instant time.Time) []byte {
+	if instant.IsZero() {
+		return binary.BigEndian.AppendUint64(buffer, 1<<63)
+	}
+	return binary.BigEndian.AppendUint64(buffer, uint64(instant.UnixNano()))
+}
+
+func decodeTime(encoded []byte) time.Time {
+	if nanoseconds := binary.BigEndian.Uint64(encoded); nanoseconds != 1<<63 {
+		return time.Unix(0, int64(nanoseconds)).UTC()
+	}
+	return time.Time{}
+}
+
+// appendChecksum appends the CRC-32C of buffer[start:].
+func appendChecksum(buffer []byte, start int, seed uint32) []byte {
+	return binary.BigEndian.AppendUint32(buffer, crc32.Update(seed, castagnoliTable, buffer[start:]))
+}
+
+// splitChecksum is the inverse of appendChecksum.
+func splitChecksum(encoded []byte, seed uint32) (body []byte, isValid bool) {
+	bodyBytes := len(encoded) - crc32.Size
+	if bodyBytes < 0 {
+		return nil, false
+	}
+	body = encoded[:bodyBytes:bodyBytes]
+	return body, crc32.Update(seed, castagnoliTable, body) == binary.BigEndian.Uint32(encoded[bodyBytes:])
+}
+
+func computeSeed(name []byte) uint32 { return crc32.Checksum(name, castagnoliTable) }
+
+// decodeStoredHeader parses a record's header and checks that it is id's.
+func decodeStoredHeader(id round.ID, encoded []byte, seed uint32) (*round.Header, error) {
+	body, isValid := splitChecksum(encoded, seed)
+	if !isValid {
+		return nil, ErrDamaged
+	}
+	header, err := round.DecodeHeader(body)
+	if err != nil || header.ID != id {
+		return nil, ErrDamaged
+	}
+	return header, nil
+}

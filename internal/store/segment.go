@@ -1,0 +1,233 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+const (
+	logSuffix   = ".log"
+	indexSuffix = ".index"
+)
+
+// segment is the log and the index of a range of rounds. It keeps no file open
+// between operations, so it notices a file that was removed or replaced.
+type segment struct {
+	fileSystem vfs.FS
+	// pathStem is the path of both files without their suffix.
+	pathStem   string
+	first      round.Number
+	roundCount uint64
+	seed       uint32
+	// logBytes and indexBytes are the sizes of the files.
+	logBytes, indexBytes atomic.Int64
+
+	// writeLock is held to load, append to or delete the segment, also across
+	// fsync. It is a channel because its waiters are served in order.
+	writeLock chan struct{}
+	// isWritable is false until a load has succeeded completely, and again after
+	// a failed write. writeLock guards it.
+	isWritable bool
+
+	// indexMutex serializes writes to the index file.
+	indexMutex sync.Mutex
+
+	// mutex guards catalog and tail. It is never held during I/O.
+	mutex sync.RWMutex
+	// catalog is nil while the segment is not loaded.
+	catalog *catalog
+	// tail is the last record of the log, or nil if the log is empty.
+	tail *descriptor
+
+	// userCount is guarded by the mutex of segmentTable.
+	userCount int
+}
+
+func (s *segment) lockWrites()   { s.writeLock <- struct{}{} }
+func (s *segment) unlockWrites() { <-s.writeLock }
+
+func (s *segment) getTail() *descriptor {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.tail
+}
+
+// getLogEnd returns the offset that follows the last record, which may be nil.
+func getLogEnd(tail *descriptor) int64 {
+	if tail == nil {
+		return 0
+	}
+	return tail.getEnd()
+}
+
+// inspectCatalog calls inspect with the catalog, which it must not modify or
+// retain. It waits for a writer only if the segment is not loaded.
+func (s *segment) inspectCatalog(inspect func(*catalog)) error {
+	if !s.isLoaded() {
+		var err error
+		s.lockWrites()
+		if !s.isLoaded() {
+			err = s.load()
+		}
+		s.unlockWrites()
+		// A segment that could be read but not repaired is still served.
+		if !s.isLoaded() {
+			return err
+		}
+	}
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	inspect(s.catalog)
+	return nil
+}
+
+func (s *segment) isLoaded() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.catalog != nil
+}
+
+// unload frees the catalog of a segment that has no user.
+func (s *segment) unload() { s.catalog, s.tail, s.isWritable = nil, nil, false }
+
+// containsRecord reports whether log holds the whole record that entry describes.
+func (s *segment) containsRecord(log io.ReaderAt, logBytes int64, entry *descriptor) (bool, error) {
+	if entry.getEnd() > logBytes {
+		return false, nil
+	}
+	stored := make([]byte, descriptorBytes)
+	if _, err := log.ReadAt(stored, entry.offset); err != nil {
+		return false, err
+	}
+	return bytes.Equal(stored, appendDescriptor(nil, entry, s.seed)), nil
+}
+
+// openLog opens the log and returns its size.
+func (s *segment) openLog(flag int) (vfs.File, int64, error) {
+	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
+	if err != nil {
+		return nil, 0, err
+	}
+	info, err := log.Stat()
+	if err != nil {
+		return nil, 0, errors.Join(err, log.Close())
+	}
+	return log, info.Size(), nil
+}
+
+// isLogReplaced reports whether the log was removed, truncated, extended or
+// swapped since it was loaded. The caller holds writeLock.
+func (s *segment) isLogReplaced() bool {
+	tail := s.getTail()
+	log, logBytes, err := s.openLog(os.O_RDONLY)
+	if err != nil {
+		return tail != nil || !errors.Is(err, fs.ErrNotExist)
+	}
+	defer log.Close()
+	if logBytes != getLogEnd(tail) {
+		return true
+	}
+	if tail == nil {
+		return false
+	}
+	isContained, err := s.containsRecord(log, logBytes, tail)
+	return err != nil || !isContained
+}
+
+// readItem reads the item at a location and passes it to decode, which fails
+// only for a wrong checksum. If the item is damaged, readItem withdraws it with
+// tombstone and returns an error that matches ErrDamaged.
+func (s *segment) readItem(item location, tombstone *descriptor, decode func([]byte) error) error {
+	encoded := make([]byte, item.size)
+	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, os.O_RDONLY)
+	if err == nil {
+		_, err = log.ReadAt(encoded, item.offset)
+		err = errors.Join(err, log.Close())
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	// An I/O error can be transient and a file can be put back, so only a wrong
+	// checksum is recorded in the index.
+	isPermanent := err == nil
+	if err == nil {
+		if err = decode(encoded); err == nil {
+			return nil
+		}
+	}
+	tombstone.flags, tombstone.offset = flagTombstone, item.recordOffset
+	s.applyEntries(*tombstone)
+	if isPermanent {
+		err = errors.Join(err, s.appendToIndex(*tombstone))
+	}
+	return fmt.Errorf("%w: %s%s at offset %d: %w", ErrDamaged, s.pathStem, logSuffix, item.offset, errors.Join(err, s.reloadIfReplaced()))
+}
+
+// reloadIfReplaced withdraws all items of a missing or swapped log at once. It
+// does not wait for a writer, which makes the same check.
+func (s *segment) reloadIfReplaced() error {
+	select {
+	case s.writeLock <- struct{}{}:
+		defer s.unlockWrites()
+		if s.isWritable && s.isLogReplaced() {
+			return s.load()
+		}
+	default:
+	}
+	return nil
+}
+
+func (s *segment) applyEntries(entries ...descriptor) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := range entries {
+		s.catalog.applyEntry(&entries[index])
+		if !entries[index].hasFlag(flagTombstone) {
+			s.tail = new(entries[index])
+		}
+	}
+}
+
+func (s *segment) encodeEntries(entries []descriptor) []byte {
+	encoded := make([]byte, 0, len(entries)*descriptorBytes)
+	for index := range entries {
+		encoded = appendDescriptor(encoded, &entries[index], s.seed)
+	}
+	return encoded
+}
+
+// appendToIndex appends entries whose records are durable. It does not sync:
+// load recovers a lost entry from the log, and a read repeats a lost tombstone.
+func (s *segment) appendToIndex(entries ...descriptor) error {
+	s.indexMutex.Lock()
+	defer s.indexMutex.Unlock()
+	index, err := s.fileSystem.OpenFile(s.pathStem+indexSuffix, os.O_WRONLY|os.O_CREATE)
+	if err != nil {
+		return err
+	}
+	writtenBytes, err := index.WriteAt(s.encodeEntries(entries), s.indexBytes.Load())
+	s.indexBytes.Add(int64(writtenBytes - writtenBytes%descriptorBytes))
+	return errors.Join(err, index.Close())
+}
+
+// removeFiles deletes the segment from the disk.
+func (s *segment) removeFiles() error {
+	s.lockWrites()
+	defer s.unlockWrites()
+	s.isWritable = false
+	// The log goes last, so that an interrupted removal is found again by Open.
+	for _, suffix := range []string{indexSuffix + vfs.TemporarySuffix, indexSuffix, logSuffix} {
+		if err := vfs.RemoveIfExists(s.fileSystem, s.pathStem+suffix); err != nil {
+			return err
+		}
+	}
+	return nil
+}
