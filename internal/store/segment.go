@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -223,11 +224,10 @@ func (s *segment) removeFiles() error {
 	s.lockWrites()
 	defer s.unlockWrites()
 	s.isWritable = false
-	// The log goes last, so that an interrupted removal is found again by Open.
 	for _, suffix := range []string{indexSuffix + vfs.TemporarySuffix, indexSuffix, logSuffix} {
 		if err := vfs.RemoveIfExists(s.fileSystem, s.pathStem+suffix); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.fileSystem.SyncDirectory(filepath.Dir(s.pathStem))
 }
