@@ -17,5 +17,6 @@ func newRootCommand() *cobra.Command {
 		Use:   "colonnade",
 		Short: "Keep published data provably available without downloading all of it",
 	}
+	root.AddCommand(newDevnetCommand(), newNodeCommand(), newStatusCommand())
 	return root
 }

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/daemon"
+	"github.com/cobalt-relay/colonnade/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var dataDirectory string
+	command := &cobra.Command{
+		Use:   "node --data-dir PATH",
+		Short: "Run a member, a full-custody node or the publisher",
+		Long: `Run the node that 'colonnade init' created, until SIGINT or SIGTERM.
+
+Settings come from config.toml in the data directory. An environment variable
+(COLONNADE_UPLINK_MBIT) overrides the file, and a flag (--uplink-mbit) both.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if dataDirectory == "" {
+				return cli.NewUsageError("--data-dir or COLONNADE_DATA_DIR is required")
+			}
+			config, err := node.LoadConfig(dataDirectory)
+			if err != nil {
+				return err
+			}
+			if err := config.ApplyOverrides(command.Flags(), os.LookupEnv); err != nil {
+				return cli.NewUsageError("%w", err)
+			}
+			running, err := daemon.Open(node.Options{DataDirectory: dataDirectory, Config: config, Logger: daemon.NewLogger(command.ErrOrStderr(), config)})
+			if err != nil {
+				return err
+			}
+			running.TuneRuntime()
+			return running.Run(command.Context())
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "Data directory.")
+	node.AddFlags(command.Flags())
+	return command
+}

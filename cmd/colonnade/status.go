@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/units"
+)
+
+const recentRoundCount = 5
+
+type statusReport struct {
+	node.Status
+	RecentRounds []api.Round `json:"recent_rounds"`
+}
+
+func newStatusCommand() *cobra.Command {
+	var client api.Client
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show one node's custody, backfill, recent rounds and problems",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			report, err := fetchStatusReport(command.Context(), client)
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return cli.WriteJSON(command.OutOrStdout(), report)
+			}
+			return report.writeText(command.OutOrStdout())
+		},
+	}
+	command.Flags().StringVar(&client.URL, "api", "http://"+node.DefaultConfig().APIAddress, "URL of the node's HTTP API")
+	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
+	return command
+}
+
+func fetchStatusReport(ctx context.Context, client api.Client) (statusReport, error) {
+	status, err := client.GetNode(ctx)
+	if err != nil {
+		return statusReport{}, fmt.Errorf("no status from %s; is the node running, and is --api its api_address? %w", client.URL, err)
+	}
+	report := statusReport{Status: status, RecentRounds: []api.Round{}}
+	for number := status.LatestRound; number >= max(1, status.OldestRound) && len(report.RecentRounds) < recentRoundCount; number-- {
+		recent, err := client.GetRound(ctx, number)
+		if err != nil {
+			return report, err
+		}
+		report.RecentRounds = append(report.RecentRounds, recent)
+	}
+	return report, nil
+}
+
+func (r statusReport) writeText(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	uptime := time.Duration(r.UptimeSeconds) * time.Second
+	fmt.Fprintf(table, "Node\t%s (%s, up %s)\n", r.NodeID, r.Role, uptime)
+	fmt.Fprintf(table, "Peers\t%d connected, %d members known\n", r.PeerCount, r.DirectoryRecordCount)
+	columns := strings.Trim(fmt.Sprint(r.AdvertisedColumns), "[]")
+	if len(r.AdvertisedColumns) == round.ColumnCount {
+		columns = "all"
+	}
+	fmt.Fprintf(table, "Custody\t%d columns advertised, %d required: %s\n", len(r.AdvertisedColumns), r.RequiredGroupCount, columns)
+	fmt.Fprintf(table, "Backfill\t%d columns missing\n", r.MissingColumnCount)
+	fmt.Fprintf(table, "Disk\t%s used, %s free\n", units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes))
+	for _, recent := range r.RecentRounds {
+		fmt.Fprintf(table, "Round %d\t%s", recent.Round, recent.Status)
+		if recent.Status == node.VerdictAccepted {
+			fmt.Fprintf(table, " after %.2f s", recent.GetLatency().Seconds())
+		}
+		fmt.Fprintln(table)
+	}
+	if len(r.Problems) == 0 {
+		fmt.Fprintln(table, "\nNo problems.")
+	}
+	for _, problem := range r.Problems {
+		fmt.Fprintf(table, "\nProblem (%s): %s\n  What to do: %s\n", problem.Code, problem.Message, problem.Remedy)
+	}
+	return table.Flush()
+}

@@ -1,0 +1,75 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	clientTimeout = 10 * time.Second
+	maxReplyBytes = 8 << 20
+)
+
+// Client calls a node's API. A refusal is returned as an *Error.
+type Client struct {
+	// URL is the API's base URL.
+	URL string
+	// TokenFile is needed only for methods other than GET.
+	TokenFile string
+}
+
+// GetNode returns the node's status.
+func (c Client) GetNode(ctx context.Context) (status node.Status, err error) {
+	err = c.GetJSON(ctx, "/v1/node", &status)
+	return status, err
+}
+
+// GetRound returns the node's verdict on a round.
+func (c Client) GetRound(ctx context.Context, number round.Number) (reply Round, err error) {
+	err = c.GetJSON(ctx, fmt.Sprintf("/v1/rounds/%d", number), &reply)
+	return reply, err
+}
+
+// GetJSON decodes the reply to a GET of path into reply.
+func (c Client) GetJSON(ctx context.Context, path string, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
+	defer cancel()
+	return c.Call(ctx, http.MethodGet, path, nil, reply)
+}
+
+// Call sends a request, without a timeout of its own, and decodes the reply into reply.
+func (c Client) Call(ctx context.Context, method, path string, body io.Reader, reply any) error {
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, body)
+	if err != nil {
+		return err
+	}
+	if c.TokenFile != "" && method != http.MethodGet {
+		token, err := ReadToken(c.TokenFile)
+		if err != nil {
+			return err
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	var refusal error
+	if response.StatusCode != http.StatusOK {
+		body := &Error{StatusCode: response.StatusCode}
+		reply, refusal = body, body
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(reply); err != nil {
+		return fmt.Errorf("%s %s: reply with status %d is not from a Colonnade node: %w", method, request.URL, response.StatusCode, err)
+	}
+	return refusal
+}

@@ -1,0 +1,47 @@
+package api
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/cobalt-relay/colonnade/internal/publisher"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// maxDataReadCount bounds the concurrent GET /v1/data requests, each of which
+// buffers rounds. Further ones wait.
+const maxDataReadCount = 4
+
+// Publication is the reply of POST /v1/data.
+type Publication struct {
+	Reference string       `json:"reference"`
+	Round     round.Number `json:"round"`
+	Length    int64        `json:"length"`
+}
+
+func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
+	if request.ContentLength > publisher.DefaultMaxQueueBytes {
+		return &http.MaxBytesError{Limit: publisher.DefaultMaxQueueBytes}
+	}
+	reference, err := s.node.Publish(request.Context(), limitBody(writer, request, publisher.DefaultMaxQueueBytes))
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, Publication{Reference: reference.String(), Round: reference.Round.Number, Length: reference.Length})
+}
+
+func (s *Server) getData(writer http.ResponseWriter, request *http.Request) error {
+	reference, err := round.ParseReference(request.PathValue("reference"))
+	if err != nil {
+		return err
+	}
+	select {
+	case s.dataReads <- struct{}{}:
+		defer func() { <-s.dataReads }()
+	case <-request.Context().Done():
+		return request.Context().Err()
+	}
+	writer.Header().Set("Content-Type", contentTypeBytes)
+	writer.Header().Set("Content-Length", strconv.FormatInt(reference.Length, 10))
+	return s.node.Fetch(request.Context(), reference, writer)
+}

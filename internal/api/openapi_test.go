@@ -1,0 +1,66 @@
+package api
+
+import (
+	"encoding/json"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/node"
+)
+
+type description struct {
+	Paths map[string]map[string]struct {
+		Security []any
+	}
+	Components struct {
+		Schemas map[string]struct {
+			Required   []string
+			Properties map[string]any
+		}
+	}
+}
+
+func parseDescription(t *testing.T) (parsed description) {
+	require.NoError(t, json.Unmarshal(openAPIDescription, &parsed))
+	return parsed
+}
+
+func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
+	needsToken, describedNeedsToken := map[string]bool{}, map[string]bool{}
+	for _, route := range new(Server).listRoutes() {
+		needsToken[route.method+" "+strings.TrimSuffix(route.path, "{$}")] = route.method != http.MethodGet
+	}
+	for path, operations := range parseDescription(t).Paths {
+		for method, operation := range operations {
+			describedNeedsToken[strings.ToUpper(method)+" "+path] = len(operation.Security) > 0
+		}
+	}
+	require.Equal(t, needsToken, describedNeedsToken)
+}
+
+func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
+	schemas := parseDescription(t).Components.Schemas
+	for name, reply := range map[string]any{
+		"Node": node.Status{}, "Problem": node.Problem{}, "Round": Round{}, "Header": Header{},
+		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": probeReply{},
+	} {
+		var fields, required []string
+		for field := range reflect.TypeOf(reply).Fields() {
+			key, options, _ := strings.Cut(field.Tag.Get("json"), ",")
+			if key == "-" {
+				continue
+			}
+			if fields = append(fields, key); options == "" {
+				required = append(required, key)
+			}
+		}
+		require.ElementsMatch(t, fields, slices.Collect(maps.Keys(schemas[name].Properties)), name)
+		require.ElementsMatch(t, required, schemas[name].Required, name)
+	}
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	_ "embed"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"strings"
+)
+
+//go:embed openapi.json
+var openAPIDescription []byte
+
+// route is one operation. Every method other than GET needs the bearer token.
+type route struct {
+	method, path string
+	// handle either writes the whole response or returns an error, which
+	// writeError turns into one.
+	handle func(http.ResponseWriter, *http.Request) error
+}
+
+// listRoutes returns every route. A test holds openapi.json to this list.
+func (s *Server) listRoutes() []route {
+	return []route{
+		{http.MethodGet, "/v1/node", s.getNode},
+		{http.MethodGet, "/v1/rounds/{number}", s.getRound},
+		{http.MethodGet, "/v1/rounds/{number}/header", s.getHeader},
+		{http.MethodGet, "/v1/rounds/{number}/columns/{index}", s.getColumn},
+		{http.MethodGet, "/v1/events", s.streamEvents},
+		{http.MethodPut, "/v1/custody", s.putCustody},
+		{http.MethodPost, "/v1/data", s.postData},
+		{http.MethodGet, "/v1/data/{reference}", s.getData},
+		{http.MethodGet, "/v1/openapi.json", getOpenAPIDescription},
+		{http.MethodGet, "/metrics", s.getMetrics},
+		{http.MethodGet, "/healthz", s.getHealth},
+		{http.MethodGet, "/readyz", s.getReadiness},
+	}
+}
+
+func (s *Server) newHandler() http.Handler {
+	mux := http.NewServeMux()
+	methodsByPath := map[string][]string{}
+	for _, route := range s.listRoutes() {
+		mux.Handle(route.method+" "+route.path, s.guardRoute(route))
+		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
+	}
+	for path, methods := range methodsByPath {
+		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Allow", strings.Join(methods, ", "))
+			writeError(writer, newError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
+		})
+	}
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		writeError(writer, newError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
+	})
+	return mux
+}
+
+func (s *Server) guardRoute(route route) http.HandlerFunc {
+	return func(rawWriter http.ResponseWriter, request *http.Request) {
+		writer := &responseWriter{ResponseWriter: rawWriter}
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		err := checkHost(request.Host, s.node.Config.APIAllowedHosts)
+		if err == nil && route.method != http.MethodGet {
+			err = s.checkToken(writer, request)
+		}
+		if err == nil {
+			err = route.handle(writer, request)
+		}
+		switch {
+		case err == nil:
+		case writer.hasBody:
+			// Breaking the connection keeps a truncated body from looking complete.
+			s.node.Logger.Debug("response aborted", "path", request.URL.Path, "error", err)
+			panic(http.ErrAbortHandler)
+		default:
+			writeError(writer, err)
+		}
+	}
+}
+
+// checkHost refuses host names that the operator did not list. Otherwise a web
+// page could reach a loopback API by DNS rebinding.
+func checkHost(host string, allowedHosts []string) error {
+	if name, _, err := net.SplitHostPort(host); err == nil {
+		host = name
+	}
+	isHost := func(name string) bool { return strings.EqualFold(name, host) }
+	address, _ := netip.ParseAddr(strings.Trim(host, "[]"))
+	if address.IsValid() || isHost("localhost") || slices.ContainsFunc(allowedHosts, isHost) {
+		return nil
+	}
+	return newError(http.StatusForbidden, "forbidden_host", "Host %.200q is not an IP address, localhost or in api_allowed_hosts", host)
+}
+
+func getOpenAPIDescription(writer http.ResponseWriter, _ *http.Request) error {
+	return writeBody(writer, contentTypeJSON, openAPIDescription)
+}

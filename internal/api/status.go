@@ -1,0 +1,93 @@
+package api
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const maxJSONBodyBytes = 4096
+
+type probeReply struct {
+	Status string `json:"status"`
+}
+
+func (s *Server) getNode(writer http.ResponseWriter, request *http.Request) error {
+	status, err := s.node.GetStatus(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, status)
+}
+
+func (s *Server) putCustody(writer http.ResponseWriter, request *http.Request) error {
+	text, err := io.ReadAll(limitBody(writer, request, maxJSONBodyBytes))
+	if err != nil {
+		return err
+	}
+	var body struct {
+		GroupCount int `json:"group_count"`
+	}
+	if err := json.Unmarshal(text, &body); err != nil {
+		return newBadRequest(`body is not {"group_count": N}: %v`, err)
+	}
+	if body.GroupCount < custody.MinGroupCount || body.GroupCount > round.ColumnCount {
+		return newBadRequest("group_count is %d, expected %d to %d", body.GroupCount, custody.MinGroupCount, round.ColumnCount)
+	}
+	if err := s.node.OfferGroupCount(request.Context(), body.GroupCount); err != nil {
+		return err
+	}
+	return s.getNode(writer, request)
+}
+
+func (s *Server) getMetrics(writer http.ResponseWriter, request *http.Request) error {
+	promhttp.HandlerFor(s.node.Metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)
+	return nil
+}
+
+func (s *Server) getHealth(writer http.ResponseWriter, request *http.Request) error {
+	if _, err := s.node.IsReady(request.Context()); err != nil {
+		return err
+	}
+	return writeJSON(writer, probeReply{Status: "ok"})
+}
+
+func (s *Server) getReadiness(writer http.ResponseWriter, request *http.Request) error {
+	isReady, err := s.node.IsReady(request.Context())
+	if err != nil {
+		return err
+	}
+	if !isReady {
+		return newError(http.StatusServiceUnavailable, "not_ready", "node has no rounds and has not learned the newest one yet; see problems in /v1/node")
+	}
+	return writeJSON(writer, probeReply{Status: "ready"})
+}
+
+// limitBody returns the request's body, which fails after maxBytes or when a
+// read stalls for stallTimeout.
+func limitBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) io.Reader {
+	return deadlineReader{http.MaxBytesReader(writer, request.Body, maxBytes), http.NewResponseController(writer)}
+}
+
+type deadlineReader struct {
+	body       io.Reader
+	controller *http.ResponseController
+}
+
+func (r deadlineReader) Read(buffer []byte) (int, error) {
+	if err := r.controller.SetReadDeadline(time.Now().Add(stallTimeout)); err != nil {
+		return 0, err
+	}
+	count, err := r.body.Read(buffer)
+	if err == nil || err == io.EOF {
+		// A deadline left in place would cancel the request while it waits for its reply.
+		_ = r.controller.SetReadDeadline(time.Time{})
+	}
+	return count, err
+}

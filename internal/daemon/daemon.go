@@ -1,0 +1,73 @@
+// Package daemon runs a node together with its HTTP API, as one process does.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/node"
+)
+
+const (
+	// spareProcessorCount is added to the job workers, so that the event loop and
+	// QUIC are scheduled by the kernel at once and not after Go's 10 ms time slice.
+	spareProcessorCount = 2
+)
+
+// Daemon is a node and its HTTP API.
+type Daemon struct {
+	*node.Node
+	API *api.Server
+}
+
+// Open opens the node and binds its API. The caller must call Run.
+func Open(options node.Options) (*Daemon, error) {
+	opened, err := node.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	server, err := api.Listen(opened)
+	if err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return &Daemon{Node: opened, API: server}, nil
+}
+
+// Run runs the node and its API until ctx ends or either fails, and closes both.
+func (d *Daemon) Run(ctx context.Context) error {
+	d.Logger.Info("HTTP API listening", "url", d.API.GetURL())
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.Node.Run(ctx) })
+	group.Go(func() error { return d.API.Serve(ctx) })
+	return errors.Join(group.Wait(), d.Close())
+}
+
+// TuneRuntime sets the Go runtime up for a process that runs only this daemon.
+// GOMAXPROCS and GOGC in the environment take precedence.
+func (d *Daemon) TuneRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(100)
+	}
+}
+
+// NewLogger returns the logger that a valid config selects.
+func NewLogger(output io.Writer, config node.Config) *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(config.LogLevel)) // Config.Validate has checked it.
+	options := &slog.HandlerOptions{Level: level}
+	if config.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}

@@ -1,0 +1,100 @@
+// Package devnettest runs a small network inside a test's process, on real
+// loopback sockets and files.
+package devnettest
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/daemon"
+	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Timeout bounds every wait. It is far above any expected duration.
+const Timeout = 2 * time.Minute
+
+// Network is a provisioned network. Its nodes are stopped when the test ends.
+type Network struct {
+	devnet.Manifest
+	t *testing.T
+}
+
+// Create provisions a sha256 network with a round every second, and starts no node.
+func Create(t *testing.T, fullCount, memberCount int) *Network {
+	manifest, _, err := devnet.Prepare(t.TempDir(), devnet.Layout{
+		FullCount: fullCount, MemberCount: memberCount, Scheme: "sha256", Interval: time.Second, MaxRows: 16,
+	})
+	require.NoError(t, err)
+	return &Network{Manifest: manifest, t: t}
+}
+
+// GetOptions returns the options with which a node would run as a process.
+func (n *Network) GetOptions(index int) node.Options {
+	config, err := node.LoadConfig(n.Nodes[index].DataDirectory)
+	require.NoError(n.t, err)
+	return node.Options{DataDirectory: n.Nodes[index].DataDirectory, Config: config}
+}
+
+// StartNode runs a node until stop is called or the test ends.
+func (n *Network) StartNode(options node.Options) (running *daemon.Daemon, stop func()) {
+	running, err := daemon.Open(options)
+	require.NoError(n.t, err)
+	ctx, cancel := context.WithCancel(context.Background())
+	result := make(chan error)
+	go func() { result <- running.Run(ctx) }()
+	stop = sync.OnceFunc(func() {
+		cancel()
+		assert.NoError(n.t, <-result)
+	})
+	n.t.Cleanup(stop)
+	return running, stop
+}
+
+// StartAll starts every node and returns their stop functions.
+func (n *Network) StartAll() []func() {
+	stops := make([]func(), len(n.Nodes))
+	for index := range n.Nodes {
+		_, stops[index] = n.StartNode(n.GetOptions(index))
+	}
+	return stops
+}
+
+// Publish publishes byteCount bytes that depend only on byteCount.
+func (n *Network) Publish(byteCount int) ([]byte, api.Publication) {
+	data := make([]byte, byteCount)
+	_, _ = rand.NewChaCha8([32]byte{byte(byteCount), byte(byteCount >> 8), byte(byteCount >> 16)}).Read(data) // It never fails.
+	ctx, cancel := context.WithTimeout(n.t.Context(), Timeout)
+	defer cancel()
+	var publication api.Publication
+	require.NoError(n.t, n.Nodes[0].GetClient().Call(ctx, http.MethodPost, "/v1/data", bytes.NewReader(data), &publication))
+	return data, publication
+}
+
+// WaitUntil fails the test unless condition becomes true within Timeout.
+func WaitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(25 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
+	}
+}
+
+// WaitForAcceptance returns a node's verdict once it has accepted the round.
+func WaitForAcceptance(t *testing.T, described devnet.Node, number round.Number) (verdict api.Round) {
+	t.Helper()
+	WaitUntil(t, described.Name+" accepts the round", func() bool {
+		verdict, _ = described.GetClient().GetRound(t.Context(), number)
+		return verdict.Status == node.VerdictAccepted
+	})
+	return verdict
+}

@@ -1,0 +1,152 @@
+package devnet
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	mathrand "math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/provision"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+const (
+	layoutFileName = "layout.json"
+	// loopbackMbit is the link rate that every node configures.
+	loopbackMbit = 1000
+	// Ports lie below the kernel's ephemeral range, so that no outgoing
+	// connection takes the port of a node that is down.
+	lowestPort, portRangeSize = 10000, 22000
+	maxPortAttempts           = 1000
+)
+
+// Layout is what is fixed when a devnet's directory is created.
+type Layout struct {
+	MemberCount int           `json:"members"`
+	FullCount   int           `json:"full"`
+	Scheme      string        `json:"scheme"`
+	Interval    time.Duration `json:"round_interval_nanoseconds"`
+	Retention   time.Duration `json:"retention_nanoseconds"`
+	MaxRows     int           `json:"max_blobs"`
+}
+
+// LoadLayout returns the layout of the devnet in directory, or nil if it has none.
+func LoadLayout(directory string) (*Layout, error) {
+	path := filepath.Join(directory, layoutFileName)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	layout := new(Layout)
+	if err == nil {
+		err = json.Unmarshal(text, layout)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return layout, nil
+}
+
+func (l Layout) getSettings() network.Settings {
+	return network.Settings{Scheme: l.Scheme, MaxRows: l.MaxRows, Interval: l.Interval, Retention: l.Retention}
+}
+
+// listNodes returns each node's name and role, the publisher first.
+func (l Layout) listNodes() []Node {
+	nodes := []Node{{Name: "publisher", Role: node.RolePublisher}}
+	for index := range l.FullCount {
+		nodes = append(nodes, Node{Name: fmt.Sprintf("full-%d", index), Role: node.RoleFull})
+	}
+	for index := range l.MemberCount {
+		nodes = append(nodes, Node{Name: fmt.Sprintf("member-%d", index), Role: node.RoleMember})
+	}
+	return nodes
+}
+
+// createNetwork writes the network and every node's data directory, and the layout last.
+func createNetwork(directory string, layout Layout) error {
+	nodes := layout.listNodes()
+	addresses, err := findFreeAddresses(len(nodes))
+	if err != nil {
+		return err
+	}
+	options := provision.Options{Settings: layout.getSettings()}
+	rand.Read(options.Seed[:])
+	for index, described := range nodes {
+		nodeOptions := provision.NodeOptions{
+			Name: described.Name, IsPublisher: described.Role == node.RolePublisher,
+			Addresses: []string{transport.FormatAddress(addresses[index])},
+		}
+		if described.Role == node.RoleFull {
+			nodeOptions.GroupCount = round.ColumnCount
+		}
+		options.Nodes = append(options.Nodes, nodeOptions)
+	}
+	if _, err := provision.Create(directory, options); err != nil {
+		return err
+	}
+	for index, described := range nodes {
+		if err := node.WriteConfig(provision.GetDataDirectory(directory, described.Name), newConfig(described.Role, addresses[index])); err != nil {
+			return err
+		}
+	}
+	return writeJSONFile(filepath.Join(directory, layoutFileName), layout)
+}
+
+// newConfig uses relative paths, so that the devnet's directory can be moved.
+func newConfig(role node.Role, address netip.AddrPort) node.Config {
+	config := node.DefaultConfig()
+	config.NetworkFile = filepath.Join("..", "..", network.FileName)
+	config.ListenAddress, config.APIAddress = address.String(), address.String()
+	config.UplinkMbit, config.DownlinkMbit = loopbackMbit, loopbackMbit
+	if role == node.RolePublisher {
+		config.PublisherKeyFile = filepath.Join("..", "..", network.PublisherKeyFileName)
+	}
+	return config
+}
+
+// findFreeAddresses returns distinct loopback addresses that are free for both UDP and TCP.
+func findFreeAddresses(count int) ([]netip.AddrPort, error) {
+	var addresses []netip.AddrPort
+	var reservations []io.Closer
+	defer func() {
+		for _, reservation := range reservations {
+			reservation.Close()
+		}
+	}()
+	for failureCount := 0; len(addresses) < count; {
+		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(lowestPort+mathrand.IntN(portRangeSize)))
+		var listener net.Listener
+		socket, err := net.ListenPacket("udp", address.String())
+		if err == nil {
+			reservations = append(reservations, socket)
+			listener, err = net.Listen("tcp", address.String())
+		}
+		if err == nil {
+			reservations, addresses = append(reservations, listener), append(addresses, address)
+		} else if failureCount++; failureCount == maxPortAttempts {
+			return nil, fmt.Errorf("found %d of %d free loopback ports: %w", len(addresses), count, err)
+		}
+	}
+	return addresses, nil
+}
+
+func writeJSONFile(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return vfs.WriteFile(vfs.OS, path, append(text, '\n'))
+}

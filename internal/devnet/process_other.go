@@ -1,0 +1,9 @@
+//go:build !linux
+
+package devnet
+
+import "syscall"
+
+// newProcessAttributes keeps a terminal's SIGINT away from the nodes, which the
+// devnet stops itself.
+func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }

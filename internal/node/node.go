@@ -1,0 +1,252 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/publisher"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+	"github.com/cobalt-relay/colonnade/internal/transport/gossip"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+// The subdirectories of a data directory.
+const (
+	StoreDirectoryName     = "store"
+	PublisherDirectoryName = "publisher"
+)
+
+// memberCoreCount is the default limit on a member's job workers. More would only cost memory.
+const memberCoreCount = 4
+
+// Node is a member, a full-custody node or the publisher. Its methods are safe
+// for concurrent use, and its exported fields do not change after Open.
+type Node struct {
+	Options
+	Network   *network.File
+	Codec     commitment.Codec
+	Store     store.Store
+	Transport *transport.Transport
+	Metrics   *prometheus.Registry
+	// CoreCount is the number of cores that jobs use.
+	CoreCount int
+
+	config *core.Config
+	// machine and observed belong to the event loop.
+	machine  *protocol.Machine
+	observed observations
+
+	loop        *eventLoop
+	pools       [core.QueueCount]*jobPool
+	gossip      *gossip.Service
+	publisher   *publisher.Publisher
+	reader      lazyReader
+	registry    atomic.Pointer[membership.Registry]
+	directory   atomic.Pointer[membership.Directory]
+	feed        noticeFeed
+	instruments *instruments
+	// columnReads is a semaphore, so that API clients leave disk capacity for peers.
+	columnReads chan struct{}
+	closers     []func() error
+}
+
+// Open locks the data directory, loads the node's state and binds its socket.
+// The caller must call Close, after Run if it calls that.
+func Open(options Options) (*Node, error) {
+	options.applyDefaults()
+	n := &Node{Options: options, columnReads: make(chan struct{}, core.ReadWorkerCount)}
+	for _, step := range []func() error{n.Config.Validate, n.loadIdentity, n.openStore, n.createMachine, n.openTransport, n.openPublisher} {
+		if err := step(); err != nil {
+			if n.Transport == nil && n.PacketConn != nil {
+				_ = n.PacketConn.Close() // A failed transport.Open has closed it already.
+			}
+			return nil, errors.Join(err, n.Close())
+		}
+	}
+	return n, nil
+}
+
+func (n *Node) loadIdentity() (err error) {
+	if _, err := os.Stat(n.DataDirectory); errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("data directory %s does not exist; 'colonnade init' creates one", n.DataDirectory)
+	}
+	lock, err := vfs.LockDirectory(vfs.OS, n.DataDirectory)
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, lock.Close)
+	if n.Network, err = network.Load(ResolvePath(n.DataDirectory, n.Config.NetworkFile)); err != nil {
+		return err
+	}
+	if n.Codec, err = schemes.New(n.Network.Scheme); err != nil {
+		return err
+	}
+	n.config = &core.Config{
+		Parameters: n.Network.Parameters, Network: n.Network, ProofBytes: n.Codec.ProofBytes(),
+		Design: cmp.Or(n.Config.Dissemination, core.DefaultDesign), OfferedGroupCount: n.Config.GroupCount,
+		UplinkBitsPerSecond: int64(n.Config.UplinkMbit * 1e6), DownlinkBitsPerSecond: int64(n.Config.DownlinkMbit * 1e6),
+	}
+	rand.Read(n.config.Seed[:])
+	if n.config.PrivateKey, err = identity.Load(n.DataDirectory, n.Network.NetworkID); err != nil {
+		return err
+	}
+	n.config.NodeID = identity.GetNodeID(n.config.PrivateKey)
+	return n.loadPublisherKey()
+}
+
+func (n *Node) loadPublisherKey() error {
+	if n.Config.PublisherKeyFile == "" {
+		return nil
+	}
+	path := ResolvePath(n.DataDirectory, n.Config.PublisherKeyFile)
+	key, err := identity.ReadKeyFile(path)
+	if err != nil {
+		return fmt.Errorf("publisher_key_file: %w", err)
+	}
+	if !n.Network.PublisherKey.Equal(key.Public()) {
+		return fmt.Errorf("publisher_key_file %s is not the publisher key of network %s", path, n.Network.NetworkID)
+	}
+	n.config.IsPublisher, n.config.PublisherPrivateKey = true, key
+	return nil
+}
+
+func (n *Node) openStore() error {
+	disk, err := store.Open(n.FS, filepath.Join(n.DataDirectory, StoreDirectoryName),
+		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds})
+	if err != nil {
+		return err
+	}
+	n.Store, n.closers = disk, append(n.closers, disk.Close)
+	return nil
+}
+
+func (n *Node) createMachine() error {
+	initial, err := discovery.LoadInitialState(n.config, n.Store)
+	if err != nil {
+		return err
+	}
+	n.registry.Store(initial.Registry)
+	n.directory.Store(initial.Directory)
+	n.CoreCount = runtime.GOMAXPROCS(0)
+	if initial.Custody.GetCurrentCount() < round.DataColumnCount {
+		n.CoreCount = min(n.CoreCount, memberCoreCount)
+	}
+	n.CoreCount = cmp.Or(n.Config.CoreCount, n.CoreCount)
+	n.config.CoreCount = n.CoreCount
+	n.machine = protocol.NewMachine(n.config, initial)
+	n.Metrics, n.instruments = newMetrics(n)
+	var stepper protocol.Stepper = n.machine
+	if n.WrapMachine != nil {
+		stepper = n.WrapMachine(n.machine)
+	}
+	n.loop = newEventLoop(stepper, n.Now, n.performAction, n.instruments.observeStep)
+	resources := core.Resources{Store: n.Store, Codec: n.Codec}
+	for queue := range core.QueueCount {
+		n.pools[queue] = &jobPool{workerLimit: queue.CountWorkers(n.CoreCount), run: func(job core.RunJob) {
+			n.instruments.timeJob(queue, func() { job.Job.Run(resources) })
+			n.loop.reportJobFinished(job.ID)
+		}}
+	}
+	return nil
+}
+
+func (n *Node) openTransport() (err error) {
+	limits := transport.GetMemberLimits()
+	if n.machine.Custody.GetCurrentCount() == round.ColumnCount {
+		limits = transport.GetFullCustodyLimits()
+	}
+	n.Transport, err = transport.Open(transport.Options{
+		PrivateKey: n.config.PrivateKey, NetworkID: n.Network.NetworkID, Limits: limits, Logger: n.Logger,
+		ListenAddress: n.Config.ListenAddress, PacketConn: n.PacketConn,
+		AdvertisedAddresses: n.Config.AnnounceAddresses, EnablePortMapping: n.Config.IsPortMappingEnabled,
+		IsMember: func(id identity.NodeID) bool { return n.registry.Load().HasMember(id) },
+	})
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, n.Transport.Close, n.reader.close)
+	if n.config.Design != core.DesignGossipsub {
+		return nil
+	}
+	n.gossip, err = gossip.Start(n.Transport, gossip.Options{Parameters: n.Network.Parameters, Codec: n.Codec, CoreCount: n.CoreCount, Logger: n.Logger})
+	if err == nil {
+		n.closers = append(n.closers, func() error { n.gossip.Close(); return nil })
+	}
+	return err
+}
+
+// Run runs the node until ctx ends or the publisher fails. It may be called once.
+func (n *Node) Run(ctx context.Context) error {
+	n.Logger.Info("node started", "node_id", n.config.NodeID, "role", n.getRole(), "group_count", n.machine.Custody.GetCurrentCount(),
+		"latest_round", n.machine.NewestRound, "dissemination", n.config.Design, "addresses", n.Transport.GetAddresses())
+	group, ctx := errgroup.WithContext(ctx)
+	if n.publisher != nil {
+		group.Go(func() error { return n.publisher.Run(ctx) })
+	}
+	n.loop.run(ctx, countingSource{n.Transport, &n.observed})
+	for _, pool := range n.pools {
+		pool.stop()
+	}
+	err := group.Wait()
+	n.Logger.Info("node stopped")
+	return err
+}
+
+// Close closes the socket and the store, and unlocks the data directory.
+func (n *Node) Close() (err error) {
+	for _, closeResource := range slices.Backward(n.closers) {
+		err = errors.Join(err, closeResource())
+	}
+	n.closers = nil
+	return err
+}
+
+// Inject passes event to the machine. It blocks only while the loop's inbox is full.
+func (n *Node) Inject(ctx context.Context, event core.Event) error { return n.loop.post(ctx, event) }
+
+// Inspect runs read on the event loop, after the events injected earlier. read
+// must not block or modify the machine.
+func (n *Node) Inspect(ctx context.Context, read func(*protocol.Machine)) error {
+	return n.loop.call(ctx, func() { read(n.machine) })
+}
+
+func (n *Node) performAction(action core.Action) {
+	if n.InterceptAction != nil && n.InterceptAction(action) {
+		return
+	}
+	switch action := action.(type) {
+	case core.RunJob:
+		n.pools[action.Job.GetQueue()].submit(action)
+		return
+	case core.Notice:
+		n.handleNotice(action.Event)
+		return
+	case core.Disconnect:
+		n.logDisconnect(action)
+	}
+	if !n.Transport.Perform(action) && n.gossip != nil {
+		n.gossip.Perform(action)
+	}
+}

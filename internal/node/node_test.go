@@ -1,0 +1,82 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+)
+
+func TestFailedOpenReleasesTheDataDirectory(t *testing.T) {
+	network := devnettest.Create(t, 0, 1)
+	options := network.GetOptions(1)
+	options.Config.PublisherKeyFile = identity.KeyFileName
+	_, err := node.Open(options)
+	require.ErrorContains(t, err, "is not the publisher key")
+
+	network.StartNode(network.GetOptions(1))
+	_, err = node.Open(network.GetOptions(1))
+	require.ErrorIs(t, err, vfs.ErrLocked)
+
+	options = network.GetOptions(0)
+	options.Config.ListenAddress = network.GetOptions(1).Config.ListenAddress
+	_, err = node.Open(options)
+	require.ErrorContains(t, err, "address already in use")
+	network.StartNode(network.GetOptions(0))
+}
+
+func TestPublisherWithEmptyDiskContinuesTheChain(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 2)
+	stops := network.StartAll()
+	_, before := network.Publish(1000)
+	for _, described := range network.Nodes {
+		devnettest.WaitForAcceptance(t, described, before.Round+1)
+	}
+	stops[0]()
+	for _, name := range []string{node.StoreDirectoryName, node.PublisherDirectoryName} {
+		require.NoError(t, os.RemoveAll(filepath.Join(network.Nodes[0].DataDirectory, name)))
+	}
+	network.StartNode(network.GetOptions(0))
+	_, after := network.Publish(2000)
+	require.Greater(t, after.Round, before.Round+1)
+	for number := range after.Round {
+		require.Empty(t, devnettest.WaitForAcceptance(t, network.Nodes[2], number+1).Variants)
+	}
+}
+
+func TestFullDiskIsReportedAndDelaysAcceptance(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 1)
+	disk, options := faultfs.New(), network.GetOptions(2)
+	options.FS = disk
+	member, _ := network.StartNode(options)
+	network.StartNode(network.GetOptions(0))
+	network.StartNode(network.GetOptions(1))
+	devnettest.WaitForAcceptance(t, network.Nodes[2], 1)
+
+	disk.SetFull(true)
+	_, publication := network.Publish(round.RowPayloadBytes)
+	devnettest.WaitForAcceptance(t, network.Nodes[1], publication.Round+2)
+	status, err := member.GetStatus(t.Context())
+	require.NoError(t, err)
+	var codes []node.ProblemCode
+	for _, problem := range status.Problems {
+		codes = append(codes, problem.Code)
+	}
+	require.Contains(t, codes, node.ProblemStoreFailure)
+	state, err := member.GetRound(t.Context(), publication.Round)
+	require.NoError(t, err)
+	require.NotEqual(t, node.VerdictAccepted, state.Status)
+
+	disk.SetFull(false)
+	devnettest.WaitForAcceptance(t, network.Nodes[2], publication.Round)
+}

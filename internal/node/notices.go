@@ -1,0 +1,114 @@
+package node
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// rowCountWeight is the weight of the newest round in the mean row count.
+const rowCountWeight = 1.0 / 64
+
+// observations are what the driver derives from events and notices for GetStatus.
+type observations struct {
+	receivedColumnBytes int64
+	// headerDelays are the local times at which recent headers arrived, less their release times.
+	headerDelays []time.Duration
+	meanRowCount float64
+	// commitError is the last failed commit, at commitFailedAt.
+	commitError    error
+	commitFailedAt time.Duration
+}
+
+func (o *observations) addRound(header *round.Header, now time.Time) {
+	weight := rowCountWeight
+	if len(o.headerDelays) == 0 {
+		weight = 1
+	}
+	o.meanRowCount += weight * (float64(header.RowCount()) - o.meanRowCount)
+	o.headerDelays = append(o.headerDelays[max(0, len(o.headerDelays)+1-clockSampleCount):], now.Sub(header.ReleasedAt))
+}
+
+func (o *observations) getRecentCommitError(now time.Duration) error {
+	if now-o.commitFailedAt > storeFailureMemory {
+		return nil
+	}
+	return o.commitError
+}
+
+// countingSource counts the column data among a source's events.
+type countingSource struct {
+	eventSource
+	observed *observations
+}
+
+func (s countingSource) NextEvent() core.Event {
+	event := s.eventSource.NextEvent()
+	switch event := event.(type) {
+	case core.MessageReceived:
+		if chunk, ok := event.Message.(*wire.Chunk); ok {
+			s.observed.receivedColumnBytes += int64(len(chunk.Data))
+		}
+	case core.ColumnGossiped:
+		s.observed.receivedColumnBytes += int64(len(event.Column.Chunk().Data))
+	}
+	return event
+}
+
+// handleNotice runs on the event loop.
+func (n *Node) handleNotice(notice core.Event) {
+	switch notice := notice.(type) {
+	case core.RoundActivated:
+		n.observed.addRound(notice.Header, n.machine.Wall)
+	case core.RoundAccepted:
+		latency := notice.Verdict.AcceptedAt.Sub(notice.Header.ReleasedAt)
+		n.instruments.observeAcceptance(latency)
+		n.Logger.Info("round accepted", "round", notice.Header.Number, "row_count", notice.Header.RowCount(), "latency", latency.Round(time.Millisecond))
+	case core.RoundUnavailable:
+		n.instruments.unavailableRounds.Inc()
+		n.Logger.Warn("round unavailable", "round", notice.Header.Number, "header_hash", notice.Header.Hash)
+	case core.EquivocationDetected:
+		n.instruments.equivocations.Inc()
+		n.Logger.Error("publisher signed two headers", "round", notice.First.Number, "first_hash", notice.First.Hash, "second_hash", notice.Second.Hash)
+	case core.CommitFailed:
+		n.instruments.failedCommits.Inc()
+		if n.observed.getRecentCommitError(n.machine.Now) == nil {
+			n.Logger.Error("store write failed", "error", notice.Err)
+		}
+		n.observed.commitError, n.observed.commitFailedAt = notice.Err, n.machine.Now
+	case core.CustodyChanged:
+		n.Logger.Info("custody changed", "group_count", n.machine.Custody.GetCurrentCount())
+	case core.DirectoryChanged:
+		n.directory.Store(notice.Directory)
+	case discovery.RegistryChanged:
+		n.registry.Store(notice.Registry)
+		n.Logger.Info("registry changed", "version", notice.Registry.GetHead().Version, "is_member", notice.Registry.HasMember(n.config.NodeID))
+	case discovery.SpaceShortageDetected:
+		n.Logger.Warn("disk is too small for the required custody", "error", notice.Err)
+	case headers.CaughtUp:
+		n.Logger.Info("headers caught up", "latest_round", n.machine.NewestRound)
+	}
+	if n.publisher != nil {
+		n.informPublisher(notice)
+	}
+	n.feed.publish(notice)
+	if n.OnNotice != nil {
+		n.OnNotice(notice)
+	}
+}
+
+func (n *Node) logDisconnect(action core.Disconnect) {
+	if action.IsBan {
+		n.instruments.bans.Inc()
+	}
+	// Anyone can be banned any number of times, so only members reach the default log level.
+	if action.IsBan && n.registry.Load().HasMember(action.Peer) {
+		n.Logger.Warn("member banned", "peer", action.Peer, "reason", action.Reason)
+	} else {
+		n.Logger.Debug("peer disconnected", "peer", action.Peer, "reason", action.Reason, "is_ban", action.IsBan)
+	}
+}

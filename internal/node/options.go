@@ -1,0 +1,50 @@
+package node
+
+import (
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+// Options are the inputs of Open. Only DataDirectory and Config are required;
+// the others let a program that embeds a node replace its environment.
+type Options struct {
+	// DataDirectory holds an identity, as "colonnade init" creates it.
+	DataDirectory string
+	Config        Config
+	// Logger defaults to no logging.
+	Logger *slog.Logger
+	// FS holds the store and the publisher's queue. It defaults to vfs.OS.
+	FS vfs.FS
+	// PacketConn, if not nil, replaces the socket on Config.ListenAddress. The
+	// node closes it.
+	PacketConn net.PacketConn
+	// Now is the wall clock. It defaults to time.Now. Timers do not use it.
+	Now func() time.Time
+	// WrapMachine, if not nil, returns the stepper that the event loop drives in
+	// place of the machine.
+	WrapMachine func(*protocol.Machine) protocol.Stepper
+	// InterceptAction, if not nil, sees each action on the event loop. The node
+	// performs only those for which it returns false.
+	InterceptAction func(core.Action) bool
+	// OnNotice, if not nil, sees each notice on the event loop and must not block.
+	OnNotice func(core.Event)
+	// IsReleaseExternal makes a publisher release rounds only through Node.Release.
+	IsReleaseExternal bool
+}
+
+func (o *Options) applyDefaults() {
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+	if o.FS == nil {
+		o.FS = vfs.OS
+	}
+	if o.Now == nil {
+		o.Now = time.Now
+	}
+}

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// The refusals of ReadHeader and ReadColumn.
+var (
+	ErrBackfilling  = errors.New("node has no good copy yet and is fetching one")
+	ErrNotCustodied = errors.New("node does not advertise this column")
+	ErrUnknownRound = errors.New("no such header is known")
+	ErrExpired      = errors.New("round is outside the retention window")
+)
+
+var refusals = map[wire.ColumnStatus]error{
+	wire.ColumnStatus_COLUMN_STATUS_BACKFILLING:   ErrBackfilling,
+	wire.ColumnStatus_COLUMN_STATUS_NOT_CUSTODIED: ErrNotCustodied,
+	wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND: ErrUnknownRound,
+	wire.ColumnStatus_COLUMN_STATUS_EXPIRED:       ErrExpired,
+}
+
+// VerdictStatus is what a node reports about a round.
+type VerdictStatus string
+
+// The three verdicts.
+const (
+	VerdictPending     VerdictStatus = "pending"
+	VerdictAccepted    VerdictStatus = "accepted"
+	VerdictUnavailable VerdictStatus = "unavailable"
+)
+
+// RoundState is a node's verdict on a round. Hash and ReleasedAt are zero while
+// no header is stored.
+type RoundState struct {
+	round.ID
+	Status     VerdictStatus
+	ReleasedAt time.Time
+	// Verdict is set if Status is VerdictAccepted.
+	Verdict store.Verdict
+	// Variants lists the header hashes if there are several.
+	Variants []round.Hash
+}
+
+// GetRound returns the verdict on a round, or ErrExpired. Acceptance is read
+// from the store, so it is durable. Asking starts the sampling of a round from
+// before the node joined.
+func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, error) {
+	view, err := n.getView(ctx)
+	if err != nil {
+		return RoundState{}, err
+	}
+	state, err := n.readRoundState(view, number)
+	if err != nil || state.Status == VerdictAccepted {
+		return state, err
+	}
+	if err := n.Inject(ctx, backfill.VerdictRequested{Number: number}); err != nil {
+		return state, err
+	}
+	err = n.Inspect(ctx, func(machine *protocol.Machine) {
+		if len(state.Variants) > 1 || machine.Backfill.IsUnavailable(number) {
+			state.Status = VerdictUnavailable
+		}
+	})
+	return state, err
+}
+
+func (n *Node) readRoundState(view serving.View, number round.Number) (RoundState, error) {
+	state := RoundState{ID: round.ID{Number: number}, Status: VerdictPending}
+	stored, err := n.findRound(view, number)
+	variant, isStored := serving.SelectVariant(stored, round.Hash{})
+	if !isStored {
+		return state, err
+	}
+	state.Hash, state.ReleasedAt = variant.Hash, variant.ReleasedAt
+	if len(stored.Variants) > 1 {
+		for _, other := range stored.Variants {
+			state.Variants = append(state.Variants, other.Hash)
+		}
+	}
+	if variant.IsAccepted {
+		if state.Verdict, err = n.Store.ReadVerdict(state.ID); err == nil {
+			state.Status = VerdictAccepted
+		} else {
+			n.requestRepair(number, err)
+		}
+	}
+	return state, nil
+}
+
+// findRound returns what is stored for number, which may be nothing, or ErrExpired.
+func (n *Node) findRound(view serving.View, number round.Number) (store.Round, error) {
+	if number > view.NewestRound {
+		return store.Round{}, nil // The publisher stores a round before its release.
+	}
+	rounds, err := n.Store.ListRounds(number, number)
+	if oldest, _ := n.Store.GetBounds(); number < oldest {
+		return store.Round{}, fmt.Errorf("round %d: %w", number, ErrExpired)
+	}
+	if err != nil {
+		n.requestRepair(number, err)
+	}
+	if len(rounds) == 0 {
+		return store.Round{}, nil
+	}
+	return rounds[0], nil
+}
+
+// ReadHeader returns a stored header or a refusal. A zero id.Hash selects the
+// accepted variant, or else the first one stored.
+func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, error) {
+	view, err := n.getView(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := n.findRound(view, id.Number)
+	if err != nil {
+		return nil, err
+	}
+	refusal := refusals[view.ClassifyMissingHeader(id.Number)]
+	if variant, isStored := serving.SelectVariant(stored, id.Hash); isStored {
+		header, err := n.Store.ReadHeader(round.ID{Number: id.Number, Hash: variant.Hash})
+		if err == nil {
+			return header, nil
+		}
+		n.requestRepair(id.Number, err)
+		refusal = ErrBackfilling
+	} else if len(stored.Variants) > 0 && view.IsCaughtUp {
+		refusal = ErrUnknownRound
+	}
+	return nil, fmt.Errorf("round %d: %w", id.Number, refusal)
+}
+
+// ReadColumn returns a whole column from the node's own disk or a refusal, by
+// the rules that apply to peers. id is as in ReadHeader.
+func (n *Node) ReadColumn(ctx context.Context, id round.ID, column int) (round.Chunk, error) {
+	view, err := n.getView(ctx)
+	if err != nil {
+		return round.Chunk{}, err
+	}
+	select {
+	case n.columnReads <- struct{}{}:
+	case <-ctx.Done():
+		return round.Chunk{}, ctx.Err()
+	}
+	result := view.ReadColumn(n.Store, id, column)
+	<-n.columnReads
+	if result.Repair != nil {
+		n.requestRepair(result.Repair.Number, result.Repair.Err)
+	}
+	if result.Status != wire.ColumnStatus_COLUMN_STATUS_SERVED {
+		return round.Chunk{}, fmt.Errorf("round %d, column %d: %w", id.Number, column, refusals[result.Status])
+	}
+	chunk := result.Column.Chunk()
+	chunk.Round, chunk.Column = result.Round, column // A round without rows has no stored chunk.
+	return chunk, nil
+}
+
+func (n *Node) getView(ctx context.Context) (view serving.View, err error) {
+	err = n.Inspect(ctx, func(machine *protocol.Machine) { view = machine.Serving.GetView() })
+	return view, err
+}
+
+// requestRepair ignores the reader's context, because the store reports damage only once.
+func (n *Node) requestRepair(number round.Number, cause error) {
+	// Inject fails only on a stopped node, whose next start scans the store.
+	_ = n.Inject(context.Background(), serving.RepairNeeded{Number: number, Err: cause})
+}

@@ -1,0 +1,144 @@
+package node
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Role is what a node does in the network.
+type Role string
+
+// The roles.
+const (
+	RoleMember    Role = "member"
+	RoleFull      Role = "full"
+	RolePublisher Role = "publisher"
+)
+
+// CustodyStep says that GroupCount columns are advertised from FirstRound on.
+type CustodyStep struct {
+	FirstRound round.Number `json:"first_round"`
+	GroupCount int          `json:"group_count"`
+}
+
+// Status is a snapshot of a node, and the reply of GET /v1/node.
+type Status struct {
+	NodeID        identity.NodeID `json:"node_id"`
+	NetworkID     round.Hash      `json:"network_id"`
+	Role          Role            `json:"role"`
+	Dissemination core.Design     `json:"dissemination"`
+	UptimeSeconds float64         `json:"uptime_seconds"`
+
+	LatestRound round.Number `json:"latest_round"`
+	OldestRound round.Number `json:"oldest_round"`
+	IsCaughtUp  bool         `json:"is_caught_up"`
+
+	RequiredGroupCount int `json:"required_group_count"`
+	// AdvertisedColumns apply to new rounds, and CustodyHistory to every round.
+	AdvertisedColumns []int         `json:"advertised_columns"`
+	CustodyHistory    []CustodyStep `json:"custody_history"`
+	// IsCustodyProvisional is set until peers have reported this node's newest record.
+	IsCustodyProvisional bool `json:"is_custody_provisional"`
+
+	MissingColumnCount  int     `json:"missing_column_count"`
+	BackfillSeconds     float64 `json:"backfill_seconds"`
+	ReceivedColumnBytes int64   `json:"received_column_bytes"`
+
+	Addresses            []string `json:"addresses"`
+	PeerCount            int      `json:"peer_count"`
+	DirectoryRecordCount int      `json:"directory_record_count"`
+
+	DiskUsedBytes int64 `json:"disk_used_bytes"`
+	DiskFreeBytes int64 `json:"disk_free_bytes"`
+	// DiskRequiredBytes is the size of a whole retention window at the recent round size.
+	DiskRequiredBytes int64 `json:"disk_required_bytes"`
+
+	Problems []Problem `json:"problems"`
+}
+
+// GetStatus returns the node's current status.
+func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
+	var observed symptoms
+	if err := n.Inspect(ctx, func(machine *protocol.Machine) { status, observed = n.readMachine(machine) }); err != nil {
+		return status, err
+	}
+	connections := n.Transport.GetStatus()
+	status.Addresses = append([]string{}, connections.Addresses...)
+	observed.hasInboundPeer = connections.InboundMemberCount+connections.InboundClientCount > 0
+	status.OldestRound, _ = n.Store.GetBounds()
+	status.DiskUsedBytes, status.DiskFreeBytes, err = n.Store.GetUsage()
+	observed.storeError = cmp.Or(observed.storeError, err)
+	status.Problems = listProblems(status, observed)
+	return status, nil
+}
+
+func (n *Node) readMachine(machine *protocol.Machine) (Status, symptoms) {
+	membership, backfill := machine.Discovery.GetStatus(), machine.Backfill.GetStatus()
+	groupCount := machine.Custody.GetCurrentCount()
+	status := Status{
+		NodeID: n.config.NodeID, NetworkID: n.config.NetworkID, Role: n.getRole(), Dissemination: n.config.Design,
+		UptimeSeconds: machine.Now.Seconds(), LatestRound: machine.NewestRound, IsCaughtUp: machine.Headers.GetStatus().IsCaughtUp,
+		RequiredGroupCount: membership.RequiredGroupCount, AdvertisedColumns: custody.GetColumns(n.config.NodeID, groupCount).List(),
+		IsCustodyProvisional: membership.IsCustodyProvisional,
+		MissingColumnCount:   int(backfill.MissingColumnCount), BackfillSeconds: backfill.RemainingTime.Seconds(),
+		ReceivedColumnBytes: n.observed.receivedColumnBytes,
+		PeerCount:           len(machine.Peers.List()), DirectoryRecordCount: membership.RecordCount,
+		DiskRequiredBytes: custody.GetStorageBytes(groupCount, n.config.RetentionRounds, n.observed.meanRowCount, n.config.ProofBytes),
+	}
+	for _, step := range machine.Custody {
+		status.CustodyHistory = append(status.CustodyHistory, CustodyStep(step))
+	}
+	return status, symptoms{
+		interval: n.config.Interval, sinceNewestRound: machine.Now - machine.NewestRoundSeenAt,
+		hasRegistry: membership.RegistryVersion > 0, isRegistered: membership.IsInRegistry,
+		clockOffset: estimateClockOffset(n.observed.headerDelays), equivocationCount: len(machine.Equivocated),
+		storeError: cmp.Or(n.observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError),
+		spaceError: membership.SpaceError,
+	}
+}
+
+// getRole runs on the event loop.
+func (n *Node) getRole() Role {
+	switch {
+	case n.config.IsPublisher:
+		return RolePublisher
+	case n.machine.Custody.GetCurrentCount() == round.ColumnCount:
+		return RoleFull
+	default:
+		return RoleMember
+	}
+}
+
+// IsReady reports whether the node has something to answer reads from: stored
+// rounds, or else the network's newest round.
+func (n *Node) IsReady(ctx context.Context) (isReady bool, err error) {
+	err = n.Inspect(ctx, func(machine *protocol.Machine) {
+		isReady = machine.NewestRound > 0 || machine.Headers.GetStatus().IsCaughtUp
+	})
+	return isReady, err
+}
+
+// OfferGroupCount sets the custody count that the operator offers, and returns
+// once that is durable. A rise that the disk cannot hold gives
+// discovery.ErrInsufficientSpace.
+func (n *Node) OfferGroupCount(ctx context.Context, groupCount int) error {
+	result := make(chan error, 1)
+	if err := n.Inject(ctx, discovery.CustodyOffered{GroupCount: groupCount, OnFinished: func(err error) { result <- err }}); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-n.loop.stopped:
+		return ErrStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
