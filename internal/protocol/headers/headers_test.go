@@ -1,0 +1,117 @@
+package headers_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestNewNetworkCatchesUp(t *testing.T) {
+	network := archivetest.NewNetwork(t, 6, 1)
+	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	network.Run(5 * time.Second)
+	require.Equal(t, []headers.CaughtUp{{}}, *notices)
+	for _, node := range network.Nodes {
+		require.True(t, node.Machine.Headers.GetStatus().IsCaughtUp)
+	}
+}
+
+func TestPublisherWithOldDiskLearnsTheNewestHeaderWhenAllRestart(t *testing.T) {
+	network := archivetest.NewNetwork(t, 8, 1)
+	network.PreloadAll(3, 1)
+	require.NoError(t, network.Preload(2, 1, network.Members[5:]))
+	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	network.Run(15 * time.Second)
+	require.Len(t, *notices, 1)
+	require.Equal(t, network.GetNewestID(), (*notices)[0].NewestHeader.ID)
+}
+
+func TestIsolatedNodeCatchesUpOnlyWhenPeersAppear(t *testing.T) {
+	network := archivetest.NewNetwork(t, 4, 1)
+	network.PreloadAll(3, 1)
+	network.Publisher.Store = storetest.NewMemory()
+	network.Publisher.Host.SetPartition(1)
+	network.Run(time.Minute)
+	require.False(t, network.Publisher.Machine.Headers.GetStatus().IsCaughtUp)
+
+	network.Publisher.Host.SetPartition(0)
+	require.True(t, network.RunUntil(2*time.Minute, func() bool { return network.Publisher.Machine.Headers.GetStatus().IsCaughtUp }))
+	require.Equal(t, network.GetNewestID(), network.Publisher.Machine.Headers.GetStatus().NewestHeader.ID)
+}
+
+func TestMissedRoundIsBelowTheHorizonAndFoundByPolling(t *testing.T) {
+	network := archivetest.NewNetwork(t, 6, 1)
+	network.Run(5 * time.Second)
+	network.RunRounds(1, 1)
+	member := network.Members[0]
+	member.Host.SetPartition(1)
+	network.RunRounds(1, 1)
+	require.EqualValues(t, 1, member.Machine.NewestRound)
+	require.GreaterOrEqual(t, member.Machine.Headers.GetStatus().HorizonRound, round.Number(2))
+
+	member.Host.SetPartition(0)
+	require.True(t, network.RunUntil(30*time.Second, func() bool { return member.HasAccepted(network.GetNewestID()) }))
+}
+
+func buildSecondVariant(t *testing.T, network *archivetest.Network, number round.Number) engine.Round {
+	t.Helper()
+	built, err := network.BuildRound(network.Headers[number-2].ID, 2, engine.StartTime)
+	require.NoError(t, err)
+	return built
+}
+
+func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing.T) {
+	network := archivetest.NewNetwork(t, 8, 1)
+	network.PreloadAll(10, 2)
+	second := buildSecondVariant(t, network, 3)
+	network.StoreColumns(second, round.AllColumns(), network.Publisher)
+	member := network.Members[7]
+	notices := archivetest.CollectNotices[core.EquivocationDetected](member)
+	network.Run(3 * time.Second)
+
+	client := network.ConnectClients(network.Members[0], 1)[0]
+	client.Send(&wire.EquivocationEvidence{FirstHeader: network.Headers[2].Encode(), SecondHeader: second.Header.Encode()})
+	network.Run(20 * time.Second)
+
+	require.Len(t, *notices, 1)
+	for _, node := range network.Members {
+		require.True(t, node.Machine.Equivocated[3])
+		require.Equal(t, node.Machine.GetCustodyColumns(3), archivetest.ListStoredColumns(node, second.Header.ID))
+		require.False(t, node.HasAccepted(second.Header.ID))
+	}
+	member.Kill()
+	member.Start()
+	network.Run(time.Second)
+	require.True(t, member.Machine.Equivocated[3])
+}
+
+func TestParentHashRevealsAnotherVariant(t *testing.T) {
+	network := archivetest.NewNetwork(t, 4, 1)
+	member := network.Members[0]
+	network.PreloadAll(2, 2)
+	require.NoError(t, network.Preload(4, 2, network.Nodes[:2]))
+	network.StoreColumns(buildSecondVariant(t, network, 3), round.AllColumns(), member)
+	network.WaitForCustody(time.Minute, member)
+	require.True(t, member.Machine.Equivocated[3])
+}
+
+func TestForgedEvidenceBansTheSender(t *testing.T) {
+	network := archivetest.NewNetwork(t, 2, 0)
+	network.PreloadAll(3, 2)
+	forged := append([]byte(nil), buildSecondVariant(t, network, 2).Header.Encode()...)
+	forged[len(forged)-1] ^= 1
+	client := network.ConnectClients(network.Members[0], 1)[0]
+	client.Send(&wire.EquivocationEvidence{FirstHeader: network.Headers[1].Encode(), SecondHeader: forged})
+	network.Run(time.Second)
+	require.True(t, client.IsDisconnected)
+	require.Empty(t, network.Members[0].Machine.Equivocated)
+}

@@ -1,0 +1,115 @@
+package rebuild_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	rowCount    = 48
+	columnBytes = rowCount * (round.CellBytes + 48)
+)
+
+// listEvenColumns returns 64 columns that are neither half of the row.
+func listEvenColumns() round.ColumnSet {
+	var columns round.ColumnSet
+	for column := 0; column < round.ColumnCount; column += 2 {
+		columns.Add(column)
+	}
+	return columns
+}
+
+// newNetworkWithOldRound returns a network without publisher in which round 2 of
+// 12 is stored nowhere yet.
+func newNetworkWithOldRound(t *testing.T, memberCount, fullCount int) (*archivetest.Network, engine.Round) {
+	t.Helper()
+	network := archivetest.NewNetwork(t, memberCount, fullCount)
+	network.PreloadAll(1, 1)
+	built := network.AppendRound(rowCount)
+	network.PreloadAll(10, 1)
+	network.Publisher.Kill()
+	return network, built
+}
+
+func TestFullCustodyNodeRebuildsOnceAndTheCustodiansGetTheResult(t *testing.T) {
+	network, built := newNetworkWithOldRound(t, 48, 1)
+	full := network.FullNodes[0]
+	network.StoreColumns(built, round.ColumnSet{}, network.Members...)
+	network.StoreColumns(built, listEvenColumns(), full)
+	t.Log("complete after", network.WaitForCustody(2*archivetest.Interval, network.Nodes[1:]...))
+	network.Run(time.Minute)
+	require.Equal(t, 1, full.Machine.Rebuild.GetStatus().RebuiltRoundCount)
+	require.Zero(t, full.Machine.Backfill.GetStatus().ReceivedBytes)
+	for _, member := range network.Members {
+		require.Zero(t, member.Machine.Rebuild.GetStatus())
+	}
+}
+
+func TestFullCustodyNodeGathersTheLastColumnWhenItAppears(t *testing.T) {
+	network, built := newNetworkWithOldRound(t, 32, 1)
+	full, released := network.FullNodes[0], listEvenColumns()
+	released.Remove(0)
+	network.StoreColumns(built, released, network.Members...)
+	network.Run(3 * time.Minute)
+	require.Equal(t, released, archivetest.ListStoredColumns(full, built.Header.ID))
+	require.Zero(t, full.Machine.Rebuild.GetStatus().RebuiltRoundCount)
+
+	holder := network.GetNode(network.Directory.ListCustodians(0)[0].NodeID)
+	holder.Kill()
+	network.StoreColumns(built, round.NewColumnSet(0), holder)
+	holder.Start()
+	gatherTime := network.WaitForCustody(archivetest.Interval, full)
+	t.Log("gathered and rebuilt after", gatherTime, "and delivered after a further", network.WaitForCustody(archivetest.Interval, network.Members...))
+}
+
+func TestNothingIsRebuiltWhenTheColumnsCanBeDownloaded(t *testing.T) {
+	network, built := newNetworkWithOldRound(t, 32, 1)
+	network.StoreColumns(built, round.AllColumns(), network.Members...)
+	network.StoreColumns(built, listEvenColumns(), network.FullNodes...)
+	network.WaitForCustody(archivetest.Interval, network.FullNodes...)
+	network.Run(time.Minute)
+	for _, node := range network.Nodes[1:] {
+		require.Zero(t, node.Machine.Rebuild.GetStatus())
+	}
+}
+
+func TestMembersRebuildOneStripeEach(t *testing.T) {
+	for name, deadCount := range map[string]int{"all members up": 0, "a quarter of the members down": 32} {
+		t.Run(name, func(t *testing.T) {
+			network, built := newNetworkWithOldRound(t, 128, 1)
+			network.StoreColumns(built, listEvenColumns(), network.Members...)
+			archivetest.KillAll(network.FullNodes...)
+			archivetest.KillAll(network.Members[:deadCount]...)
+			live := network.Members[deadCount:]
+			t.Log("complete after", network.WaitForCustody(2*archivetest.Interval, live...))
+			stripeCount := 0
+			for _, member := range live {
+				rebuiltCount := member.Machine.Rebuild.GetStatus().RebuiltStripeCount
+				stripeCount += rebuiltCount
+				require.LessOrEqual(t, rebuiltCount, 1)
+				require.Less(t, member.Machine.Backfill.GetStatus().ReceivedBytes, int64(32*columnBytes))
+			}
+			t.Log("rebuilt stripes:", stripeCount)
+			require.GreaterOrEqual(t, stripeCount, 6)
+		})
+	}
+}
+
+func TestStripeRequestFromANonMemberIsIgnored(t *testing.T) {
+	network, built := newNetworkWithOldRound(t, 16, 0)
+	network.StoreColumns(built, round.AllColumns(), network.Members...)
+	member := network.Members[0]
+	client := network.ConnectClients(member, 1)[0]
+	client.Send(&wire.StripeRequest{RequestId: 1, Round: 2, HeaderHash: slices.Clone(built.Header.Hash[:]), Columns: round.NewColumnSet(1).Encode()})
+	network.Run(10 * time.Second)
+	require.Empty(t, client.Results)
+	require.Zero(t, member.Machine.Backfill.GetStatus().ReceivedBytes)
+}

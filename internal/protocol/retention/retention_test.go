@@ -1,0 +1,97 @@
+package retention_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const windowRounds = 10
+
+func newNetwork(t *testing.T) *archivetest.Network {
+	t.Helper()
+	return archivetest.NewNetwork(t, 4, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = windowRounds })
+}
+
+func getOldestRound(node *engine.Node) round.Number {
+	oldest, _ := node.Store.GetBounds()
+	return oldest
+}
+
+func TestPruningNeedsBothTheClockAndNewerRounds(t *testing.T) {
+	network := newNetwork(t)
+	network.PreloadAll(15, 1)
+	correct, fast, slow := network.Members[0], network.Members[1], network.Members[2]
+	fast.ClockOffset, slow.ClockOffset = 1000*time.Hour, -1000*time.Hour
+	// No further round is released, so all 15 leave the window by the clock.
+	network.Run(20 * archivetest.Interval)
+	require.EqualValues(t, 6, getOldestRound(correct))
+	require.EqualValues(t, 6, getOldestRound(fast))
+	require.EqualValues(t, 1, getOldestRound(slow))
+}
+
+func TestFastPublisherDoesNotHastenPruning(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	for range 3 * windowRounds {
+		_, err := network.Release(1)
+		require.NoError(t, err)
+		network.Run(time.Second)
+	}
+	network.Run(5 * archivetest.Interval)
+	for _, node := range network.Nodes {
+		require.EqualValues(t, 1, getOldestRound(node))
+	}
+	network.WaitForCustody(archivetest.Interval, network.Nodes...)
+	network.Run(windowRounds * archivetest.Interval)
+	require.EqualValues(t, 2*windowRounds+1, getOldestRound(network.Members[0]))
+}
+
+func TestLongDowntimePrunesEverythingOldAndBackfillsOnlyTheWindow(t *testing.T) {
+	network := newNetwork(t)
+	network.PreloadAll(5, 1)
+	member := network.Members[0]
+	member.Kill()
+	network.Run(700 * archivetest.Interval)
+	var others []*engine.Node
+	for _, node := range network.Nodes {
+		if node != member {
+			node.Kill()
+			others = append(others, node)
+		}
+	}
+	require.NoError(t, network.Preload(700, 1, others))
+	for _, node := range others {
+		node.Start()
+	}
+	network.Run(2 * archivetest.Interval)
+
+	joiner := network.StartMember(8)
+	member.Start()
+	network.Run(4 * archivetest.Interval)
+	for _, node := range []*engine.Node{member, joiner} {
+		require.EqualValues(t, 705-windowRounds+1, getOldestRound(node))
+		require.True(t, network.HasCustody(node))
+		require.Zero(t, node.Machine.Backfill.GetStatus().MissingColumnCount)
+	}
+}
+
+func TestScrubFindsAndRepairsDamageUnasked(t *testing.T) {
+	network := newNetwork(t)
+	network.PreloadAll(windowRounds, 2)
+	network.Run(time.Millisecond)
+	member, id := network.Members[0], network.Headers[4].ID
+	column := member.Machine.GetCustodyColumns(id.Number).List()[0]
+	member.Store.DamageColumn(id, column)
+	network.Run(windowRounds / 2 * archivetest.Interval)
+
+	require.Equal(t, 1, member.Machine.Retention.GetStatus().DamageCount)
+	stored, err := member.Store.ReadColumn(id, column)
+	require.NoError(t, err)
+	require.True(t, network.IsReleasedData(stored.Chunk()))
+}
