@@ -54,7 +54,21 @@ func (s *Syncer) getCatchUpRule() catchUpRule {
 func (s *Syncer) continueCatchUp() {
 	if s.finishCatchUpIfReady(); s.catchUp != nil {
 		s.pollNewMembers()
+		s.dialMembers(s.getCatchUpRule().quorum)
 		s.context.After(catchUpPeriod, s.continueCatchUp)
+	}
+}
+
+// dialMembers dials random members while fewer than count respond.
+func (s *Syncer) dialMembers(count int) {
+	for _, peer := range s.context.Peers.List() {
+		if peer.Record != nil && !peer.IsSuspect {
+			count--
+		}
+	}
+	records := s.context.Directory.ListRecords()
+	for range min(count, len(records)) {
+		s.context.Peers.Connect(records[s.context.Random.IntN(len(records))])
 	}
 }
 
@@ -111,6 +125,7 @@ func (s *Syncer) pollAfterSilence() {
 	if s.catchUp != nil || now-s.polledAt < period {
 		return
 	}
+	s.dialMembers(count)
 	for _, peer := range s.chooseMembers(count, nil) {
 		s.polledAt = now
 		s.sendRequest(peer, 0, 1, func(*wire.HeadersReply) {})

@@ -37,6 +37,7 @@ type oldestReport struct {
 func (s *Syncer) FetchRange(first round.Number, count int, onFinished func(headerCount int)) {
 	peers := s.chooseMembers(1, nil)
 	if len(peers) == 0 {
+		s.dialMembers(1)
 		s.context.After(catchUpPeriod, func() { onFinished(0) })
 		return
 	}

@@ -277,13 +277,17 @@ func (s *Server) releaseBytes(reader *reader, releasedBytes int) {
 }
 
 func (s *Server) disconnectStalledReaders() {
+	isContended := map[*group]bool{}
+	for index := range s.groups {
+		isContended[&s.groups[index]] = s.groups[index].unsentBytes >= groupBudgetBytes
+	}
 	for _, peer := range s.context.Peers.List() {
 		reader := s.readers[peer.ID]
 		if reader == nil || reader.unsentBytes == 0 {
 			continue
 		}
 		timeout := stallTimeout
-		if reader.isBlocked && reader.group.unsentBytes >= groupBudgetBytes {
+		if reader.isBlocked && isContended[reader.group] {
 			timeout = contendedStallTimeout
 		}
 		if s.context.Now-reader.progressAt > timeout {
