@@ -20,6 +20,8 @@ const (
 	maxWindowBytes = 24 << 20
 	// maxRangeBytes ends a range request.
 	maxRangeBytes = 64 << 10
+	// minPassSpacing lets one pass over the fetches serve many replies.
+	minPassSpacing = 5 * time.Millisecond
 	// dialPollPeriod is how often transfers that wait for a dial are reconsidered.
 	dialPollPeriod = 100 * time.Millisecond
 )
@@ -36,6 +38,7 @@ type Downloader struct {
 	verifiers   [2]verifier
 	timer       *core.Timer
 	timerAt     time.Duration
+	nextPassAt  time.Duration
 	// receivedBytes counts the chunk data that answered a request.
 	receivedBytes int64
 }
@@ -140,15 +143,16 @@ func (d *Downloader) getTransferBytes(fetch *Fetch) int {
 }
 
 func (d *Downloader) scheduleRequests(delay time.Duration) {
-	if at := d.context.Now + delay; len(d.fetches) > 0 && (!d.timer.IsPending() || at < d.timerAt) {
+	if at := max(d.context.Now+delay, d.nextPassAt); len(d.fetches) > 0 && (!d.timer.IsPending() || at < d.timerAt) {
 		d.timer.Stop()
-		d.timer, d.timerAt = d.context.After(delay, d.sendRequests), at
+		d.timer, d.timerAt = d.context.After(at-d.context.Now, d.sendRequests), at
 	}
 }
 
 // sendRequests starts transfers in priority order until the window or the pacer stops it.
 func (d *Downloader) sendRequests() {
 	d.fetches = slices.DeleteFunc(d.fetches, func(fetch *Fetch) bool { return fetch.isDone })
+	d.nextPassAt = d.context.Now + minPassSpacing
 	var exhausted []*transfer
 	var busyColumns round.ColumnSet
 	for index := range d.fetches {
@@ -172,6 +176,10 @@ func (d *Downloader) sendRequests() {
 // are all occupied, so that later fetches need not search again.
 func (d *Downloader) startTransfers(index int, busyColumns *round.ColumnSet, exhausted *[]*transfer) bool {
 	fetch := d.fetches[index]
+	mayShareSources := fetch.Rebuilder == nil && fetch.Announcer == identity.NodeID{}
+	if mayShareSources && busyColumns.Contains(fetch.Columns) {
+		return true
+	}
 	windowLimit := min(maxWindowBytes, int(d.context.Config.DownlinkBitsPerSecond/8))
 	if fetch.Priority != PriorityBackground {
 		// Background requests that wait at slow sources must not block this one.
@@ -181,8 +189,7 @@ func (d *Downloader) startTransfers(index int, busyColumns *round.ColumnSet, exh
 		if fetch.MaxColumnCount > 0 && fetch.startedCount+fetch.obtainedCount >= fetch.MaxColumnCount {
 			break
 		}
-		isFirstTry := len(candidate.tried) == 0 && fetch.Priority == PriorityBackground
-		if candidate.isStarted || isFirstTry && busyColumns.Has(candidate.column) {
+		if candidate.isStarted || mayShareSources && busyColumns.Has(candidate.column) {
 			continue
 		}
 		if d.windowBytes >= windowLimit {
