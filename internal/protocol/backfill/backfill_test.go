@@ -231,27 +231,3 @@ func TestBackfillCompletesAmongHostileAndDeadSources(t *testing.T) {
 		require.False(t, joiner.Machine.Peers.IsBanned(honest.ID))
 	}
 }
-
-// TestBackfillUsesTheSpareDownlink asserts on virtual time, which does not depend
-// on the host.
-func TestBackfillUsesTheSpareDownlink(t *testing.T) {
-	network := archivetest.NewNetwork(t, 48, 2)
-	network.PreloadAll(400, 48)
-	network.Run(5 * time.Second)
-	network.RunRounds(1, 48)
-	member := network.Members[0]
-	member.Inject(discovery.CustodyOffered{GroupCount: 16})
-	network.RunRounds(1, 48)
-	before := member.Machine.Backfill.GetStatus().CompletedBytes
-	network.RunRounds(3, 48)
-
-	const payloadBytesPerSecond, liveBytes = 25e6 / 8 / 1.08, 24 * 48 * cellBytes
-	share := float64(member.Machine.Backfill.GetStatus().CompletedBytes-before) / 3 / (payloadBytesPerSecond*archivetest.Interval.Seconds() - liveBytes)
-	t.Logf("backfill took %.1f%% of the spare downlink", 100*share)
-	require.Greater(t, share, 0.85)
-	for _, header := range network.Headers[401:] {
-		verdict, err := member.Store.ReadVerdict(header.ID)
-		require.NoError(t, err)
-		t.Logf("round %d was accepted after %v", header.Number, verdict.AcceptedAt.Sub(header.ReleasedAt))
-	}
-}

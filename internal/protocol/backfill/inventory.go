@@ -37,7 +37,7 @@ type page struct {
 	missingColumnCount int
 	missingBytes       int64
 	// isStale is set while the summary awaits a survey, and isUncounted while it
-	// has had none under the current advertisement.
+	// has had none since the advertisement changed or a gap appeared.
 	isStale, isUncounted bool
 
 	isFetchingHeaders bool
@@ -82,6 +82,9 @@ func (b *Backfiller) surveyAllRounds() {
 func (b *Backfiller) surveyNewRounds() {
 	if newest := b.context.NewestRound; newest > b.inventory.newestRound {
 		b.surveyRounds(b.inventory.newestRound+1, newest)
+		if newest > b.inventory.newestRound+1 {
+			b.getPage(newest).isUncounted = true
+		}
 		b.inventory.newestRound = newest
 	}
 }
@@ -232,6 +235,7 @@ func (b *Backfiller) dropExpiredRounds() {
 			b.dropTasks(number)
 		}
 	}
+	maps.DeleteFunc(b.context.Equivocated, func(number round.Number, _ bool) bool { return number < floor })
 	maps.DeleteFunc(b.inventory.pages, func(index uint64, _ *page) bool { return index < floor/pageRounds })
 	if page := b.inventory.pages[floor/pageRounds]; page != nil && (page.headerGaps|page.incomplete)&(getBit(floor)-1) != 0 {
 		b.surveyRounds(floor, floor)

@@ -2,9 +2,11 @@ package backfill
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -66,6 +68,10 @@ func (b *Backfiller) announceColumns(number round.Number, columns round.ColumnSe
 // and reports whether it started. A node that is about to rebuild by itself
 // does not ask, nor does one that a full-custody node has asked to wait.
 func (b *Backfiller) requestStripes(t *task, isFullCustodyResponsive bool) bool {
+	if !slices.ContainsFunc(b.context.Peers.List(), func(peer *core.Peer) bool { return peer.Record != nil && !peer.IsSuspect }) {
+		// The columns are not missing from the network; this node is cut off.
+		return false
+	}
 	timeout := max(b.context.Config.Interval*2/3, minFullCustodyTimeout)
 	if t.stored.Union(t.writing).Len() >= round.DataColumnCount || b.context.Custody.GetCount(t.header.Number) == round.ColumnCount ||
 		isFullCustodyResponsive && b.context.Now-t.startedAt < timeout || b.budget.stripeRebuildCount >= maxStripeRebuilds {

@@ -29,7 +29,8 @@ type Status struct {
 	FailingRoundCount int
 	// JoinedRound is the first round that gets a verdict unasked, or 0 if undecided.
 	JoinedRound round.Number
-	// IsScanning is set until the store has been compared with the current advertisement.
+	// IsScanning is set until the store has been compared with the current
+	// advertisement and the network's newest round.
 	IsScanning bool
 	// StoreError is the error of the last commit, or nil.
 	StoreError error
@@ -46,6 +47,9 @@ func (b *Backfiller) GetStatus() Status {
 	status := Status{
 		CompletedBytes: b.progress.completedBytes, ReceivedBytes: b.downloader.GetReceivedBytes(),
 		FailingRoundCount: b.budget.failingCount, IsScanning: b.joined.number == 0, StoreError: b.writer.err,
+	}
+	if !b.syncer.GetStatus().IsCaughtUp && len(b.context.Directory.ListRecords()) > 1 {
+		status.IsScanning = true
 	}
 	if b.joined.number != undecidedRound {
 		status.JoinedRound = b.joined.number

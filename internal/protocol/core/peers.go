@@ -182,6 +182,14 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 		return false
 	}
 	now := t.context.Now
+	if len(t.ordered) == 0 {
+		// Dials that failed while this node had no connection say nothing about their targets.
+		for _, dial := range t.dials {
+			if dial.backoff > 0 {
+				dial.backoff, dial.retryAt = 0, now
+			}
+		}
+	}
 	peer := &Peer{
 		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer),
 		RoundTrip: event.RoundTrip, ConnectedAt: now, HeardAt: now, UsedAt: now,

@@ -103,7 +103,9 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		s.updateNewestHeader(event.Header)
 		s.recordHeader(event.Header)
 	case core.RoundReleased:
-		s.updateNewestHeader(event.Header)
+		if event.Header.Number > s.context.NewestRound {
+			s.context.ObserveHeader(event.Header)
+		}
 	case core.RoundHandedOver:
 		s.enqueueHeader(event.Header)
 	case core.EquivocationDetected:
