@@ -1,0 +1,77 @@
+// Package client publishes data to a Colonnade network, reads it back, and
+// checks that rounds are available.
+//
+// Publish talks to the publisher's HTTP API and needs its token. A Client needs
+// only the network file: it is not a member, and trusts no node, because it
+// verifies everything against headers that the publisher signed.
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// DefaultTimeout is the default of Options.Timeout.
+const DefaultTimeout = reader.DefaultTimeout
+
+// Errors of this package wrap these values; test for them with errors.Is.
+var (
+	// ErrMalformedReference reports text or bytes that are not a reference.
+	ErrMalformedReference = round.ErrMalformedReference
+	// ErrUnknown reports a round or reference that this network did not publish.
+	ErrUnknown = reader.ErrUnknown
+	// ErrExpired reports data that has left the retention window.
+	ErrExpired = reader.ErrExpired
+	// ErrUnavailable reports that too few nodes answered or had the data. A later
+	// call may succeed.
+	ErrUnavailable = reader.ErrUnavailable
+	// ErrClosed reports a call during or after Client.Close.
+	ErrClosed = reader.ErrClosed
+)
+
+// Options configure a Client. The zero value is valid.
+type Options struct {
+	// Timeout is how long a call continues without progress before it fails with
+	// ErrUnavailable. Zero means DefaultTimeout.
+	Timeout time.Duration
+	// Logger receives connection details at debug level. Nil means no logging.
+	Logger *slog.Logger
+}
+
+// Client reads from one network. It is safe for concurrent use. Reuse it: the
+// first call downloads the directory of members and opens connections.
+type Client struct{ reader *reader.Reader }
+
+// Open returns a client of the network that the file at networkPath describes.
+// It contacts no node yet.
+func Open(networkPath string, options Options) (*Client, error) {
+	if options.Timeout < 0 {
+		return nil, fmt.Errorf("timeout is %s, expected 0 or more", options.Timeout)
+	}
+	file, err := network.Load(networkPath)
+	if err != nil {
+		return nil, err
+	}
+	opened, err := reader.Open(reader.Options{Network: file, Timeout: options.Timeout, Logger: options.Logger})
+	if err != nil {
+		return nil, err
+	}
+	return &Client{opened}, nil
+}
+
+// Close closes the client's connections.
+func (c *Client) Close() error { return c.reader.Close() }
+
+// Fetch streams the bytes that reference names to output, with memory that does
+// not depend on their length. After an error, output has received fewer than
+// reference.Length() bytes, which the caller should discard.
+func (c *Client) Fetch(ctx context.Context, reference Reference, output io.Writer) error {
+	return c.reader.Fetch(ctx, reference.value, output)
+}

@@ -1,0 +1,81 @@
+package main
+
+import (
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/units"
+)
+
+// clientFlags are the flags of the commands that read as a client.
+type clientFlags struct {
+	networkPath string
+	timeout     time.Duration
+}
+
+func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clientFlags {
+	flags := new(clientFlags)
+	command.Flags().StringVar(&flags.networkPath, "network", "", "path of the network file")
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "time without progress after which the data counts as unavailable")
+	return flags
+}
+
+func (f *clientFlags) openClient() (*client.Client, error) {
+	if f.networkPath == "" {
+		return nil, cli.NewUsageError("--network is required")
+	}
+	if f.timeout <= 0 {
+		return nil, cli.NewUsageError("--timeout is %s, expected more than 0", f.timeout)
+	}
+	return client.Open(f.networkPath, client.Options{Timeout: f.timeout})
+}
+
+func newFetchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fetch REFERENCE --network PATH --output FILE",
+		Short: "Read published data back, verified, without being a member",
+		Long:  "Read the data that REFERENCE names from its custodians.\nFILE is created or replaced only once all of the data is verified.",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags := addClientFlags(command, client.DefaultTimeout)
+	outputPath := command.Flags().StringP("output", "o", "", "file to write, or - for standard output")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if *outputPath == "" {
+			return cli.NewUsageError("--output is required")
+		}
+		reference, err := client.ParseReference(arguments[0])
+		if err != nil {
+			return cli.NewUsageError("%w", err)
+		}
+		reader, err := flags.openClient()
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		return fetchFile(command, reader, reference, *outputPath)
+	}
+	return command
+}
+
+func fetchFile(command *cobra.Command, reader *client.Client, reference client.Reference, outputPath string) (err error) {
+	fetch := func(output io.Writer) error {
+		progress := &cli.Progress{Label: "Fetching", TotalBytes: reference.Length()}
+		stopProgress := progress.Start(command.ErrOrStderr())
+		defer stopProgress()
+		return reader.Fetch(command.Context(), reference, io.MultiWriter(output, progress))
+	}
+	startedAt := time.Now()
+	if outputPath == standardStream {
+		err = fetch(command.OutOrStdout())
+	} else {
+		err = cli.WriteOutputFile(outputPath, fetch)
+	}
+	if err == nil {
+		command.PrintErrf("Fetched and verified %s in %.2f s.\n", units.FormatBytes(reference.Length()), time.Since(startedAt).Seconds())
+	}
+	return err
+}

@@ -1,0 +1,78 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// defaultSampleTimeout outlasts one default round interval, because the newest
+// round may still be spreading.
+const defaultSampleTimeout = 15 * time.Second
+
+func newSampleCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sample --network PATH [--round N]",
+		Short: "Check that a round is available, without being a member",
+		Long:  "Read and verify random columns of a round, and print the verdict and its confidence.\nThe exit status is 1 if the round is not available.",
+		Args:  cobra.NoArgs,
+	}
+	flags := addClientFlags(command, defaultSampleTimeout)
+	var options client.SampleOptions
+	command.Flags().Uint64Var(&options.Round, "round", 0, "round number (default: the newest)")
+	command.Flags().IntVar(&options.ColumnCount, "samples", client.DefaultSampleCount, "number of columns to sample")
+	isJSON := command.Flags().Bool("json", false, "print JSON")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if options.ColumnCount < 1 || options.ColumnCount > round.ColumnCount {
+			return cli.NewUsageError("--samples is %d, expected 1 to %d", options.ColumnCount, round.ColumnCount)
+		}
+		if options.Round == 0 && command.Flags().Changed("round") {
+			return cli.NewUsageError("--round is 0, but rounds count from 1")
+		}
+		reader, err := flags.openClient()
+		if err != nil {
+			return err
+		}
+		defer reader.Close()
+		verdict, err := reader.Sample(command.Context(), options)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = cli.WriteJSON(command.OutOrStdout(), verdict)
+		} else {
+			err = writeVerdict(command.OutOrStdout(), verdict)
+		}
+		if err == nil && !verdict.IsAvailable {
+			return fmt.Errorf("round %d is %w", verdict.Round, client.ErrUnavailable)
+		}
+		return err
+	}
+	return command
+}
+
+func writeVerdict(output io.Writer, verdict client.Verdict) error {
+	sampleCount := len(verdict.SampledColumns)
+	var summary string
+	switch {
+	case verdict.HasEquivocation:
+		summary = "unavailable: the publisher signed two headers for it"
+	case !verdict.IsAvailable:
+		summary = fmt.Sprintf("unavailable: %d of %d sampled columns did not arrive: %v", len(verdict.MissingColumns), sampleCount, verdict.MissingColumns)
+	case verdict.RowCount == 0:
+		summary = "available with confidence 100%: it has no rows"
+	default:
+		const scale = 1e4 // Rounding down never overstates the confidence.
+		summary = fmt.Sprintf("available with confidence %g%%: %d of %d sampled columns verified", math.Floor(100*scale*verdict.Confidence)/scale, sampleCount, sampleCount)
+	}
+	_, err := fmt.Fprintf(output, "Round %d is %s.\nHeader %s, %d rows, released at %s.\n",
+		verdict.Round, summary, verdict.HeaderHash, verdict.RowCount, verdict.ReleasedAt.Format(time.RFC3339Nano))
+	return err
+}

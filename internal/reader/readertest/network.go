@@ -1,0 +1,106 @@
+// Package readertest runs mock nodes on loopback that answer a client's requests
+// from memory, correctly or with a chosen fault.
+package readertest
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
+	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/provision"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+)
+
+// Network is a set of mock nodes that share their rounds. All are bootstrap nodes.
+type Network struct {
+	*provision.Network
+	Mocks   []*Node
+	Records []*membership.Record
+	// ServedBytes counts the cells and proofs that the nodes sent.
+	ServedBytes atomic.Int64
+
+	t     testing.TB
+	codec commitment.Codec
+
+	mutex  sync.Mutex
+	rounds []commitmenttest.Round
+	newest round.ID
+	// withheld columns are refused by every node.
+	withheld round.ColumnSet
+}
+
+// StartNetwork starts one node for each custody count, until the test ends. The
+// network file is at File.Path.
+func StartNetwork(t testing.TB, settings network.Settings, groupCounts ...int) *Network {
+	t.Helper()
+	options := provision.Options{Settings: settings, Seed: provision.NewSeed(1)}
+	var sockets []*net.UDPConn
+	for index, groupCount := range groupCounts {
+		socket, err := transport.ListenUDP("127.0.0.1:0")
+		require.NoError(t, err)
+		sockets = append(sockets, socket)
+		options.Nodes = append(options.Nodes, provision.NodeOptions{
+			Name: fmt.Sprint("node-", index), GroupCount: groupCount, IsBootstrap: true,
+			Addresses: []string{transport.FormatAddress(socket.LocalAddr().(*net.UDPAddr).AddrPort())},
+		})
+	}
+	provisioned, err := provision.Generate(options)
+	require.NoError(t, err)
+	require.NoError(t, provisioned.Write(t.TempDir()))
+	n := &Network{Network: provisioned, t: t}
+	n.Records, err = provisioned.SignRecords()
+	require.NoError(t, err)
+	n.codec, err = schemes.New(n.File.Scheme)
+	require.NoError(t, err)
+	for index, socket := range sockets {
+		n.Mocks = append(n.Mocks, n.startNode(index, socket))
+	}
+	return n
+}
+
+// GetNewestRound returns the tip of the chain.
+func (n *Network) GetNewestRound() round.ID {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.newest
+}
+
+// Release adds a round with payload as a child of parent, and makes it the tip.
+func (n *Network) Release(parent round.ID, payload []byte) *round.Header {
+	built := commitmenttest.BuildRound(n.t, n.codec, n.PublisherKey, n.File.NetworkID, parent, payload)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.rounds, n.newest = append(n.rounds, built), built.Header.ID
+	return built.Header
+}
+
+// Publish releases data in as many rounds as it needs, starting at offset.
+func (n *Network) Publish(offset int, data []byte) round.Reference {
+	reference := round.Reference{Offset: offset, Length: int64(len(data)), Digest: sha256.Sum256(data)}
+	for payload := append(make([]byte, offset), data...); len(payload) > 0; {
+		length := min(len(payload), n.File.MaxRows*round.RowPayloadBytes)
+		if header := n.Release(n.GetNewestRound(), payload[:length]); reference.Round.Number == 0 {
+			reference.Round = header.ID
+		}
+		payload = payload[length:]
+	}
+	return reference
+}
+
+// Withhold makes every node answer "backfilling" for columns, and only for those.
+func (n *Network) Withhold(columns round.ColumnSet) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.withheld = columns
+}

@@ -1,0 +1,162 @@
+package readertest
+
+import (
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Fault is a way in which a node misbehaves.
+type Fault int32
+
+// The faults.
+const (
+	FaultNone Fault = iota
+	// FaultSilent accepts connections and answers nothing.
+	FaultSilent
+	// FaultWrongColumn sends the next column's cells under the requested index.
+	FaultWrongColumn
+	// FaultTruncated omits the last row of a column and reports success.
+	FaultTruncated
+	// FaultNoRounds claims to be caught up and to know no round.
+	FaultNoRounds
+	// FaultOwnRecordOnly omits all other members from the directory.
+	FaultOwnRecordOnly
+)
+
+// Node is one mock node.
+type Node struct {
+	Record *membership.Record
+	// Stop closes the node's socket. It may be called more than once.
+	Stop func()
+
+	network   *Network
+	transport *transport.Transport
+	fault     atomic.Int32
+}
+
+// SetFault replaces the node's fault.
+func (n *Node) SetFault(fault Fault) { n.fault.Store(int32(fault)) }
+
+func (n *Node) hasFault(fault Fault) bool { return Fault(n.fault.Load()) == fault }
+
+func (n *Network) startNode(index int, socket net.PacketConn) *Node {
+	endpoint, err := transport.Open(transport.Options{PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket})
+	require.NoError(n.t, err)
+	node := &Node{Record: membership.NewDirectory(n.Records).GetRecord(n.Nodes[index].NodeID), network: n, transport: endpoint}
+	stopping := make(chan struct{})
+	node.Stop = sync.OnceFunc(func() {
+		close(stopping)
+		require.NoError(n.t, endpoint.Close())
+	})
+	n.t.Cleanup(node.Stop)
+	go func() {
+		for {
+			select {
+			case <-endpoint.Ready():
+				if event, isMessage := endpoint.NextEvent().(core.MessageReceived); isMessage && !node.hasFault(FaultSilent) {
+					node.handleMessage(event.Peer, event.Message)
+				}
+			case <-stopping:
+				return
+			}
+		}
+	}()
+	return node
+}
+
+func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
+	n.network.mutex.Lock()
+	defer n.network.mutex.Unlock()
+	var replies []wire.Control
+	switch request := message.(type) {
+	case *wire.RegistryRequest:
+		replies = wire.NewRegistryPages(request.RequestId, n.network.Registry.EncodeUpdate(nil), false)
+	case *wire.RecordsRequest:
+		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
+		for _, record := range n.network.Records {
+			if !n.hasFault(FaultOwnRecordOnly) || record == n.Record {
+				page.Records = append(page.Records, record.Encode())
+			}
+		}
+		replies = append(replies, page)
+	case *wire.HeadersRequest:
+		reply := &wire.HeadersReply{RequestId: request.RequestId}
+		first := request.FirstRound
+		if first == 0 {
+			first = n.network.newest.Number
+		}
+		for _, stored := range n.listRounds(first, request.RoundCount) {
+			reply.Headers = append(reply.Headers, stored.Header.Encode())
+		}
+		replies = append(replies, reply)
+	case *wire.ColumnsRequest:
+		for column := range round.DecodeColumnSet(request.Columns).All() {
+			status := n.sendColumn(peer, request, column)
+			replies = append(replies, &wire.ColumnResult{RequestId: request.RequestId, Round: request.FirstRound, Column: uint32(column), Status: status})
+		}
+	}
+	for _, reply := range replies {
+		n.transport.Perform(core.Send{Peer: peer, Message: reply})
+	}
+}
+
+// listRounds returns the retained rounds in a range.
+func (n *Node) listRounds(first round.Number, count uint32) []commitmenttest.Round {
+	return slices.DeleteFunc(slices.Clone(n.network.rounds), func(stored commitmenttest.Round) bool {
+		number := stored.Header.Number
+		return n.hasFault(FaultNoRounds) || number < first || number >= first+uint64(count) || number+n.network.File.RetentionRounds <= n.network.newest.Number
+	})
+}
+
+func (n *Node) sendColumn(peer identity.NodeID, request *wire.ColumnsRequest, column int) wire.ColumnStatus {
+	variants := n.listRounds(request.FirstRound, 1)
+	index := slices.IndexFunc(variants, func(stored commitmenttest.Round) bool {
+		return len(request.HeaderHash) == 0 || stored.Header.Hash == round.Hash(request.HeaderHash)
+	})
+	switch {
+	case index < 0:
+		return wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND
+	case !n.Record.Columns.Has(column):
+		return wire.ColumnStatus_COLUMN_STATUS_NOT_CUSTODIED
+	case n.network.withheld.Has(column):
+		return wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
+	}
+	stored := variants[index]
+	verified, endRow := stored.Columns[column], stored.Header.RowCount()
+	if request.RowCount > 0 {
+		endRow = min(endRow, int(request.FirstRow+request.RowCount))
+	}
+	if n.hasFault(FaultTruncated) {
+		endRow--
+	}
+	if n.hasFault(FaultWrongColumn) {
+		chunk := stored.Columns[(column+1)%round.ColumnCount].Chunk()
+		chunk.Column = column
+		forged, _ := commitment.Codec{Scheme: acceptingScheme{n.network.codec.Scheme}}.Verify(stored.Header, []round.Chunk{chunk}) // The shape is valid.
+		verified = forged[0]
+	}
+	for row := int(request.FirstRow); row < endRow; row += n.network.File.StripeRows {
+		chunk := verified.Slice(round.RowRange{First: row, Count: min(n.network.File.StripeRows, endRow-row)})
+		n.network.ServedBytes.Add(int64(len(chunk.Chunk().Data)))
+		n.transport.Perform(core.SendChunk{Peer: peer, Chunk: chunk, RequestID: request.RequestId})
+	}
+	return wire.ColumnStatus_COLUMN_STATUS_SERVED
+}
+
+// acceptingScheme lets a faulty node send a chunk that does not match.
+type acceptingScheme struct{ commitment.Scheme }
+
+func (acceptingScheme) VerifyBatch(*round.Header, []round.Chunk) error { return nil }
