@@ -107,7 +107,7 @@ type directorySnapshot struct {
 
 func (r *Reader) downloadDirectory() (directorySnapshot, error) {
 	file := r.options.Network
-	sources := r.listDirectorySources()
+	sources := r.listKnownNodes()
 	if len(sources) == 0 {
 		return directorySnapshot{}, fmt.Errorf("%w: the network file lists no bootstrap node", ErrUnavailable)
 	}
@@ -133,8 +133,8 @@ func (r *Reader) downloadDirectory() (directorySnapshot, error) {
 	})
 }
 
-// listDirectorySources returns the known members and the bootstrap nodes.
-func (r *Reader) listDirectorySources() []*membership.Record {
+// listKnownNodes returns the known members and the bootstrap nodes.
+func (r *Reader) listKnownNodes() []*membership.Record {
 	var sources []*membership.Record
 	if directory := r.getCachedDirectory(); directory != nil {
 		sources = slices.Clone(directory.ListRecords())

@@ -116,7 +116,7 @@ func (s *survey) getResult() (headers []*round.Header, respondentCount int) {
 func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, error) {
 	s.respondents = map[identity.NodeID]bool{}
 	_, err := runHedged(ctx, r.pool, hedgedRequest[struct{}]{
-		listPeers: func() []*membership.Record { return r.getCachedDirectory().ListRecords() },
+		listPeers: r.listKnownNodes,
 		onFailure: func(_ int, isExhausted bool) bool {
 			if isExhausted {
 				r.startDirectoryDownload(failingDirectoryLifetime)

@@ -4,7 +4,6 @@ package commitmenttest
 import (
 	"crypto/ed25519"
 	"math/rand/v2"
-	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -28,8 +27,7 @@ func GeneratePayload(seed byte, byteCount int) []byte {
 }
 
 // BuildRound encodes payload as the round after parent and signs it with key.
-func BuildRound(t testing.TB, codec commitment.Codec, key ed25519.PrivateKey, networkID round.Hash, parent round.ID, payload []byte) Round {
-	t.Helper()
+func BuildRound(t require.TestingT, codec commitment.Codec, key ed25519.PrivateKey, networkID round.Hash, parent round.ID, payload []byte) Round {
 	rows, err := codec.EncodeRows(round.PackRows(payload))
 	require.NoError(t, err)
 	header, err := round.SignHeader(key, networkID, parent, time.Unix(int64(parent.Number), 0), commitment.ListCommitments(rows))

@@ -131,3 +131,48 @@ func (f fixture) testAssembleRejectsOtherRows(t *testing.T) {
 	_, err = f.codec.EncodeRows([][]byte{{1}})
 	require.ErrorContains(t, err, "row has 1 bytes")
 }
+
+// Whatever is written over a chunk, only the original bytes verify.
+func FuzzVerify(f *testing.F) {
+	var fixtures []fixture
+	for _, name := range []string{"kzg", "sha256"} {
+		codec, err := schemes.New(name)
+		require.NoError(f, err)
+		payload := commitmenttest.GeneratePayload(1, round.RowPayloadBytes)
+		fixtures = append(fixtures, fixture{commitmenttest.BuildRound(f, codec, publisherKey, round.Hash{}, round.ID{}, payload), codec, payload})
+	}
+	f.Add(uint8(0), uint16(0), []byte{})
+	f.Add(uint8(77), uint16(round.CellBytes), append([]byte{0xc0}, make([]byte, 47)...))
+	f.Fuzz(func(t *testing.T, column uint8, offset uint16, patch []byte) {
+		for _, fixture := range fixtures {
+			chunk := fixture.copyChunk(int(column%round.ColumnCount), round.RowRange{Count: 1})
+			copy(chunk.Data[int(offset)%len(chunk.Data):], patch)
+			_, err := fixture.codec.Verify(fixture.Header, []round.Chunk{chunk})
+			require.Equal(t, bytes.Equal(chunk.Data, fixture.Columns[chunk.Column].Chunk().Data), err == nil)
+		}
+	})
+}
+
+func BenchmarkSHA256(b *testing.B) {
+	codec, err := schemes.New("sha256")
+	require.NoError(b, err)
+	payload := commitmenttest.GeneratePayload(1, 48*round.RowPayloadBytes)
+	built, row := commitmenttest.BuildRound(b, codec, publisherKey, round.Hash{}, round.ID{}, payload), round.PackRows(payload)[0]
+	b.Run("EncodeRow", func(b *testing.B) {
+		for b.Loop() {
+			_, err := codec.EncodeRow(row)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("VerifyColumn", func(b *testing.B) {
+		for b.Loop() {
+			require.NoError(b, codec.VerifyBatch(built.Header, []round.Chunk{built.Columns[0].Chunk()}))
+		}
+	})
+	b.Run("RebuildRound", func(b *testing.B) {
+		for b.Loop() {
+			_, err := codec.Rebuild(built.Header, built.Columns[round.DataColumnCount:], round.DataColumns())
+			require.NoError(b, err)
+		}
+	})
+}

@@ -6,9 +6,9 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net"
+	"os"
 	"sync"
 	"sync/atomic"
-	"testing"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,6 +22,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/transport"
 )
 
+// Owner is the part of testing.TB that a Network needs. Examples have no testing.TB.
+type Owner interface {
+	require.TestingT
+	Cleanup(func())
+}
+
 // Network is a set of mock nodes that share their rounds. All are bootstrap nodes.
 type Network struct {
 	*provision.Network
@@ -30,7 +36,7 @@ type Network struct {
 	// ServedBytes counts the cells and proofs that the nodes sent.
 	ServedBytes atomic.Int64
 
-	t     testing.TB
+	t     Owner
 	codec commitment.Codec
 
 	mutex  sync.Mutex
@@ -42,8 +48,7 @@ type Network struct {
 
 // StartNetwork starts one node for each custody count, until the test ends. The
 // network file is at File.Path.
-func StartNetwork(t testing.TB, settings network.Settings, groupCounts ...int) *Network {
-	t.Helper()
+func StartNetwork(t Owner, settings network.Settings, groupCounts ...int) *Network {
 	options := provision.Options{Settings: settings, Seed: provision.NewSeed(1)}
 	var sockets []*net.UDPConn
 	for index, groupCount := range groupCounts {
@@ -57,7 +62,10 @@ func StartNetwork(t testing.TB, settings network.Settings, groupCounts ...int) *
 	}
 	provisioned, err := provision.Generate(options)
 	require.NoError(t, err)
-	require.NoError(t, provisioned.Write(t.TempDir()))
+	directory, err := os.MkdirTemp("", "readertest")
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
+	require.NoError(t, provisioned.Write(directory))
 	n := &Network{Network: provisioned, t: t}
 	n.Records, err = provisioned.SignRecords()
 	require.NoError(t, err)
