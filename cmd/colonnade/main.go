@@ -18,5 +18,6 @@ func newRootCommand() *cobra.Command {
 		Short: "Keep published data provably available without downloading all of it",
 	}
 	root.AddCommand(newDevnetCommand(), newNodeCommand(), newStatusCommand())
+	root.AddCommand(newPublishCommand(), newFetchCommand(), newSampleCommand())
 	return root
 }
