@@ -18,10 +18,8 @@ type catalog struct {
 type storedVariant struct {
 	Variant
 	verdict Verdict
-	// verdictOffset is the offset of the record that holds verdict.
-	verdictOffset int64
-	header        location
-	extents       []extent
+	header  location
+	extents []extent
 }
 
 // location is the position of one item in a log. The zero value means absent.
@@ -121,16 +119,13 @@ func (v *storedVariant) applyRecord(entry *descriptor) {
 		v.Columns = v.Columns.Union(entry.columns)
 	}
 	if entry.hasFlag(flagVerdict) {
-		v.IsAccepted, v.verdict, v.verdictOffset = true, entry.verdict, entry.offset
+		v.IsAccepted, v.verdict = true, entry.verdict
 	}
 }
 
 func (v *storedVariant) applyTombstone(entry *descriptor) {
 	if entry.headerBytes > 0 && v.header.recordOffset == entry.offset {
 		v.header = location{}
-	}
-	if entry.hasFlag(flagVerdict) && v.verdictOffset == entry.offset {
-		v.IsAccepted = false
 	}
 	v.withdrawColumns(func(candidate *extent) round.ColumnSet {
 		if candidate.firstColumn.recordOffset == entry.offset {

@@ -45,19 +45,20 @@ func (s *segment) load() error {
 	}
 	s.logBytes.Store(l.logSize)
 
-	indexed, err := l.readIndex()
-	if err == nil {
-		err = l.replayIndex(l.trimIndex(indexed))
-	}
+	lastGroup, err := l.replayFiles()
 	if err != nil {
 		return fmt.Errorf("load %s: %w", s.pathStem, err)
 	}
-	if err = l.recoverTail(); err == nil && l.isIndexStale {
+	if err = l.recoverLastGroup(lastGroup); err == nil && l.isIndexStale {
 		// The rewrite is durable, or stale entries could return after a power
 		// loss and hide the records that are appended at their offsets.
 		if err = vfs.WriteFile(s.fileSystem, s.pathStem+indexSuffix, s.encodeEntries(l.entries)); err == nil {
 			s.indexBytes.Store(int64(len(l.entries)) * descriptorBytes)
 		}
+	}
+	if l.last != nil {
+		// The copy lets the slice of entries be collected.
+		l.last = new(*l.last)
 	}
 	s.mutex.Lock()
 	s.catalog, s.tail = l.result, l.last
@@ -67,6 +68,38 @@ func (s *segment) load() error {
 	}
 	s.isWritable = true
 	return nil
+}
+
+// replayFiles applies every record that is known to be durable. It returns the
+// intact records of the log's last group, if the index lacks them.
+func (l *loader) replayFiles() (lastGroup []descriptor, err error) {
+	indexed, err := l.readIndex()
+	if err != nil {
+		return nil, err
+	}
+	if err := l.replayIndex(l.trimIndex(indexed)); err != nil {
+		return nil, err
+	}
+	records, err := l.scanDescriptors(l.logSize)
+	if err != nil {
+		return nil, err
+	}
+	groupStart := 0
+	for index := range records {
+		if records[index].hasFlag(flagGroupStart) {
+			groupStart = index
+		}
+	}
+	if err := l.adoptRecords(records[:groupStart]); err != nil {
+		return nil, err
+	}
+	// Damage in the last group is a torn write, which was never confirmed.
+	for index := groupStart; index < len(records); index++ {
+		if tombstone, err := l.findDamage(&records[index]); err != nil || tombstone != nil {
+			return records[groupStart:index], err
+		}
+	}
+	return records[groupStart:], nil
 }
 
 // readIndex returns the valid entries of the index file.
@@ -135,10 +168,6 @@ func (l *loader) replayIndex(entries []descriptor) error {
 		}
 		l.addEntry(entry)
 	}
-	if l.last != nil {
-		// The copy releases the slice of entries.
-		l.last = new(*l.last)
-	}
 	return nil
 }
 
@@ -169,8 +198,8 @@ func (l *loader) scanDescriptors(limit int64) ([]descriptor, error) {
 	return records, nil
 }
 
-// adoptRecords checks every item of records that have no index entry, and
-// applies those that are intact.
+// adoptRecords checks every item of durable records that have no index entry,
+// and applies those that are intact.
 func (l *loader) adoptRecords(records []descriptor) error {
 	for index := range records {
 		record := &records[index]
@@ -180,25 +209,21 @@ func (l *loader) adoptRecords(records []descriptor) error {
 		}
 		l.addEntry(record)
 		l.isIndexStale = true
-		if tombstone.headerBytes > 0 || !tombstone.columns.IsEmpty() {
-			l.addEntry(&tombstone)
-		}
-		// A verdict that was torn from its columns was never reported.
-		if variant := l.result.findVariant(record.id); variant != nil && record.hasFlag(flagVerdict) &&
-			!variant.Columns.Contains(record.verdict.CustodyColumns) {
-			l.addEntry(&descriptor{flags: flagTombstone | flagVerdict, id: record.id, offset: record.offset})
+		if tombstone != nil {
+			l.addEntry(tombstone)
 		}
 	}
 	return nil
 }
 
-// findDamage returns a tombstone for the items of record that fail their checksum.
-func (l *loader) findDamage(record *descriptor) (descriptor, error) {
+// findDamage returns a tombstone for the items of record that fail their
+// checksum, or nil if there are none.
+func (l *loader) findDamage(record *descriptor) (*descriptor, error) {
 	tombstone := descriptor{flags: flagTombstone, id: record.id, offset: record.offset}
 	if record.headerBytes > 0 {
 		encoded := make([]byte, record.headerBytes)
 		if _, err := l.log.ReadAt(encoded, record.offset+descriptorBytes); err != nil {
-			return tombstone, err
+			return nil, err
 		}
 		if _, err := decodeStoredHeader(record.id, encoded, l.seed); err != nil {
 			tombstone.headerBytes = record.headerBytes
@@ -207,37 +232,27 @@ func (l *loader) findDamage(record *descriptor) (descriptor, error) {
 	sealed, offset := make([]byte, record.getSealedBytes()), record.getColumnsOffset()
 	for column := range record.columns.All() {
 		if _, err := l.log.ReadAt(sealed, offset); err != nil {
-			return tombstone, err
+			return nil, err
 		}
 		if _, err := commitment.UnsealColumn(record.id, column, record.rowCount, sealed); err != nil {
 			tombstone.columns.Add(column)
 		}
 		offset += int64(len(sealed))
 	}
-	return tombstone, nil
+	if tombstone.headerBytes == 0 && tombstone.columns.IsEmpty() {
+		return nil, nil
+	}
+	return &tombstone, nil
 }
 
-// recoverTail adopts the records after the last index entry and truncates what
-// follows them. The last group may be readable without being durable, after a
-// killed process or a failed fsync, so it is written and synced again first.
-func (l *loader) recoverTail() error {
-	if l.logSize == getLogEnd(l.last) {
+// recoverLastGroup applies records and truncates what follows them. They may be
+// readable without being durable, after a killed process or a failed fsync, so
+// they are written and synced again first.
+func (l *loader) recoverLastGroup(records []descriptor) error {
+	start := getLogEnd(l.last)
+	if start == l.logSize {
 		return nil
 	}
-	records, err := l.scanDescriptors(l.logSize)
-	if err != nil {
-		return err
-	}
-	groupStart := 0
-	for index := range records {
-		if records[index].hasFlag(flagGroupStart) {
-			groupStart = index
-		}
-	}
-	if err := l.adoptRecords(records[:groupStart]); err != nil {
-		return err
-	}
-	start := getLogEnd(l.last)
 	end := start
 	if len(records) > 0 {
 		end = records[len(records)-1].getEnd()
@@ -246,7 +261,11 @@ func (l *loader) recoverTail() error {
 		return err
 	}
 	l.logBytes.Store(end)
-	return l.adoptRecords(records[groupStart:])
+	for index := range records {
+		l.addEntry(&records[index])
+		l.isIndexStale = true
+	}
+	return nil
 }
 
 // rewriteTail makes the bytes in [start, end) durable and the last of the log.

@@ -25,8 +25,7 @@ const (
 	// Every record before it was durable when it was written.
 	flagGroupStart
 	// flagTombstone marks an index entry that withdraws damaged items of the
-	// record at the same offset: its columns, its header if headerBytes > 0, and
-	// its verdict if flagVerdict is set.
+	// record at the same offset: its columns, and its header if headerBytes > 0.
 	flagTombstone
 )
 
