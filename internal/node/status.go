@@ -87,7 +87,7 @@ func (n *Node) readMachine(machine *protocol.Machine) (Status, symptoms) {
 		UptimeSeconds: machine.Now.Seconds(), LatestRound: machine.NewestRound, IsCaughtUp: machine.Headers.GetStatus().IsCaughtUp,
 		RequiredGroupCount: membership.RequiredGroupCount, AdvertisedColumns: custody.GetColumns(n.config.NodeID, groupCount).List(),
 		IsCustodyProvisional: membership.IsCustodyProvisional,
-		MissingColumnCount:   int(backfill.MissingColumnCount), BackfillSeconds: backfill.RemainingTime.Seconds(),
+		MissingColumnCount:   backfill.MissingColumnCount, BackfillSeconds: backfill.RemainingTime.Seconds(),
 		ReceivedColumnBytes: n.observed.receivedColumnBytes,
 		PeerCount:           len(machine.Peers.List()), DirectoryRecordCount: membership.RecordCount,
 		DiskRequiredBytes: custody.GetStorageBytes(groupCount, n.config.RetentionRounds, n.observed.meanRowCount, n.config.ProofBytes),
