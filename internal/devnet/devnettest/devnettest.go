@@ -27,14 +27,19 @@ const Timeout = 2 * time.Minute
 // Network is a provisioned network. Its nodes are stopped when the test ends.
 type Network struct {
 	devnet.Manifest
-	t *testing.T
+	t testing.TB
 }
 
 // Create provisions a sha256 network with a round every second, and starts no node.
-func Create(t *testing.T, fullCount, memberCount int) *Network {
-	manifest, _, err := devnet.Prepare(t.TempDir(), devnet.Layout{
+func Create(t testing.TB, fullCount, memberCount int) *Network {
+	return CreateLayout(t, devnet.Layout{
 		FullCount: fullCount, MemberCount: memberCount, Scheme: "sha256", Interval: time.Second, MaxRows: 16,
 	})
+}
+
+// CreateLayout is Create for any layout.
+func CreateLayout(t testing.TB, layout devnet.Layout) *Network {
+	manifest, _, err := devnet.Prepare(t.TempDir(), layout)
 	require.NoError(t, err)
 	return &Network{Manifest: manifest, t: t}
 }
@@ -82,7 +87,7 @@ func (n *Network) Publish(byteCount int) ([]byte, api.Publication) {
 }
 
 // WaitUntil fails the test unless condition becomes true within Timeout.
-func WaitUntil(t *testing.T, description string, condition func() bool) {
+func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(25 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
@@ -90,7 +95,7 @@ func WaitUntil(t *testing.T, description string, condition func() bool) {
 }
 
 // WaitForAcceptance returns a node's verdict once it has accepted the round.
-func WaitForAcceptance(t *testing.T, described devnet.Node, number round.Number) (verdict api.Round) {
+func WaitForAcceptance(t testing.TB, described devnet.Node, number round.Number) (verdict api.Round) {
 	t.Helper()
 	WaitUntil(t, described.Name+" accepts the round", func() bool {
 		verdict, _ = described.GetClient().GetRound(t.Context(), number)
