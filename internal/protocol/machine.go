@@ -14,10 +14,13 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
+	"github.com/cobalt-relay/colonnade/internal/protocol/confirmation"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/keepalive"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
@@ -34,6 +37,7 @@ type Stepper interface {
 type Machine struct {
 	*core.Context
 	Discovery *discovery.Service
+	Overlay   *dissemination.Overlay
 	Headers   *headers.Syncer
 	Serving   *serving.Server
 	Rebuild   *rebuild.Rebuilder
@@ -53,7 +57,9 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Rebuild = rebuild.NewRebuilder(context, scheduler, downloader)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, downloader, m.Rebuild)
 	m.Retention = retention.NewKeeper(context, initial, m.Headers)
-	context.AddComponents(scheduler, m.Discovery)
+	m.Overlay = dissemination.NewOverlay(context)
+	context.AddComponents(scheduler, keepalive.NewMonitor(context), m.Discovery)
+	context.AddComponents(m.Overlay, confirmation.NewConfirmer(context, m.Overlay, scheduler))
 	context.AddComponents(m.Headers, m.Serving, downloader, m.Rebuild, m.Backfill, m.Retention)
 	return m
 }

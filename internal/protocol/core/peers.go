@@ -28,13 +28,19 @@ type Peer struct {
 	// HeardAt is when the last message arrived, and UsedAt the last one that was
 	// neither a Ping nor a Pong.
 	HeardAt, UsedAt time.Duration
-	// IsSuspect is set by a component whose request timed out. Any message clears it.
+	// IsSuspect is set by a component whose request timed out. Any message
+	// clears it. It stays set once the peer has disconnected.
 	IsSuspect bool
-	isClosing bool
+	// HeldAt is when a component last called Hold.
+	HeldAt time.Duration
+
+	isClosing  bool
+	replyTimer *Timer
 }
 
 type dialState struct {
 	isPending bool
+	startedAt time.Duration
 	backoff   time.Duration
 	retryAt   time.Duration
 }
@@ -79,6 +85,25 @@ func (t *PeerTable) IsDialing(id identity.NodeID) bool {
 	return t.dials[id] != nil && t.dials[id].isPending
 }
 
+// GetDialDuration returns how long the dial to id has been in progress, or 0.
+func (t *PeerTable) GetDialDuration(id identity.NodeID) time.Duration {
+	if !t.IsDialing(id) {
+		return 0
+	}
+	return t.context.Now - t.dials[id].startedAt
+}
+
+// Hold keeps peer's connection open and monitored for about a minute.
+func (t *PeerTable) Hold(peer *Peer) { peer.HeldAt = t.context.Now }
+
+// ExpectReply marks peer suspect unless a message from it arrives within
+// timeout. An earlier expectation stays in force.
+func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
+	if !peer.replyTimer.IsPending() {
+		peer.replyTimer = t.context.After(timeout, func() { peer.IsSuspect = true })
+	}
+}
+
 // HasFailedDial reports whether the last finished dial to id failed, with no
 // connection since.
 func (t *PeerTable) HasFailedDial(id identity.NodeID) bool {
@@ -105,7 +130,7 @@ func (t *PeerTable) Connect(record *membership.Record) {
 	if t.dials[id] == nil {
 		t.dials[id] = &dialState{}
 	}
-	t.dials[id].isPending = true
+	t.dials[id].isPending, t.dials[id].startedAt = true, t.context.Now
 	t.context.Emit(Dial{Peer: id, PublicKey: record.PublicKey, Addresses: record.Addresses})
 }
 
@@ -144,6 +169,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 			return false
 		}
 		peer.HeardAt, peer.IsSuspect = now, false
+		peer.replyTimer.Stop()
 		switch event.Message.(type) {
 		case *wire.Ping, *wire.Pong:
 		default:
@@ -156,6 +182,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		if peer == nil {
 			return false
 		}
+		peer.IsSuspect = true
 		delete(t.byID, event.Peer)
 		t.ordered = slices.DeleteFunc(t.ordered, func(other *Peer) bool { return other == peer })
 		if peer.Record != nil {

@@ -54,11 +54,16 @@ type Item struct {
 	OnSent func()
 
 	isDone bool
+	// backlogBytes is the scheduler's counter that includes this item, or nil.
+	backlogBytes *int
 }
 
 // Cancel withdraws the item and reports whether it was still queued.
 func (i *Item) Cancel() bool {
 	wasQueued := !i.isDone
+	if wasQueued && i.backlogBytes != nil {
+		*i.backlogBytes -= len(i.Chunk.Chunk().Data)
+	}
 	i.isDone = true
 	return wasQueued
 }
@@ -78,6 +83,8 @@ type Scheduler struct {
 	linkFreeAt time.Duration
 	timer      *core.Timer
 	sentCount  int
+	// backlogBytes counts the queued chunks of the classes above ClassRebuild.
+	backlogBytes int
 }
 
 // NewScheduler returns an empty scheduler.
@@ -90,9 +97,14 @@ func GetTransferTime(messageBytes int, bitsPerSecond int64) time.Duration {
 	return time.Duration(float64(messageBytes) * 8 * WireOverhead / float64(bitsPerSecond) * float64(time.Second))
 }
 
-// Enqueue queues item, or drops it if its peer is not connected.
+// GetBacklog returns the time needed to send the queued chunks of active rounds.
+func (s *Scheduler) GetBacklog() time.Duration {
+	return GetTransferTime(s.backlogBytes, s.context.Config.UplinkBitsPerSecond)
+}
+
+// Enqueue queues item, or drops it if it is canceled or its peer is not connected.
 func (s *Scheduler) Enqueue(item *Item) {
-	if s.context.Peers.Get(item.Peer) == nil {
+	if item.isDone || s.context.Peers.Get(item.Peer) == nil {
 		item.Cancel()
 		return
 	}
@@ -100,6 +112,10 @@ func (s *Scheduler) Enqueue(item *Item) {
 	if queue == nil {
 		queue = &peerQueue{}
 		s.peers[item.Peer] = queue
+	}
+	if item.Class < ClassRebuild {
+		item.backlogBytes = &s.backlogBytes
+		s.backlogBytes += len(item.Chunk.Chunk().Data)
 	}
 	queue.items[item.Class] = append(queue.items[item.Class], item)
 	s.schedulePeer(queue, item.Class)

@@ -1,0 +1,172 @@
+// Package confirmation takes the newest rounds from header to verdict, in
+// memory: it relays the header, fetches, verifies and forwards chunks, serves
+// samples, rebuilds missing chunks, and commits the columns and the verdict.
+//
+// A missing chunk has a planned source: the tree parent for a custody chunk, a
+// reservation at a custodian for a sample. If that source is silent, declines or
+// is overdue, the chunk is pulled: several holders are asked to announce it,
+// and it is requested from the least loaded announcer.
+//
+// A round that is not accepted by its deadline is handed over to backfill.
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// minDeadline is the shortest time from a header to the verdict unavailable.
+	// The deadline is one round interval if that is longer.
+	minDeadline = 5 * time.Second
+	// A finished round stays in memory until retainedRoundCount newer rounds
+	// exist, and an unfinished one until maxRoundCount do.
+	retainedRoundCount = 2
+	maxRoundCount      = 8
+)
+
+// Confirmer is the core.Component that confirms new rounds.
+type Confirmer struct {
+	context   *core.Context
+	overlay   *dissemination.Overlay
+	scheduler *upload.Scheduler
+
+	rounds []*roundState
+	// lastArchivedRound is the highest round that is stored but not in memory.
+	lastArchivedRound round.Number
+	early             earlyMessages
+	verifier          verifier
+	outbox            outbox
+}
+
+// NewConfirmer returns a confirmer for the rounds after context.NewestRound.
+func NewConfirmer(context *core.Context, overlay *dissemination.Overlay, scheduler *upload.Scheduler) *Confirmer {
+	return &Confirmer{context: context, overlay: overlay, scheduler: scheduler, lastArchivedRound: context.NewestRound}
+}
+
+// HandleEvent implements core.Component.
+func (c *Confirmer) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.MessageReceived:
+		c.handleMessage(c.context.Peers.Get(event.Peer), event.Message)
+	case core.HeaderVerified:
+		// Peers keep only recent rounds in memory, so backfill is faster for others.
+		if c.context.Wall.Sub(event.Header.ReleasedAt) < c.context.Config.Interval {
+			c.activateRound(event.Header, nil)
+		}
+	case core.RoundReleased:
+		c.publishRound(event.Header, event.Columns)
+	case core.ColumnGossiped:
+		c.handleGossipedColumn(event.Header, event.Column)
+	case core.ChunksObtained:
+		if state := c.findRound(event.Header.ID); state != nil {
+			c.addChunks(state, event.Chunks)
+		}
+	case core.BatchCommitted:
+		if number := event.Batch.Header.Number; len(c.listVariants(number)) == 0 {
+			c.lastArchivedRound = max(c.lastArchivedRound, number)
+		}
+	}
+}
+
+func (c *Confirmer) handleMessage(peer *core.Peer, message wire.Message) {
+	if push, ok := message.(*wire.HeaderPush); ok {
+		c.handleHeaderPush(peer, push)
+		return
+	}
+	if peer.Record == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.HeaderQuery:
+		c.handleHeaderQuery(peer, message)
+	case *wire.Chunk:
+		if message.RequestId == 0 {
+			c.handleChunk(peer, message)
+		}
+	case *wire.ChunkControl:
+		c.handleControl(peer, message)
+	}
+}
+
+func (c *Confirmer) findRound(id round.ID) *roundState {
+	for _, state := range c.rounds {
+		if state.header.ID == id {
+			return state
+		}
+	}
+	return nil
+}
+
+func (c *Confirmer) listVariants(number round.Number) []*roundState {
+	var variants []*roundState
+	for _, state := range c.rounds {
+		if state.header.Number == number {
+			variants = append(variants, state)
+		}
+	}
+	return variants
+}
+
+// isNew reports whether a header with this number could still be activated.
+func (c *Confirmer) isNew(number round.Number) bool {
+	return number > c.lastArchivedRound && number+1 >= c.context.NewestRound
+}
+
+// addRound puts a round in memory and evicts older ones.
+func (c *Confirmer) addRound(header *round.Header) *roundState {
+	config := c.context.Config
+	state := &roundState{
+		header:           header,
+		startedAt:        c.context.Now,
+		stripeCount:      config.CountStripes(header.RowCount()),
+		pinnedGroupCount: c.context.Custody.GetCount(header.Number),
+		custody:          c.context.GetCustodyColumns(header.Number),
+		peers:            map[*core.Peer]*peerState{},
+	}
+	state.chunkBytes = config.GetChunkBytes(min(config.StripeRows, header.RowCount()))
+	state.stripes = make([]stripeState, state.stripeCount)
+	state.samples = sampling.DrawColumns(config.PrivateKey, header.Hash, state.custody)
+	for column := range state.getRequiredColumns().All() {
+		state.addColumn(column)
+	}
+	c.context.ActiveRounds[header.ID] = true
+	c.context.Notify(core.RoundActivated{Header: header})
+	c.context.ObserveHeader(header)
+	c.context.After(max(minDeadline, config.Interval), func() { c.handOver(state) })
+	c.rounds = append(slices.DeleteFunc(c.rounds, c.evictIfOld), state)
+	return state
+}
+
+func (c *Confirmer) evictIfOld(state *roundState) bool {
+	age := c.context.NewestRound - state.header.Number
+	if age < retainedRoundCount || age < maxRoundCount && !state.isHandedOver {
+		return false
+	}
+	c.handOver(state)
+	for chunk := range state.listChunks {
+		for _, delivery := range chunk.deliveries {
+			delivery.cancel()
+		}
+	}
+	state.isEvicted = true
+	c.lastArchivedRound = max(c.lastArchivedRound, state.header.Number)
+	return true
+}
+
+func (c *Confirmer) handleGossipedColumn(header *round.Header, column commitment.VerifiedChunk) {
+	c.context.ObserveHeader(header)
+	c.activateRound(header, nil)
+	if state := c.findRound(header.ID); state != nil {
+		state.gossiped.Add(column.Chunk().Column)
+		c.addChunks(state, []commitment.VerifiedChunk{column})
+	}
+}

@@ -1,0 +1,78 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// replyMargin is added to a peer's round trip to give the timeout of a reply. It
+// covers a full router queue.
+const replyMargin = 130 * time.Millisecond
+
+type outgoingControl struct {
+	state   *roundState
+	peer    *core.Peer
+	message *wire.ChunkControl
+}
+
+// outbox merges the control traffic of one step into one message per peer and round.
+type outbox struct {
+	controls []outgoingControl
+}
+
+// editControl returns the message that peer gets at the end of this step.
+func (c *Confirmer) editControl(state *roundState, peer *core.Peer) *wire.ChunkControl {
+	peerState := state.getPeer(peer)
+	if peerState.outgoingSlot == 0 {
+		if len(c.outbox.controls) == 0 {
+			c.context.After(0, c.sendControls)
+		}
+		message := &wire.ChunkControl{Round: state.header.Number, HashPrefix: state.getHashPrefix()}
+		c.outbox.controls = append(c.outbox.controls, outgoingControl{state, peer, message})
+		peerState.outgoingSlot = len(c.outbox.controls)
+	}
+	return c.outbox.controls[peerState.outgoingSlot-1].message
+}
+
+func (c *Confirmer) sendControls() {
+	backlog := uint32(c.scheduler.GetBacklog().Milliseconds())
+	for _, control := range c.outbox.controls {
+		control.state.getPeer(control.peer).outgoingSlot = 0
+		control.message.Backlog = backlog
+		c.context.Send(control.peer.ID, control.message)
+		if needsReply(control.message) {
+			c.context.Peers.ExpectReply(control.peer, control.peer.RoundTrip+replyMargin)
+		}
+	}
+	c.outbox.controls = nil
+}
+
+func needsReply(message *wire.ChunkControl) bool {
+	return len(message.Reserve)+len(message.Request)+len(message.Watch) > 0
+}
+
+func (c *Confirmer) handleControl(peer *core.Peer, message *wire.ChunkControl) {
+	index := slices.IndexFunc(c.rounds, func(state *roundState) bool {
+		return state.header.Number == message.Round && state.getHashPrefix() == message.HashPrefix
+	})
+	if index < 0 {
+		if !c.bufferEarlyMessage(peer, message, message.Round) && needsReply(message) {
+			c.context.Send(peer.ID, &wire.ChunkControl{
+				Round: message.Round, HashPrefix: message.HashPrefix, Decline: slices.Concat(message.Reserve, message.Request),
+			})
+		}
+		return
+	}
+	state := c.rounds[index]
+	peerState := state.getPeer(peer)
+	peerState.hasHeader = true
+	peerState.backlog = time.Duration(message.Backlog) * time.Millisecond
+	if needsReply(message) {
+		c.editControl(state, peer)
+	}
+	c.handleDemand(state, peer, message)
+	c.handleOffers(state, peer, message)
+}

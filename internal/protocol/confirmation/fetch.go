@@ -1,0 +1,195 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// minExpectedDuration keeps small rounds on fast links from being hedged
+	// before a few hops and their verification can have passed.
+	minExpectedDuration = 400 * time.Millisecond
+	// The missing chunks are reviewed every reviewPeriod, and every
+	// slowReviewPeriod once the round is very late.
+	reviewPeriod     = 25 * time.Millisecond
+	slowReviewPeriod = 100 * time.Millisecond
+	// Under gossipsub, custody columns are pulled after 1/gossipRepairShare of the
+	// interval, which is the time that Ethereum allows for propagation.
+	gossipRepairShare = 3
+	// avoidedLoad is the load, in chunks, attributed to a peer that is avoided.
+	avoidedLoad = 4
+	// stallAvoidRounds is how long a peer that stalled is not planned as a source.
+	stallAvoidRounds = 5
+
+	// overdueShare is the share of the expected duration after which planned
+	// sources are hedged.
+	overdueShare = 1.1
+	// idleThreshold is the time without a chunk that shows a downlink to be idle.
+	idleThreshold = 50 * time.Millisecond
+)
+
+type sourceKind uint8
+
+const (
+	sourceNone sourceKind = iota
+	sourceParent
+	sourceReservation
+	sourceRequest
+)
+
+// fetchState is the progress of getting one chunk.
+type fetchState struct {
+	// source is the peer that was asked last, in the way that kind names.
+	source *core.Peer
+	kind   sourceKind
+	// deadline is when a sourceRequest counts as stalled.
+	deadline time.Duration
+	// pending holds the peers that may still send the chunk, and tried all that
+	// were ever asked.
+	pending, tried []*core.Peer
+	// parent is the tree parent, until it declines.
+	parent *core.Peer
+	// slotAt is when a sample chunk is scheduled to arrive.
+	slotAt time.Duration
+
+	// watched holds the peers asked to announce the chunk, and announcers those that did.
+	watched, announcers    []*core.Peer
+	watchedAt, nextWatchAt time.Duration
+	announcedAt            time.Duration
+}
+
+func (s *roundState) addSource(fetch *fetchState, peer *core.Peer, kind sourceKind) {
+	fetch.source, fetch.kind = peer, kind
+	if !slices.Contains(fetch.pending, peer) {
+		fetch.pending, fetch.tried = append(fetch.pending, peer), append(fetch.tried, peer)
+		s.getPeer(peer).pendingCount++
+	}
+}
+
+func (s *roundState) removeSource(fetch *fetchState, peer *core.Peer) {
+	if index := slices.Index(fetch.pending, peer); index >= 0 {
+		fetch.pending = slices.Delete(fetch.pending, index, index+1)
+		s.getPeer(peer).pendingCount--
+	}
+	if fetch.source == peer {
+		fetch.source, fetch.kind = nil, sourceNone
+	}
+}
+
+// cancelSources withdraws every request for a chunk. sender, which may be nil,
+// has delivered it.
+func (c *Confirmer) cancelSources(state *roundState, chunk *chunkState, sender *core.Peer) {
+	fetch := &chunk.fetch
+	for len(fetch.pending) > 0 {
+		peer := fetch.pending[0]
+		state.removeSource(fetch, peer)
+		if peer != sender {
+			control := c.editControl(state, peer)
+			control.Cancel = append(control.Cancel, chunk.getIndex())
+		}
+	}
+}
+
+// handleOffers handles the parts of a control message that answer this node.
+func (c *Confirmer) handleOffers(state *roundState, peer *core.Peer, message *wire.ChunkControl) {
+	for _, index := range message.Have {
+		chunk := state.findChunk(index)
+		// An announcement that was not asked for would reveal a sample by the request.
+		if chunk == nil || chunk.isVerified() || !slices.Contains(chunk.fetch.watched, peer) || slices.Contains(chunk.fetch.announcers, peer) {
+			continue
+		}
+		if chunk.fetch.announcers = append(chunk.fetch.announcers, peer); len(chunk.fetch.announcers) == 1 {
+			chunk.fetch.announcedAt = c.context.Now
+		}
+		if chunk.fetch.kind != sourceRequest {
+			c.requestReview(state)
+		}
+	}
+	for _, index := range message.Decline {
+		if chunk := state.findChunk(index); chunk != nil && slices.Contains(chunk.fetch.pending, peer) {
+			c.handleDecline(state, chunk, peer)
+		}
+	}
+}
+
+func (c *Confirmer) handleDecline(state *roundState, chunk *chunkState, peer *core.Peer) {
+	fetch := &chunk.fetch
+	wasReservation := fetch.source == peer && fetch.kind == sourceReservation
+	state.removeSource(fetch, peer)
+	state.getPeer(peer).hasDeclined = true
+	fetch.announcers = slices.DeleteFunc(fetch.announcers, func(announcer *core.Peer) bool { return announcer == peer })
+	if fetch.parent == peer {
+		fetch.parent = nil
+	}
+	if !wasReservation || state.isHandedOver || !c.reserveSample(state, chunk) {
+		c.requestReview(state)
+	}
+}
+
+// requestReview reviews the missing chunks at the end of this step.
+func (c *Confirmer) requestReview(state *roundState) {
+	if state.isReviewUrgent {
+		return
+	}
+	state.isReviewUrgent = true
+	state.reviewTimer.Stop()
+	state.reviewTimer = c.context.After(0, func() { c.reviewFetches(state) })
+}
+
+// reviewFetches replaces the sources that failed and hedges those that are overdue.
+func (c *Confirmer) reviewFetches(state *roundState) {
+	state.isReviewUrgent = false
+	if state.awaitedCount == 0 || state.isEvicted || state.isHandedOver && !state.isAccepted || c.isPastDeadline(state) {
+		return
+	}
+	isOverdue := c.isOverdue(state)
+	window := c.getRequestWindow(state)
+	for chunk := range state.listChunks {
+		if !chunk.hasArrived && c.needsPull(state, chunk, isOverdue) {
+			c.watchChunk(state, chunk)
+			if window > 0 && c.requestChunk(state, chunk) {
+				window--
+			}
+		}
+	}
+	period := reviewPeriod
+	if c.context.Now-state.startedAt > 4*state.expectedDuration {
+		period = slowReviewPeriod
+	}
+	state.reviewTimer = c.context.After(period, func() { c.reviewFetches(state) })
+}
+
+// isOverdue reports whether hedging can help: the round is late, and the
+// downlink is idle or only the last chunks are missing.
+func (c *Confirmer) isOverdue(state *roundState) bool {
+	now := c.context.Now
+	return float64(now-state.startedAt) > overdueShare*float64(state.expectedDuration) &&
+		(now-state.lastArrivalAt > idleThreshold || c.getDownloadTime(state, state.awaitedCount) < idleThreshold)
+}
+
+// needsPull reports whether a missing chunk needs another source than its current one.
+func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bool) bool {
+	fetch := &chunk.fetch
+	if fetch.source != nil && fetch.source.IsSuspect {
+		fetch.source, fetch.kind = nil, sourceNone
+	}
+	switch fetch.kind {
+	case sourceRequest:
+		if c.context.Now < fetch.deadline {
+			return false
+		}
+		state.getPeer(fetch.source).hasTimedOut = true
+		fetch.source, fetch.kind = nil, sourceNone
+	case sourceParent, sourceReservation:
+		return isOverdue || len(fetch.watched) > 0
+	case sourceNone:
+		if c.context.Config.Design == core.DesignGossipsub && state.custody.Has(chunk.column) {
+			return c.context.Now-state.startedAt > c.context.Config.Interval/gossipRepairShare
+		}
+		c.releaseChildren(state, chunk)
+	}
+	return true
+}

@@ -1,0 +1,173 @@
+package confirmation
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// Messages that overtake their header are buffered for earlyTimeout, up to
+	// maxEarlyBytes in all and maxEarlyBytesPerPeer from one peer.
+	earlyTimeout         = 2 * time.Second
+	maxEarlyBytes        = 8 << 20
+	maxEarlyBytesPerPeer = 256 << 10
+	// earlyEntryBytes is the memory charged for a buffered message beyond its size.
+	earlyEntryBytes = 512
+	// queryDelay is how long a node waits for a pushed header before it asks one
+	// peer, and between asking further ones.
+	queryDelay = 30 * time.Millisecond
+)
+
+type earlyMessage struct {
+	peer       *core.Peer
+	message    wire.Message
+	number     round.Number
+	size       int
+	receivedAt time.Duration
+}
+
+// earlyMessages holds messages about headers that this node does not have yet.
+type earlyMessages struct {
+	entries    []earlyMessage
+	totalBytes int
+	peerBytes  map[*core.Peer]int
+	queriedAt  map[*core.Peer]time.Duration
+	queryTimer *core.Timer
+}
+
+func (c *Confirmer) handleHeaderPush(peer *core.Peer, push *wire.HeaderPush) {
+	if slices.ContainsFunc(c.rounds, func(state *roundState) bool { return bytes.Equal(state.header.Encode(), push.Header) }) {
+		return
+	}
+	header, err := c.context.Config.VerifyHeader(push.Header)
+	if err != nil {
+		c.context.Peers.Ban(peer.ID, err.Error())
+		return
+	}
+	c.context.ObserveHeader(header)
+	c.activateRound(header, peer)
+}
+
+func (c *Confirmer) handleHeaderQuery(peer *core.Peer, query *wire.HeaderQuery) {
+	for _, state := range c.listVariants(query.Round) {
+		c.pushHeader(state, peer)
+	}
+}
+
+// pushHeader sends a round's header to peer, at most once.
+func (c *Confirmer) pushHeader(state *roundState, peer *core.Peer) {
+	if peerState := state.getPeer(peer); !peerState.hasHeader {
+		peerState.hasHeader = true
+		c.context.Send(peer.ID, &wire.HeaderPush{Header: state.header.Encode()})
+	}
+}
+
+// activateRound starts to confirm a verified header, unless it is old or
+// already active. sender may be nil.
+func (c *Confirmer) activateRound(header *round.Header, sender *core.Peer) {
+	variants := c.listVariants(header.Number)
+	if c.findRound(header.ID) != nil || len(variants) >= store.MaxVariants || len(variants) == 0 && !c.isNew(header.Number) {
+		return
+	}
+	state := c.addRound(header)
+	if sender != nil {
+		state.getPeer(sender).hasHeader = true
+	}
+	if len(variants) > 0 {
+		c.context.Equivocated[header.Number] = true
+		c.context.Notify(core.EquivocationDetected{First: variants[0].header, Second: header})
+	}
+	c.relayHeader(state)
+	c.planDeliveries(state)
+	c.planFetches(state)
+	c.replayEarlyMessages(header.Number)
+	c.commitProgress(state)
+	if !state.hasVerdictBegun {
+		c.context.Commit(core.QueueCommit, []store.Batch{state.newBatch()}, nil)
+	}
+	c.context.After(custodyCommitDelay, func() { c.commitProgress(state) })
+}
+
+// relayHeader sends the header to the subscribers that want it and announces it
+// to the others, which tells them that their parent is alive.
+func (c *Confirmer) relayHeader(state *roundState) {
+	for _, subscriber := range c.overlay.ListSubscribers() {
+		switch peer := subscriber.Peer; {
+		case peer.Record == nil:
+		case subscriber.WantsHeaders && !state.getPeer(peer).hasHeader:
+			c.pushHeader(state, peer)
+		default:
+			c.editControl(state, peer)
+		}
+	}
+}
+
+// bufferEarlyMessage keeps a message whose header is unknown and arranges to
+// ask for the header. It reports false if the round is too old for that.
+func (c *Confirmer) bufferEarlyMessage(peer *core.Peer, message wire.Message, number round.Number) bool {
+	if variantCount := len(c.listVariants(number)); variantCount >= store.MaxVariants || variantCount == 0 && !c.isNew(number) {
+		return false
+	}
+	early := &c.early
+	size := wire.GetFrameBytes(message) + earlyEntryBytes
+	if early.totalBytes+size > maxEarlyBytes || early.peerBytes[peer]+size > maxEarlyBytesPerPeer {
+		return true
+	}
+	if early.peerBytes == nil {
+		early.peerBytes, early.queriedAt = map[*core.Peer]int{}, map[*core.Peer]time.Duration{}
+	}
+	early.entries = append(early.entries, earlyMessage{peer, message, number, size, c.context.Now})
+	early.totalBytes += size
+	early.peerBytes[peer] += size
+	if !early.queryTimer.IsPending() {
+		early.queryTimer = c.context.After(queryDelay, c.queryHeader)
+	}
+	return true
+}
+
+// queryHeader asks one more sender of an early message for its header.
+func (c *Confirmer) queryHeader() {
+	early, now := &c.early, c.context.Now
+	early.takeEntries(func(entry earlyMessage) bool { return now-entry.receivedAt > earlyTimeout })
+	for _, entry := range early.entries {
+		if _, isQueried := early.queriedAt[entry.peer]; !isQueried {
+			early.queriedAt[entry.peer] = now
+			c.context.Send(entry.peer.ID, &wire.HeaderQuery{Round: entry.number})
+			break
+		}
+	}
+	if len(early.entries) > 0 {
+		early.queryTimer = c.context.After(queryDelay, c.queryHeader)
+	}
+}
+
+func (e *earlyMessages) takeEntries(isSelected func(earlyMessage) bool) []earlyMessage {
+	var taken []earlyMessage
+	e.entries = slices.DeleteFunc(e.entries, func(entry earlyMessage) bool {
+		if !isSelected(entry) {
+			return false
+		}
+		taken = append(taken, entry)
+		e.totalBytes -= entry.size
+		if e.peerBytes[entry.peer] -= entry.size; e.peerBytes[entry.peer] == 0 {
+			delete(e.peerBytes, entry.peer)
+			delete(e.queriedAt, entry.peer)
+		}
+		return true
+	})
+	return taken
+}
+
+func (c *Confirmer) replayEarlyMessages(number round.Number) {
+	for _, entry := range c.early.takeEntries(func(entry earlyMessage) bool { return entry.number == number }) {
+		if c.context.Peers.Get(entry.peer.ID) == entry.peer {
+			c.handleMessage(entry.peer, entry.message)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package confirmation
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// seedCopyCount is the number of copies of a chunk without a tree.
+const seedCopyCount = 3
+
+// publishRound disseminates a round that this node encoded and stored.
+func (c *Confirmer) publishRound(header *round.Header, columns []commitment.VerifiedChunk) {
+	if c.findRound(header.ID) != nil {
+		return
+	}
+	state := c.addRound(header)
+	state.committed = round.AllColumns()
+	for _, column := range columns {
+		state.gossiped.Add(column.Chunk().Column)
+	}
+	c.relayHeader(state)
+	for _, peer := range c.context.Peers.List() {
+		if peer.Record != nil && !state.getPeer(peer).hasHeader {
+			c.editControl(state, peer)
+		}
+	}
+	// Peers may pull only once every first copy has had the time to leave.
+	firstCopyTime := upload.GetTransferTime(round.ColumnCount*state.stripeCount*state.chunkBytes, c.context.Config.UplinkBitsPerSecond)
+	state.announceAt = c.context.Now + firstCopyTime
+	c.context.After(firstCopyTime, func() {
+		for chunk := range state.listChunks {
+			c.announceChunk(state, chunk)
+		}
+	})
+	c.addChunks(state, columns)
+	if c.context.Config.Design == core.DesignGossipsub {
+		for _, index := range c.context.Random.Perm(len(columns)) {
+			c.context.Emit(core.GossipColumn{Header: header, Chunks: columns[index : index+1]})
+		}
+	} else {
+		c.seedChunks(state)
+	}
+}
+
+// seedChunks queues one copy of every chunk before any second copy. The first
+// half of those copies makes every stripe recoverable. It takes complementary
+// halves of the columns from consecutive stripes, so that no column is complete,
+// and no member can accept, before that half has left.
+func (c *Confirmer) seedChunks(state *roundState) {
+	order := c.context.Random.Perm(round.ColumnCount)
+	for half, class := range []upload.Class{upload.ClassRelay, upload.ClassLeaf} {
+		for stripe := range state.stripeCount {
+			first := (half + stripe) % 2 * round.DataColumnCount
+			for _, column := range order[first : first+round.DataColumnCount] {
+				c.seedChunk(state, &state.columns[column][stripe], class)
+			}
+		}
+	}
+}
+
+func (c *Confirmer) seedChunk(state *roundState, chunk *chunkState, class upload.Class) {
+	for _, peer := range c.listSeedReceivers(chunk) {
+		c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}})
+		class = upload.ClassRebuild
+	}
+}
+
+// listSeedReceivers returns a chunk's tree children, full-custody nodes first,
+// or else a random full-custody node and custodians.
+func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
+	children := slices.DeleteFunc(slices.Clone(c.overlay.ListChildren(chunk.column, chunk.stripe)), func(child dissemination.Child) bool {
+		return child.Peer.IsSuspect || child.Peer.Record == nil
+	})
+	var receivers []*core.Peer
+	for _, child := range children {
+		if child.Peer.Record.IsFullCustody() {
+			receivers = slices.Insert(receivers, 0, child.Peer)
+		} else {
+			receivers = append(receivers, child.Peer)
+		}
+	}
+	if len(receivers) > 0 {
+		return receivers
+	}
+	if fullCustody := c.overlay.ListFullCustody(); len(fullCustody) > 0 {
+		receivers = append(receivers, fullCustody[c.context.Random.IntN(len(fullCustody))])
+	}
+	custodians := c.overlay.ListCustodians(chunk.column)
+	for _, index := range c.context.Random.Perm(len(custodians))[:min(len(custodians), seedCopyCount-len(receivers))] {
+		receivers = append(receivers, custodians[index])
+	}
+	return receivers
+}

@@ -1,0 +1,149 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+)
+
+const (
+	// watchPeriod is the time between two attempts to find holders of a chunk.
+	watchPeriod = 300 * time.Millisecond
+	// expansionPeriod is the time between two rounds of dials for one column.
+	expansionPeriod = 500 * time.Millisecond
+	// minSourceCount is the number of responsive holders below which more are dialed.
+	minSourceCount = 2
+	// minRequestWindow is the least number of chunks that may be requested at once.
+	minRequestWindow = 8
+	// timeoutPenalty ranks an announcer that already timed out, or the publisher,
+	// behind the others.
+	timeoutPenalty = time.Second
+
+	// One attempt asks this many members, and this many full-custody nodes, to announce a chunk.
+	watchMemberCount = 4
+	watchFullCount   = 2
+	// requestWindow bounds the requested chunks, as downlink time: a round trip
+	// plus most of the router's queue.
+	requestWindow = 200 * time.Millisecond
+	// requestMargin is added to the expected arrival to give a request's deadline.
+	requestMargin = 200 * time.Millisecond
+)
+
+// getRequestWindow returns how many more chunks may be requested now.
+func (c *Confirmer) getRequestWindow(state *roundState) int {
+	window := max(minRequestWindow, int(requestWindow/max(1, c.getDownloadTime(state, 1))))
+	for chunk := range state.listChunks {
+		if chunk.fetch.kind == sourceRequest {
+			window--
+		}
+	}
+	return window
+}
+
+// watchChunk asks more holders to announce a chunk, unless an announcer that has
+// not been tried is known. It dials holders if too few respond.
+func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
+	fetch, now := &chunk.fetch, c.context.Now
+	if now < fetch.nextWatchAt || c.chooseAnnouncer(state, fetch) != nil {
+		return
+	}
+	isRepeat := len(fetch.watched) > 0
+	if !isRepeat {
+		fetch.watchedAt = now
+	}
+	fetch.nextWatchAt = now + watchPeriod
+	members, fullCustody := c.overlay.ListCustodians(chunk.column), c.overlay.ListFullCustody()
+	isKept, holderCount := state.getKeptColumns().Has(chunk.column), len(members)+len(fullCustody)
+	if state.custody.Len() == len(state.columns) {
+		// Any one full-custody node may be the only one that has rebuilt the chunk.
+		c.addWatches(state, chunk, fullCustody, len(fullCustody))
+	} else {
+		c.addWatches(state, chunk, fullCustody, watchFullCount)
+	}
+	c.addWatches(state, chunk, members, watchMemberCount)
+	if publisher := c.overlay.GetPublisher(); publisher != nil && (isKept || holderCount == 0 || isRepeat && len(fullCustody) == 0) {
+		c.addWatches(state, chunk, []*core.Peer{publisher}, 1)
+	}
+	if holderCount < minSourceCount || isRepeat && len(fullCustody) == 0 && len(members) < 2*minSourceCount {
+		fetch.nextWatchAt = now + reviewPeriod
+		c.expandSources(state, chunk.column, isKept)
+	}
+}
+
+func (c *Confirmer) addWatches(state *roundState, chunk *chunkState, candidates []*core.Peer, limit int) {
+	fetch := &chunk.fetch
+	// Chunks of one column prefer the same candidates, so their watches share messages.
+	start := int(state.getHashPrefix()>>40) + int(c.context.Config.NodeID[0]) + chunk.column
+	for offset := 0; offset < len(candidates) && limit > 0; offset++ {
+		peer := candidates[(start+offset)%len(candidates)]
+		if slices.Contains(fetch.watched, peer) || slices.Contains(fetch.pending, peer) {
+			continue
+		}
+		limit--
+		fetch.watched = append(fetch.watched, peer)
+		control := c.editControl(state, peer)
+		control.Watch = append(control.Watch, chunk.getIndex())
+	}
+}
+
+func (c *Confirmer) expandSources(state *roundState, column int, isKept bool) {
+	if expandedAt, ok := state.expandedAt[column]; ok && c.context.Now-expandedAt < expansionPeriod {
+		return
+	}
+	if state.expandedAt == nil {
+		state.expandedAt = map[int]time.Duration{}
+	}
+	state.expandedAt[column] = c.context.Now
+	c.overlay.ExpandSources(column, isKept)
+}
+
+// requestChunk requests a chunk from its best announcer and reports whether it did.
+func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
+	fetch, now := &chunk.fetch, c.context.Now
+	announcer := c.chooseAnnouncer(state, fetch)
+	if announcer == nil {
+		return false
+	}
+	if fetch.kind != sourceNone {
+		// An announcement long after the watch means that the whole round is late,
+		// and that the planned source is about to get the chunk too.
+		grace := min(state.expectedDuration/2, fetch.announcedAt-fetch.watchedAt-fetch.announcers[0].RoundTrip-idleThreshold)
+		if now < fetch.announcedAt+grace {
+			return false
+		}
+	}
+	fetch.deadline = now + min(c.estimateArrival(state, announcer), state.expectedDuration) + requestMargin
+	state.addSource(fetch, announcer, sourceRequest)
+	control := c.editControl(state, announcer)
+	control.Request = append(control.Request, chunk.getIndex())
+	return true
+}
+
+// chooseAnnouncer returns the responsive announcer that is expected to deliver
+// first and is not being waited for, or nil.
+func (c *Confirmer) chooseAnnouncer(state *roundState, fetch *fetchState) *core.Peer {
+	var best *core.Peer
+	var bestDelay time.Duration
+	for _, peer := range fetch.announcers {
+		if peer.IsSuspect || peer.Record == nil || slices.Contains(fetch.pending, peer) {
+			continue
+		}
+		delay := c.estimateArrival(state, peer)
+		if state.getPeer(peer).hasTimedOut || peer.Record.IsPublisher || c.overlay.IsAvoided(peer.ID) {
+			delay += timeoutPenalty
+		}
+		if best == nil || delay < bestDelay {
+			best, bestDelay = peer, delay
+		}
+	}
+	return best
+}
+
+// estimateArrival returns how long a chunk requested from peer now would take.
+func (c *Confirmer) estimateArrival(state *roundState, peer *core.Peer) time.Duration {
+	peerState := state.getPeer(peer)
+	rate := min(max(1, peer.Record.UplinkBitsPerSecond), c.context.Config.DownlinkBitsPerSecond)
+	return peer.RoundTrip + peerState.backlog + upload.GetTransferTime((peerState.pendingCount+1)*state.chunkBytes, rate)
+}

@@ -1,0 +1,144 @@
+package confirmation
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// roundState is one variant of a round in memory.
+type roundState struct {
+	header      *round.Header
+	startedAt   time.Duration
+	stripeCount int
+	// chunkBytes is the size of a chunk of a whole stripe.
+	chunkBytes       int
+	pinnedGroupCount int
+	custody          round.ColumnSet
+	samples          round.ColumnSet
+	// covered holds the thin columns that this node keeps without advertising them.
+	covered round.ColumnSet
+	// complete holds the columns whose chunks are all verified, committed those
+	// that are stored or being stored, and gossiped those that gossipsub has seen.
+	complete, committed, gossiped round.ColumnSet
+	// rebuilt holds the columns of which this node rebuilt a chunk.
+	rebuilt round.ColumnSet
+
+	// columns has an entry for each column in custody, samples or covered.
+	columns [round.ColumnCount][]chunkState
+	stripes []stripeState
+	peers   map[*core.Peer]*peerState
+
+	// awaitedCount is the number of chunks that have not arrived.
+	awaitedCount  int
+	lastArrivalAt time.Duration
+	// expectedDuration is the time from the header to the last chunk in a healthy network.
+	expectedDuration time.Duration
+	// deliveryCount is the number of chunks that this node has committed to send.
+	deliveryCount int
+	// announceAt is when this node starts to announce chunks.
+	announceAt        time.Duration
+	expandedAt        map[int]time.Duration
+	fullCustodyCredit float64
+
+	reviewTimer     *core.Timer
+	isReviewUrgent  bool
+	isCommitting    bool
+	hasVerdictBegun bool
+	isAccepted      bool
+	isHandedOver    bool
+	isEvicted       bool
+}
+
+// chunkState is one chunk that this node needs or holds.
+type chunkState struct {
+	column, stripe int
+	verified       commitment.VerifiedChunk
+	// hasArrived is set while a copy awaits verification, and once it is verified.
+	hasArrived bool
+	fetch      fetchState
+	deliveries []*delivery
+	watchers   []*core.Peer
+}
+
+// peerState is what one round knows about one peer.
+type peerState struct {
+	// backlog is the peer's upload queue as it last reported it.
+	backlog time.Duration
+	// pendingCount is the number of chunks that this node awaits from the peer.
+	pendingCount int
+	// sampleCount is the number of chunks outside its custody that the peer asked for.
+	sampleCount  int
+	hasHeader    bool
+	hasTimedOut  bool
+	hasDeclined  bool
+	outgoingSlot int
+}
+
+func (s *roundState) getPeer(peer *core.Peer) *peerState {
+	state := s.peers[peer]
+	if state == nil {
+		state = &peerState{}
+		s.peers[peer] = state
+	}
+	return state
+}
+
+func (s *roundState) getRequiredColumns() round.ColumnSet { return s.custody.Union(s.samples) }
+
+// getKeptColumns returns the columns that this node stores and serves.
+func (s *roundState) getKeptColumns() round.ColumnSet { return s.custody.Union(s.covered) }
+
+func (s *roundState) getHashPrefix() uint64 { return binary.LittleEndian.Uint64(s.header.Hash[:]) }
+
+func (s *roundState) addColumn(column int) {
+	if s.columns[column] != nil {
+		return
+	}
+	s.columns[column] = make([]chunkState, s.stripeCount)
+	for stripe := range s.stripeCount {
+		s.columns[column][stripe] = chunkState{column: column, stripe: stripe}
+	}
+	s.awaitedCount += s.stripeCount
+	if s.stripeCount == 0 {
+		s.complete.Add(column)
+	}
+}
+
+// findChunk returns the chunk with a wire index, or nil if this node has no use for it.
+func (s *roundState) findChunk(index uint32) *chunkState {
+	column, stripe := int(index%round.ColumnCount), int(index/round.ColumnCount)
+	if stripe >= len(s.columns[column]) {
+		return nil
+	}
+	return &s.columns[column][stripe]
+}
+
+// listChunks iterates over all chunks, those of the kept columns first.
+func (s *roundState) listChunks(yield func(*chunkState) bool) {
+	kept := s.getKeptColumns()
+	for _, columns := range []round.ColumnSet{kept, s.samples.Subtract(kept)} {
+		for column := range columns.All() {
+			for stripe := range s.columns[column] {
+				if !yield(&s.columns[column][stripe]) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// listColumnChunks returns the verified chunks of a complete column in row order.
+func (s *roundState) listColumnChunks(column int) []commitment.VerifiedChunk {
+	chunks := make([]commitment.VerifiedChunk, s.stripeCount)
+	for stripe := range chunks {
+		chunks[stripe] = s.columns[column][stripe].verified
+	}
+	return chunks
+}
+
+func (c *chunkState) getIndex() uint32 { return uint32(c.stripe*round.ColumnCount + c.column) }
+func (c *chunkState) isVerified() bool { return !c.verified.IsZero() }

@@ -1,0 +1,196 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxUncustodiedColumns bounds what a peer may ask for outside its custody in
+// one round: its samples and the columns that it covers.
+const maxUncustodiedColumns = 2 * sampling.SampleCount
+
+// delivery is the commitment to send one chunk to one peer, at most once.
+type delivery struct {
+	item upload.Item
+	// notBefore is the time that the receiver reserved on its downlink.
+	notBefore time.Duration
+	// isSubscribed is set for a tree child.
+	isSubscribed bool
+}
+
+// cancel withdraws the delivery and reports whether it had not been sent.
+func (d *delivery) cancel() bool { return d.item.Cancel() }
+
+// planDeliveries turns the overlay's subscriptions into deliveries and watchers.
+func (c *Confirmer) planDeliveries(state *roundState) {
+	for column := range state.custody.All() {
+		for stripe := range state.stripeCount {
+			for _, child := range c.overlay.ListChildren(column, stripe) {
+				class := upload.ClassLeaf
+				if child.IsRelay {
+					class = upload.ClassRelay
+				}
+				c.addDelivery(state, &state.columns[column][stripe], &delivery{
+					item: upload.Item{Peer: child.Peer.ID, Class: class}, isSubscribed: true,
+				})
+			}
+		}
+	}
+	c.planAnnouncements(state)
+}
+
+func (c *Confirmer) planAnnouncements(state *roundState) {
+	for _, subscriber := range c.overlay.ListSubscribers() {
+		if subscriber.Peer.Record == nil {
+			continue
+		}
+		for column := range subscriber.AnnouncedColumns.Intersect(state.custody).All() {
+			for stripe := range state.stripeCount {
+				c.addWatcher(state, &state.columns[column][stripe], subscriber.Peer)
+			}
+		}
+	}
+}
+
+func (c *Confirmer) addDelivery(state *roundState, chunk *chunkState, added *delivery) {
+	chunk.deliveries = append(chunk.deliveries, added)
+	state.deliveryCount++
+	if chunk.isVerified() {
+		c.startDelivery(chunk, added)
+	}
+}
+
+func (c *Confirmer) startDelivery(chunk *chunkState, started *delivery) {
+	started.item.Chunk = chunk.verified
+	if delay := started.notBefore - c.context.Now; delay > 0 {
+		c.context.After(delay, func() { c.scheduler.Enqueue(&started.item) })
+	} else {
+		c.scheduler.Enqueue(&started.item)
+	}
+}
+
+func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
+	if chunk.isVerified() && c.context.Now >= state.announceAt {
+		control := c.editControl(state, peer)
+		control.Have = append(control.Have, chunk.getIndex())
+	} else if !slices.Contains(chunk.watchers, peer) {
+		chunk.watchers = append(chunk.watchers, peer)
+	}
+}
+
+// forwardChunk starts the deliveries and announcements of a chunk that was just verified.
+func (c *Confirmer) forwardChunk(state *roundState, chunk *chunkState) {
+	for _, pending := range chunk.deliveries {
+		c.startDelivery(chunk, pending)
+	}
+	c.announceChunk(state, chunk)
+}
+
+func (c *Confirmer) announceChunk(state *roundState, chunk *chunkState) {
+	watchers := chunk.watchers
+	chunk.watchers = nil
+	for _, peer := range watchers {
+		if !slices.Contains(chunk.fetch.announcers, peer) {
+			c.addWatcher(state, chunk, peer)
+		}
+	}
+}
+
+// releaseChildren tells the tree children of a chunk to pull it, because this
+// node's own parent failed. They become watchers.
+func (c *Confirmer) releaseChildren(state *roundState, chunk *chunkState) {
+	chunk.deliveries = slices.DeleteFunc(chunk.deliveries, func(pending *delivery) bool {
+		peer := c.context.Peers.Get(pending.item.Peer)
+		if !pending.isSubscribed || peer == nil {
+			return false
+		}
+		state.deliveryCount--
+		control := c.editControl(state, peer)
+		control.Decline = append(control.Decline, chunk.getIndex())
+		return true
+	})
+}
+
+// handleDemand handles the parts of a control message that ask for chunks.
+func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wire.ChunkControl) {
+	for _, index := range message.Cancel {
+		if chunk := state.findChunk(index); chunk != nil {
+			c.cancelDelivery(state, chunk, peer)
+		}
+	}
+	for _, index := range message.Watch {
+		if chunk := c.findOfferedChunk(state, peer, index); chunk != nil {
+			c.addWatcher(state, chunk, peer)
+		}
+	}
+	for position, index := range slices.Concat(message.Reserve, message.Request) {
+		isReservation := position < len(message.Reserve)
+		var delay time.Duration
+		if isReservation {
+			delay = min(time.Duration(message.ReserveDelays[position])*time.Millisecond, c.context.Config.Interval)
+		}
+		chunk := c.findOfferedChunk(state, peer, index)
+		if chunk == nil || isReservation && !c.hasSpareBudget(state) || !c.acceptRequest(state, chunk, peer, delay) {
+			control := c.editControl(state, peer)
+			control.Decline = append(control.Decline, index)
+		}
+	}
+}
+
+// findOfferedChunk returns the chunk with a wire index if this node serves it,
+// or nil. A request for a thin column can make this node cover it. Sampled
+// columns are not offered, so no peer can probe for them.
+func (c *Confirmer) findOfferedChunk(state *roundState, peer *core.Peer, index uint32) *chunkState {
+	column := int(index % round.ColumnCount)
+	if state.custody.Has(column) {
+		return state.findChunk(index)
+	}
+	if !c.overlay.RequestCover(peer, column) {
+		return nil
+	}
+	if !state.covered.Has(column) {
+		state.covered.Add(column)
+		state.addColumn(column)
+		c.requestReview(state)
+	}
+	return state.findChunk(index)
+}
+
+func (c *Confirmer) hasSpareBudget(state *roundState) bool {
+	return !c.context.Config.IsPublisher &&
+		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount)
+}
+
+func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *core.Peer, delay time.Duration) bool {
+	if slices.ContainsFunc(chunk.deliveries, func(existing *delivery) bool { return existing.item.Peer == peer.ID }) {
+		return true
+	}
+	class := upload.ClassLeaf
+	if !peer.Record.Columns.Has(chunk.column) {
+		peerState := state.getPeer(peer)
+		if peerState.sampleCount >= maxUncustodiedColumns*state.stripeCount {
+			return false
+		}
+		peerState.sampleCount++
+		class = upload.ClassSample
+	}
+	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}, notBefore: c.context.Now + delay})
+	return true
+}
+
+func (c *Confirmer) cancelDelivery(state *roundState, chunk *chunkState, peer *core.Peer) {
+	chunk.watchers = slices.DeleteFunc(chunk.watchers, func(watcher *core.Peer) bool { return watcher == peer })
+	chunk.deliveries = slices.DeleteFunc(chunk.deliveries, func(pending *delivery) bool {
+		if pending.item.Peer != peer.ID || !pending.cancel() {
+			return false
+		}
+		state.deliveryCount--
+		return true
+	})
+}

@@ -1,0 +1,121 @@
+package dissemination
+
+import (
+	"math"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// A column is thin if fewer than thinLiveCount custodians respond while
+	// thinLostCount, or half of those listed, do not.
+	thinLiveCount = 2
+	thinLostCount = 5
+	// thinProbeRatio slows the search for the custodians of a thin column.
+	thinProbeRatio = 8
+	// A column has about minCoverCount cover members, or one for every
+	// round.ColumnCount members if that is more, up to maxCoverShare of all.
+	minCoverCount = 8
+	maxCoverShare = 1.0 / 8
+	// coverLeaseRounds is how long one request makes a member cover a column.
+	coverLeaseRounds = 3
+	coverSalt        = 1 << 32
+	// expansionDialCount is the number of nodes of each kind that ExpandSources dials.
+	expansionDialCount = 3
+)
+
+type coverState struct {
+	thinColumns round.ColumnSet
+	leasedUntil map[int]time.Duration
+}
+
+// IsCoverMember reports whether record is one of the members that hold column,
+// without advertising it, while the column has too few live custodians.
+func IsCoverMember(directory *membership.Directory, record *membership.Record, column int) bool {
+	share := min(maxCoverShare, max(1.0/round.ColumnCount, minCoverCount/float64(len(directory.ListRecords()))))
+	return !record.Columns.Has(column) && float64(hashNode(record.NodeID, coverSalt+uint64(column))) < share*math.MaxUint64
+}
+
+// ListCoverMembers returns the records for which IsCoverMember is true.
+func ListCoverMembers(directory *membership.Directory, column int) []*membership.Record {
+	var records []*membership.Record
+	for _, record := range directory.ListRecords() {
+		if IsCoverMember(directory, record, column) {
+			records = append(records, record)
+		}
+	}
+	return records
+}
+
+// RequestCover handles a member's interest in a column outside this node's
+// custody, and reports whether this node covers the column.
+func (o *Overlay) RequestCover(requester *core.Peer, column int) bool {
+	directory := o.context.Directory
+	own := directory.GetRecord(o.context.Config.NodeID)
+	if own == nil || !IsCoverMember(directory, own, column) {
+		return false
+	}
+	// Cover members ask each other, which must not renew the lease forever.
+	if !IsCoverMember(directory, requester.Record, column) {
+		if o.cover.leasedUntil == nil {
+			o.cover.leasedUntil = map[int]time.Duration{}
+		}
+		o.cover.leasedUntil[column] = o.context.Now + coverLeaseRounds*o.context.Config.Interval
+	}
+	return true
+}
+
+// GetCoveredColumns returns the columns that this node covers at present.
+func (o *Overlay) GetCoveredColumns() round.ColumnSet {
+	var columns round.ColumnSet
+	for column, until := range o.cover.leasedUntil {
+		if until > o.context.Now {
+			columns.Add(column)
+		}
+	}
+	return columns
+}
+
+// GetThinColumns returns the columns whose custodians this node cannot reach.
+func (o *Overlay) GetThinColumns() round.ColumnSet { return o.cover.thinColumns }
+
+func (o *Overlay) updateThinColumn(column, liveCount int) {
+	o.cover.thinColumns.Remove(column)
+	if liveCount >= thinLiveCount {
+		return
+	}
+	custodians := o.context.Directory.ListCustodians(column)
+	lostCount := 0
+	for _, record := range custodians {
+		if isLost(o.context.Peers, record.NodeID) {
+			lostCount++
+		}
+	}
+	if lostCount == 0 || lostCount < min(thinLostCount, (len(custodians)+1)/2) {
+		return
+	}
+	o.cover.thinColumns.Add(column)
+	if missingCount := sourceTarget - o.holdPeers(o.ListCustodians(column), sourceTarget); missingCount > 0 && len(o.dialer.pending) < coverageDialCount {
+		o.dialer.dialRandom(ListCoverMembers(o.context.Directory, column), 1, o.dialer.dial)
+	}
+}
+
+// ExpandSources dials further holders of a column during a round, because the
+// connected ones do not respond. isRelay is set if other nodes get the column
+// from this one, which justifies more load on full-custody nodes.
+func (o *Overlay) ExpandSources(column int, isRelay bool) {
+	directory, connect := o.context.Directory, o.context.Peers.Connect
+	o.cover.thinColumns.Add(column)
+	o.dialer.dialRandom(directory.ListCustodians(column), expansionDialCount, connect)
+	o.dialer.dialRandom(ListCoverMembers(directory, column), expansionDialCount, connect)
+	if len(o.ListFullCustody()) > 0 {
+		return
+	}
+	o.dialer.dialRandom(directory.ListFullCustody(), expansionDialCount, connect)
+	if publisher := directory.GetPublisher(); publisher != nil && isRelay {
+		connect(publisher)
+	}
+}

@@ -1,0 +1,75 @@
+package dissemination
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+const (
+	// slowDialTimeout is how long the overlay waits for a dial before it also
+	// tries another peer.
+	slowDialTimeout = 1500 * time.Millisecond
+	maxDialCount    = 16
+	// redialPeriod paces dials to peers whose last dial failed.
+	redialPeriod = time.Second
+)
+
+// dialer bounds the overlay's dials.
+type dialer struct {
+	context *core.Context
+	// pending holds the dials in progress that are not yet slow.
+	pending      []*membership.Record
+	nextRedialAt time.Duration
+}
+
+func (d *dialer) removeFinished() {
+	d.pending = slices.DeleteFunc(d.pending, func(record *membership.Record) bool {
+		return !d.context.Peers.IsDialing(record.NodeID) || d.context.Peers.GetDialDuration(record.NodeID) > slowDialTimeout
+	})
+}
+
+// isDialable reports whether a dial to record would start.
+func (d *dialer) isDialable(record *membership.Record) bool {
+	peers, id := d.context.Peers, record.NodeID
+	return peers.Get(id) == nil && !peers.IsDialing(id) && peers.IsReachable(id) &&
+		(!peers.HasFailedDial(id) || d.context.Now >= d.nextRedialAt)
+}
+
+// dial connects to record unless too many dials are in progress.
+func (d *dialer) dial(record *membership.Record) {
+	if len(d.pending) >= maxDialCount || !d.isDialable(record) {
+		return
+	}
+	if d.context.Peers.HasFailedDial(record.NodeID) {
+		d.nextRedialAt = d.context.Now + redialPeriod
+	} else {
+		d.pending = append(d.pending, record)
+	}
+	d.context.Peers.Connect(record)
+}
+
+// dialRandom dials up to count dialable records, from a random starting index.
+func (d *dialer) dialRandom(records []*membership.Record, count int, dial func(*membership.Record)) {
+	if len(records) == 0 {
+		return
+	}
+	start := d.context.Random.IntN(len(records))
+	for offset := 0; offset < len(records) && count > 0; offset++ {
+		if record := records[(start+offset)%len(records)]; d.isDialable(record) {
+			dial(record)
+			count--
+		}
+	}
+}
+
+// isLost reports whether a peer is suspect, or a dial to it failed or is slow.
+func isLost(peers *core.PeerTable, id identity.NodeID) bool {
+	if peer := peers.Get(id); peer != nil {
+		return peer.IsSuspect
+	}
+	return peers.HasFailedDial(id) || peers.GetDialDuration(id) > slowDialTimeout || peers.IsBanned(id)
+}

@@ -1,0 +1,177 @@
+package dissemination
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// fullTarget is the number of full-custody nodes that a member keeps connected.
+	fullTarget = 4
+	// coverageDialCount bounds the dials in progress that only add coverage, so
+	// that inbound connections get the chance to supply it.
+	coverageDialCount = 6
+	// coverageChoiceCount is the number of custodians compared before a dial.
+	coverageChoiceCount = 12
+)
+
+// sourceTarget is the number of custodians of each column that a node keeps connected.
+const sourceTarget = 4
+
+// sourceIndex lists the connected members by the columns that they advertise.
+type sourceIndex struct {
+	isStale    bool
+	custodians [round.ColumnCount][]*core.Peer
+	full       []*core.Peer
+	publisher  *core.Peer
+}
+
+func (o *Overlay) getSources() *sourceIndex {
+	index := &o.sources
+	if !index.isStale {
+		return index
+	}
+	index.isStale, index.full, index.publisher = false, index.full[:0], nil
+	for column := range index.custodians {
+		index.custodians[column] = index.custodians[column][:0]
+	}
+	for _, peer := range o.context.Peers.List() {
+		switch {
+		case peer.Record == nil:
+		case peer.Record.IsPublisher:
+			index.publisher = peer
+		case peer.Record.IsFullCustody():
+			index.full = append(index.full, peer)
+		default:
+			for column := range peer.Record.Columns.All() {
+				index.custodians[column] = append(index.custodians[column], peer)
+			}
+		}
+	}
+	return index
+}
+
+func listResponsive(peers []*core.Peer) []*core.Peer {
+	return slices.DeleteFunc(slices.Clone(peers), func(peer *core.Peer) bool { return peer.IsSuspect })
+}
+
+// ListCustodians returns the responsive connected members that hold column,
+// without full-custody nodes. For a thin column they include its cover members.
+// The caller owns the slice.
+func (o *Overlay) ListCustodians(column int) []*core.Peer {
+	custodians := listResponsive(o.getSources().custodians[column])
+	if o.cover.thinColumns.Has(column) {
+		for _, peer := range o.context.Peers.List() {
+			if !peer.IsSuspect && peer.Record != nil && IsCoverMember(o.context.Directory, peer.Record, column) {
+				custodians = append(custodians, peer)
+			}
+		}
+	}
+	return custodians
+}
+
+// ListFullCustody returns the responsive connected full-custody nodes. The
+// caller owns the slice.
+func (o *Overlay) ListFullCustody() []*core.Peer { return listResponsive(o.getSources().full) }
+
+// GetPublisher returns the publisher if it is connected, or nil.
+func (o *Overlay) GetPublisher() *core.Peer { return o.getSources().publisher }
+
+// maintainCoverage keeps enough custodians of every column, and some
+// full-custody nodes, connected.
+func (o *Overlay) maintainCoverage() {
+	o.maintainFullCustody()
+	var deficient round.ColumnSet
+	for column, custodians := range o.getSources().custodians {
+		target := sourceTarget
+		if o.columns.Has(column) {
+			target = o.design.getNeighborTarget()
+		}
+		liveCount := o.holdPeers(custodians, target)
+		o.updateThinColumn(column, liveCount)
+		if liveCount+o.countPendingDials(column) < target {
+			deficient.Add(column)
+		}
+	}
+	columns := deficient.List()
+	o.context.Random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
+	for _, column := range columns {
+		if len(o.dialer.pending) >= coverageDialCount {
+			return
+		}
+		if !deficient.Has(column) {
+			continue
+		}
+		if record := o.chooseCustodian(column, deficient); record != nil {
+			o.dialer.dial(record)
+			deficient = deficient.Subtract(record.Columns)
+		}
+	}
+}
+
+// holdPeers holds up to target responsive peers and returns their number.
+func (o *Overlay) holdPeers(peers []*core.Peer, target int) int {
+	heldCount := 0
+	for _, peer := range peers {
+		if heldCount < target && !peer.IsSuspect {
+			o.context.Peers.Hold(peer)
+			heldCount++
+		}
+	}
+	return heldCount
+}
+
+func (o *Overlay) countPendingDials(column int) int {
+	count := 0
+	for _, record := range o.dialer.pending {
+		if record.Columns.Has(column) && !record.IsFullCustody() {
+			count++
+		}
+	}
+	return count
+}
+
+// chooseCustodian returns the custodian of column, among a random few, that
+// covers the largest share of deficient columns, or nil.
+func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *membership.Record {
+	if o.cover.thinColumns.Has(column) && o.context.Random.IntN(thinProbeRatio) != 0 {
+		return nil
+	}
+	var best *membership.Record
+	bestShare := 0.0
+	o.dialer.dialRandom(o.context.Directory.ListCustodians(column), coverageChoiceCount, func(record *membership.Record) {
+		if share := float64(record.Columns.Intersect(deficient).Len()) / float64(record.Columns.Len()); share > bestShare {
+			best, bestShare = record, share
+		}
+	})
+	return best
+}
+
+// maintainFullCustody connects a member to a few full-custody nodes, and a
+// full-custody node to all of them and to the publisher.
+func (o *Overlay) maintainFullCustody() {
+	directory := o.context.Directory
+	target := fullTarget
+	if o.isFullCustody() {
+		target = len(directory.ListFullCustody())
+	}
+	missingCount := target - o.holdPeers(o.getSources().full, target)
+	for _, record := range o.dialer.pending {
+		if record.IsFullCustody() {
+			missingCount--
+		}
+	}
+	o.dialer.dialRandom(directory.ListFullCustody(), missingCount, o.dialer.dial)
+	// Without a full-custody node, only the publisher has the columns that no
+	// member of a small network advertises.
+	needsPublisher := o.isFullCustody() || len(directory.ListRecords()) <= round.ColumnCount && len(o.ListFullCustody()) == 0
+	if publisher := directory.GetPublisher(); publisher != nil && needsPublisher {
+		o.dialer.dial(publisher)
+		if peer := o.GetPublisher(); peer != nil {
+			o.context.Peers.Hold(peer)
+		}
+	}
+}

@@ -1,0 +1,219 @@
+package dissemination
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// A node takes each header from headerSourceCount peers, of which at most
+	// fullHeaderSourceCount have full custody.
+	headerSourceCount     = 5
+	fullHeaderSourceCount = 3
+	subscribeTimeout      = 2 * time.Second
+	// rejectionAvoidRounds is how long a parent without capacity is not asked again.
+	rejectionAvoidRounds = 1
+	// A parent that is late maxStrikeCount more times than it is punctual is
+	// avoided for lateAvoidRounds.
+	maxStrikeCount  = 2
+	lateAvoidRounds = 10
+)
+
+// subscription is what this node subscribes to at one peer.
+type subscription struct {
+	peer             *core.Peer
+	wantsHeaders     bool
+	relayTrees       []uint32
+	leafTrees        []uint32
+	announcedColumns round.ColumnSet
+	isChanged        bool
+}
+
+// parentState is this node's position in one tree.
+type parentState struct {
+	parent         *core.Peer
+	rejectionCount int
+	strikeCount    int
+	// reviewAt, if not 0, is when a fallback parent is given up for a new search.
+	reviewAt time.Duration
+}
+
+type upstream struct {
+	subscriptions map[*core.Peer]*subscription
+	ordered       []*subscription
+	parents       map[Tree]*parentState
+}
+
+// GetParent returns the peer that pushes a chunk to this node, or nil.
+func (o *Overlay) GetParent(column, stripe int) *core.Peer {
+	if state := o.upstream.parents[o.getTree(column, stripe)]; state != nil {
+		return state.parent
+	}
+	return nil
+}
+
+// ListAnnouncers returns the peers that announce column's chunks unasked.
+func (o *Overlay) ListAnnouncers(column int) []*core.Peer {
+	var peers []*core.Peer
+	for _, subscription := range o.upstream.ordered {
+		if subscription.announcedColumns.Has(column) {
+			peers = append(peers, subscription.peer)
+		}
+	}
+	return peers
+}
+
+// ReportParent records whether the parent of a chunk delivered it before a
+// repair did. A parent that is repeatedly late loses its position.
+func (o *Overlay) ReportParent(column, stripe int, isPunctual bool) {
+	tree := o.getTree(column, stripe)
+	state := o.upstream.parents[tree]
+	switch {
+	case state == nil || state.parent == nil || o.isFullCustody():
+	case isPunctual:
+		state.strikeCount = max(0, state.strikeCount-1)
+	default:
+		if state.strikeCount++; state.strikeCount >= maxStrikeCount {
+			o.Avoid(state.parent, lateAvoidRounds)
+			o.clearParent(tree)
+		}
+	}
+}
+
+func (o *Overlay) editSubscription(peer *core.Peer) *subscription {
+	entry := o.upstream.subscriptions[peer]
+	if entry == nil {
+		entry = &subscription{peer: peer}
+		o.upstream.subscriptions[peer] = entry
+		o.upstream.ordered = append(o.upstream.ordered, entry)
+	}
+	entry.isChanged = true
+	return entry
+}
+
+func (o *Overlay) setParent(tree Tree, parent *core.Peer, isRelay bool) {
+	o.clearParent(tree)
+	o.upstream.parents[tree].parent = parent
+	if entry := o.editSubscription(parent); isRelay {
+		entry.relayTrees = append(entry.relayTrees, uint32(tree))
+	} else {
+		entry.leafTrees = append(entry.leafTrees, uint32(tree))
+	}
+}
+
+func (o *Overlay) clearParent(tree Tree) {
+	state := o.upstream.parents[tree]
+	if state.parent == nil {
+		return
+	}
+	entry := o.editSubscription(state.parent)
+	isTree := func(other uint32) bool { return other == uint32(tree) }
+	entry.relayTrees, entry.leafTrees = slices.DeleteFunc(entry.relayTrees, isTree), slices.DeleteFunc(entry.leafTrees, isTree)
+	state.parent, state.strikeCount, state.reviewAt = nil, 0, 0
+}
+
+func (o *Overlay) handleSubscribeReply(peer *core.Peer, reply *wire.SubscribeReply) {
+	for _, tree := range reply.RejectedTrees {
+		if state := o.upstream.parents[Tree(tree)]; state != nil && state.parent == peer {
+			o.clearParent(Tree(tree))
+			state.rejectionCount++
+			o.Avoid(peer, rejectionAvoidRounds)
+			o.scheduleMaintenance()
+		}
+	}
+}
+
+// dropFailedSubscriptions ends the subscriptions at peers that do not respond,
+// and those for columns that either side no longer advertises.
+func (o *Overlay) dropFailedSubscriptions() {
+	for _, entry := range o.upstream.ordered {
+		var shared round.ColumnSet
+		if peer := entry.peer; !peer.IsSuspect && peer.Record != nil {
+			shared = o.columns.Intersect(peer.Record.Columns)
+		} else if entry.wantsHeaders {
+			entry.wantsHeaders, entry.isChanged = false, true
+		}
+		if !shared.Contains(entry.announcedColumns) {
+			entry.announcedColumns, entry.isChanged = entry.announcedColumns.Intersect(shared), true
+		}
+		for _, tree := range slices.Concat(entry.relayTrees, entry.leafTrees) {
+			if !shared.Has(Tree(tree).getColumn()) {
+				o.clearParent(Tree(tree))
+			}
+		}
+	}
+}
+
+// maintainHeaderSources subscribes to headers at the nearest full-custody
+// nodes, which get them first, and at members in case those fail.
+func (o *Overlay) maintainHeaderSources() {
+	if o.context.Config.IsPublisher {
+		return
+	}
+	var fullCount, memberCount int
+	for _, entry := range o.upstream.ordered {
+		switch {
+		case !entry.wantsHeaders:
+		case entry.peer.Record.IsFullCustody():
+			fullCount++
+		default:
+			memberCount++
+		}
+	}
+	if publisher := o.GetPublisher(); publisher != nil && o.isFullCustody() {
+		fullCount += o.addHeaderSources(listResponsive([]*core.Peer{publisher}), 1)
+	}
+	if fullCount < fullHeaderSourceCount {
+		candidates := o.ListFullCustody()
+		slices.SortStableFunc(candidates, func(a, b *core.Peer) int { return cmp.Compare(a.RoundTrip, b.RoundTrip) })
+		fullCount += o.addHeaderSources(candidates, fullHeaderSourceCount-fullCount)
+	}
+	if missingCount := headerSourceCount - min(fullCount, fullHeaderSourceCount) - memberCount; missingCount > 0 {
+		for range missingCount {
+			o.addHeaderSources(o.ListCustodians(o.context.Random.IntN(round.ColumnCount)), 1)
+		}
+	}
+}
+
+func (o *Overlay) addHeaderSources(candidates []*core.Peer, limit int) int {
+	addedCount := 0
+	for _, peer := range candidates {
+		if entry := o.upstream.subscriptions[peer]; addedCount < limit && (entry == nil || !entry.wantsHeaders) {
+			o.editSubscription(peer).wantsHeaders = true
+			addedCount++
+		}
+	}
+	return addedCount
+}
+
+// sendSubscriptions sends the changed subscriptions and holds the peers of all.
+func (o *Overlay) sendSubscriptions() {
+	o.upstream.ordered = slices.DeleteFunc(o.upstream.ordered, func(entry *subscription) bool {
+		if entry.isChanged && o.context.Peers.Get(entry.peer.ID) == entry.peer {
+			o.context.Send(entry.peer.ID, entry.toMessage())
+			o.context.Peers.ExpectReply(entry.peer, subscribeTimeout)
+		}
+		entry.isChanged = false
+		if entry.wantsHeaders || len(entry.relayTrees)+len(entry.leafTrees) > 0 || !entry.announcedColumns.IsEmpty() {
+			o.context.Peers.Hold(entry.peer)
+			return false
+		}
+		delete(o.upstream.subscriptions, entry.peer)
+		return true
+	})
+}
+
+func (s *subscription) toMessage() *wire.Subscribe {
+	message := &wire.Subscribe{
+		WantsHeaders: s.wantsHeaders, RelayTrees: slices.Clone(s.relayTrees), LeafTrees: slices.Clone(s.leafTrees),
+	}
+	if !s.announcedColumns.IsEmpty() {
+		message.AnnouncedColumns = s.announcedColumns.Encode()
+	}
+	return message
+}

@@ -1,0 +1,104 @@
+// Package keepalive probes the connections that a node depends on, and closes
+// those that are dead or that neither side uses.
+package keepalive
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	checkPeriod = 900 * time.Millisecond
+	// probeAge is the silence after which a held peer is pinged. It is shorter
+	// than a round, so a peer that dies at a release is replaced before the next.
+	probeAge     = 10 * time.Second
+	replyTimeout = 1500 * time.Millisecond
+	// deadTimeout is how long a ping may stay unanswered on a silent connection.
+	deadTimeout = 6 * time.Second
+	idleTimeout = time.Minute
+)
+
+type probeState struct {
+	nonce      uint64
+	sentAt     time.Duration
+	pingSeenAt time.Duration
+}
+
+// Monitor is the core.Component that answers and sends pings.
+type Monitor struct {
+	context *core.Context
+	probes  map[identity.NodeID]*probeState
+}
+
+// NewMonitor returns a monitor without peers.
+func NewMonitor(context *core.Context) *Monitor {
+	return &Monitor{context: context, probes: map[identity.NodeID]*probeState{}}
+}
+
+// HandleEvent implements core.Component.
+func (m *Monitor) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started:
+		m.context.Every(checkPeriod, m.checkPeers)
+	case core.PeerConnected:
+		m.probes[event.Peer] = &probeState{}
+	case core.PeerDisconnected:
+		delete(m.probes, event.Peer)
+	case core.MessageReceived:
+		switch message := event.Message.(type) {
+		case *wire.Ping:
+			m.probes[event.Peer].pingSeenAt = m.context.Now
+			m.context.Send(event.Peer, &wire.Pong{Nonce: message.Nonce})
+		case *wire.Pong:
+			m.handlePong(m.context.Peers.Get(event.Peer), message)
+		}
+	}
+}
+
+func (m *Monitor) handlePong(peer *core.Peer, pong *wire.Pong) {
+	probe := m.probes[peer.ID]
+	if probe.nonce == 0 || probe.nonce != pong.Nonce {
+		return
+	}
+	probe.nonce = 0
+	// Queueing only adds to a sample, so the estimate falls at once and rises slowly.
+	sample := max(m.context.Now-probe.sentAt, time.Microsecond)
+	peer.RoundTrip = min(sample, peer.RoundTrip+(sample-peer.RoundTrip)/8)
+}
+
+func (m *Monitor) checkPeers() {
+	if !m.context.IsBetweenRounds() {
+		return
+	}
+	for _, peer := range m.context.Peers.List() {
+		m.checkPeer(peer, m.probes[peer.ID])
+	}
+}
+
+func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
+	now := m.context.Now
+	isHeld := peer.HeldAt > 0 && now-peer.HeldAt < idleTimeout
+	switch {
+	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
+		if now-probe.sentAt > deadTimeout {
+			m.context.Peers.Disconnect(peer.ID, "ping timed out")
+		}
+	case !isHeld && now-max(peer.UsedAt, probe.pingSeenAt) > idleTimeout:
+		m.context.Peers.Disconnect(peer.ID, "connection is idle")
+	case peer.Record != nil && peer.IsSuspect, isHeld && m.isProbeDue(peer):
+		probe.nonce, probe.sentAt = m.context.AllocateID(), now
+		m.context.Send(peer.ID, &wire.Ping{Nonce: probe.nonce})
+		m.context.Peers.ExpectReply(peer, replyTimeout)
+	}
+}
+
+// isProbeDue reports whether peer has been silent since shortly before the
+// newest release or, while no rounds arrive, for a longer time.
+func (m *Monitor) isProbeDue(peer *core.Peer) bool {
+	silence := m.context.Now - peer.HeardAt
+	return silence > probeAge+m.context.Config.Interval/2 ||
+		silence > probeAge && peer.HeardAt < m.context.NewestRoundSeenAt
+}
