@@ -6,6 +6,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"net"
+	"net/netip"
 	"slices"
 	"strings"
 	"time"
@@ -109,6 +111,22 @@ func (f *File) SetBootstrapNode(node BootstrapNode) error {
 		f.Bootstrap = append(f.Bootstrap, node)
 	}
 	return nil
+}
+
+// ConvertAddress returns the QUIC multiaddress of HOST:PORT. Any other text is
+// returned unchanged.
+func ConvertAddress(address string) string {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || strings.HasPrefix(address, "/") {
+		return address
+	}
+	family := "dns"
+	if ip, err := netip.ParseAddr(host); err == nil && ip.Is4() {
+		family = "ip4"
+	} else if err == nil {
+		family = "ip6"
+	}
+	return fmt.Sprintf("/%s/%s/udp/%s/quic-v1", family, host, port)
 }
 
 // ValidateAddress checks that address is a QUIC multiaddress.

@@ -1,13 +1,16 @@
 package network
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // The files that belong together in the directory of a network file.
@@ -81,9 +84,28 @@ func readSibling[T any](f *File, name string, decode func([]byte) (T, error)) (v
 	return value, nil
 }
 
+// replaceFile atomically and durably writes a public file.
 func replaceFile(path string, content []byte) error {
-	if err := os.WriteFile(path+".tmp", content, 0o644); err != nil {
+	if err := vfs.WriteFile(vfs.OS, path, content); err != nil {
 		return err
 	}
-	return os.Rename(path+".tmp", path)
+	return os.Chmod(path, 0o644)
+}
+
+// ReadPublisherKey reads a key file and checks that it is this network's publisher key.
+func (f *File) ReadPublisherKey(path string) (ed25519.PrivateKey, error) {
+	return readMatchingKey(path, "publisher_key", f.PublisherKey)
+}
+
+// ReadRegistryKey reads a key file and checks that it is this network's registry key.
+func (f *File) ReadRegistryKey(path string) (ed25519.PrivateKey, error) {
+	return readMatchingKey(path, "registry_key", f.RegistryKey)
+}
+
+func readMatchingKey(path, name string, expected ed25519.PublicKey) (ed25519.PrivateKey, error) {
+	key, err := identity.ReadKeyFile(path)
+	if err == nil && !expected.Equal(identity.GetPublicKey(key)) {
+		return nil, fmt.Errorf("key file %s does not match %s in the network file", path, name)
+	}
+	return key, err
 }

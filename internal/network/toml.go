@@ -66,6 +66,12 @@ func (d *Duration) UnmarshalText(text []byte) (err error) {
 	return nil
 }
 
+// Set implements pflag.Value.
+func (d *Duration) Set(text string) error { return d.UnmarshalText([]byte(text)) }
+
+// Type implements pflag.Value.
+func (*Duration) Type() string { return "duration" }
+
 // Load reads and validates a network file.
 func Load(path string) (*File, error) {
 	text, err := os.ReadFile(path)

@@ -1,0 +1,186 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership/remote"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/provision"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/units"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+type initOptions struct {
+	dataDirectory         string
+	isCoveringThinColumns bool
+	config                node.Config
+}
+
+type initReport struct {
+	NodeID        identity.NodeID `json:"node_id"`
+	PublicKey     round.Hash      `json:"public_key"`
+	DataDirectory string          `json:"data_dir"`
+	Columns       []int           `json:"columns"`
+	// DiskBytes is the size of a retention window of full rounds.
+	DiskBytes int64 `json:"disk_bytes"`
+	FreeBytes int64 `json:"free_bytes"`
+}
+
+func newInitCommand() *cobra.Command {
+	options := initOptions{config: node.DefaultConfig()}
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "init --data-dir PATH --network PATH",
+		Short: "Create a data directory and identity",
+		Long: `Create a data directory with an identity key and config.toml, and print the node
+ID, its columns and the disk space that it will need. The other flags set the keys
+of config.toml. An identity.key that is already in the directory is kept.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.config.ApplyOverrides(command.Flags(), os.LookupEnv); err != nil {
+				return cli.NewUsageError("%w", err)
+			}
+			// An override is always an absolute path, and the default is not.
+			if options.dataDirectory == "" || !filepath.IsAbs(options.config.NetworkFile) {
+				return cli.NewUsageError("--data-dir and --network are required")
+			}
+			report, err := options.initializeNode(command.Context())
+			if err != nil {
+				return err
+			}
+			if isJSON {
+				return cli.WriteJSON(command.OutOrStdout(), report)
+			}
+			return report.writeText(command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "Data directory.")
+	flags.BoolVar(&options.isCoveringThinColumns, "cover-thin-columns", false, "Download the directory and choose an identity that covers the thinnest columns.")
+	flags.BoolVar(&isJSON, "json", false, "Print JSON.")
+	node.AddFlags(flags)
+	flags.Lookup("network-file").Usage += " Also --network."
+	flags.SetNormalizeFunc(func(_ *pflag.FlagSet, name string) pflag.NormalizedName {
+		if name == "network" {
+			name = "network-file"
+		}
+		return pflag.NormalizedName(name)
+	})
+	return command
+}
+
+func (o *initOptions) initializeNode(ctx context.Context) (*initReport, error) {
+	file, err := network.Load(o.config.NetworkFile)
+	if err != nil {
+		return nil, err
+	}
+	codec, err := schemes.New(file.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	groupCount := max(o.config.GroupCount, custody.MinGroupCount)
+	if o.config.PublisherKeyFile != "" {
+		if _, err := file.ReadPublisherKey(o.config.PublisherKeyFile); err != nil {
+			return nil, err
+		}
+		groupCount = round.ColumnCount
+	}
+	key, err := o.prepareIdentity(ctx, file, groupCount)
+	if err != nil {
+		return nil, err
+	}
+	if err := node.WriteConfig(o.dataDirectory, o.config); err != nil {
+		return nil, err
+	}
+	report := &initReport{
+		NodeID: identity.GetNodeID(key), PublicKey: round.Hash(identity.GetPublicKey(key)), DataDirectory: o.dataDirectory,
+		Columns:   custody.GetColumns(identity.GetNodeID(key), groupCount).List(),
+		DiskBytes: custody.GetStorageBytes(groupCount, file.RetentionRounds, float64(file.MaxRows), codec.Scheme.ProofBytes()),
+	}
+	report.FreeBytes, err = vfs.OS.GetFreeBytes(o.dataDirectory)
+	return report, err
+}
+
+// prepareIdentity returns a restored key, or else creates one.
+func (o *initOptions) prepareIdentity(ctx context.Context, file *network.File, groupCount int) (ed25519.PrivateKey, error) {
+	key, err := identity.Load(o.dataDirectory, file.NetworkID)
+	if err == nil {
+		if _, err := os.Stat(filepath.Join(o.dataDirectory, node.ConfigFileName)); err == nil {
+			return nil, fmt.Errorf("%s is already the data directory of node %s (public key %s); edit its %s to change settings",
+				o.dataDirectory, identity.GetNodeID(key), round.Hash(identity.GetPublicKey(key)), node.ConfigFileName)
+		}
+	}
+	if !errors.Is(err, fs.ErrNotExist) {
+		return key, err
+	}
+	var seed provision.Seed
+	rand.Read(seed[:])
+	key = ed25519.NewKeyFromSeed(seed[:])
+	if o.isCoveringThinColumns {
+		coverage, err := downloadCoverage(ctx, file)
+		if err != nil {
+			return nil, fmt.Errorf("--cover-thin-columns: %w", err)
+		}
+		key = provision.ChooseKey(seed, coverage, groupCount)
+	}
+	return key, identity.Create(o.dataDirectory, file.NetworkID, key)
+}
+
+// downloadCoverage counts the custodians of each column, also those that are
+// registered but have not started yet.
+func downloadCoverage(ctx context.Context, file *network.File) (coverage custody.Coverage, err error) {
+	isDownloaded := false
+	err = remote.VisitBootstrapNodes(ctx, file, func(ctx context.Context, connection remote.Connection) error {
+		if isDownloaded {
+			return nil
+		}
+		registry, directory, err := remote.DownloadDirectory(ctx, connection, file)
+		for _, member := range registry.ListMembers() {
+			if record := directory.GetRecord(member.NodeID); record != nil {
+				coverage.Add(record.Columns, 1)
+			} else {
+				coverage.Add(custody.GetColumns(member.NodeID, custody.GetStakeGroupCount(member.Stake, file.StakePerGroup)), 1)
+			}
+		}
+		isDownloaded = err == nil
+		return err
+	})
+	return coverage, err
+}
+
+func (r *initReport) writeText(output io.Writer) error {
+	columns, shortage := joinColumns(r.Columns), ""
+	if len(r.Columns) == round.ColumnCount {
+		columns = "all"
+	}
+	if r.DiskBytes > r.FreeBytes {
+		shortage = ", which is not enough"
+	}
+	_, err := fmt.Fprintf(output, `Node ID:      %s
+Public key:   %s
+Columns:      %s
+Disk needed:  %s if every round is full (%s free%s)
+
+Back up %s. Have the cooperative register the node ID, then run:
+  colonnade node --data-dir %s
+`, r.NodeID, r.PublicKey, columns, units.FormatBytes(r.DiskBytes), units.FormatBytes(r.FreeBytes), shortage,
+		filepath.Join(r.DataDirectory, identity.KeyFileName), r.DataDirectory)
+	return err
+}

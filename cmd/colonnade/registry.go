@@ -1,0 +1,213 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/registrar"
+)
+
+// registryFlags are the flags of all registry commands.
+type registryFlags struct {
+	networkPath, keyPath string
+	isOffline, isJSON    bool
+}
+
+func newRegistryCommand() *cobra.Command {
+	var flags registryFlags
+	command := &cobra.Command{
+		Use:   "registry",
+		Short: "Maintain the signed member registry",
+		Long: `Maintain registry.bin beside the network file. A change starts from the newest
+version on disk or in the network, is signed as the next version, and is sent to
+the bootstrap nodes, from which it spreads.`,
+	}
+	command.PersistentFlags().StringVar(&flags.networkPath, "network", "", "Path of the network file.")
+	command.PersistentFlags().StringVar(&flags.keyPath, "key-file", "", "Path of the registry key. Default: registry.key beside the network file.")
+	command.PersistentFlags().BoolVar(&flags.isOffline, "offline", false, "Use only the local registry file and contact no node.")
+	command.PersistentFlags().BoolVar(&flags.isJSON, "json", false, "Print JSON.")
+	command.AddCommand(flags.newAddCommand(), flags.newRemoveCommand(), flags.newImportCommand(), flags.newListCommand(), flags.newSendCommand())
+	return command
+}
+
+func (f *registryFlags) openRegistrar(command *cobra.Command) (*registrar.Registrar, error) {
+	file, err := loadNetworkFile(f.networkPath)
+	return &registrar.Registrar{Network: file, KeyPath: f.keyPath, IsOffline: f.isOffline, Progress: command.ErrOrStderr()}, err
+}
+
+func (f *registryFlags) editRegistry(command *cobra.Command, editStakes func(registrar.Stakes) error) error {
+	opened, err := f.openRegistrar(command)
+	if err != nil {
+		return err
+	}
+	change, err := opened.EditRegistry(command.Context(), editStakes)
+	if err != nil {
+		return err
+	}
+	if f.isJSON {
+		return cli.WriteJSON(command.OutOrStdout(), change)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Registry version %d, member count %d: %d added, %d changed, %d removed.\n",
+		change.Version, change.MemberCount, change.AddedCount, change.ChangedCount, change.RemovedCount)
+	return err
+}
+
+func parseNodeIDs(arguments []string) ([]identity.NodeID, error) {
+	ids := make([]identity.NodeID, len(arguments))
+	for index, argument := range arguments {
+		if err := ids[index].UnmarshalText([]byte(argument)); err != nil {
+			return nil, cli.NewUsageError("node ID %w", err)
+		}
+	}
+	return ids, nil
+}
+
+func (f *registryFlags) newAddCommand() *cobra.Command {
+	var stake uint64
+	command := &cobra.Command{
+		Use:   "add NODE_ID... --network PATH [--stake N]",
+		Short: "Add members, or change their stake",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ids, err := parseNodeIDs(arguments)
+			if err != nil {
+				return err
+			}
+			return f.editRegistry(command, func(stakes registrar.Stakes) error {
+				for _, id := range ids {
+					if _, isMember := stakes[id]; !isMember || command.Flags().Changed("stake") {
+						stakes[id] = stake
+					}
+				}
+				return nil
+			})
+		},
+	}
+	command.Flags().Uint64Var(&stake, "stake", 0, "Stake of each node. Without it, a new member has stake 0 and an existing one keeps its stake.")
+	return command
+}
+
+func (f *registryFlags) newRemoveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "remove NODE_ID... --network PATH",
+		Short: "Remove members",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ids, err := parseNodeIDs(arguments)
+			if err != nil {
+				return err
+			}
+			return f.editRegistry(command, func(stakes registrar.Stakes) error {
+				for _, id := range ids {
+					if _, isMember := stakes[id]; !isMember {
+						return fmt.Errorf("node %s is not in the registry", id)
+					}
+					delete(stakes, id)
+				}
+				return nil
+			})
+		},
+	}
+}
+
+func (f *registryFlags) newImportCommand() *cobra.Command {
+	var isReplacing bool
+	command := &cobra.Command{
+		Use:   "import FILE --network PATH",
+		Short: "Add or update members from a CSV file with the columns node_id and stake",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			members, err := readMembersFile(arguments[0], command.InOrStdin())
+			if err != nil {
+				return err
+			}
+			return f.editRegistry(command, func(stakes registrar.Stakes) error {
+				if isReplacing {
+					clear(stakes)
+				}
+				maps.Copy(stakes, registrar.NewStakes(members))
+				return nil
+			})
+		},
+	}
+	command.Flags().BoolVar(&isReplacing, "replace", false, "Also remove the members that the file does not list.")
+	return command
+}
+
+func readMembersFile(path string, input io.Reader) ([]membership.Member, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		input = file
+	}
+	members, err := membership.ParseMembersCSV(input)
+	if err != nil {
+		return nil, fmt.Errorf("nothing was imported from %s:\n%w", path, err)
+	}
+	return members, nil
+}
+
+func (f *registryFlags) newListCommand() *cobra.Command {
+	type entry struct {
+		membership.Member
+		GroupCount int `json:"group_count"`
+	}
+	return &cobra.Command{
+		Use:   "list --network PATH",
+		Short: "List the members, their stake and the custody count that it requires",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			opened, err := f.openRegistrar(command)
+			if err != nil {
+				return err
+			}
+			registry, err := opened.LoadRegistry(command.Context())
+			if err != nil {
+				return err
+			}
+			entries := []entry{}
+			for _, member := range registry.ListMembers() {
+				entries = append(entries, entry{member, custody.GetStakeGroupCount(member.Stake, opened.Network.StakePerGroup)})
+			}
+			if f.isJSON {
+				return cli.WriteJSON(command.OutOrStdout(), map[string]any{"version": registry.GetHead().Version, "members": entries})
+			}
+			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+			fmt.Fprintf(table, "Registry version %d, member count %d.\nNODE ID\tSTAKE\tGROUPS\n", registry.GetHead().Version, len(entries))
+			for _, entry := range entries {
+				fmt.Fprintf(table, "%s\t%d\t%d\n", entry.NodeID, entry.Stake, entry.GroupCount)
+			}
+			return table.Flush()
+		},
+	}
+}
+
+func (f *registryFlags) newSendCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "send --network PATH",
+		Short: "Send the local registry file to the network; needs no key",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if f.isOffline {
+				return cli.NewUsageError("--offline cannot be used with send")
+			}
+			opened, err := f.openRegistrar(command)
+			if err != nil {
+				return err
+			}
+			return opened.SendRegistry(command.Context())
+		},
+	}
+}

@@ -1,0 +1,162 @@
+package membership
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode"
+
+	textunicode "golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+)
+
+const (
+	maxCSVBytes       = 64 << 20
+	maxReportedErrors = 20
+)
+
+// ParseMembersCSV reads members from a spreadsheet's CSV export. The header is
+// the first row with a node ID column and a stake column; rows above it, empty
+// rows and other columns are ignored. The delimiter is a comma, semicolon or tab.
+// Errors name the row as the spreadsheet numbers it.
+func ParseMembersCSV(input io.Reader) ([]Member, error) {
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), maxCSVBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(text) > maxCSVBytes {
+		return nil, fmt.Errorf("the file exceeds %d bytes", maxCSVBytes)
+	}
+	normalized := strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text))
+	for _, delimiter := range ",;\t" {
+		rows := readRows(normalized, delimiter)
+		for index, row := range rows {
+			idColumns, stakeColumns := findColumns(row.cells, "nodeid"), findColumns(row.cells, "stake")
+			if len(idColumns) == 0 || len(stakeColumns) == 0 {
+				continue
+			}
+			if len(idColumns)+len(stakeColumns) > 2 {
+				return nil, fmt.Errorf("row %d: the header has several node_id or stake columns", row.number)
+			}
+			layout := csvLayout{delimiter: delimiter, idColumn: idColumns[0], stakeColumn: stakeColumns[0], columnCount: len(row.cells)}
+			return layout.parseMembers(rows[index+1:])
+		}
+	}
+	return nil, errors.New("no row has the column names node_id and stake; save the sheet as CSV with that header")
+}
+
+type csvRow struct {
+	number int
+	cells  []string
+	err    error
+}
+
+// readRows returns the rows that are not empty.
+func readRows(text string, delimiter rune) (rows []csvRow) {
+	reader := csv.NewReader(strings.NewReader(text))
+	reader.Comma, reader.FieldsPerRecord, reader.TrimLeadingSpace = delimiter, -1, delimiter != '\t'
+	embeddedLineCount := 0 // Line breaks inside cells do not start a row.
+	for {
+		cells, err := reader.Read()
+		if parseError, ok := errors.AsType[*csv.ParseError](err); ok {
+			rows = append(rows, csvRow{number: parseError.StartLine - embeddedLineCount, err: parseError.Err})
+			continue
+		} else if err != nil {
+			return rows
+		}
+		line, _ := reader.FieldPos(0)
+		row := csvRow{number: line - embeddedLineCount, cells: cells}
+		for index, cell := range cells {
+			embeddedLineCount += strings.Count(cell, "\n")
+			cells[index] = strings.TrimSpace(cell)
+		}
+		if strings.Join(cells, "") != "" {
+			rows = append(rows, row)
+		}
+	}
+}
+
+// findColumns returns the indexes of the cells whose letters spell name.
+func findColumns(cells []string, name string) (indexes []int) {
+	for index, cell := range cells {
+		letters := strings.FieldsFunc(cell, func(character rune) bool { return !unicode.IsLetter(character) })
+		if strings.EqualFold(strings.Join(letters, ""), name) {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+type csvLayout struct {
+	delimiter                          rune
+	idColumn, stakeColumn, columnCount int
+}
+
+func (l csvLayout) parseMembers(rows []csvRow) ([]Member, error) {
+	var members []Member
+	var errs []error
+	rowNumbers := map[identity.NodeID]int{}
+	for _, row := range rows {
+		member, err := l.parseMember(row)
+		if first, isRepeated := rowNumbers[member.NodeID]; err == nil && isRepeated {
+			err = fmt.Errorf("node %s is already in row %d", member.NodeID, first)
+		}
+		if err != nil {
+			errs = append(errs, fmt.Errorf("row %d: %w", row.number, err))
+			continue
+		}
+		members, rowNumbers[member.NodeID] = append(members, member), row.number
+	}
+	switch {
+	case len(errs) > maxReportedErrors:
+		return nil, errors.Join(append(errs[:maxReportedErrors], fmt.Errorf("and %d more rows", len(errs)-maxReportedErrors))...)
+	case len(errs) > 0:
+		return nil, errors.Join(errs...)
+	case len(members) == 0:
+		return nil, errors.New("no member follows the header")
+	}
+	return members, nil
+}
+
+func (l csvLayout) parseMember(row csvRow) (member Member, err error) {
+	if row.err != nil {
+		return member, row.err
+	}
+	if len(row.cells) > l.columnCount && strings.Join(row.cells[l.columnCount:], "") != "" {
+		return member, fmt.Errorf("%d cells exceed the header's %d; quote a value that contains %q", len(row.cells), l.columnCount, l.delimiter)
+	}
+	cells := slices.Concat(row.cells, make([]string, max(0, l.columnCount-len(row.cells))))
+	if err := member.NodeID.UnmarshalText([]byte(cells[l.idColumn])); err != nil {
+		return member, fmt.Errorf("node_id %w", err)
+	}
+	member.Stake, err = parseStake(cells[l.stakeColumn], l.delimiter)
+	return member, err
+}
+
+// stakePattern matches a whole number, with optional digit groups and zero decimals.
+var stakePattern = regexp.MustCompile(`^\+?(\d+|[1-9]\d{0,2}(?:[,.'’\p{Zs}]\d{3})+)(?:[.,](?:0{1,2}|0{4,}))?$`)
+
+// ambiguousStakePattern matches what is a thousands separator in some locales
+// and a decimal mark in others.
+var ambiguousStakePattern = regexp.MustCompile(`^\+?\d+[.,]\d{3}$`)
+
+func parseStake(text string, delimiter rune) (uint64, error) {
+	// Locales with a decimal comma do not delimit by comma.
+	if ambiguousStakePattern.MatchString(text) && (delimiter != ',' || !strings.Contains(text, ",")) {
+		return 0, fmt.Errorf("stake %q may have a thousands separator or a decimal mark; write it with digits only", text)
+	}
+	if match := stakePattern.FindStringSubmatch(text); match != nil {
+		digits := strings.FieldsFunc(match[1], func(character rune) bool { return character < '0' || character > '9' })
+		if stake, err := strconv.ParseUint(strings.Join(digits, ""), 10, 63); err == nil {
+			return stake, nil
+		}
+	}
+	return 0, fmt.Errorf("stake %.40q is not a whole number from 0 to %d, written with all its digits", text, uint64(MaxStake))
+}
