@@ -24,7 +24,7 @@ func newCustodyCommand() *cobra.Command {
 			// The ID is an integer here, so leading zeros may be omitted.
 			var id identity.NodeID
 			digits := strings.TrimPrefix(strings.ToLower(nodeID), "0x")
-			if digits == "" || id.UnmarshalText(fmt.Appendf(nil, "%064s", digits)) != nil {
+			if digits == "" || id.UnmarshalText([]byte(strings.Repeat("0", max(0, 2*len(id)-len(digits)))+digits)) != nil {
 				return cli.NewUsageError("--node-id is %.80q, expected 0x followed by up to 64 hex digits", nodeID)
 			}
 			if groupCount < 0 || groupCount > round.ColumnCount {

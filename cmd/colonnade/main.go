@@ -19,5 +19,6 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newDevnetCommand(), newNodeCommand(), newStatusCommand())
 	root.AddCommand(newPublishCommand(), newFetchCommand(), newSampleCommand())
+	root.AddCommand(newNetworkCommand(), newRegistryCommand(), newInitCommand(), newCustodyCommand())
 	return root
 }

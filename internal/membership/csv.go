@@ -141,7 +141,7 @@ func (l csvLayout) parseMember(row csvRow) (member Member, err error) {
 }
 
 // stakePattern matches a whole number, with optional digit groups and zero decimals.
-var stakePattern = regexp.MustCompile(`^\+?(\d+|[1-9]\d{0,2}(?:[,.'’\p{Zs}]\d{3})+)(?:[.,](?:0{1,2}|0{4,}))?$`)
+var stakePattern = regexp.MustCompile(`^\+?(\d+|[1-9]\d{0,2}(?:(?:,\d{3})+|(?:\.\d{3})+|(?:['’\p{Zs}]\d{3})+))(?:[.,](?:0{1,2}|0{4,}))?$`)
 
 // ambiguousStakePattern matches what is a thousands separator in some locales
 // and a decimal mark in others.

@@ -16,6 +16,8 @@ import (
 const (
 	// spareCandidateCount is the number of keys generated beyond the node count.
 	spareCandidateCount = 8192
+	// joinCandidateCount is the number of keys that ChooseKey compares.
+	joinCandidateCount = 1024
 	// comparisonBudget bounds the candidates compared in one pass over all nodes.
 	comparisonBudget = 8 << 20
 	// refinementPassCount is how often each choice is revised given all the others.
@@ -64,10 +66,10 @@ func listColumns(keys []ed25519.PrivateKey, groupCount int) []round.ColumnSet {
 	return columns
 }
 
-// ChooseKey returns the key, of several thousand derived from seed, whose
+// ChooseKey returns the key, of about a thousand derived from seed, whose
 // groupCount columns best cover the thinnest columns of coverage.
 func ChooseKey(seed Seed, coverage custody.Coverage, groupCount int) ed25519.PrivateKey {
-	keys := generateKeys(seed, spareCandidateCount)
+	keys := generateKeys(seed, joinCandidateCount)
 	return keys[coverage.SelectCandidate(listColumns(keys, groupCount))]
 }
 

@@ -2,6 +2,7 @@ package discovery_test
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -315,6 +316,14 @@ func (n *testNode) performAction(action core.Action) {
 	}
 }
 
+// encodeMessage returns a frame without its length.
+func encodeMessage(t testing.TB, message wire.Message) []byte {
+	frame, err := wire.AppendFrame(nil, message)
+	require.NoError(t, err)
+	_, lengthBytes := binary.Uvarint(frame)
+	return frame[lengthBytes:]
+}
+
 func (n *testNode) sendMessage(receiver *testNode, message wire.Message) {
 	c := n.cluster
 	if c.filterMessage != nil {
@@ -323,14 +332,11 @@ func (n *testNode) sendMessage(receiver *testNode, message wire.Message) {
 	if message == nil || !slices.Contains(n.peers, receiver) {
 		return
 	}
-	frame, err := wire.AppendFrame(nil, message)
-	require.NoError(c.t, err)
-	typeIndex := 1 + slices.IndexFunc(frame, func(value byte) bool { return value < 0x80 })
-	decoded, err := wire.Decode(frame[typeIndex:])
+	decoded, err := wire.Decode(encodeMessage(c.t, message))
 	require.NoError(c.t, err)
 	receiver.scheduleWhileUp(oneWayDelay, func() {
 		if slices.Contains(receiver.peers, n) {
-			receiver.receivedBytes += len(frame)
+			receiver.receivedBytes += wire.GetFrameBytes(decoded)
 			if page, isPage := decoded.(*wire.RecordsPage); isPage {
 				receiver.recordsReceived += len(page.Records)
 			}

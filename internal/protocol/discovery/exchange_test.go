@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -271,4 +272,46 @@ func BenchmarkColdStart(b *testing.B) {
 			}
 		})
 	}
+}
+
+// FuzzHandleMessage sends any frame from a member to a node that is waiting for
+// that member's answer. The directory must keep only authentic records.
+func FuzzHandleMessage(f *testing.F) {
+	c := startCluster(f, 3, 1)
+	receiver, sender := c.nodes[0], c.nodes[1]
+	record := receiver.context.Directory.GetRecord(sender.config.NodeID).Encode()
+	for _, message := range []wire.Message{
+		&wire.DirectorySummary{RegistryHead: c.Registry.GetHead().Encode(), Digest: 1, IsFirst: true, SenderRecord: record, ReceiverRecord: record},
+		&wire.RegistryRequest{BaseHead: c.Registry.GetHead().Encode()},
+		&wire.RegistryPage{Data: c.Registry.EncodeUpdate(nil), IsLast: true},
+		&wire.RecordsRequest{Buckets: []byte{1, 1, 2}, KnownFingerprints: []uint64{3}},
+		&wire.RecordsPage{Records: [][]byte{record}, IsLast: true, RemainingBuckets: []byte{1}},
+	} {
+		f.Add(encodeMessage(f, message))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		message, err := wire.Decode(frame)
+		if err != nil {
+			return
+		}
+		c.t = t
+		c.filterMessage = func(from *testNode, sent wire.Message) wire.Message {
+			page, isPage := message.(*wire.RecordsPage)
+			if answer, ok := sent.(*wire.RecordsPage); ok && isPage && from == sender {
+				page.RequestId = answer.RequestId
+				return page
+			}
+			return sent
+		}
+		receiver.stop()
+		receiver.store = storetest.NewMemory()
+		receiver.storeRegistry(c.Registry)
+		startNodes(receiver)
+		receiver.connect(sender)
+		receiver.step(core.MessageReceived{Peer: sender.config.NodeID, Message: message})
+		c.runFor(2 * time.Second)
+		for _, record := range receiver.context.Directory.ListRecords() {
+			require.NoError(t, record.Verify(c.File.Parameters))
+		}
+	})
 }
