@@ -31,7 +31,9 @@ Settings come from config.toml in the data directory. An environment variable
 			if err := config.ApplyOverrides(command.Flags(), os.LookupEnv); err != nil {
 				return cli.NewUsageError("%w", err)
 			}
-			running, err := daemon.Open(node.Options{DataDirectory: dataDirectory, Config: config, Logger: daemon.NewLogger(command.ErrOrStderr(), config)})
+			logger, flushLog := daemon.StartQueuedLogger(command.ErrOrStderr(), config)
+			defer flushLog()
+			running, err := daemon.Open(node.Options{DataDirectory: dataDirectory, Config: config, Logger: logger})
 			if err != nil {
 				return err
 			}

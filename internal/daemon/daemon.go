@@ -4,8 +4,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"io"
-	"log/slog"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -59,15 +57,4 @@ func (d *Daemon) TuneRuntime() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(100)
 	}
-}
-
-// NewLogger returns the logger that a valid config selects.
-func NewLogger(output io.Writer, config node.Config) *slog.Logger {
-	var level slog.Level
-	_ = level.UnmarshalText([]byte(config.LogLevel)) // Config.Validate has checked it.
-	options := &slog.HandlerOptions{Level: level}
-	if config.LogFormat == "json" {
-		return slog.New(slog.NewJSONHandler(output, options))
-	}
-	return slog.New(slog.NewTextHandler(output, options))
 }

@@ -120,13 +120,9 @@ func (n *Node) loadPublisherKey() error {
 	if n.Config.PublisherKeyFile == "" {
 		return nil
 	}
-	path := ResolvePath(n.DataDirectory, n.Config.PublisherKeyFile)
-	key, err := identity.ReadKeyFile(path)
+	key, err := n.Network.ReadPublisherKey(ResolvePath(n.DataDirectory, n.Config.PublisherKeyFile))
 	if err != nil {
 		return fmt.Errorf("publisher_key_file: %w", err)
-	}
-	if !n.Network.PublisherKey.Equal(key.Public()) {
-		return fmt.Errorf("publisher_key_file %s is not the publisher key of network %s", path, n.Network.NetworkID)
 	}
 	n.config.IsPublisher, n.config.PublisherPrivateKey = true, key
 	return nil

@@ -20,7 +20,7 @@ func TestFailedOpenReleasesTheDataDirectory(t *testing.T) {
 	options := network.GetOptions(1)
 	options.Config.PublisherKeyFile = identity.KeyFileName
 	_, err := node.Open(options)
-	require.ErrorContains(t, err, "is not the publisher key")
+	require.ErrorContains(t, err, "publisher_key_file: ")
 
 	network.StartNode(network.GetOptions(1))
 	_, err = node.Open(network.GetOptions(1))
