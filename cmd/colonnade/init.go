@@ -112,7 +112,7 @@ func (o *initOptions) initializeNode(ctx context.Context) (*initReport, error) {
 	report := &initReport{
 		NodeID: identity.GetNodeID(key), PublicKey: round.Hash(identity.GetPublicKey(key)), DataDirectory: o.dataDirectory,
 		Columns:   custody.GetColumns(identity.GetNodeID(key), groupCount).List(),
-		DiskBytes: custody.GetStorageBytes(groupCount, file.RetentionRounds, float64(file.MaxRows), codec.Scheme.ProofBytes()),
+		DiskBytes: custody.GetStorageBytes(groupCount, file.RetentionRounds, float64(file.MaxRows), codec.ProofBytes()),
 	}
 	report.FreeBytes, err = vfs.OS.GetFreeBytes(o.dataDirectory)
 	return report, err

@@ -158,5 +158,5 @@ func parseStake(text string, delimiter rune) (uint64, error) {
 			return stake, nil
 		}
 	}
-	return 0, fmt.Errorf("stake %.40q is not a whole number from 0 to %d, written with all its digits", text, uint64(MaxStake))
+	return 0, fmt.Errorf("stake %.40q is not a whole number from 0 to %d, without an exponent or unit", text, uint64(MaxStake))
 }
