@@ -180,7 +180,8 @@ func TestManyUnobtainableRoundsDoNotBlockOlderOnes(t *testing.T) {
 	}
 	joiner := network.StartMember(8)
 	require.True(t, network.RunUntil(2*time.Minute, func() bool { return archivetest.ListStoredColumns(joiner, network.Headers[0].ID).Len() == 8 }))
-	network.Run(time.Second)
+	// The newest rounds are not counted until the confirmation component hands them over.
+	network.Run(archivetest.Interval + time.Second)
 	status := joiner.Machine.Backfill.GetStatus()
 	require.Equal(t, 700*8, status.MissingColumnCount)
 	require.Less(t, status.FailingRoundCount, 300)
@@ -229,5 +230,29 @@ func TestBackfillCompletesAmongHostileAndDeadSources(t *testing.T) {
 	}
 	for _, honest := range network.Members[18:] {
 		require.False(t, joiner.Machine.Peers.IsBanned(honest.ID))
+	}
+}
+
+// TestBackfillUsesTheSpareDownlink asserts on virtual time, which does not depend
+// on the host.
+func TestBackfillUsesTheSpareDownlink(t *testing.T) {
+	network := archivetest.NewNetwork(t, 48, 2)
+	network.PreloadAll(400, 48)
+	network.Run(5 * time.Second)
+	network.RunRounds(1, 48)
+	member := network.Members[0]
+	member.Inject(discovery.CustodyOffered{GroupCount: 16})
+	network.RunRounds(1, 48)
+	before := member.Machine.Backfill.GetStatus().CompletedBytes
+	network.RunRounds(3, 48)
+
+	const payloadBytesPerSecond, liveBytes = 25e6 / 8 / 1.08, 24 * 48 * cellBytes
+	share := float64(member.Machine.Backfill.GetStatus().CompletedBytes-before) / 3 / (payloadBytesPerSecond*archivetest.Interval.Seconds() - liveBytes)
+	t.Logf("backfill took %.1f%% of the spare downlink", 100*share)
+	require.Greater(t, share, 0.85)
+	for _, header := range network.Headers[401:] {
+		verdict, err := member.Store.ReadVerdict(header.ID)
+		require.NoError(t, err)
+		t.Logf("round %d was accepted after %v", header.Number, verdict.AcceptedAt.Sub(header.ReleasedAt))
 	}
 }
