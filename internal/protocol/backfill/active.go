@@ -14,9 +14,6 @@ const (
 	// came for an eighth, but never sooner than these.
 	minOverdueTime = 1500 * time.Millisecond
 	minStallTime   = 750 * time.Millisecond
-	// handOverDelay lets the confirmation component's last commit finish before
-	// the store is compared.
-	handOverDelay = 200 * time.Millisecond
 )
 
 // activeRound is a round that the confirmation component is in charge of.
@@ -73,14 +70,12 @@ func (b *Backfiller) releaseActiveRound(header *round.Header) {
 		return
 	}
 	active.timer.Stop()
-	active.timer = b.context.After(handOverDelay, func() {
-		b.active = slices.DeleteFunc(b.active, func(other *activeRound) bool { return other == active })
-		b.requestVerdict(header.Number)
-		b.surveyRounds(header.Number, header.Number)
-		if assisting := b.findTask(header.ID); assisting != nil {
-			b.advanceTask(assisting)
-		}
-	})
+	b.active = slices.DeleteFunc(b.active, func(other *activeRound) bool { return other == active })
+	b.requestVerdict(header.Number)
+	b.surveyRounds(header.Number, header.Number)
+	if assisting := b.findTask(header.ID); assisting != nil {
+		b.advanceTask(assisting)
+	}
 }
 
 // offerColumns passes whole columns of an active round to the confirmation

@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -255,4 +256,24 @@ func TestBackfillUsesTheSpareDownlink(t *testing.T) {
 		require.NoError(t, err)
 		t.Logf("round %d was accepted after %v", header.Number, verdict.AcceptedAt.Sub(header.ReleasedAt))
 	}
+}
+
+func TestCoverMembersStandInForDeadCustodians(t *testing.T) {
+	network := archivetest.NewNetwork(t, 64, 0)
+	network.PreloadAll(1, 2)
+	built := network.AppendRound(2)
+	network.PreloadAll(10, 2)
+	network.Run(time.Millisecond)
+	member := network.Members[0]
+	column := custody.GetColumns(member.ID, 1).List()[0]
+	for _, node := range network.Nodes {
+		node.Kill()
+		if node == member || !node.Record.Columns.Has(column) {
+			node.Start()
+		}
+		if dissemination.IsCoverMember(network.Directory, node.Record, column) {
+			require.NoError(t, node.Store.Commit(built.GetBatch(round.NewColumnSet(column))))
+		}
+	}
+	require.True(t, network.RunUntil(2*archivetest.Interval, func() bool { return archivetest.ListStoredColumns(member, built.Header.ID).Has(column) }))
 }

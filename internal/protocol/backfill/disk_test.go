@@ -1,4 +1,5 @@
 package backfill_test
+
 import (
 	"fmt"
 	"net/http"

@@ -73,6 +73,8 @@ type transfer struct {
 	chunks    []round.Chunk
 	nextRow   int
 
+	// coverDirectory is set once the search includes the column's cover members.
+	coverDirectory         *membership.Directory
 	tried                  []identity.NodeID
 	memberCount, fullCount int
 	isDialing              bool

@@ -7,12 +7,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
 	// A column is tried at this many members and full-custody nodes, and then at
-	// the publisher.
+	// the publisher. Cover members take the tries of unreachable custodians.
 	maxMemberTries = 4
 	maxFullTries   = 2
 	// maxSourceRequests stays below the limit at which a source throttles.
@@ -100,8 +101,16 @@ func (t *transfer) mayTry(record *membership.Record) bool {
 	if record.IsFullCustody() {
 		return t.fullCount < maxFullTries
 	}
-	return t.memberCount < maxMemberTries &&
-		(record.Columns.Has(t.column) || len(record.Custody) > 1 && record.GetColumns(t.fetch.Header.Number).Has(t.column))
+	return t.memberCount < maxMemberTries && (record.Columns.Has(t.column) ||
+		len(record.Custody) > 1 && record.GetColumns(t.fetch.Header.Number).Has(t.column) ||
+		t.coverDirectory != nil && dissemination.IsCoverMember(t.coverDirectory, record, t.column))
+}
+
+// isThin reports whether the transfer has tries left because custodians are unreachable.
+func (s *sourceTable) isThin(t *transfer) bool {
+	return slices.ContainsFunc(s.context.Directory.ListCustodians(t.column), func(record *membership.Record) bool {
+		return record.NodeID != s.context.Config.NodeID && t.mayTry(record)
+	})
 }
 
 func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
@@ -123,6 +132,9 @@ func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
 		return nil, sourceBusy
 	case s.mayWaitForDial(t) && s.dialCustodian(t):
 		return nil, s.waitForDial(t)
+	case t.coverDirectory == nil && s.isThin(t):
+		t.coverDirectory, t.isDialing = s.context.Directory, false
+		return s.chooseSource(t)
 	}
 	publisher := s.context.Directory.GetPublisher()
 	if publisher == nil || !t.fetch.mayDialPublisher && s.context.Peers.Get(publisher.NodeID) == nil {
@@ -208,11 +220,16 @@ func (s *sourceTable) dialCustodian(t *transfer) bool {
 		return true
 	}
 	isAnyDialing := false
-	for _, records := range [][]*membership.Record{s.context.Directory.ListCustodians(t.column), s.context.Directory.ListFullCustody(), s.listReduced()} {
+	lists := [][]*membership.Record{s.context.Directory.ListCustodians(t.column), s.context.Directory.ListFullCustody(), s.listReduced()}
+	if t.coverDirectory != nil {
+		// mayTry selects the cover members among these. The custodians had their turn.
+		lists = [][]*membership.Record{t.coverDirectory.ListRecords()}
+	}
+	for _, records := range lists {
 		offset := s.context.Random.IntN(max(1, len(records)))
 		for index := range records {
 			record := records[(offset+index)%len(records)]
-			if !t.mayTry(record) || peers.Get(record.NodeID) != nil || !peers.IsReachable(record.NodeID) {
+			if !t.mayTry(record) || t.coverDirectory != nil && record.Columns.Has(t.column) || peers.Get(record.NodeID) != nil || !peers.IsReachable(record.NodeID) {
 				continue
 			}
 			if !peers.IsDialing(record.NodeID) {
