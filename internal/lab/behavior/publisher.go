@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -49,6 +50,7 @@ type publisher struct {
 	*protocol.Machine
 	rounds       map[round.Number]*restrictedRound
 	onDisclosure func(number round.Number, column int)
+	pushes *upload.Scheduler
 	actions      []core.Action
 	// dropped has a peer for each dropped chunk that the machine still awaits ChunkSent for.
 	dropped []identity.NodeID
@@ -62,6 +64,8 @@ func WrapPublisher(machine *protocol.Machine, restrictions []Restriction, onDisc
 		return machine
 	}
 	p := &publisher{Machine: machine, rounds: map[round.Number]*restrictedRound{}, onDisclosure: onDisclosure}
+	p.pushes = upload.NewScheduler(machine.Context)
+	machine.AddComponents(p.pushes, p)
 	for _, restriction := range restrictions {
 		p.rounds[restriction.Number] = &restrictedRound{Restriction: restriction}
 	}
@@ -71,18 +75,7 @@ func WrapPublisher(machine *protocol.Machine, restrictions []Restriction, onDisc
 func (p *publisher) Step(clock core.Clock, event core.Event) []core.Action {
 	clear(p.actions)
 	p.actions = p.actions[:0]
-	released, isRelease := event.(core.RoundReleased)
-	var state *restrictedRound
-	if isRelease {
-		state = p.rounds[released.Header.Number]
-	}
-	if state != nil {
-		state.isReleased, state.releasedAt = true, clock.Now
-	}
 	p.filterActions(p.Machine.Step(clock, event))
-	if state != nil {
-		p.pushToRecipients(state, released)
-	}
 	for len(p.dropped) > 0 {
 		peer := p.dropped[0]
 		p.dropped = p.dropped[1:]
@@ -91,14 +84,19 @@ func (p *publisher) Step(clock core.Clock, event core.Event) []core.Action {
 	return p.actions
 }
 
-// pushToRecipients sends the released columns to each recipient, stripe by stripe.
-func (p *publisher) pushToRecipients(state *restrictedRound, released core.RoundReleased) {
-	rowCount := released.Header.RowCount()
+// HandleEvent implements core.Component. At a release it queues the released
+// columns for each recipient, stripe by stripe.
+func (p *publisher) HandleEvent(event core.Event) {
+	released, isRelease := event.(core.RoundReleased)
+	if !isRelease || p.rounds[released.Header.Number] == nil {
+		return
+	}
+	state, rowCount := p.rounds[released.Header.Number], released.Header.RowCount()
+	state.isReleased, state.releasedAt = true, p.Now
 	for _, peer := range state.RecipientIDs {
 		for stripe := range p.Config.CountStripes(rowCount) {
 			for column := range state.Columns.All() {
-				p.discloseColumn(state, column)
-				p.actions = append(p.actions, core.SendChunk{Peer: peer, Chunk: released.Columns[column].Slice(p.Config.GetStripeRows(stripe, rowCount))})
+				p.pushes.Enqueue(&upload.Item{Peer: peer, Chunk: released.Columns[column].Slice(p.Config.GetStripeRows(stripe, rowCount))})
 			}
 		}
 	}
@@ -139,15 +137,9 @@ func (p *publisher) admitColumn(number round.Number, column int, peer identity.N
 		(state.disclosed.Has(column) || state.disclosed.Len() < state.ColumnLimit) &&
 		(len(state.RecipientIDs) == 0 || slices.Contains(state.RecipientIDs, peer)) &&
 		(state.Behavior != scenario.ReleaseSelective || age >= pushDuration)
-	if isRevealed || isAllowed {
-		p.discloseColumn(state, column)
+	if (isRevealed || isAllowed) && !state.disclosed.Has(column) {
+		state.disclosed.Add(column)
+		p.onDisclosure(number, column)
 	}
 	return isRevealed || isAllowed
-}
-
-func (p *publisher) discloseColumn(state *restrictedRound, column int) {
-	if !state.disclosed.Has(column) {
-		state.disclosed.Add(column)
-		p.onDisclosure(state.Number, column)
-	}
 }

@@ -21,8 +21,8 @@ type Ban struct {
 	Reason string `json:"reason"`
 }
 
-// Traffic is what one node sent and received from the first release to the end
-// of the run, summed over its restarts.
+// Traffic is what one node sent and received during the live rounds, one round
+// interval each, summed over its restarts.
 type Traffic struct {
 	Node int `json:"node"`
 	// ReceivedBytes and SentBytes count packets on the link, headers included.
@@ -57,17 +57,21 @@ type HostLoad struct {
 // LoadWindow is the averaging time of HostLoad.Peak.
 const LoadWindow = 500 * time.Millisecond
 
-// Host summarizes one host's share of a run. It is the share's last record, so
-// a host without one did not finish.
+// Host summarizes one host's share of a run. A share repeats it every second,
+// so End of the last one is when the host was last known to be up. A merged
+// history has only the last one of each host.
 type Host struct {
 	Index     int `json:"index"`
 	CoreCount int `json:"core_count"`
 	// LaunchedAt is when the first node was started, ReadyAt when the last one
-	// knew all the nodes that were running, and End when the scenario ended.
+	// knew all the nodes that were running, and End when the record was written.
 	LaunchedAt Time `json:"launched_at"`
 	ReadyAt    Time `json:"ready_at"`
 	End        Time `json:"end"`
-	// ClockOffset is this host's clock minus that of host 0, if it was measured.
+	// IsFinished is set if the host ran the scenario to its end.
+	IsFinished bool `json:"is_finished,omitempty"`
+	// ClockOffset is this host's clock minus that of host 0. Merge subtracts it
+	// from the host's times.
 	ClockOffset time.Duration `json:"clock_offset_nanoseconds"`
 }
 

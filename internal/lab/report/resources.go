@@ -132,7 +132,7 @@ func (b *builder) addHosts() {
 	}
 	for _, host := range b.history.Hosts {
 		offset := host.ClockOffset.Seconds()
-		b.Hosts = append(b.Hosts, Host{Index: host.Index, CoreCount: host.CoreCount, CPUPeak: peaks[host.Index], ClockOffsetSeconds: offset})
+		b.Hosts = append(b.Hosts, Host{Index: host.Index, IsFinished: host.IsFinished, CoreCount: host.CoreCount, CPUPeak: peaks[host.Index], ClockOffsetSeconds: offset})
 		b.ColdStartSeconds = max(b.ColdStartSeconds, host.ReadyAt.Sub(launchedAt).Seconds())
 		lowestOffset, highestOffset = min(lowestOffset, offset), max(highestOffset, offset)
 	}
@@ -149,5 +149,7 @@ func (b *builder) addCaveats() {
 	addCaveat(b.Scale > maxScale, "scale %d is above %d", b.Scale, maxScale)
 	custodianCount := b.MemberCount * custody.MinGroupCount / round.ColumnCount
 	addCaveat(custodianCount < minHeadlineCustodians, "%d member custodians per column are fewer than %d", custodianCount, minHeadlineCustodians)
-	addCaveat(b.Mode == history.ModeProcesses && len(b.Hosts) < b.HostCount, "only %d of %d hosts finished", len(b.Hosts), b.HostCount)
+	addCaveat(slices.ContainsFunc(b.history.Hosts, func(host history.Host) bool { return host.ReadyAt == 0 }), "discovery had not finished at the warm-up")
+	finishedCount := len(slices.DeleteFunc(slices.Clone(b.Hosts), func(host Host) bool { return !host.IsFinished }))
+	addCaveat(b.Mode == history.ModeProcesses && finishedCount < b.HostCount, "only %d of %d hosts finished", finishedCount, b.HostCount)
 }

@@ -1,0 +1,153 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/lab/runner"
+	"github.com/cobalt-relay/colonnade/internal/lab/worker"
+)
+
+const workerCommandName = "worker"
+
+func newWorkerCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:    workerCommandName,
+		Short:  "Run one node for the process that started it",
+		Hidden: true,
+		Args:   cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return worker.Run(command.Context(), command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr())
+		},
+	}
+}
+
+// addRunnerFlags returns options that completeOptions must complete.
+func addRunnerFlags(command *cobra.Command) *runner.Options {
+	options, flags := &runner.Options{}, command.Flags()
+	if cacheRoot, err := os.UserCacheDir(); err == nil {
+		options.CacheDirectory = filepath.Join(cacheRoot, "colonnade-lab")
+	}
+	flags.StringVar(&options.CacheDirectory, "cache-dir", options.CacheDirectory, "keep KZG-encoded rows in `DIR` across runs")
+	flags.StringVar(&options.LogLevel, "log-level", "info", "log level of the nodes: debug, info, warn or error")
+	flags.StringVar(&options.ProfiledNode, "profile", "", "write a CPU profile of the live rounds of `NODE`, such as member-0, to --dir")
+	return options
+}
+
+func completeOptions(command *cobra.Command, options *runner.Options) error {
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	options.WorkerCommand, options.Progress = []string{executable, workerCommandName}, command.ErrOrStderr()
+	options.Directory, err = filepath.Abs(options.Directory)
+	options.ShareDirectory = cmp.Or(options.ShareDirectory, options.Directory)
+	return err
+}
+
+func newRunCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "run SCENARIO_FILE",
+		Short: "Run a scenario with one real process per node on this machine",
+		Args:  cobra.ExactArgs(1),
+	}
+	plans, outputs, options := addPlanFlags(command), addOutputFlags(command), addRunnerFlags(command)
+	command.Flags().StringVar(&options.Directory, "dir", "", "keep data directories, logs and the history in `DIR` (default: a temporary one, kept only after a failure)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		plan, err := plans.loadPlan(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		isTemporary := options.Directory == ""
+		if isTemporary {
+			if options.Directory, err = os.MkdirTemp("", "colonnade-lab-"); err != nil {
+				return err
+			}
+		}
+		if err := completeOptions(command, options); err != nil {
+			return err
+		}
+		sharePath, err := runner.Run(command.Context(), plan, *options)
+		if err == nil {
+			err = mergeShares(command, outputs, []string{sharePath}, nil)
+		}
+		switch {
+		case isTemporary && (err == nil && options.ProfiledNode == "" || command.Context().Err() != nil):
+			return errors.Join(err, os.RemoveAll(options.Directory))
+		case isTemporary:
+			command.PrintErrf("The history and the nodes' logs are in %s\n", options.Directory)
+		}
+		return err
+	}
+	return command
+}
+
+func newHostCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "host SCENARIO_FILE --hosts LIST --index N --start TIME --dir DIR",
+		Short: "Run this machine's part of a scenario that is spread over several machines",
+		Long: "Run this machine's part of a scenario that is spread over several machines.\n\n" +
+			"Give every host the same arguments, apart from --index and the directories, and\n" +
+			"collect their shares for 'merge'. After a power loss, repeat the command to resume.",
+		Args: cobra.ExactArgs(1),
+	}
+	var cluster runner.Cluster
+	var hosts []string
+	var start string
+	plans, options, flags := addPlanFlags(command), addRunnerFlags(command), command.Flags()
+	flags.StringSliceVar(&hosts, "hosts", nil, fmt.Sprintf("all hosts in order, comma-separated, each HOST or HOST:BASE_PORT (default port %d)", runner.DefaultBasePort))
+	flags.IntVar(&cluster.HostIndex, "index", 0, "index of this host in --hosts, from 0; host 0 runs the publisher")
+	flags.StringVar(&start, "start", "", "`TIME` at which all hosts launch their nodes, in Unix seconds or RFC 3339")
+	flags.DurationVar(&cluster.StartupTime, "startup", time.Minute, "time from --start to the scenario's warm-up")
+	flags.DurationVar(&cluster.LingerTime, "linger", 30*time.Second, "time for the final recoveries after the scenario's end")
+	flags.StringVar(&options.Directory, "dir", "", "keep data directories and logs in `DIR`")
+	flags.StringVar(&options.ShareDirectory, "share-dir", "", "write this host's share of the history to `DIR` (default: --dir)")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		if len(hosts) == 0 || options.Directory == "" || !flags.Changed("index") || start == "" {
+			return cli.NewUsageError("--hosts, --index, --start and --dir are required")
+		}
+		if cluster.StartAt, err = parseTime(start); err != nil {
+			return cli.NewUsageError("--start: %w", err)
+		}
+		for _, host := range hosts {
+			address, err := runner.ResolveHost(host)
+			if err != nil {
+				return err
+			}
+			cluster.Hosts = append(cluster.Hosts, address)
+		}
+		plan, err := plans.loadPlan(command, arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := completeOptions(command, options); err != nil {
+			return err
+		}
+		options.Cluster = &cluster
+		sharePath, err := runner.Run(command.Context(), plan, *options)
+		if err == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), sharePath)
+		}
+		return err
+	}
+	return command
+}
+
+func parseTime(text string) (time.Time, error) {
+	if seconds, err := strconv.ParseFloat(text, 64); err == nil && seconds > 0 && seconds < 1e11 {
+		return time.UnixMicro(int64(seconds * 1e6)), nil
+	}
+	parsed, err := time.Parse(time.RFC3339, text)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("%q is neither Unix seconds nor an RFC 3339 time", text)
+	}
+	return parsed, nil
+}

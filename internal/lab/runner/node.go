@@ -1,0 +1,253 @@
+package runner
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
+	"github.com/cobalt-relay/colonnade/internal/lab/worker"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	product "github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+)
+
+const (
+	startTimeout = time.Minute
+	stopTimeout  = 15 * time.Second
+	// acceptanceQueueLength bounds the acceptances that wait for a probe.
+	acceptanceQueueLength = 4
+)
+
+// node is one of this host's nodes, across its restarts.
+type node struct {
+	*scenario.Node
+	run *run
+	// faults, spec, addressChangeCount and random belong to the goroutine that
+	// launches the node and then applies its faults.
+	faults             []scenario.Fault
+	spec               worker.Spec
+	addressChangeCount int
+	random             *rand.Rand
+	// acceptedRounds and releases pass events on to the probes and the release loop.
+	acceptedRounds chan round.Number
+	releases       chan worker.Event
+
+	// mutex guards the fields below.
+	mutex   sync.Mutex
+	process *process
+	api     traffic.API
+	peer    traffic.Peer
+	// isServing is set while the process is ready and not paused.
+	isServing   bool
+	recordCount int
+	// advertised is the node's last answer about its columns.
+	advertised round.ColumnSet
+	// traffic sums the measured intervals. lastTraffic is the current process's previous sample.
+	traffic, lastTraffic history.Traffic
+	sampleUse            sampleUse
+	probes               probeState
+}
+
+func (r *run) newNode(planned *scenario.Node) *node {
+	n := &node{
+		Node: planned, run: r, random: r.plan.NewRandom("node", planned.Index), advertised: planned.Columns,
+		acceptedRounds: make(chan round.Number, acceptanceQueueLength), releases: make(chan worker.Event, 2),
+		traffic: history.Traffic{Node: planned.Index, ReceivedByType: map[string]int64{}},
+		probes:  probeState{random: r.plan.NewRandom("probe", planned.Index), openColumns: map[columnID]bool{}},
+	}
+	config := product.DefaultConfig()
+	config.NetworkFile, config.APIAddress, config.LogLevel = r.getNetworkPath(), "127.0.0.1:0", r.LogLevel
+	config.UplinkMbit, config.DownlinkMbit = float64(planned.Link.UplinkBitsPerSecond)/1e6, float64(planned.Link.DownlinkBitsPerSecond)/1e6
+	config.GroupCount, config.Dissemination, config.CoreCount = planned.OfferedGroupCount, r.plan.Design, min(planned.CoreCount, r.host.CoreCount)
+	n.spec = worker.Spec{
+		DataDirectory: filepath.Join(r.Directory, "nodes", planned.Name), Config: config, Behavior: planned.Behavior,
+		Endpoint: worker.Endpoint{Link: planned.Link, Position: planned.Position, Geography: r.plan.Geography},
+	}
+	if planned.Role == scenario.RolePublisher {
+		n.spec.Config.PublisherKeyFile = filepath.Join(r.getNetworkDirectory(), network.PublisherKeyFileName)
+		n.spec.Workload, n.spec.Restrictions = r.source.Settings, behavior.ListRestrictions(r.plan)
+	}
+	for _, fault := range r.plan.Faults {
+		if _, isTarget := slices.BinarySearch(fault.Nodes, planned.Index); isTarget {
+			n.faults = append(n.faults, fault)
+			n.spec.HasDiskFaults = n.spec.HasDiskFaults ||
+				fault.Action == scenario.ActionPowerLoss || fault.Action == scenario.ActionFillDisk || fault.Action == scenario.ActionSlowDisk
+		}
+	}
+	return n
+}
+
+func (n *node) getStoreDirectory() string {
+	return filepath.Join(n.spec.DataDirectory, product.StoreDirectoryName)
+}
+
+// launch starts the node unless the plan has it down at this time.
+func (n *node) launch(ctx context.Context) error {
+	if !n.run.isResumed {
+		if n.IsAbsent {
+			return nil
+		}
+		return n.start(ctx)
+	}
+	if n.skipPastFaults() {
+		n.applyFault(ctx, scenario.Fault{Action: scenario.ActionStart, Cause: history.CauseHostFailure})
+	}
+	return nil
+}
+
+// start returns once the node's API answers.
+func (n *node) start(ctx context.Context) error {
+	address := n.run.cluster.getNodeAddress(n.Index, n.addressChangeCount)
+	n.spec.Endpoint.Address, n.spec.Endpoint.Seed = n.run.cluster.getBindAddress(address.Port()), n.random.Uint64()
+	n.spec.Config.AnnounceAddresses = []string{address.String()}
+	started, output, err := startProcess(n.run.WorkerCommand, filepath.Join(n.spec.DataDirectory, "log"), n.spec)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", n.Name, err)
+	}
+	n.mutex.Lock()
+	n.process, n.lastTraffic, n.recordCount = started, history.Traffic{}, 0
+	n.peer = traffic.Peer{Node: n.Index, Dial: core.Dial{Peer: n.ID, PublicKey: identity.GetPublicKey(n.Key), Addresses: []string{transport.FormatAddress(address)}}}
+	n.mutex.Unlock()
+	var exitText string
+	go func() {
+		defer close(started.exited)
+		exitError := started.readEvents(output, func(event worker.Event) { n.handleEvent(started, event) })
+		n.setServing(false)
+		if !started.isEnding.Load() {
+			exitText = started.describeExit(exitError)
+			n.run.writer.Write(history.Record{Process: &history.Process{At: history.Now(), Node: n.Index, State: history.ProcessCrashed, Error: exitText}})
+			n.run.printProgress("%s crashed: %s", n.Name, exitText)
+		}
+	}()
+	select {
+	case <-started.ready:
+		return nil
+	case <-started.exited:
+		return fmt.Errorf("%s exited at its start: %s", n.Name, exitText)
+	case <-time.After(startTimeout):
+		return fmt.Errorf("%s did not start within %v; see %s", n.Name, startTimeout, started.logPath)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (n *node) handleEvent(source *process, event worker.Event) {
+	write := n.run.writer.Write
+	switch {
+	case event.APIURL != "":
+		n.mutex.Lock()
+		n.api, n.isServing = traffic.API{Node: n.Index, URL: event.APIURL}, true
+		n.mutex.Unlock()
+		write(history.Record{Process: &history.Process{At: event.At, Node: n.Index, State: history.ProcessReady}})
+		close(source.ready)
+	case event.IsApplied:
+		offer(source.applied, struct{}{})
+	case event.Accepted != 0:
+		write(history.Record{Acceptance: &history.Acceptance{At: event.At, Node: n.Index, Round: event.Accepted}})
+		n.run.addAcceptance(n, event.Accepted, event.At)
+		offer(n.acceptedRounds, event.Accepted)
+	case event.Released != nil:
+		offer(n.releases, event)
+	case event.Disclosure != nil:
+		event.Disclosure.At = event.At
+		write(history.Record{Disclosure: event.Disclosure})
+	case event.Ban != nil:
+		peer, isNode := n.run.nodeIndexes[event.Ban.Peer]
+		if !isNode {
+			peer = -1
+		}
+		write(history.Record{Ban: &history.Ban{At: event.At, Node: n.Index, Peer: peer, Reason: event.Ban.Reason}})
+	case event.Sample != nil:
+		n.addSample(event.At, event.Sample)
+	}
+}
+
+// offer sends value unless queue is full.
+func offer[T any](queue chan<- T, value T) {
+	select {
+	case queue <- value:
+	default:
+	}
+}
+
+func (n *node) setServing(isServing bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.isServing = isServing
+}
+
+// getProcess returns the latest process, or nil, and whether it is serving.
+func (n *node) getProcess() (*process, bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.process, n.isServing
+}
+
+// getInterfaces returns the node's addresses and whether it is serving.
+func (n *node) getInterfaces() (traffic.API, traffic.Peer, bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.api, n.peer, n.isServing
+}
+
+func (n *node) getRecordCount() int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.recordCount
+}
+
+// sendCommand does nothing unless the node is serving.
+func (n *node) sendCommand(command worker.Command) {
+	if current, isServing := n.getProcess(); isServing {
+		current.send(command)
+	}
+}
+
+// endProcess calls end and waits for the exit. It kills a process that takes
+// longer than stopTimeout, and then fails.
+func (n *node) endProcess(end func(*process)) error {
+	current, _ := n.getProcess()
+	if current == nil {
+		return nil
+	}
+	n.setServing(false)
+	current.isEnding.Store(true)
+	end(current)
+	defer n.run.forgetPeer(n.ID)
+	select {
+	case <-current.exited:
+		return nil
+	case <-time.After(stopTimeout):
+		killProcess(current)
+		<-current.exited
+		return fmt.Errorf("process did not exit within %v", stopTimeout)
+	}
+}
+
+func killProcess(target *process) { target.signal(syscall.SIGKILL) }
+
+// shutDown ends the node at the end of the run, cleanly only if it writes a profile.
+func (n *node) shutDown() {
+	end := killProcess
+	if n.Name == n.run.ProfiledNode {
+		end = (*process).closeInput
+	}
+	if err := n.endProcess(end); err != nil {
+		n.run.printProgress("%s: %v", n.Name, err)
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.run.writer.Write(history.Record{Traffic: &n.traffic})
+}

@@ -1,0 +1,108 @@
+package runner
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"os"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// DefaultBasePort is the first UDP port of a host. A host uses it and the
+	// next two for each of its nodes.
+	DefaultBasePort = 9000
+	maxPort         = 65535
+)
+
+// Options say where and how a plan runs.
+type Options struct {
+	// WorkerCommand is the argv of a process that calls worker.Run.
+	WorkerCommand []string
+	// Directory holds the nodes' data directories and logs. It is empty, or holds
+	// the state of an interrupted run with the same Cluster, which Run resumes.
+	Directory string
+	// ShareDirectory receives this host's share of the history.
+	ShareDirectory string
+	// CacheDirectory holds encoded rows across runs. Empty disables the cache.
+	CacheDirectory string
+	LogLevel       string
+	// ProfiledNode names a node whose CPU profile is written to Directory.
+	ProfiledNode string
+	// Progress receives one line per step and round.
+	Progress io.Writer
+	// Cluster is nil for a run on this host alone.
+	Cluster *Cluster
+}
+
+// Cluster spreads a run over hosts. Node i runs on host i modulo len(Hosts). All
+// hosts must be given the same values, apart from HostIndex.
+type Cluster struct {
+	// Hosts has each host's address and base port.
+	Hosts     []netip.AddrPort
+	HostIndex int
+	// StartAt is when all hosts launch their nodes. The first release follows
+	// after StartupTime and the plan's warm-up.
+	StartAt     time.Time
+	StartupTime time.Duration
+	// LingerTime is how long nodes stay up after the plan's end for host 0's final recoveries.
+	LingerTime time.Duration
+}
+
+// ResolveHost parses "HOST" or "HOST:BASE_PORT", where HOST is a name or an IPv4 address.
+func ResolveHost(text string) (netip.AddrPort, error) {
+	if _, _, err := net.SplitHostPort(text); err != nil {
+		text = net.JoinHostPort(text, strconv.Itoa(DefaultBasePort))
+	}
+	address, err := net.ResolveUDPAddr("udp4", text)
+	if err == nil && (address.IP == nil || address.Port == 0) {
+		err = errors.New("expected HOST or HOST:BASE_PORT")
+	}
+	if err != nil {
+		return netip.AddrPort{}, fmt.Errorf("host %q: %w", text, err)
+	}
+	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), uint16(address.Port)), nil
+}
+
+var loopbackCount atomic.Uint32
+
+// NewLoopbackHost returns a loopback address that no other run on this machine
+// uses, so that fixed ports never collide. All of 127.0.0.0/8 is local on Linux.
+func NewLoopbackHost() netip.AddrPort {
+	processID := os.Getpid()
+	last := byte(1 + (uint32(processID>>16)+4*loopbackCount.Add(1))%254)
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(processID >> 8), byte(processID), last}), DefaultBasePort)
+}
+
+// getNodeAddress returns a node's address after changeCount address changes.
+func (c *Cluster) getNodeAddress(node, changeCount int) netip.AddrPort {
+	host := c.Hosts[node%len(c.Hosts)]
+	return netip.AddrPortFrom(host.Addr(), host.Port()+uint16(1+2*(node/len(c.Hosts))+changeCount%2))
+}
+
+// getBindAddress returns the address to bind on this host for a port.
+func (c *Cluster) getBindAddress(port uint16) netip.AddrPort {
+	if address := c.Hosts[c.HostIndex].Addr(); address.IsLoopback() {
+		return netip.AddrPortFrom(address, port)
+	}
+	return netip.AddrPortFrom(netip.IPv4Unspecified(), port)
+}
+
+func (c *Cluster) isLocal(index int) bool { return index%len(c.Hosts) == c.HostIndex }
+
+func (c *Cluster) validate(nodeCount int) error {
+	if c.HostIndex < 0 || c.HostIndex >= len(c.Hosts) {
+		return fmt.Errorf("host index is %d, expected 0 to %d", c.HostIndex, len(c.Hosts)-1)
+	}
+	portCount := 1 + 2*((nodeCount+len(c.Hosts)-1)/len(c.Hosts))
+	for _, host := range c.Hosts {
+		if int(host.Port())+portCount > maxPort {
+			return fmt.Errorf("host %s needs %d ports from its base port, which exceeds %d", host, portCount, maxPort)
+		}
+	}
+	return nil
+}

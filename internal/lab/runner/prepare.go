@@ -1,0 +1,163 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/workload"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+const (
+	// SharePattern matches the names of the hosts' shares of a history.
+	SharePattern = "share-*.jsonl.gz"
+	// markerFileName is written last, and names the run that a directory is prepared for.
+	markerFileName = "prepared"
+	bootstrapCount = 32
+	// diskConcurrency overlaps the fsyncs of different nodes.
+	diskConcurrency = 32
+)
+
+// openShare decides whether the run is resumed, and starts a new share file.
+func (r *run) openShare() (path string, err error) {
+	r.source, err = workload.NewSource(workload.Settings{Seed: r.plan.Seed, Scheme: r.plan.Scheme, RowCount: r.plan.RowCount, CacheDirectory: r.CacheDirectory})
+	if err == nil {
+		err = errors.Join(os.MkdirAll(r.Directory, 0o755), os.MkdirAll(r.ShareDirectory, 0o755))
+	}
+	if err != nil {
+		return "", err
+	}
+	marker, err := os.ReadFile(filepath.Join(r.Directory, markerFileName))
+	r.isResumed = err == nil && string(marker) == r.describeRun()
+	if _, err := os.Stat(r.getNetworkDirectory()); !r.isResumed && !errors.Is(err, fs.ErrNotExist) {
+		return "", fmt.Errorf("%s holds another run; delete it or choose another directory", r.Directory)
+	}
+	for part := 1; ; part++ {
+		path = filepath.Join(r.ShareDirectory, fmt.Sprintf("share-%d-%d.jsonl.gz", r.cluster.HostIndex, part))
+		if _, err := os.Stat(path); err != nil {
+			break
+		} else if !r.isResumed {
+			return "", fmt.Errorf("%s is from another run; delete it or choose another directory", path)
+		}
+	}
+	if r.writer, err = history.Create(path); err != nil {
+		return "", err
+	}
+	recorded := history.New(r.plan, history.ModeProcesses, r.source.Codec.ProofBytes(), len(r.cluster.Hosts))
+	r.writer.Write(history.Record{Run: &recorded.Run})
+	if r.cluster.HostIndex == 0 && !r.isResumed {
+		for index := range recorded.Nodes {
+			r.writer.Write(history.Record{Node: &recorded.Nodes[index]})
+		}
+	}
+	return path, nil
+}
+
+func (r *run) describeRun() string {
+	return fmt.Sprintf("%s, seed %d, %d nodes, host %d of %d, start %d\n",
+		r.plan.Name, r.plan.Seed, len(r.plan.Nodes), r.cluster.HostIndex, len(r.cluster.Hosts), r.cluster.StartAt.UnixNano())
+}
+
+func (r *run) getNetworkDirectory() string { return filepath.Join(r.Directory, "network") }
+
+func (r *run) getNetworkPath() string { return filepath.Join(r.getNetworkDirectory(), network.FileName) }
+
+// prepare writes the network's files and this host's data directories, and
+// fills the encoding cache.
+func (r *run) prepare(ctx context.Context) error {
+	for index := range r.plan.Nodes {
+		r.nodeIndexes[r.plan.Nodes[index].ID] = index
+		if r.cluster.isLocal(index) {
+			r.nodes = append(r.nodes, r.newNode(&r.plan.Nodes[index]))
+		}
+	}
+	if r.ProfiledNode != "" && !slices.ContainsFunc(r.plan.Nodes, func(n scenario.Node) bool { return n.Name == r.ProfiledNode }) {
+		return fmt.Errorf("no node is named %q; names are like %q", r.ProfiledNode, r.plan.Nodes[len(r.plan.Nodes)-1].Name)
+	}
+	if !r.isResumed {
+		if err := errors.Join(r.writeNetwork(), r.createIdentities()); err != nil {
+			return err
+		}
+	}
+	if err := r.preloadRounds(ctx); err != nil {
+		return fmt.Errorf("preload rounds: %w", err)
+	}
+	if err := r.encodeLiveRounds(ctx); err != nil {
+		return err
+	}
+	if r.Cluster == nil {
+		return nil
+	}
+	unix.Sync() // A host of a cluster may really lose power.
+	return vfs.WriteFile(vfs.OS, filepath.Join(r.Directory, markerFileName), []byte(r.describeRun()))
+}
+
+// writeNetwork lists as bootstrap nodes the publisher, two full-custody nodes
+// and members spread evenly over the hosts and classes.
+func (r *run) writeNetwork() error {
+	provisioned, file := *r.plan.Network, *r.plan.Network.File
+	provisioned.File = &file
+	candidates := slices.DeleteFunc(slices.Clone(r.plan.Nodes), func(n scenario.Node) bool {
+		return n.IsAbsent || n.Role == scenario.RoleFull && n.Index > 2
+	})
+	random := r.plan.NewRandom("bootstrap", 0)
+	members := candidates[max(0, slices.IndexFunc(candidates, func(n scenario.Node) bool { return n.Role == scenario.RoleMember })):]
+	random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
+	for _, candidate := range candidates[:min(len(candidates), bootstrapCount)] {
+		address := transport.FormatAddress(r.cluster.getNodeAddress(candidate.Index, 0))
+		if err := file.SetBootstrapNode(network.BootstrapNode{PublicKey: identity.GetPublicKey(candidate.Key), Addresses: []string{address}}); err != nil {
+			return err
+		}
+	}
+	return provisioned.Write(r.getNetworkDirectory())
+}
+
+func (r *run) createIdentities() error {
+	var group errgroup.Group
+	group.SetLimit(diskConcurrency)
+	for _, node := range r.nodes {
+		group.Go(func() error { return identity.Create(node.spec.DataDirectory, r.plan.Network.File.NetworkID, node.Key) })
+	}
+	return group.Wait()
+}
+
+// encodeLiveRounds fills the cache on the publisher's host.
+func (r *run) encodeLiveRounds(ctx context.Context) error {
+	if !r.cluster.isLocal(scenario.PublisherIndex) || r.plan.Scheme != "kzg" || r.CacheDirectory == "" {
+		return nil
+	}
+	startedAt := time.Now()
+	var group errgroup.Group
+	// A round with few rows does not use every core by itself.
+	group.SetLimit(1 + r.host.CoreCount/r.plan.RowCount)
+	for _, planned := range r.plan.Rounds {
+		for variant := range planned.CountVariants() {
+			group.Go(func() error {
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				_, err := r.source.EncodeRound(planned.Number, variant)
+				return err
+			})
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	r.printProgress("encoded %d rounds in %.1f s (cache: %s)", len(r.plan.Rounds), time.Since(startedAt).Seconds(), r.CacheDirectory)
+	return nil
+}

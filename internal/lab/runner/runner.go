@@ -1,0 +1,263 @@
+// Package runner executes a plan with one real process per node, on one host or
+// as one host's share of several, and records the history.
+//
+// Hosts exchange no commands. Each resolves the same plan from the seed and acts
+// on its own nodes at times derived from a common start time.
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
+	"github.com/cobalt-relay/colonnade/internal/lab/worker"
+	"github.com/cobalt-relay/colonnade/internal/lab/workload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// maxStartupTime bounds the wait for discovery in a run on one host.
+	maxStartupTime    = 3 * time.Minute
+	discoveryPollTime = 500 * time.Millisecond
+	heartbeatPeriod   = time.Second
+)
+
+type run struct {
+	Options
+	plan    *scenario.Plan
+	cluster *Cluster
+	source  *workload.Source
+	writer  *history.Writer
+	// nodes holds this host's nodes.
+	nodes       []*node
+	nodeIndexes map[identity.NodeID]int
+	// isResumed is set if an earlier process of this host was interrupted.
+	isResumed bool
+	// origin is the first release on this host's clock. It is set before the timeline starts.
+	origin history.Time
+	load   loadMonitor
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	host  history.Host
+	// headerHashes has each variant of the rounds that this host released or preloaded.
+	headerHashes map[round.Number][]round.Hash
+	acceptances  map[round.Number][]history.Time
+	peerClients  []*traffic.PeerClient
+}
+
+// Run executes this host's part of plan and returns the path of its share of
+// the history. It leaves no process running.
+func Run(ctx context.Context, plan *scenario.Plan, options Options) (sharePath string, err error) {
+	r := &run{
+		Options: options, plan: plan, cluster: options.Cluster, nodeIndexes: map[identity.NodeID]int{},
+		headerHashes: map[round.Number][]round.Hash{}, acceptances: map[round.Number][]history.Time{},
+	}
+	if r.cluster == nil {
+		r.cluster = &Cluster{Hosts: []netip.AddrPort{NewLoopbackHost()}, StartAt: time.Now(), StartupTime: maxStartupTime}
+	}
+	if err := r.cluster.validate(len(plan.Nodes)); err != nil {
+		return "", err
+	}
+	r.host = history.Host{Index: r.cluster.HostIndex, CoreCount: runtime.NumCPU()}
+	if sharePath, err = r.openShare(); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	background, ctx := errgroup.WithContext(ctx)
+	background.Go(func() error { return r.writeHeartbeats(ctx) })
+	background.Go(func() error { return r.load.run(ctx) })
+	if len(r.cluster.Hosts) > 1 && r.cluster.HostIndex == 0 {
+		background.Go(func() error { return serveClock(ctx, r.cluster.getBindAddress(r.cluster.Hosts[0].Port())) })
+	}
+	err = r.execute(ctx)
+	forEach(r.nodes, len(r.nodes), (*node).shutDown)
+	cancel()
+	if backgroundError := background.Wait(); backgroundError != nil {
+		err = backgroundError
+	}
+	r.updateHost(func(host *history.Host) { host.IsFinished = err == nil })
+	return sharePath, errors.Join(err, r.writer.Close())
+}
+
+func (r *run) execute(ctx context.Context) error {
+	if err := r.prepare(ctx); err != nil {
+		return err
+	}
+	startAt, err := r.waitForStart(ctx)
+	if err != nil {
+		return err
+	}
+	deadline := startAt.Add(r.cluster.StartupTime)
+	r.origin = deadline.Add(r.plan.WarmUp)
+	if err := r.launchNodes(ctx); err != nil {
+		return err
+	}
+	r.waitForDiscovery(ctx, deadline)
+	if r.Cluster == nil {
+		r.origin = history.Now().Add(r.plan.WarmUp)
+	}
+	r.printProgress("first release in %.0f s, end in %.0f s", r.origin.Sub(history.Now()).Seconds(), r.getTime(r.plan.End).Sub(history.Now()).Seconds())
+	if err := r.runTimeline(ctx); err != nil {
+		return err
+	}
+	r.printProgress("final checks")
+	return errors.Join(r.runFinalChecks(ctx), ctx.Err())
+}
+
+// waitForStart returns the launch time on this host's clock, once it has come.
+func (r *run) waitForStart(ctx context.Context) (history.Time, error) {
+	if r.Cluster == nil {
+		return history.Now(), nil
+	}
+	var offset time.Duration
+	if r.cluster.HostIndex != 0 {
+		var err error
+		if offset, err = measureClockOffset(ctx, r.cluster); err != nil {
+			return 0, err
+		}
+		r.updateHost(func(host *history.Host) { host.ClockOffset = offset })
+	}
+	startAt := history.NewTime(r.cluster.StartAt).Add(offset)
+	r.printProgress("clock offset to host 0 is %v; start in %.1f s", offset, startAt.Sub(history.Now()).Seconds())
+	worker.WaitUntil(ctx, startAt)
+	return startAt, ctx.Err()
+}
+
+func (r *run) launchNodes(ctx context.Context) error {
+	r.printProgress("starting %d of %d nodes", len(r.nodes), len(r.plan.Nodes))
+	r.updateHost(func(host *history.Host) { host.LaunchedAt = history.Now() })
+	var group errgroup.Group
+	group.SetLimit(2 * runtime.NumCPU())
+	for _, node := range r.nodes {
+		group.Go(func() error { return node.launch(ctx) })
+	}
+	return group.Wait()
+}
+
+// waitForDiscovery waits until every local node has the records of all nodes
+// that run from the start, or until deadline.
+func (r *run) waitForDiscovery(ctx context.Context, deadline history.Time) {
+	if r.isResumed && history.Now() > deadline {
+		return
+	}
+	expectedCount := 0
+	for _, planned := range r.plan.Nodes {
+		if !planned.IsAbsent {
+			expectedCount++
+		}
+	}
+	for {
+		waitingCount := 0
+		for _, node := range r.nodes {
+			if !node.IsAbsent && node.getRecordCount() < expectedCount {
+				waitingCount++
+				node.sendCommand(worker.Command{IsSample: true})
+			}
+		}
+		if waitingCount == 0 {
+			r.updateHost(func(host *history.Host) {
+				host.ReadyAt = history.Now()
+				r.printProgress("all nodes know each other after %.1f s", host.ReadyAt.Sub(host.LaunchedAt).Seconds())
+			})
+			return
+		}
+		if history.Now() > deadline || !worker.WaitUntil(ctx, history.Now().Add(discoveryPollTime)) {
+			r.printProgress("%d nodes still lack some of the %d records", waitingCount, expectedCount)
+			return
+		}
+	}
+}
+
+// runTimeline runs the releases, faults, probes and clients until the plan's end.
+func (r *run) runTimeline(parent context.Context) error {
+	ctx, cancel := context.WithTimeout(parent, r.getTime(r.plan.End).Sub(history.Now()))
+	defer cancel()
+	// Requests use parent, so that the end of the timeline does not cut them short.
+	schedule := schedule{ctx, parent}
+	var group errgroup.Group
+	for _, node := range r.nodes {
+		group.Go(func() error { node.applyFaults(schedule); return nil })
+		group.Go(func() error { node.runProbes(schedule); return nil })
+	}
+	if r.cluster.isLocal(scenario.PublisherIndex) {
+		group.Go(func() error { return r.releaseRounds(ctx) })
+		group.Go(func() error { return r.submitRegistries(schedule) })
+		group.Go(func() error { return r.runRecoveries(schedule) })
+	}
+	for index := range r.plan.Clients {
+		if r.cluster.isLocal(index) {
+			group.Go(func() error { return r.runClient(schedule, index) })
+		}
+	}
+	group.Go(func() error { r.measureRounds(ctx); return nil })
+	<-ctx.Done()
+	return errors.Join(group.Wait(), parent.Err())
+}
+
+// schedule separates waiting, which ends with the timeline, from requests, which
+// end only with the run.
+type schedule struct{ timeline, requests context.Context }
+
+func (s schedule) waitUntil(at history.Time) bool { return worker.WaitUntil(s.timeline, at) }
+
+func (r *run) runFinalChecks(ctx context.Context) (err error) {
+	var group sync.WaitGroup
+	group.Go(func() { forEach(r.nodes, runtime.NumCPU(), func(n *node) { n.probeAtEnd(ctx) }) })
+	if r.cluster.isLocal(scenario.PublisherIndex) {
+		err = r.runFinalRecoveries(ctx)
+	}
+	group.Wait()
+	if r.cluster.HostIndex != 0 && r.plan.Checks.FinalRecoveries > 0 {
+		// Host 0 may still be reading from this host's nodes.
+		worker.WaitUntil(ctx, r.getTime(r.plan.End+r.cluster.LingerTime))
+	}
+	return err
+}
+
+// getTime converts a time of the plan to this host's clock.
+func (r *run) getTime(at time.Duration) history.Time { return r.origin.Add(at) }
+
+func (r *run) updateHost(update func(*history.Host)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.host.End = history.Now()
+	update(&r.host)
+	r.writer.Write(history.Record{Host: &r.host})
+}
+
+func (r *run) writeHeartbeats(ctx context.Context) error {
+	for {
+		r.updateHost(func(*history.Host) {})
+		if err := r.writer.Sync(); err != nil {
+			return fmt.Errorf("write history: %w", err)
+		}
+		if !worker.WaitUntil(ctx, history.Now().Add(heartbeatPeriod)) {
+			return nil
+		}
+	}
+}
+
+func (r *run) printProgress(format string, arguments ...any) {
+	fmt.Fprintf(r.Progress, "%s %s\n", time.Now().Format(time.TimeOnly), fmt.Sprintf(format, arguments...))
+}
+
+// forEach calls visit for every item, at most limit at a time.
+func forEach[T any](items []T, limit int, visit func(T)) {
+	var group errgroup.Group
+	group.SetLimit(max(1, limit))
+	for _, item := range items {
+		group.Go(func() error { visit(item); return nil })
+	}
+	_ = group.Wait() // No function returns an error.
+}

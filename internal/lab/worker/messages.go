@@ -1,0 +1,114 @@
+// Package worker is the process of one node in a lab run: the product's node
+// and HTTP API behind an emulated link, file system and clock.
+//
+// The runner writes one Spec and then Commands to the worker's standard input,
+// and reads Events from its standard output, all as JSON values. The worker
+// shuts down when its standard input ends.
+package worker
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/link"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/workload"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Spec describes the node that a worker runs.
+type Spec struct {
+	DataDirectory string
+	Config        node.Config
+	Endpoint      Endpoint
+	Environment   Environment
+	Behavior      scenario.Behavior
+	// HasDiskFaults replaces the operating system's file system, and its fsync,
+	// with one that can fail and lose power.
+	HasDiskFaults bool
+	// Workload and Restrictions are for the publisher.
+	Workload     workload.Settings
+	Restrictions []behavior.Restriction
+}
+
+// Endpoint describes a socket behind an emulated link.
+type Endpoint struct {
+	Address   netip.AddrPort
+	Link      scenario.Link
+	Position  scenario.Position
+	Geography scenario.Geography
+	Seed      uint64
+}
+
+// Listen binds the socket, outside any partition.
+func (e Endpoint) Listen() (*link.Conn, error) {
+	return link.Listen(newUDPAddress(e.Address), link.Profile{
+		Position: link.Position(e.Position), Partition: getPartition(0),
+		GetDelay: func(a, b link.Position) time.Duration {
+			return e.Geography.GetDelay(scenario.Position(a), scenario.Position(b))
+		},
+		UplinkBitsPerSecond: e.Link.UplinkBitsPerSecond, DownlinkBitsPerSecond: e.Link.DownlinkBitsPerSecond,
+		QueueDelay: e.Link.Queue, Jitter: e.Link.Jitter, LossProbability: e.Link.Loss,
+	}, e.Seed)
+}
+
+// Environment holds the faults that last.
+type Environment struct {
+	// Side is history.Fault.Side of the current partition, or 0.
+	Side       int
+	ClockError time.Duration
+	DiskDelay  time.Duration
+	IsDiskFull bool
+}
+
+// Command is an instruction to a worker. Exactly one field is set.
+type Command struct {
+	// Environment replaces the current one. The worker answers with IsApplied.
+	Environment *Environment `json:",omitempty"`
+	// IsPowerLoss drops unsynced writes and ends the process.
+	IsPowerLoss bool `json:",omitempty"`
+	// IsSample asks for a Sample.
+	IsSample bool            `json:",omitempty"`
+	Release  *ReleaseCommand `json:",omitempty"`
+	// ProfilePath receives a CPU profile from now until the worker shuts down.
+	ProfilePath string `json:",omitempty"`
+}
+
+// ReleaseCommand makes the publisher release a round at its header's release
+// time, or at once if that has passed.
+type ReleaseCommand struct {
+	// Headers has the encoded header of each variant.
+	Headers [][]byte
+	// At has the release time of each variant on the host's clock.
+	At []history.Time
+}
+
+// Event is a report from a worker. Besides At, exactly one field is set.
+type Event struct {
+	At history.Time
+	// APIURL reports that the node is running.
+	APIURL     string              `json:",omitempty"`
+	IsApplied  bool                `json:",omitempty"`
+	Accepted   round.Number        `json:",omitempty"`
+	Released   *round.ID           `json:",omitempty"`
+	Disclosure *history.Disclosure `json:",omitempty"`
+	Ban        *Ban                `json:",omitempty"`
+	Sample     *Sample             `json:",omitempty"`
+}
+
+// Ban reports that the node banned a peer.
+type Ban struct {
+	Peer   identity.NodeID
+	Reason string
+}
+
+// Sample has the node's resources, and its traffic since the process started.
+type Sample struct {
+	Usage       history.Usage
+	Traffic     history.Traffic
+	RecordCount int
+}

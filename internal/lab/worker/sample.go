@@ -1,0 +1,66 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/pprof"
+	"syscall"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+)
+
+func (w *worker) sendSample(ctx context.Context) {
+	counters := w.conn.GetCounters()
+	sample := &Sample{Traffic: history.Traffic{
+		ReceivedBytes: int64(counters.Downlink.Bytes), SentBytes: int64(counters.Uplink.Bytes),
+		DroppedPacketCount: int64(counters.Downlink.QueueDropCount + counters.Uplink.QueueDropCount), ReceivedByType: map[string]int64{},
+	}}
+	for name, traffic := range w.daemon.Transport.GetStatus().Traffic {
+		sample.Traffic.ReceivedByType[name] = int64(traffic.ReceivedBytes)
+	}
+	inspectError := w.daemon.Inspect(ctx, func(machine *protocol.Machine) {
+		sample.Usage.PeerCount, sample.RecordCount = len(machine.Peers.List()), len(machine.Directory.ListRecords())
+	})
+	if inspectError != nil {
+		return // The node is shutting down.
+	}
+	var diskError error
+	sample.Usage.DiskBytes, _, diskError = w.daemon.Store.GetUsage()
+	if err := errors.Join(diskError, measureProcess(sample)); err != nil {
+		w.daemon.Logger.Warn("resource sample is incomplete", "error", err)
+	}
+	w.emit(Event{Sample: sample})
+}
+
+func measureProcess(sample *Sample) error {
+	var usage syscall.Rusage
+	usageError := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	sample.Traffic.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	descriptors, descriptorError := os.ReadDir("/proc/self/fd")
+	sample.Usage.GoroutineCount, sample.Usage.DescriptorCount = runtime.NumGoroutine(), len(descriptors)
+	memory, memoryError := os.ReadFile("/proc/self/statm")
+	var totalPages, residentPages int64
+	if memoryError == nil {
+		_, memoryError = fmt.Sscan(string(memory), &totalPages, &residentPages)
+	}
+	sample.Usage.ResidentBytes = residentPages * int64(os.Getpagesize())
+	return errors.Join(usageError, descriptorError, memoryError)
+}
+
+// profileCPU writes a CPU profile to path until ctx ends.
+func profileCPU(ctx context.Context, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	if err = pprof.StartCPUProfile(file); err == nil {
+		<-ctx.Done()
+		pprof.StopCPUProfile()
+	}
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,197 @@
+package worker
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/daemon"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/link"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+)
+
+const (
+	// eventQueueLength decouples the node's event loop from the pipe to the runner.
+	eventQueueLength = 1024
+	// releaseQueueLength bounds the rounds that wait after the publisher was down.
+	releaseQueueLength = 1024
+)
+
+type worker struct {
+	spec        Spec
+	conn        *link.Conn
+	disk        *faultfs.FS
+	daemon      *daemon.Daemon
+	environment atomic.Pointer[Environment]
+	events      chan Event
+	releases    chan ReleaseCommand
+}
+
+func newUDPAddress(address netip.AddrPort) *net.UDPAddr { return net.UDPAddrFromAddrPort(address) }
+
+// getPartition maps a side to link.Profile.Partition, where 0 would reach all sides.
+func getPartition(side int) uint16 { return uint16(side%math.MaxUint16 + 1) }
+
+// Run runs a worker until input or ctx ends. It takes over the process: it tunes
+// the Go runtime, and exits on a power loss.
+func Run(ctx context.Context, input io.Reader, output, log io.Writer) (err error) {
+	w := &worker{disk: faultfs.New(), events: make(chan Event, eventQueueLength), releases: make(chan ReleaseCommand, releaseQueueLength)}
+	decoder := json.NewDecoder(input)
+	if err := decoder.Decode(&w.spec); err != nil {
+		return fmt.Errorf("read worker specification: %w", err)
+	}
+	if err := w.openNode(log); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
+	outputDone := make(chan error)
+	go func() { outputDone <- w.writeEvents(output) }()
+	go func() {
+		w.readCommands(ctx, decoder, group)
+		cancel()
+	}()
+	group.Go(func() error { return w.daemon.Run(ctx) })
+	group.Go(func() error { return w.releaseRounds(ctx) })
+	w.emit(Event{APIURL: w.daemon.API.GetURL()})
+	err = group.Wait()
+	w.events <- Event{}
+	return errors.Join(err, <-outputDone)
+}
+
+func (w *worker) openNode(log io.Writer) (err error) {
+	if w.conn, err = w.spec.Endpoint.Listen(); err != nil {
+		return err
+	}
+	w.applyEnvironment(w.spec.Environment)
+	options := node.Options{
+		DataDirectory: w.spec.DataDirectory, Config: w.spec.Config, Logger: daemon.NewLogger(log, w.spec.Config), PacketConn: w.conn,
+		Now:         func() time.Time { return time.Now().Add(w.environment.Load().ClockError) },
+		WrapMachine: w.wrapMachine, IsReleaseExternal: true,
+	}
+	if w.spec.HasDiskFaults {
+		options.FS = w.disk
+		w.disk.SetHook(w.delayOperation)
+	}
+	if w.daemon, err = daemon.Open(options); err != nil {
+		return err
+	}
+	w.daemon.TuneRuntime()
+	return nil
+}
+
+func (w *worker) applyEnvironment(environment Environment) {
+	w.environment.Store(&environment)
+	w.conn.UpdateProfile(func(profile *link.Profile) { profile.Partition = getPartition(environment.Side) })
+	w.disk.SetFull(environment.IsDiskFull)
+}
+
+func (w *worker) delayOperation(operation faultfs.Operation) error {
+	if operation.Kind == faultfs.KindRead || operation.Kind == faultfs.KindSync || operation.Kind == faultfs.KindSyncDirectory {
+		time.Sleep(w.environment.Load().DiskDelay)
+	}
+	return nil
+}
+
+func (w *worker) emit(event Event) {
+	event.At = history.Now()
+	w.events <- event
+}
+
+// writeEvents writes events until the zero Event. After a failure it discards them.
+func (w *worker) writeEvents(output io.Writer) (err error) {
+	encoder := json.NewEncoder(output)
+	for event := <-w.events; event.At != 0; event = <-w.events {
+		if err == nil {
+			err = encoder.Encode(event)
+		}
+	}
+	return err
+}
+
+func (w *worker) readCommands(ctx context.Context, decoder *json.Decoder, group *errgroup.Group) {
+	for {
+		var command Command
+		switch err := decoder.Decode(&command); {
+		case err != nil:
+			return
+		case command.Environment != nil:
+			w.applyEnvironment(*command.Environment)
+			w.emit(Event{IsApplied: true})
+		case command.IsPowerLoss:
+			w.losePower()
+		case command.IsSample:
+			go w.sendSample(ctx)
+		case command.ProfilePath != "":
+			group.Go(func() error { return profileCPU(ctx, command.ProfilePath) })
+		case command.Release != nil:
+			w.releases <- *command.Release
+		}
+	}
+}
+
+// losePower drops all unsynced writes or, half of the time, tears them.
+func (w *worker) losePower() {
+	w.conn.UpdateProfile(func(profile *link.Profile) { profile.IsSilent = true })
+	random := rand.New(rand.NewPCG(w.spec.Endpoint.Seed, 0))
+	if random.IntN(2) == 0 {
+		random = nil
+	}
+	if err := w.disk.LosePower(random); err != nil {
+		w.daemon.Logger.Error("power loss emulation failed", "error", err)
+	}
+	os.Exit(0)
+}
+
+// observer reports what the lab measures at the machine's boundary.
+type observer struct {
+	protocol.Stepper
+	worker *worker
+}
+
+func (w *worker) wrapMachine(machine *protocol.Machine) protocol.Stepper {
+	if !machine.Config.IsPublisher {
+		return observer{behavior.WrapMember(machine, w.spec.Behavior), w}
+	}
+	return observer{behavior.WrapPublisher(machine, w.spec.Restrictions, func(number round.Number, column int) {
+		w.emit(Event{Disclosure: &history.Disclosure{Round: number, Column: column}})
+	}), w}
+}
+
+func (o observer) Step(clock core.Clock, event core.Event) []core.Action {
+	if released, ok := event.(core.RoundReleased); ok {
+		o.worker.emit(Event{Released: &released.Header.ID})
+	}
+	actions := o.Stepper.Step(clock, event)
+	for _, action := range actions {
+		switch action := action.(type) {
+		case core.Notice:
+			if accepted, ok := action.Event.(core.RoundAccepted); ok {
+				o.worker.emit(Event{Accepted: accepted.Header.Number})
+			}
+		case core.Disconnect:
+			if action.IsBan {
+				o.worker.emit(Event{Ban: &Ban{Peer: action.Peer, Reason: action.Reason}})
+			}
+		}
+	}
+	return actions
+}
