@@ -50,7 +50,7 @@ type publisher struct {
 	*protocol.Machine
 	rounds       map[round.Number]*restrictedRound
 	onDisclosure func(number round.Number, column int)
-	pushes *upload.Scheduler
+	pushes       *upload.Scheduler
 	actions      []core.Action
 	// dropped has a peer for each dropped chunk that the machine still awaits ChunkSent for.
 	dropped []identity.NodeID

@@ -155,7 +155,7 @@ type Requests struct {
 // Host has the figures of one host.
 type Host struct {
 	Index              int     `json:"index"`
-	IsFinished bool `json:"is_finished"`
+	IsFinished         bool    `json:"is_finished"`
 	CoreCount          int     `json:"core_count"`
 	CPUPeak            float64 `json:"cpu_peak"`
 	ClockOffsetSeconds float64 `json:"clock_offset_seconds"`

@@ -74,7 +74,9 @@ func (r *run) describeRun() string {
 
 func (r *run) getNetworkDirectory() string { return filepath.Join(r.Directory, "network") }
 
-func (r *run) getNetworkPath() string { return filepath.Join(r.getNetworkDirectory(), network.FileName) }
+func (r *run) getNetworkPath() string {
+	return filepath.Join(r.getNetworkDirectory(), network.FileName)
+}
 
 // prepare writes the network's files and this host's data directories, and
 // fills the encoding cache.
