@@ -91,8 +91,8 @@ func isPublicAddress(address netip.Addr) bool {
 	return address.IsGlobalUnicast() && !address.IsPrivate() && !sharedAddressSpace.Contains(address)
 }
 
-// listInitialAddresses returns the configured addresses, or else the socket's.
-func listInitialAddresses(configured []string, local netip.AddrPort) (addresses []string, err error) {
+// parseAdvertisedAddresses converts Options.AdvertisedAddresses to multiaddresses.
+func parseAdvertisedAddresses(configured []string) (addresses []string, err error) {
 	for _, address := range configured {
 		if parsed, err := netip.ParseAddrPort(address); err == nil {
 			address = FormatAddress(parsed)
@@ -104,14 +104,15 @@ func listInitialAddresses(configured []string, local netip.AddrPort) (addresses 
 		}
 		addresses = append(addresses, address)
 	}
-	if len(addresses) > 0 {
-		return addresses, nil
+	return addresses, nil
+}
+
+func formatAddresses(addresses []netip.AddrPort) []string {
+	formatted := make([]string, len(addresses))
+	for index, address := range addresses {
+		formatted[index] = FormatAddress(address)
 	}
-	sockets, err := listSocketAddresses(local)
-	for _, address := range sockets {
-		addresses = append(addresses, FormatAddress(address))
-	}
-	return addresses, err
+	return formatted
 }
 
 // listSocketAddresses expands a wildcard address to those of the interfaces,
@@ -142,9 +143,11 @@ func listSocketAddresses(local netip.AddrPort) ([]netip.AddrPort, error) {
 	return []netip.AddrPort{netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), local.Port())}, nil
 }
 
-func (t *Transport) setAddresses(addresses []string) {
+func (t *Transport) setAddresses(addresses []string, reachability Reachability) {
+	t.isRelay.Store(reachability == ReachabilityPublic)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.reachability = reachability
 	if !slices.Equal(addresses, t.addresses) {
 		t.addresses = addresses
 		t.pushEventLocked(t.local, queuedEvent{event: core.AddressesChanged{Addresses: addresses}})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -67,30 +68,28 @@ func (t *Transport) admitConnection(conn network.Conn, peerConnectionCount int) 
 		return nil, fmt.Errorf("peer has more than %d connections", maxConnectionsPerPeer)
 	}
 	c := &connection{Conn: conn, nodeID: nodeID, releaseSlot: func() {}}
-	if !conn.Stat().Limited && conn.As(&c.quic) {
+	if conn.As(&c.quic) {
 		c.remoteAddress = toAddrPort(c.quic.RemoteAddr())
-		c.expectsStream = getInboundState(c.quic) != nil
+		c.expectsStream = getConnectionState(c.quic).isInbound
 	}
 	isMember := t.options.IsMember(nodeID)
-	// A hole punch that this node did not ask for is outbound to the swarm.
-	if c.expectsStream || conn.Stat().Direction == network.DirInbound || (c.quic != nil && t.hasInboundCircuit(conn)) {
+	// In a hole punch this node dials at the peer's request.
+	isUnsolicited := conn.Stat().Direction == network.DirInbound || t.hasInboundCircuit(conn)
+	if isUnsolicited {
 		if c.releaseSlot, err = t.admission.admitPeer(isMember, c.remoteAddress.Addr()); err != nil {
 			return nil, err
 		}
 	}
-	if c.expectsStream {
-		getInboundState(c.quic).isMember.Store(isMember)
+	if c.quic != nil {
+		getConnectionState(c.quic).isTrusted.Store(isMember || !isUnsolicited)
 	}
 	return c, nil
 }
 
 func (t *Transport) hasInboundCircuit(conn network.Conn) bool {
-	for _, other := range t.host.Network().ConnsToPeer(conn.RemotePeer()) {
-		if stat := other.Stat(); stat.Limited && stat.Direction == network.DirInbound {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(t.host.listCircuits(conn.RemotePeer()), func(circuit network.Conn) bool {
+		return circuit.Stat().Direction == network.DirInbound
+	})
 }
 
 func (t *Transport) removeConnection(_ network.Network, conn network.Conn) {
@@ -100,13 +99,9 @@ func (t *Transport) removeConnection(_ network.Network, conn network.Conn) {
 		delete(t.connections, conn)
 		c.sessionTimer.Stop()
 		c.releaseSlot()
-		if state := t.peers[c.nodeID]; state != nil {
-			// This wakes a reader that waits for capacity when Close is the cause.
-			state.drained.Broadcast()
-			if state.dial != nil {
-				state.dial.signalConnectionClosed()
-				return
-			}
+		if state := t.peers[c.nodeID]; state != nil && state.dial != nil {
+			sendSignal(state.dial.connectionClosed)
+			return
 		}
 	}
 	t.host.forgetPeer(conn.RemotePeer())

@@ -14,7 +14,7 @@ import (
 
 const (
 	// dialTimeout covers the QUIC handshake, hole punching and the hello.
-	dialTimeout = 12 * time.Second
+	dialTimeout = 15 * time.Second
 	// duplicateDelay is how long a dial whose connection was closed waits for a
 	// connection that the peer dialed at the same time.
 	duplicateDelay = 500 * time.Millisecond
@@ -24,13 +24,6 @@ const (
 type pendingDial struct {
 	cancel           context.CancelFunc
 	connectionClosed chan struct{}
-}
-
-func (d *pendingDial) signalConnectionClosed() {
-	select {
-	case d.connectionClosed <- struct{}{}:
-	default:
-	}
 }
 
 func (t *Transport) startDial(action core.Dial) {

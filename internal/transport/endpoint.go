@@ -37,18 +37,19 @@ type endpoint struct {
 	manager      *quicreuse.ConnManager
 }
 
-// inboundState is attached to the context of each connection that this node accepted.
-type inboundState struct {
+// connectionState is attached to the context of each QUIC connection.
+type connectionState struct {
+	isInbound bool
+	// finishHandshake returns the capacity that an inbound handshake took.
 	finishHandshake func()
-	isMember        atomic.Bool
+	// isTrusted is set if the peer is a member, or the machine dialed it.
+	isTrusted atomic.Bool
 }
 
-type inboundStateKey struct{}
+type connectionStateKey struct{}
 
-// getInboundState returns nil if this node is the QUIC client of conn.
-func getInboundState(conn *quic.Conn) *inboundState {
-	state, _ := conn.Context().Value(inboundStateKey{}).(*inboundState)
-	return state
+func getConnectionState(conn *quic.Conn) *connectionState {
+	return conn.Context().Value(connectionStateKey{}).(*connectionState)
 }
 
 func openEndpoint(options Options, admission *admission) (*endpoint, error) {
@@ -71,7 +72,7 @@ func openEndpoint(options Options, admission *admission) (*endpoint, error) {
 				return nil, err
 			}
 			context.AfterFunc(ctx, release)
-			return context.WithValue(ctx, inboundStateKey{}, &inboundState{finishHandshake: release}), nil
+			return context.WithValue(ctx, connectionStateKey{}, &connectionState{isInbound: true, finishHandshake: release}), nil
 		},
 	}}
 	// With a key that survives restarts, the first packet of an old connection
@@ -98,8 +99,7 @@ func newQUICConfig() *quic.Config {
 		MaxConnectionReceiveWindow:     maxWindowBytes,
 		// A client only sends requests, so its window never grows.
 		AllowConnectionWindowIncrease: func(conn *quic.Conn, _ uint64) bool {
-			state := getInboundState(conn)
-			return state == nil || state.isMember.Load()
+			return getConnectionState(conn).isTrusted.Load()
 		},
 	}
 }
@@ -137,7 +137,7 @@ func (e *endpoint) getListenAddress() multiaddr.Multiaddr {
 
 // Dial implements quicreuse.QUICTransport.
 func (e *endpoint) Dial(ctx context.Context, address net.Addr, tlsConfig *tls.Config, _ *quic.Config) (*quic.Conn, error) {
-	return e.Transport.Dial(ctx, address, tlsConfig, e.config)
+	return e.Transport.Dial(context.WithValue(ctx, connectionStateKey{}, &connectionState{}), address, tlsConfig, e.config)
 }
 
 // Listen implements quicreuse.QUICTransport.
@@ -154,7 +154,7 @@ type listener struct{ *quic.Listener }
 func (l listener) Accept(ctx context.Context) (*quic.Conn, error) {
 	conn, err := l.Listener.Accept(ctx)
 	if err == nil {
-		getInboundState(conn).finishHandshake()
+		getConnectionState(conn).finishHandshake()
 	}
 	return conn, err
 }

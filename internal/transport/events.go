@@ -3,6 +3,8 @@ package transport
 import (
 	"sync"
 
+	"github.com/libp2p/go-libp2p/core/peer"
+
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -72,7 +74,7 @@ func (t *Transport) NextEvent() core.Event {
 		delete(t.peers, state.id)
 	}
 	if len(t.readyPeers) > 0 {
-		t.signalReady()
+		sendSignal(t.ready)
 	}
 	return queued.event
 }
@@ -91,16 +93,17 @@ func (t *Transport) Deliver(event core.Event, eventBytes int) {
 func (t *Transport) pushEventLocked(state *peerState, queued queuedEvent) {
 	if len(state.events) == 0 {
 		t.readyPeers = append(t.readyPeers, state)
-		t.signalReady()
+		sendSignal(t.ready)
 	}
 	queued.bytes += eventOverheadBytes
 	state.events = append(state.events, queued)
 	state.eventBytes += queued.bytes
 }
 
-func (t *Transport) signalReady() {
+// sendSignal fills a channel of capacity 1 without blocking.
+func sendSignal(channel chan<- struct{}) {
 	select {
-	case t.ready <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
@@ -110,6 +113,16 @@ func (t *Transport) getReportedSession(id identity.NodeID) *session {
 	defer t.mutex.Unlock()
 	if state := t.peers[id]; state != nil {
 		return state.reported
+	}
+	return nil
+}
+
+func (t *Transport) getCurrentSession(id peer.ID) *session {
+	nodeID, err := GetNodeID(id)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if state := t.peers[nodeID]; err == nil && state != nil {
+		return state.current
 	}
 	return nil
 }

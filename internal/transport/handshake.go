@@ -102,13 +102,20 @@ func (t *Transport) runSession(connection *connection, stream network.Stream, ne
 		t.closeConnection(connection.Conn, code, err)
 		return
 	}
+	for _, circuit := range t.host.listCircuits(connection.RemotePeer()) {
+		t.closeConnection(circuit, network.ConnSupplanted, errDuplicate)
+	}
+	if s.isObserver() {
+		sendSignal(t.addressInputChanged)
+		defer sendSignal(t.addressInputChanged)
+	}
 	t.host.announcePeer(connection.Conn)
 	s.readMessages()
 }
 
 func (s *session) exchangeHellos(negotiated io.ReadWriter) (err error) {
 	t := s.transport
-	own := hello{incarnation: t.incarnation, observedAddress: s.connection.remoteAddress}
+	own := hello{incarnation: t.incarnation, observedAddress: s.connection.remoteAddress, isRelay: t.isRelay.Load()}
 	if _, err := negotiated.Write(own.encode()); err != nil {
 		return fmt.Errorf("write hello: %w", err)
 	}

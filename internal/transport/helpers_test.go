@@ -9,11 +9,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const eventTimeout = 30 * time.Second
+
+func acceptAllMembers(identity.NodeID) bool { return true }
 
 func deriveTestKey(index int) ed25519.PrivateKey {
 	seed := sha256.Sum256(fmt.Append(nil, index))
@@ -81,4 +84,26 @@ func exchangePings(t testing.TB, first, second *Transport) {
 func waitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, eventTimeout, 5*time.Millisecond, description)
+}
+
+// startResponder answers each Ping until Close, and returns the other events.
+func startResponder(transport *Transport) <-chan core.Event {
+	events := make(chan core.Event, 1<<14)
+	go func() {
+		for {
+			select {
+			case <-transport.context.Done():
+				return
+			case <-transport.Ready():
+			}
+			event := transport.NextEvent()
+			received, _ := event.(core.MessageReceived)
+			if ping, isPing := received.Message.(*wire.Ping); isPing {
+				transport.Perform(core.Send{Peer: received.Peer, Message: &wire.Pong{Nonce: ping.Nonce}})
+			} else if event != nil {
+				events <- event
+			}
+		}
+	}()
+	return events
 }

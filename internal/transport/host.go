@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -14,7 +15,11 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/host/eventbus"
 	"github.com/libp2p/go-libp2p/p2p/host/peerstore/pstoremem"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
+	circuitproto "github.com/libp2p/go-libp2p/p2p/protocol/circuitv2/proto"
+	"github.com/libp2p/go-libp2p/p2p/protocol/holepunch"
 	libp2pquic "github.com/libp2p/go-libp2p/p2p/transport/quic"
+	"github.com/multiformats/go-multistream"
+	"github.com/quic-go/quic-go"
 )
 
 // sessionHost is a libp2p host without identify, AutoNAT, a connection manager
@@ -22,6 +27,7 @@ import (
 // traffic and without limits that treat many members on one address as an attack.
 type sessionHost struct {
 	*blankhost.BlankHost
+	transport  *Transport
 	swarm      *swarm.Swarm
 	key        crypto.PrivKey
 	identified event.Emitter
@@ -41,7 +47,7 @@ func newSessionHost(t *Transport) (*sessionHost, error) {
 		return nil, err
 	}
 	bus := eventbus.NewBus()
-	h := &sessionHost{key: key}
+	h := &sessionHost{transport: t, key: key}
 	if h.identified, err = bus.Emitter(new(event.EvtPeerIdentificationCompleted)); err != nil {
 		return nil, err
 	}
@@ -69,6 +75,11 @@ func (h *sessionHost) Close() error { return errors.Join(h.swarm.Close(), h.swar
 // Connect implements host.Host. It ignores libp2p's dial backoff, since the
 // machine has its own.
 func (h *sessionHost) Connect(ctx context.Context, target peer.AddrInfo) error {
+	if isHolePunch, _, reason := network.GetSimultaneousConnect(ctx); isHolePunch {
+		// libp2p lets one side send filler packets. A real handshake from both sides
+		// opens the same mappings, and also passes one symmetric NAT.
+		ctx = network.WithSimultaneousConnect(ctx, true, reason)
+	}
 	h.swarm.Backoff().Clear(target.ID)
 	if len(target.Addrs) > 0 {
 		h.Peerstore().ClearAddrs(target.ID)
@@ -78,17 +89,45 @@ func (h *sessionHost) Connect(ctx context.Context, target peer.AddrInfo) error {
 	return err
 }
 
-// NewStream implements host.Host. It uses an existing connection.
+// NewStream implements host.Host. It prefers the connection of the peer's
+// session, since any other may be about to close, and dials only a relay.
 func (h *sessionHost) NewStream(ctx context.Context, id peer.ID, protocols ...protocol.ID) (network.Stream, error) {
-	return h.BlankHost.NewStream(network.WithNoDial(ctx, "only the machine dials"), id, protocols...)
+	var stream network.Stream
+	var err error
+	if s := h.transport.getCurrentSession(id); s != nil && !slices.Contains(protocols, holepunch.Protocol) {
+		stream, err = s.connection.NewStream(ctx)
+	} else if slices.Contains(protocols, circuitproto.ProtoIDv2Hop) {
+		stream, err = h.swarm.NewStream(ctx, id)
+	} else {
+		stream, err = h.swarm.NewStream(network.WithNoDial(ctx, "only the machine dials"), id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	timer := time.AfterFunc(sessionTimeout, func() { _ = stream.Reset() })
+	defer timer.Stop()
+	selected, err := multistream.SelectOneOf(protocols, stream)
+	if err != nil {
+		return nil, errors.Join(err, stream.Reset())
+	}
+	return countedStream{stream, h.transport}, stream.SetProtocol(selected)
 }
 
 func (h *sessionHost) negotiateStream(stream network.Stream) {
 	timer := time.AfterFunc(sessionTimeout, func() { _ = stream.Reset() })
 	protocolID, handleStream, err := h.Mux().Negotiate(stream)
-	if !timer.Stop() || err != nil || handleStream(protocolID, stream) != nil {
+	handled := stream
+	if protocolID != h.transport.protocolID {
+		handled = countedStream{stream, h.transport}
+	}
+	if !timer.Stop() || err != nil || handleStream(protocolID, handled) != nil {
 		_ = stream.Reset()
 	}
+}
+
+// listCircuits returns the relayed connections to a peer.
+func (h *sessionHost) listCircuits(id peer.ID) []network.Conn {
+	return slices.DeleteFunc(h.swarm.ConnsToPeer(id), func(conn network.Conn) bool { return conn.As(new(*quic.Conn)) })
 }
 
 // announcePeer tells gossipsub about a session. All nodes of a network run the

@@ -46,6 +46,7 @@ type session struct {
 	sendQueueBytes int
 	// isWriting is set while a goroutine drains sendQueue. An idle session has none.
 	isWriting bool
+	isPinned  bool
 }
 
 func (s *session) isOpenLocked() bool { return s.state.current == s }
@@ -92,7 +93,7 @@ func (s *session) deliverMessage(message wire.Message, frameBytes int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if s.isOpenLocked() {
-		t.traffic.countReceived(message, frameBytes)
+		t.traffic.countReceived(wire.GetTypeName(message), frameBytes)
 		t.pushEventLocked(s.state, queuedEvent{event: core.MessageReceived{Peer: s.state.id, Message: message}, bytes: frameBytes})
 	}
 	for s.isOpenLocked() && s.state.eventBytes >= maxEventQueueBytes && t.context.Err() == nil {
@@ -136,7 +137,7 @@ func (s *session) takeBatch(written []queuedMessage) []queuedMessage {
 	defer t.mutex.Unlock()
 	for _, queued := range written {
 		s.sendQueueBytes -= queued.frameBytes + messageOverheadBytes
-		t.traffic.countSent(queued.message, queued.frameBytes)
+		t.traffic.countSent(wire.GetTypeName(queued.message), queued.frameBytes)
 		if _, isChunk := queued.message.(*wire.Chunk); isChunk && s.isOpenLocked() {
 			t.pushEventLocked(s.state, queuedEvent{event: core.ChunkSent{Peer: s.state.id}})
 		}
@@ -156,7 +157,7 @@ func (s *session) writeBatch(batch []queuedMessage) (err error) {
 	for _, queued := range batch {
 		batchBytes += queued.frameBytes
 	}
-	buffer := pool.Get(batchBytes)
+	buffer := pool.Get(batchBytes + minWriteBytes)
 	defer pool.Put(buffer)
 	frames := buffer[:0]
 	for _, queued := range batch {
@@ -168,6 +169,6 @@ func (s *session) writeBatch(batch []queuedMessage) (err error) {
 	if err := s.stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	_, err = s.stream.Write(frames)
+	_, err = s.stream.Write(appendPadding(frames))
 	return err
 }

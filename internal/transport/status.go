@@ -1,6 +1,6 @@
 package transport
 
-import "github.com/cobalt-relay/colonnade/internal/wire"
+import "github.com/libp2p/go-libp2p/core/network"
 
 // Traffic counts the frames of one message type since Open.
 type Traffic struct {
@@ -12,22 +12,23 @@ type Traffic struct {
 
 // Status is a snapshot of a Transport.
 type Status struct {
-	Addresses       []string `json:"addresses"`
-	ConnectionCount int      `json:"connection_count"`
+	Addresses       []string     `json:"addresses"`
+	Reachability    Reachability `json:"reachability"`
+	ConnectionCount int          `json:"connection_count"`
 	// InboundMemberCount and InboundClientCount are the connections that count toward Limits.
 	InboundMemberCount int `json:"inbound_member_count"`
 	InboundClientCount int `json:"inbound_client_count"`
 	// RefusedCount is the number of handshakes and connections refused for capacity.
 	RefusedCount uint64 `json:"refused_count"`
-	// Traffic is keyed by wire.GetTypeName.
+	// Traffic is keyed by wire.GetTypeName. Other libp2p protocols, such as
+	// gossipsub, are keyed by protocol ID and count reads and writes as frames.
 	Traffic map[string]Traffic `json:"traffic"`
 }
 
 // trafficCounters is guarded by Transport.mutex.
 type trafficCounters struct{ byType map[string]*Traffic }
 
-func (c *trafficCounters) getTraffic(message wire.Message) *Traffic {
-	name := wire.GetTypeName(message)
+func (c *trafficCounters) getTraffic(name string) *Traffic {
 	traffic := c.byType[name]
 	if traffic == nil {
 		if c.byType == nil {
@@ -39,16 +40,38 @@ func (c *trafficCounters) getTraffic(message wire.Message) *Traffic {
 	return traffic
 }
 
-func (c *trafficCounters) countSent(message wire.Message, frameBytes int) {
-	traffic := c.getTraffic(message)
+func (c *trafficCounters) countSent(name string, frameBytes int) {
+	traffic := c.getTraffic(name)
 	traffic.SentBytes += uint64(frameBytes)
 	traffic.SentCount++
 }
 
-func (c *trafficCounters) countReceived(message wire.Message, frameBytes int) {
-	traffic := c.getTraffic(message)
+func (c *trafficCounters) countReceived(name string, frameBytes int) {
+	traffic := c.getTraffic(name)
 	traffic.ReceivedBytes += uint64(frameBytes)
 	traffic.ReceivedCount++
+}
+
+// countedStream counts the bytes of a stream that is not a session.
+type countedStream struct {
+	network.Stream
+	transport *Transport
+}
+
+func (s countedStream) Read(buffer []byte) (int, error) {
+	readBytes, err := s.Stream.Read(buffer)
+	s.transport.mutex.Lock()
+	defer s.transport.mutex.Unlock()
+	s.transport.traffic.countReceived(string(s.Protocol()), readBytes)
+	return readBytes, err
+}
+
+func (s countedStream) Write(buffer []byte) (int, error) {
+	writtenBytes, err := s.Stream.Write(buffer)
+	s.transport.mutex.Lock()
+	defer s.transport.mutex.Unlock()
+	s.transport.traffic.countSent(string(s.Protocol()), writtenBytes)
+	return writtenBytes, err
 }
 
 // GetStatus returns the current addresses, connection counts and traffic.
@@ -59,7 +82,7 @@ func (t *Transport) GetStatus() Status {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	status := Status{
-		Addresses: t.addresses, ConnectionCount: len(t.connections),
+		Addresses: t.addresses, Reachability: t.reachability, ConnectionCount: len(t.connections),
 		InboundMemberCount: memberCount, InboundClientCount: clientCount,
 		RefusedCount: refusedHandshakeCount + refusedMemberCount + refusedClientCount,
 		Traffic:      make(map[string]Traffic, len(t.traffic.byType)),

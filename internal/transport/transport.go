@@ -18,8 +18,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
@@ -40,7 +42,12 @@ type Transport struct {
 	endpoint    *endpoint
 	host        *sessionHost
 	admission   *admission
-	traffic     trafficCounters
+	notifiee    network.Notifiee
+	// services are the libp2p services that Close stops.
+	services []io.Closer
+	isRelay  atomic.Bool
+	// addressInputChanged tells the address manager of a new port mapping or a change of observers.
+	addressInputChanged chan struct{}
 
 	context    context.Context
 	cancel     context.CancelFunc
@@ -54,9 +61,11 @@ type Transport struct {
 	connections map[network.Conn]*connection
 	readyPeers  []*peerState
 	// local holds the events that belong to no peer.
-	local     *peerState
-	addresses []string
-	ready     chan struct{}
+	local        *peerState
+	addresses    []string
+	reachability Reachability
+	traffic      trafficCounters
+	ready        chan struct{}
 }
 
 // Open binds the socket and starts accepting connections. Unless the transport
@@ -66,14 +75,16 @@ func Open(options Options) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		options:     options,
-		nodeID:      identity.DeriveNodeID(options.PrivateKey.Public().(ed25519.PublicKey)),
-		protocolID:  protocol.ID(fmt.Sprintf("/colonnade/%x/1", options.NetworkID[:])),
-		incarnation: rand.Uint64(),
-		admission:   newAdmission(options.Limits),
-		peers:       map[identity.NodeID]*peerState{},
-		connections: map[network.Conn]*connection{},
-		ready:       make(chan struct{}, 1),
+		options:             options,
+		nodeID:              identity.DeriveNodeID(options.PrivateKey.Public().(ed25519.PublicKey)),
+		protocolID:          protocol.ID(fmt.Sprintf("/colonnade/%x/1", options.NetworkID[:])),
+		incarnation:         rand.Uint64(),
+		admission:           newAdmission(options.Limits),
+		peers:               map[identity.NodeID]*peerState{},
+		connections:         map[network.Conn]*connection{},
+		ready:               make(chan struct{}, 1),
+		reachability:        ReachabilityLocal,
+		addressInputChanged: make(chan struct{}, 1),
 	}
 	t.local = t.newPeerState(t.nodeID)
 	t.context, t.cancel = context.WithCancel(context.Background())
@@ -91,15 +102,14 @@ func (t *Transport) startServices() (err error) {
 		return err
 	}
 	t.host.SetStreamHandler(t.protocolID, t.acceptSession)
-	t.host.Network().Notify(&network.NotifyBundle{ConnectedF: t.addConnection, DisconnectedF: t.removeConnection})
-	if t.options.IsDialOnly {
-		return nil
-	}
-	addresses, err := listInitialAddresses(t.options.AdvertisedAddresses, t.endpoint.localAddress)
-	if err != nil {
+	t.notifiee = &network.NotifyBundle{ConnectedF: t.addConnection, DisconnectedF: t.removeConnection}
+	t.host.Network().Notify(t.notifiee)
+	if err := t.startHolePunching(); err != nil || t.options.IsDialOnly {
 		return err
 	}
-	t.setAddresses(addresses)
+	if err := t.startAddressManager(); err != nil {
+		return err
+	}
 	return t.host.Network().Listen(t.endpoint.getListenAddress())
 }
 
@@ -109,9 +119,15 @@ func (t *Transport) Close() error {
 		t.mutex.Lock()
 		t.cancel()
 		t.local.drained.Broadcast()
+		for _, state := range t.peers {
+			state.drained.Broadcast()
+		}
 		t.mutex.Unlock()
 		if t.host != nil {
 			t.closeError = t.host.Close()
+		}
+		for _, service := range t.services {
+			t.closeError = errors.Join(t.closeError, service.Close())
 		}
 		t.goroutines.Wait()
 		if t.endpoint != nil {

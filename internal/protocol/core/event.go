@@ -35,6 +35,10 @@ type PeerConnected struct {
 // PeerDisconnected reports that the connection to a peer ended.
 type PeerDisconnected struct{ Peer identity.NodeID }
 
+// PeerPinned reports that the connection to a peer carries a relay reservation
+// for NAT traversal, so it is in use even without messages.
+type PeerPinned struct{ Peer identity.NodeID }
+
 // DialFailed reports that a Dial action gave no connection.
 type DialFailed struct{ Peer identity.NodeID }
 

@@ -34,8 +34,10 @@ type Peer struct {
 	// HeldAt is when a component last called Hold.
 	HeldAt time.Duration
 
-	isClosing  bool
 	replyTimer *Timer
+	// IsPinned is set by PeerPinned. A pinned connection is never closed for being idle.
+	IsPinned  bool
+	isClosing bool
 }
 
 type dialState struct {
@@ -188,6 +190,10 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		if peer.Record != nil {
 			// A short backoff stops a dial loop against a peer that closes at once.
 			t.dials[event.Peer] = &dialState{retryAt: now + initialDialBackoff/2}
+		}
+	case PeerPinned:
+		if peer := t.byID[event.Peer]; peer != nil {
+			peer.IsPinned = true
 		}
 	case DialFailed:
 		if dial := t.dials[event.Peer]; dial != nil {

@@ -1,0 +1,157 @@
+package netnstest
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// NAT is the kind of router in front of a host.
+type NAT int
+
+// The kinds of NAT.
+const (
+	// NoNAT gives the host a public address.
+	NoNAT NAT = iota
+	// PortRestrictedNAT keeps the source port and admits only replies, as most home routers do.
+	PortRestrictedNAT
+	// SymmetricNAT draws a new source port for each destination.
+	SymmetricNAT
+)
+
+const (
+	insideHostVariable = "COLONNADE_TEST_INSIDE_NAMESPACE"
+	routerRules        = `
+table ip router {
+	chain translate { type nat hook postrouting priority srcnat; oifname "uplink" masquerade %s; }
+	chain filter_input { type filter hook input priority filter; iifname "uplink" drop; }
+	chain filter_forward { type filter hook forward priority filter; iifname "uplink" ct state new drop; }
+}`
+)
+
+var namespaceCount atomic.Int64
+
+// Internet is a bridge for the documentation range 203.0.113.0/24.
+type Internet struct {
+	bridge    *Host
+	hostCount byte
+}
+
+// Host is one network namespace. Its interface toward the Internet is "uplink".
+type Host struct {
+	// Address is the address of "uplink".
+	Address netip.Addr
+	// Router is nil for a public host.
+	Router *Host
+
+	t         testing.TB
+	namespace string
+	// bridgePort is the other end of "uplink", if that is on the bridge.
+	bridgePort string
+}
+
+// NewInternet creates an empty network, which is removed when the test ends.
+func NewInternet(t testing.TB) *Internet {
+	t.Helper()
+	for _, tool := range []string{"ip", "nft", "tc"} {
+		if _, err := exec.LookPath(tool); err != nil {
+			t.Skipf("network namespaces need %s: %v", tool, err)
+		}
+	}
+	bridge := createNamespace(t)
+	bridge.runCommand("", "ip link add bridge0 up type bridge")
+	return &Internet{bridge: bridge}
+}
+
+func createNamespace(t testing.TB) *Host {
+	t.Helper()
+	host := &Host{t: t, namespace: fmt.Sprintf("colonnade-%d-%d", os.Getpid(), namespaceCount.Add(1))}
+	if output, err := exec.Command("ip", "netns", "add", host.namespace).CombinedOutput(); err != nil {
+		t.Skipf("cannot create a network namespace: %v: %s", err, output)
+	}
+	t.Cleanup(func() { require.NoError(t, exec.Command("ip", "netns", "delete", host.namespace).Run()) })
+	host.runCommand("", "ip link set lo up")
+	return host
+}
+
+// AddHost adds a host, behind its own router unless nat is NoNAT. Public
+// addresses count from 203.0.113.1.
+func (n *Internet) AddHost(nat NAT) *Host {
+	n.hostCount++
+	public := n.bridge.attachHost(fmt.Sprintf("port%d", n.hostCount), netip.AddrFrom4([4]byte{203, 0, 113, n.hostCount}))
+	n.bridge.runCommand("", "ip link set %s master bridge0", public.bridgePort)
+	if nat == NoNAT {
+		return public
+	}
+	private := public.attachHost("lan", netip.AddrFrom4([4]byte{192, 168, n.hostCount, 2}))
+	private.Router = public
+	public.runCommand("", "ip address add 192.168.%d.1/24 dev lan", n.hostCount)
+	private.runCommand("", "ip route add default via 192.168.%d.1", n.hostCount)
+	public.runCommand("1", "tee /proc/sys/net/ipv4/ip_forward")
+	public.runCommand(fmt.Sprintf(routerRules, map[NAT]string{SymmetricNAT: "fully-random"}[nat]), "nft -f -")
+	return private
+}
+
+func (h *Host) attachHost(port string, address netip.Addr) *Host {
+	attached := createNamespace(h.t)
+	attached.Address, attached.bridgePort = address, port
+	h.runCommand("", "ip link add %s up type veth peer name uplink netns %s", port, attached.namespace)
+	attached.runCommand("", "ip address add %s/24 dev uplink", address)
+	attached.runCommand("", "ip link set uplink up")
+	return attached
+}
+
+// ShapeLink limits a public host in each direction with tc tbf and a queue of 100 ms.
+func (n *Internet) ShapeLink(host *Host, bitsPerSecond int64) {
+	const command = "tc qdisc add dev %s root tbf rate %dbit burst 3000 latency 100ms"
+	host.runCommand("", command, "uplink", bitsPerSecond)
+	n.bridge.runCommand("", command, host.bridgePort, bitsPerSecond)
+}
+
+// NewCommand returns a command that runs in the host.
+func (h *Host) NewCommand(arguments ...string) *exec.Cmd {
+	return exec.Command("ip", append([]string{"netns", "exec", h.namespace}, arguments...)...)
+}
+
+func (h *Host) runCommand(input, format string, values ...any) {
+	h.t.Helper()
+	command := h.NewCommand(strings.Fields(fmt.Sprintf(format, values...))...)
+	command.Stdin = strings.NewReader(input)
+	output, err := command.CombinedOutput()
+	require.NoError(h.t, err, "%s: %s", command, output)
+}
+
+// Enter calls function on a thread in the host. Sockets that it creates stay there.
+func (h *Host) Enter(function func()) {
+	runtime.LockOSThread()
+	original, err := os.Open("/proc/thread-self/ns/net")
+	require.NoError(h.t, err)
+	defer original.Close()
+	target, err := os.Open("/var/run/netns/" + h.namespace)
+	require.NoError(h.t, err)
+	defer target.Close()
+	require.NoError(h.t, unix.Setns(int(target.Fd()), unix.CLONE_NEWNET))
+	function()
+	// After a failure the thread stays locked, and ends with the goroutine.
+	require.NoError(h.t, unix.Setns(int(original.Fd()), unix.CLONE_NEWNET))
+	runtime.UnlockOSThread()
+}
+
+// RunCurrentTest runs the current top-level test again, as a process in the host.
+func (h *Host) RunCurrentTest() {
+	command := h.NewCommand(os.Args[0], "-test.run=^"+h.t.Name()+"$")
+	command.Env = append(os.Environ(), insideHostVariable+"=1")
+	output, err := command.CombinedOutput()
+	require.NoError(h.t, err, "%s", output)
+}
+
+// IsInsideHost reports whether RunCurrentTest started this process.
+func IsInsideHost() bool { return os.Getenv(insideHostVariable) != "" }
