@@ -57,7 +57,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Rebuild = rebuild.NewRebuilder(context, scheduler, downloader)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, downloader, m.Rebuild)
 	m.Retention = retention.NewKeeper(context, initial, m.Headers)
-	m.Overlay = dissemination.NewOverlay(context)
+	m.Overlay = dissemination.NewOverlay(context, scheduler)
 	context.AddComponents(scheduler, keepalive.NewMonitor(context), m.Discovery)
 	context.AddComponents(m.Overlay, confirmation.NewConfirmer(context, m.Overlay, scheduler))
 	context.AddComponents(m.Headers, m.Serving, downloader, m.Rebuild, m.Backfill, m.Retention)

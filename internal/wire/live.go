@@ -21,6 +21,7 @@ func init() {
 	register[Subscribe](18)
 	register[SubscribeReply](19)
 	register[ChunkControl](20)
+	register[Padding](21)
 }
 
 func (*HeaderPush) isControl()     {}
@@ -28,6 +29,7 @@ func (*HeaderQuery) isControl()    {}
 func (*Subscribe) isControl()      {}
 func (*SubscribeReply) isControl() {}
 func (*ChunkControl) isControl()   {}
+func (*Padding) isControl()        {}
 
 // checkIndexes checks that lists hold at most limit entries in all, each below limit.
 func checkIndexes(field string, limit uint32, lists ...[]uint32) error {
@@ -45,6 +47,9 @@ func checkIndexes(field string, limit uint32, lists ...[]uint32) error {
 
 // Validate implements Message.
 func (*HeaderPush) Validate() error { return nil }
+
+// Validate implements Message.
+func (*Padding) Validate() error { return nil }
 
 // Validate implements Message.
 func (*HeaderQuery) Validate() error { return nil }

@@ -360,6 +360,51 @@ func (x *ChunkControl) GetBacklog() uint32 {
 	return 0
 }
 
+// Padding is discarded. Between rounds it opens a connection's congestion window.
+type Padding struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zeros         []byte                 `protobuf:"bytes,1,opt,name=zeros,proto3" json:"zeros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Padding) Reset() {
+	*x = Padding{}
+	mi := &file_live_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Padding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Padding) ProtoMessage() {}
+
+func (x *Padding) ProtoReflect() protoreflect.Message {
+	mi := &file_live_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Padding.ProtoReflect.Descriptor instead.
+func (*Padding) Descriptor() ([]byte, []int) {
+	return file_live_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Padding) GetZeros() []byte {
+	if x != nil {
+		return x.Zeros
+	}
+	return nil
+}
+
 var File_live_proto protoreflect.FileDescriptor
 
 const file_live_proto_rawDesc = "" +
@@ -392,7 +437,9 @@ const file_live_proto_rawDesc = "" +
 	"\x04have\x18\b \x03(\rR\x04have\x12\x18\n" +
 	"\adecline\x18\t \x03(\rR\adecline\x12\x18\n" +
 	"\abacklog\x18\n" +
-	" \x01(\rR\abacklogB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	" \x01(\rR\abacklog\"\x1f\n" +
+	"\aPadding\x12\x14\n" +
+	"\x05zeros\x18\x01 \x01(\fR\x05zerosB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_live_proto_rawDescOnce sync.Once
@@ -406,13 +453,14 @@ func file_live_proto_rawDescGZIP() []byte {
 	return file_live_proto_rawDescData
 }
 
-var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_live_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_live_proto_goTypes = []any{
 	(*HeaderPush)(nil),     // 0: colonnade.v1.HeaderPush
 	(*HeaderQuery)(nil),    // 1: colonnade.v1.HeaderQuery
 	(*Subscribe)(nil),      // 2: colonnade.v1.Subscribe
 	(*SubscribeReply)(nil), // 3: colonnade.v1.SubscribeReply
 	(*ChunkControl)(nil),   // 4: colonnade.v1.ChunkControl
+	(*Padding)(nil),        // 5: colonnade.v1.Padding
 }
 var file_live_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -433,7 +481,7 @@ func file_live_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_live_proto_rawDesc), len(file_live_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,11 +19,10 @@ const (
 
 	// headerSpread is how much later than this node a live parent may get the header.
 	headerSpread = 170 * time.Millisecond
-	// Sample chunks are scheduled to arrive between these shares of the time that
-	// the downlink needs for the whole round, so that they do not overflow the
-	// router's queue on top of the custody chunks.
-	firstSampleShare = 0.3
-	lastSampleShare  = 0.9
+	// Sample chunks are scheduled to arrive back to back at the downlink's rate,
+	// after the custody chunks, so that they do not overflow the router's queue.
+	// The last is due at lastSampleShare of the whole round's download time.
+	lastSampleShare = 1.05
 )
 
 // planFetches gives each chunk its planned source.
@@ -47,9 +46,9 @@ func (c *Confirmer) planFetches(state *roundState) {
 			sampleChunks = append(sampleChunks, &state.columns[column][stripe])
 		}
 	}
+	lastSlotAt := c.context.Now + time.Duration(lastSampleShare*float64(downloadTime))
 	for position, chunk := range sampleChunks {
-		progress := (float64(position) + 0.5) / float64(len(sampleChunks))
-		chunk.fetch.slotAt = c.context.Now + time.Duration(float64(downloadTime)*(firstSampleShare+progress*(lastSampleShare-firstSampleShare)))
+		chunk.fetch.slotAt = lastSlotAt - c.getDownloadTime(state, len(sampleChunks)-position)
 		c.reserveSample(state, chunk)
 	}
 	c.requestReview(state)

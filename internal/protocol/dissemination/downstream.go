@@ -29,6 +29,7 @@ type Subscriber struct {
 	WantsHeaders     bool
 	AnnouncedColumns round.ColumnSet
 	trees            []Tree
+	paddedBytes      int
 }
 
 type downstream struct {
@@ -48,16 +49,17 @@ func (o *Overlay) ListChildren(column, stripe int) []Child {
 }
 
 func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
-	previousTrees := o.removeSubscriber(peer.ID)
+	previous := o.removeSubscriber(peer.ID)
 	subscriber := &Subscriber{
 		Peer: peer, WantsHeaders: message.WantsHeaders, AnnouncedColumns: round.DecodeColumnSet(message.AnnouncedColumns),
+		paddedBytes: previous.paddedBytes,
 	}
 	reply := &wire.SubscribeReply{}
 	for index, value := range slices.Concat(message.RelayTrees, message.LeafTrees) {
 		tree, child := Tree(value), Child{Peer: peer, IsRelay: index < len(message.RelayTrees)}
 		switch {
 		case slices.Contains(subscriber.trees, tree):
-		case slices.Contains(previousTrees, tree) && o.columns.Has(tree.getColumn()), o.isAdmissible(tree, child):
+		case slices.Contains(previous.trees, tree) && o.columns.Has(tree.getColumn()), o.isAdmissible(tree, child):
 			subscriber.trees = append(subscriber.trees, tree)
 			o.downstream.children[tree] = append(o.downstream.children[tree], child)
 			o.downstream.countChild(child, 1)
@@ -102,12 +104,12 @@ func (d *downstream) countChild(child Child, delta int) {
 	}
 }
 
-// removeSubscriber ends a peer's subscription and returns the trees that it had.
-func (o *Overlay) removeSubscriber(id identity.NodeID) []Tree {
+// removeSubscriber ends a peer's subscription and returns it, or the zero value.
+func (o *Overlay) removeSubscriber(id identity.NodeID) Subscriber {
 	d := &o.downstream
 	index := slices.IndexFunc(d.subscribers, func(subscriber *Subscriber) bool { return subscriber.Peer.ID == id })
 	if index < 0 {
-		return nil
+		return Subscriber{}
 	}
 	subscriber := d.subscribers[index]
 	d.subscribers = slices.Delete(d.subscribers, index, index+1)
@@ -117,5 +119,5 @@ func (o *Overlay) removeSubscriber(id identity.NodeID) []Tree {
 		d.countChild(children[childIndex], -1)
 		d.children[tree] = slices.Delete(children, childIndex, childIndex+1)
 	}
-	return subscriber.trees
+	return *subscriber
 }

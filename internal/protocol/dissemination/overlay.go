@@ -15,6 +15,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -35,8 +36,9 @@ type design interface {
 
 // Overlay is the core.Component that owns a node's position in the network.
 type Overlay struct {
-	context *core.Context
-	design  design
+	context   *core.Context
+	scheduler *upload.Scheduler
+	design    design
 	// columns is this node's custody for the next round.
 	columns   round.ColumnSet
 	laneCount int
@@ -52,10 +54,11 @@ type Overlay struct {
 }
 
 // NewOverlay returns the overlay of the configured design.
-func NewOverlay(context *core.Context) *Overlay {
+func NewOverlay(context *core.Context, scheduler *upload.Scheduler) *Overlay {
 	config := context.Config
 	o := &Overlay{
 		context:      context,
+		scheduler:    scheduler,
 		laneCount:    min(wire.MaxLaneCount, max(1, config.CountStripes(config.MaxRows))),
 		dialer:       dialer{context: context},
 		upstream:     upstream{subscriptions: map[*core.Peer]*subscription{}, parents: map[Tree]*parentState{}},
@@ -123,6 +126,7 @@ func (o *Overlay) maintain() {
 	o.sendSubscriptions()
 	for _, subscriber := range o.downstream.subscribers {
 		o.context.Peers.Hold(subscriber.Peer)
+		o.warmUpConnection(subscriber)
 	}
 }
 

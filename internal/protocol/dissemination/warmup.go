@@ -1,0 +1,29 @@
+package dissemination
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// initialWindowBytes is quic-go's initial congestion window.
+	initialWindowBytes = 32 * 1280
+	// maxWarmUpBytes stays below the transport's limit of unsent bytes per peer.
+	maxWarmUpBytes = 3 << 20
+	paddingBytes   = 16 << 10
+)
+
+// warmUpConnection sends padding until a subscriber's congestion window can hold
+// what a round sends it in one round trip, so that slow start precedes the round.
+// Slow start widens the window by the bytes acknowledged, and idle time does not
+// narrow it, so each connection needs this once.
+func (o *Overlay) warmUpConnection(subscriber *Subscriber) {
+	roundBytes := len(subscriber.trees) * o.capacity.columnBytes / o.laneCount
+	pathBytes := int(float64(o.context.Config.UplinkBitsPerSecond) / 8 * subscriber.Peer.RoundTrip.Seconds())
+	targetBytes := min(roundBytes, pathBytes, maxWarmUpBytes)
+	for ; initialWindowBytes+subscriber.paddedBytes < targetBytes; subscriber.paddedBytes += paddingBytes {
+		o.scheduler.Enqueue(&upload.Item{Peer: subscriber.Peer.ID, Class: upload.ClassBulk, Message: &wire.Padding{Zeros: zeros[:]}})
+	}
+}
+
+var zeros [paddingBytes]byte
