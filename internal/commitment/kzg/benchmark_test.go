@@ -89,7 +89,7 @@ func BenchmarkVerifyRound(b *testing.B) {
 // BenchmarkRebuildStripe includes the verification of the rebuilt chunks.
 func BenchmarkRebuildStripe(b *testing.B) {
 	codec, encoded := newCodec(b), getRandomRound(b, stripeRows)
-	for _, knownCount := range []int{64, 120, 127} {
+	for _, knownCount := range []int{64, 92, 93, 120, 127} {
 		known, missing := drawColumns(encoded, knownCount)
 		b.Run(fmt.Sprintf("missing=%d", missing.Len()), func(b *testing.B) {
 			for b.Loop() {

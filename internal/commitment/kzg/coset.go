@@ -27,8 +27,8 @@ func newCosets() (*cosets, error) {
 	}
 	c := &cosets{domain: fft.NewDomain(cellElementCount)}
 	shift := fr.One()
-	for exponent := range uint8(round.ColumnCount) {
-		column := bits.Reverse8(exponent) >> 1
+	for exponent := range round.ColumnCount {
+		column := getExponent(exponent)
 		c.shifts[column], c.roots[column] = shift, shift
 		for range bits.TrailingZeros(cellElementCount) {
 			c.roots[column].Square(&c.roots[column])

@@ -16,6 +16,10 @@ import (
 // below 64. So the remainder and the proof of any column are one and the same
 // linear combination of those of 64 known columns, and recovery never proves.
 
+// minTransformTargets is the number of missing columns from which a
+// transformDecoder is faster than a matrixDecoder. See journal/kzg-rebuild.md.
+const minTransformTargets = 36
+
 // decoder computes some columns from round.DataColumnCount known ones.
 type decoder struct {
 	cosets  *cosets
@@ -85,9 +89,8 @@ func (d *decoder) recoverCells(rowIndex int) ([][]byte, error) {
 	return cells, nil
 }
 
-// recoverProofs returns the proof of each target in one row. scalars holds the
-// weights, recoded with window.
-func (d *decoder) recoverProofs(rowIndex int, scalars [][]*recodedScalar, window int) ([]bls12381.G1Affine, error) {
+// decodeProofs returns the proof of each known column in one row.
+func (d *decoder) decodeProofs(rowIndex int) ([]bls12381.G1Affine, error) {
 	points := make([]bls12381.G1Affine, len(d.known))
 	for index, chunk := range d.known {
 		_, proof := chunk.GetCell(rowIndex)
@@ -95,16 +98,47 @@ func (d *decoder) recoverProofs(rowIndex int, scalars [][]*recodedScalar, window
 			return nil, fmt.Errorf("proof of row %d, column %d: %w", chunk.Rows.First+rowIndex, chunk.Column, err)
 		}
 	}
-	tables := computeMultiples(points, window)
+	return points, nil
+}
+
+// proofDecoder computes the targets' proofs in one row from the known columns' proofs.
+type proofDecoder interface {
+	recoverProofs(known []bls12381.G1Affine) []bls12381.G1Jac
+}
+
+func newProofDecoder(d *decoder) proofDecoder {
+	isTarget := func(chunk round.Chunk) bool { return slices.Contains(d.targets, chunk.Column) }
+	if len(d.targets) >= minTransformTargets && !slices.ContainsFunc(d.known, isTarget) {
+		return newTransformDecoder(d)
+	}
+	m := &matrixDecoder{window: chooseWindow(len(d.targets)), scalars: make([][]*recodedScalar, len(d.targets))}
+	for target, weights := range d.weights {
+		for index := range weights {
+			m.scalars[target] = append(m.scalars[target], recodeScalar(&weights[index], m.window))
+		}
+	}
+	return m
+}
+
+// matrixDecoder computes each proof as its Lagrange combination, at a cost
+// proportional to the number of targets.
+type matrixDecoder struct {
+	// scalars holds the decoder's weights, recoded with window.
+	scalars [][]*recodedScalar
+	window  int
+}
+
+func (m *matrixDecoder) recoverProofs(known []bls12381.G1Affine) []bls12381.G1Jac {
+	tables := computeMultiples(known, m.window)
 	terms := make([]term, len(tables))
-	proofs := make([]bls12381.G1Jac, len(d.targets))
+	proofs := make([]bls12381.G1Jac, len(m.scalars))
 	for target := range proofs {
 		for index := range terms {
-			terms[index] = term{tables[index], scalars[target][index]}
+			terms[index] = term{tables[index], m.scalars[target][index]}
 		}
 		proofs[target] = sumTerms(terms)
 	}
-	return convertToAffine(proofs), nil
+	return proofs
 }
 
 // chooseWindow returns the window with the fewest point additions for a point
@@ -119,17 +153,12 @@ func chooseWindow(scalarCount int) int {
 	return window
 }
 
-// RecoverStripe implements commitment.Scheme. Its cost is proportional to the
-// number of missing columns.
+// RecoverStripe implements commitment.Scheme.
 func (s *Scheme) RecoverStripe(known []round.Chunk, missing round.ColumnSet) ([][]byte, error) {
 	d := newDecoder(s.setup.cosets, known, missing.List())
-	window := chooseWindow(len(d.targets))
-	scalars := make([][]*recodedScalar, len(d.targets))
+	proofDecoder := newProofDecoder(d)
 	recovered := make([][]byte, len(d.targets))
-	for target, weights := range d.weights {
-		for index := range weights {
-			scalars[target] = append(scalars[target], recodeScalar(&weights[index], window))
-		}
+	for target := range recovered {
 		recovered[target] = make([]byte, 0, len(known[0].Data))
 	}
 	for rowIndex := range known[0].Rows.Count {
@@ -137,10 +166,11 @@ func (s *Scheme) RecoverStripe(known []round.Chunk, missing round.ColumnSet) ([]
 		if err != nil {
 			return nil, err
 		}
-		proofs, err := d.recoverProofs(rowIndex, scalars, window)
+		knownProofs, err := d.decodeProofs(rowIndex)
 		if err != nil {
 			return nil, err
 		}
+		proofs := convertToAffine(proofDecoder.recoverProofs(knownProofs))
 		for target := range recovered {
 			proof := proofs[target].Bytes()
 			recovered[target] = append(append(recovered[target], cells[target]...), proof[:]...)

@@ -118,10 +118,13 @@ func TestRecoverVectors(t *testing.T) {
 		for index, column := range v.Input.CellIndices {
 			known = append(known, round.Chunk{Column: column, Rows: round.RowRange{Count: 1}, Data: slices.Concat(v.Input.Cells[index], v.Output[1][column])})
 		}
-		recovered, err := codec.RecoverStripe(known, round.AllColumns())
-		require.NoError(t, err)
-		for column := range round.ColumnCount {
-			require.Equal(t, []byte(slices.Concat(v.Output[0][column], v.Output[1][column])), recovered[column])
+		// The two sets select the matrix decoder and the transform decoder.
+		for _, missing := range []round.ColumnSet{round.AllColumns(), round.AllColumns().Subtract(round.NewColumnSet(v.Input.CellIndices[:round.DataColumnCount]...))} {
+			recovered, err := codec.RecoverStripe(known, missing)
+			require.NoError(t, err)
+			for index, column := range missing.List() {
+				require.Equal(t, []byte(slices.Concat(v.Output[0][column], v.Output[1][column])), recovered[index])
+			}
 		}
 	})
 }

@@ -96,13 +96,15 @@ func (f fixture) testTracesBadChunk(t *testing.T) {
 func (f fixture) testRecoversFromAnyHalf(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	all := round.AllColumns().List()
-	for _, columns := range [][]int{all[:64], all[64:], all[1:], all, random.Perm(128)[:64], random.Perm(128)[:100]} {
+	for _, columns := range [][]int{all[:64], all[64:], all[1:], all, random.Perm(128)[:64], random.Perm(128)[:80], random.Perm(128)[:100]} {
 		var known []commitment.VerifiedChunk
 		for _, column := range columns {
 			known = append(known, f.Columns[column])
 		}
 		missing := round.AllColumns().Subtract(round.NewColumnSet(columns...))
-		missing.Add(columns[0]) // Asking for a known column is allowed.
+		if len(columns) > 80 {
+			missing.Add(columns[0]) // Asking for a known column is allowed.
+		}
 		rebuilt, err := f.codec.Rebuild(f.Header, known, missing)
 		require.NoError(t, err)
 		for index, column := range missing.List() {
