@@ -102,13 +102,18 @@ func (s *Service) startRouter() (err error) {
 	for column := range names {
 		names[column] = fmt.Sprintf("/colonnade/%x/column/%d", s.options.Parameters.NetworkID[:4], column)
 	}
+	// Without a decaying connection manager, the router warns about every delivered message.
+	routerLogger := slog.New(slog.DiscardHandler)
+	if s.options.Logger.Enabled(s.context, slog.LevelDebug) {
+		routerLogger = s.options.Logger
+	}
 	s.router, err = pubsub.NewGossipSub(s.context, s.network.GetHost(),
 		pubsub.WithGossipSubParams(getMeshParameters()), pubsub.WithMessageIdFn(getMessageID),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(),
 		pubsub.WithFloodPublish(false), pubsub.WithSeenMessagesTTL(seenTTL), pubsub.WithMaxMessageSize(wire.MaxFrameBytes),
 		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength),
 		pubsub.WithValidateWorkers(max(1, s.options.CoreCount)), pubsub.WithValidateThrottle(queueLength),
-		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)), pubsub.WithLogger(s.options.Logger))
+		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)), pubsub.WithLogger(routerLogger))
 	if err != nil {
 		return err
 	}
