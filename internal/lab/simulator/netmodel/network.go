@@ -23,7 +23,7 @@ const (
 	// shardCount is the number of units into which a window's work is divided.
 	shardCount = 128
 	// eventsPerWorker is the work in a window that repays starting one worker.
-	eventsPerWorker = 200
+	eventsPerWorker = 40
 )
 
 // Options configure a Network.
