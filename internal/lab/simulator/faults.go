@@ -1,7 +1,6 @@
 package simulator
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"syscall"
 
@@ -15,32 +14,34 @@ import (
 // freeDiskBytes is the free space of a disk that is not full.
 const freeDiskBytes = 1 << 50
 
-func (s *simulation) applyFault(fault scenario.Fault) error {
+func (s *simulation) applyFault(fault scenario.Fault) {
 	now := convertTime(s.engine.Now())
 	for _, index := range fault.Nodes {
 		node := s.nodes[index]
-		if err := node.applyFault(fault); err != nil {
-			return fmt.Errorf("%s on %s: %w", fault.Action, node.planned.Name, err)
-		}
-		node.isDisturbed = true
+		node.applyFault(fault)
+		node.isDisturbed, node.lastFaultAt = true, s.engine.Now()
 		s.history.Faults = append(s.history.Faults, history.NewFault(fault, index, now, now))
 	}
-	return nil
 }
 
-func (n *nodeState) applyFault(fault scenario.Fault) error {
+func (n *nodeState) applyFault(fault scenario.Fault) {
 	switch fault.Action {
 	case scenario.ActionKill, scenario.ActionPowerLoss:
+		n.isUp = false
 		n.Kill()
 	case scenario.ActionStop:
+		n.isUp = false
 		n.Shutdown()
 	case scenario.ActionStart:
 		n.startProcess()
 	case scenario.ActionPause, scenario.ActionResume:
-		n.Host.SetPaused(fault.Action == scenario.ActionPause)
+		n.isPaused = fault.Action == scenario.ActionPause
+		n.Host.SetPaused(n.isPaused)
 	case scenario.ActionPartition:
+		n.isPartitioned = true
 		n.Host.SetPartition(fault.Nodes[0] + 1)
 	case scenario.ActionHeal:
+		n.isPartitioned = false
 		n.Host.SetPartition(0)
 	case scenario.ActionChangeAddress:
 		n.ChangeAddress()
@@ -49,9 +50,8 @@ func (n *nodeState) applyFault(fault scenario.Fault) error {
 	case scenario.ActionOfferGroups, scenario.ActionConfigureGroups, scenario.ActionSetStake:
 		n.changeCustody(fault)
 	default:
-		return n.applyDiskFault(fault)
+		n.applyDiskFault(fault)
 	}
-	return nil
 }
 
 // changeCustody gives the machine the required count as the operator's offer,
@@ -66,25 +66,28 @@ func (n *nodeState) changeCustody(fault scenario.Fault) {
 	if fault.Action != scenario.ActionOfferGroups {
 		n.GroupCount = requiredCount
 	}
+	n.holdCustody(requiredCount)
 	n.Inject(discovery.CustodyOffered{GroupCount: requiredCount})
 }
 
-func (n *nodeState) applyDiskFault(fault scenario.Fault) error {
+func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 	switch fault.Action {
 	case scenario.ActionWipeDisk:
-		n.Store = storetest.NewMemory()
+		n.Store, n.joinedRound = storetest.NewMemory(), 0
+		n.forgetPinnedCounts()
 	case scenario.ActionSnapshotDisk:
 		n.diskSnapshot = n.Store.Clone()
 	case scenario.ActionRestoreDisk:
 		n.Store = n.diskSnapshot.Clone()
+		n.forgetPinnedCounts()
 	case scenario.ActionFlipBits:
-		return n.damageColumns(fault.BitCount, n.simulation.plan.NewRandom("bit flip", len(n.simulation.history.Faults)))
+		n.damageColumns(fault.BitCount, n.simulation.plan.NewRandom("bit flip", len(n.simulation.history.Faults)))
 	case scenario.ActionFillDisk, scenario.ActionFreeDisk:
 		n.isDiskFull = fault.Action == scenario.ActionFillDisk
 	case scenario.ActionSlowDisk:
 		n.DiskDelay = fault.Delay
 	default:
-		return fmt.Errorf("the simulator has no action %q", fault.Action)
+		n.addViolation(0, 0, "the simulator has no action %q", fault.Action)
 	}
 	n.Store.SetWriteError(nil)
 	n.Store.SetFreeBytes(freeDiskBytes)
@@ -92,20 +95,25 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) error {
 		n.Store.SetWriteError(syscall.ENOSPC)
 		n.Store.SetFreeBytes(0)
 	}
-	return nil
+}
+
+// forgetPinnedCounts accepts that a node that lost its disk pins its counts anew.
+func (n *nodeState) forgetPinnedCounts() {
+	for _, trace := range n.traces {
+		trace.pinnedCount = 0
+	}
 }
 
 // damageColumns damages count stored columns, drawn with replacement.
-func (n *nodeState) damageColumns(count int, random *rand.Rand) error {
-	rounds, err := n.Store.ListRounds(n.Store.GetBounds())
-	if err != nil || len(rounds) == 0 {
-		return err
-	}
-	for range count {
+func (n *nodeState) damageColumns(count int, random *rand.Rand) {
+	rounds, _ := n.Store.ListRounds(n.Store.GetBounds()) // The in-memory store lists without error.
+	for ; count > 0 && len(rounds) > 0; count-- {
 		stored := rounds[random.IntN(len(rounds))]
 		if columns := stored.Variants[0].Columns.List(); len(columns) > 0 {
-			n.Store.DamageColumn(round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}, columns[random.IntN(len(columns))])
+			id, column := round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}, columns[random.IntN(len(columns))]
+			n.Store.DamageColumn(id, column)
+			n.damaged[id] = n.damaged[id].Union(round.NewColumnSet(column))
+			n.storedAtStart[id.Number] = n.storedAtStart[id.Number].Subtract(n.damaged[id])
 		}
 	}
-	return nil
 }

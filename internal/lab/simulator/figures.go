@@ -63,15 +63,14 @@ func (s *samples) summarize() Spread {
 	return Spread{mean, float64(distribution.P50), float64(distribution.P90), float64(distribution.P99), float64(distribution.Max)}
 }
 
-func (s *simulation) resetCounters() error {
+func (s *simulation) resetCounters() {
 	for _, node := range s.nodes {
 		node.Host.Counters, node.received = netmodel.Counters{}, nil
 	}
-	return nil
 }
 
 // recordTraffic fixes the traffic figures, so that later checks do not add to them.
-func (s *simulation) recordTraffic() error {
+func (s *simulation) recordTraffic() {
 	for _, node := range s.nodes {
 		counters := node.Host.Counters
 		traffic := history.Traffic{
@@ -89,8 +88,6 @@ func (s *simulation) recordTraffic() error {
 		}
 	}
 	s.figures.Messages = s.describeMessages(s.listUndisturbed(scenario.RoleMember))
-	s.figures.Trace = s.buildTrace()
-	return nil
 }
 
 func (s *simulation) listUndisturbed(role scenario.Role) []*nodeState {

@@ -1,12 +1,11 @@
 package simulator
 
 import (
-	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -19,9 +18,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// maxViolationsPerNode bounds what one broken node adds to a report.
-const maxViolationsPerNode = 4
-
 // nodeState is a node of the plan and what has been observed of it. During a
 // run of the engine only the node's own steps use it.
 type nodeState struct {
@@ -29,19 +25,34 @@ type nodeState struct {
 	planned    *scenario.Node
 	simulation *simulation
 
-	// isDisturbed is set once a fault has hit the node.
-	isDisturbed  bool
-	isDiskFull   bool
-	diskSnapshot *storetest.Memory
+	random *rand.Rand
+
+	// These fields change only between runs, so clients may read them.
+	// isDisturbed is set once a fault has hit the node, last at lastFaultAt.
+	isDisturbed                               bool
+	lastFaultAt                               time.Duration
+	isUp, isPaused, isPartitioned, isDiskFull bool
+	diskSnapshot                              *storetest.Memory
 	// offeredCount and stakeCount are the two inputs of the required custody count.
 	offeredCount, stakeCount int
+	// joinedRound is the first round that the node must accept without being
+	// asked. It is 0 while the disk is empty.
+	joinedRound round.Number
+	// damaged holds every column that a fault damaged, repaired or not.
+	damaged map[round.ID]round.ColumnSet
+
+	// advertised is the last advertisement, and promised what earlier ones and
+	// requested falls still oblige the node to.
+	advertised, promised custody.History
+	storedAtStart        map[round.Number]round.ColumnSet
+	verifiedRounds       map[round.Number]bool
 
 	received    []messageCount
 	traces      map[round.ID]*roundTrace
 	acceptances []history.Acceptance
 	disclosures []history.Disclosure
 	bans        []history.Ban
-	violations  []history.Violation
+	violationLog
 }
 
 // messageCount counts the received messages of one type.
@@ -54,8 +65,11 @@ type messageCount struct {
 // roundTrace is one node's view of one variant of a round. Times are virtual,
 // and 0 for what has not happened.
 type roundTrace struct {
-	headerAt, acceptedAt time.Duration
-	verdict              store.Verdict
+	// storedAt is when the custody columns were all on disk.
+	headerAt, storedAt, acceptedAt time.Duration
+	// pinnedCount is the lowest required custody count at which the node saw the header.
+	pinnedCount int
+	verdict     store.Verdict
 	// chunks holds every received chunk with the right bytes, in order of arrival.
 	chunks []chunkArrival
 }
@@ -70,7 +84,13 @@ type chunkArrival struct {
 }
 
 func (s *simulation) addNode(planned *scenario.Node) *nodeState {
-	n := &nodeState{planned: planned, simulation: s, traces: map[round.ID]*roundTrace{}}
+	n := &nodeState{
+		planned: planned, simulation: s, random: s.plan.NewRandom("probe", planned.Index), traces: map[round.ID]*roundTrace{},
+		damaged: map[round.ID]round.ColumnSet{}, verifiedRounds: map[round.Number]bool{}, storedAtStart: map[round.Number]round.ColumnSet{},
+	}
+	if !planned.IsAbsent {
+		n.joinedRound = 1
+	}
 	n.Node = s.engine.AddNode(engine.NodeOptions{
 		Key: planned.Key, GroupCount: planned.GroupCount, IsPublisher: planned.Role == scenario.RolePublisher,
 		Link: convertLink(planned.Link), CoreCount: planned.CoreCount,
@@ -89,7 +109,21 @@ func (n *nodeState) wrapMachine(machine *protocol.Machine) protocol.Stepper {
 	})
 }
 
-func (n *nodeState) startProcess() { n.Start() }
+func (n *nodeState) startProcess() {
+	if n.joinedRound == 0 {
+		// The next round may come before the node has caught up.
+		n.joinedRound = n.simulation.engine.GetNewestID().Number + 2
+	}
+	n.isUp = true
+	n.Start()
+}
+
+func (n *nodeState) isReachable() bool { return n.isUp && !n.isPaused && !n.isPartitioned }
+
+// wasReachableSince reports whether the node is reachable and no fault has hit it since start.
+func (n *nodeState) wasReachableSince(start time.Duration) bool {
+	return n.isReachable() && (!n.isDisturbed || n.lastFaultAt < start)
+}
 
 func (n *nodeState) isHonest() bool { return n.planned.Behavior == scenario.BehaviorHonest }
 
@@ -106,33 +140,31 @@ func (n *nodeState) getTrace(id round.ID) *roundTrace {
 	return trace
 }
 
-// getPeer returns the plan's node with the given ID, or nil for a client.
-func (n *nodeState) getPeer(id identity.NodeID) *nodeState {
-	if peer := n.simulation.engine.GetNode(id); peer != nil && peer.Index < len(n.simulation.nodes) {
-		return n.simulation.nodes[peer.Index]
-	}
-	return nil
-}
-
-func (n *nodeState) addViolation(promise int, number round.Number, format string, arguments ...any) {
-	if len(n.violations) < maxViolationsPerNode {
-		n.violations = append(n.violations, history.Violation{
-			Promise: promise, Node: n.planned.Name, Round: number, At: convertTime(n.Host.Now()), Message: fmt.Sprintf(format, arguments...),
-		})
-	}
-}
-
 func (n *nodeState) observeStep(step engine.Step) {
+	if !n.isHonest() {
+		if event, ok := step.Event.(core.MessageReceived); ok {
+			n.observeMessage(step, event)
+		}
+		return
+	}
 	switch event := step.Event.(type) {
+	case core.Started:
+		n.recordStoredColumns()
+		n.checkAdvertisement()
+		n.InspectAfter(0, n.probeColumn)
 	case core.MessageReceived:
 		n.observeMessage(step, event)
 	case engine.MessageRefused:
-		if peer := n.getPeer(event.Peer); peer != nil && peer.isHonest() {
+		if peer := n.simulation.getNode(event.Peer); peer != nil && peer.isHonest() {
 			n.addViolation(0, 0, "%s sent a malformed %s: %v", peer.planned.Name, wire.GetTypeName(event.Message), event.Err)
 		}
 	}
 	for _, action := range step.Actions {
 		switch action := action.(type) {
+		case core.Send:
+			n.checkSentMessage(action.Message)
+		case core.SendChunk:
+			n.checkSentChunk(action.Chunk)
 		case core.Notice:
 			n.observeNotice(step.Now, action.Event)
 		case core.Disconnect:
@@ -171,10 +203,20 @@ func (n *nodeState) countMessage(message wire.Message, bytes int) {
 func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 	switch notice := notice.(type) {
 	case core.HeaderVerified:
-		if trace := n.getTrace(notice.Header.ID); trace.headerAt == 0 {
-			trace.headerAt = now
+		n.verifiedRounds[notice.Header.Number] = true
+		trace, requiredCount := n.getTrace(notice.Header.ID), n.Machine.Discovery.GetStatus().RequiredGroupCount
+		if trace.pinnedCount = min(trace.pinnedCount, requiredCount); trace.headerAt == 0 {
+			trace.headerAt, trace.pinnedCount = now, requiredCount
 		}
+	case core.BatchCommitted:
+		id := notice.Batch.Header.ID
+		if stored, _ := n.getStoredVariant(id); n.getTrace(id).storedAt == 0 && stored.Columns.Contains(n.Machine.GetCustodyColumns(id.Number)) {
+			n.getTrace(id).storedAt = now
+		}
+	case core.CustodyChanged:
+		n.checkAdvertisement()
 	case core.RoundAccepted:
+		n.checkVerdict(notice.Header, notice.Verdict)
 		n.acceptances = append(n.acceptances, history.Acceptance{At: convertTime(now), Node: n.Index, Round: notice.Header.Number})
 		if trace := n.getTrace(notice.Header.ID); trace.acceptedAt == 0 {
 			trace.acceptedAt, trace.verdict = now, notice.Verdict
@@ -187,7 +229,7 @@ func (n *nodeState) observeDisconnect(now time.Duration, action core.Disconnect)
 		return
 	}
 	ban := history.Ban{At: convertTime(now), Node: n.Index, Peer: -1, Reason: action.Reason}
-	peer := n.getPeer(action.Peer)
+	peer := n.simulation.getNode(action.Peer)
 	if peer != nil {
 		ban.Peer = peer.Index
 	}

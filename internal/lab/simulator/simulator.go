@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/report"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -28,8 +29,12 @@ import (
 // ErrGossipsub reports a plan that the simulator cannot execute.
 var ErrGossipsub = errors.New("gossipsub is not a state machine and runs only on real processes; use pull or forest")
 
-// startSpread is the time over which the nodes start, before the warm-up.
-const startSpread = 2 * time.Second
+const (
+	// startSpread is the time over which the nodes start, before the warm-up.
+	startSpread = 2 * time.Second
+	// pollPeriod is how often a postponed release is tried again.
+	pollPeriod = 500 * time.Millisecond
+)
 
 // Options configure a simulation. Only the trace options affect its result.
 type Options struct {
@@ -53,7 +58,7 @@ type Result struct {
 // task is something that the simulation does at a virtual time.
 type task struct {
 	at  time.Duration
-	run func() error
+	run func()
 }
 
 type simulation struct {
@@ -64,27 +69,49 @@ type simulation struct {
 	// nodes has the plan's nodes, in order. The engine also has the clients.
 	nodes []*nodeState
 	// origin is the virtual time of the plan's time 0, the first release.
-	origin time.Duration
-	// releasedAt holds the virtual release time of each live round's variants.
+	origin  time.Duration
+	clients []*client
+	// probeRate is the number of column reads per second at each node's API.
+	probeRate float64
+	// releasedAt holds the virtual release time of every variant of every round.
 	releasedAt map[round.ID]time.Duration
-	tasks      []task
-	figures    Figures
+	// dueReleases wait for the publisher to be able to release them.
+	dueReleases []dueRelease
+	tasks       []task
+	figures     Figures
 }
 
-// Run executes plan. Equal plans give equal results.
+type dueRelease struct {
+	scenario.Round
+	variant int
+}
+
+// Run executes plan and checks the promises. Equal plans give equal results.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, error) {
 	s, err := newSimulation(plan, options)
 	if err != nil {
 		return nil, err
 	}
+	return s.run(ctx)
+}
+
+func (s *simulation) run(ctx context.Context) (*Result, error) {
+	advance := func(duration time.Duration) error {
+		for ; duration > 0 && ctx.Err() == nil; duration -= pollPeriod {
+			s.releaseDueRounds()
+			s.engine.Run(min(duration, pollPeriod))
+		}
+		return ctx.Err()
+	}
 	s.scheduleTasks()
 	for _, next := range s.tasks {
-		for s.engine.Now() < next.at && ctx.Err() == nil {
-			s.engine.Run(min(next.at-s.engine.Now(), time.Second))
+		if err := advance(next.at - s.engine.Now()); err != nil {
+			return nil, err
 		}
-		if err := cmp.Or(ctx.Err(), next.run()); err != nil {
-			return nil, fmt.Errorf("at %v after the first release: %w", s.engine.Now()-s.origin, err)
-		}
+		next.run()
+	}
+	if err := s.checkLiveness(advance); err != nil {
+		return nil, err
 	}
 	return s.buildResult(), nil
 }
@@ -115,7 +142,24 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	for index := range plan.Nodes {
 		s.nodes = append(s.nodes, s.addNode(&plan.Nodes[index]))
 	}
+	s.probeRate = float64(plan.Checks.ReadsPerNode) / plan.Interval.Seconds()
+	for _, planned := range plan.Clients {
+		if planned.Protocol == scenario.ProtocolHTTP {
+			s.probeRate += planned.Rate / float64(len(plan.Nodes))
+		} else {
+			positions = append(positions, planned.Position)
+			s.addClient(planned)
+		}
+	}
 	return s, s.preloadRounds()
+}
+
+// getNode returns the plan's node with the given ID, or nil for a client.
+func (s *simulation) getNode(id identity.NodeID) *nodeState {
+	if node := s.engine.GetNode(id); node != nil && node.Index < len(s.nodes) {
+		return s.nodes[node.Index]
+	}
+	return nil
 }
 
 func convertLink(link scenario.Link) netmodel.Link {
@@ -137,6 +181,7 @@ func (s *simulation) preloadRounds() error {
 		return err
 	}
 	for _, header := range s.engine.Headers {
+		s.releasedAt[header.ID] = header.ReleasedAt.Sub(engine.StartTime)
 		planned := scenario.Round{Number: header.Number, Behavior: scenario.ReleaseHonest}
 		s.history.Releases = append(s.history.Releases, history.NewRelease(planned, 0, header.Hash, history.NewTime(header.ReleasedAt)))
 	}
@@ -144,53 +189,62 @@ func (s *simulation) preloadRounds() error {
 }
 
 // addTask schedules run at a time of the plan. Equal times keep their order.
-func (s *simulation) addTask(at time.Duration, run func() error) {
+func (s *simulation) addTask(at time.Duration, run func()) {
 	s.tasks = append(s.tasks, task{at: s.origin + at, run: run})
 }
 
 func (s *simulation) scheduleTasks() {
 	const startBatchCount = 20
 	for batch := range startBatchCount {
-		s.addTask(startSpread/startBatchCount*time.Duration(batch)-s.origin, func() error {
+		s.addTask(startSpread/startBatchCount*time.Duration(batch)-s.origin, func() {
 			for index := batch; index < len(s.nodes); index += startBatchCount {
 				if !s.nodes[index].planned.IsAbsent {
 					s.nodes[index].startProcess()
 				}
 			}
-			return nil
 		})
 	}
 	s.addTask(0, s.resetCounters)
 	for _, fault := range s.plan.Faults {
-		s.addTask(fault.At, func() error { return s.applyFault(fault) })
+		s.addTask(fault.At, func() { s.applyFault(fault) })
 	}
 	for _, planned := range s.plan.Rounds {
 		for variant := range planned.CountVariants() {
-			s.addTask(planned.At+time.Duration(variant)*planned.SecondHeaderAfter, func() error { return s.releaseRound(planned, variant) })
+			s.addTask(planned.At+time.Duration(variant)*planned.SecondHeaderAfter, func() {
+				s.dueReleases = append(s.dueReleases, dueRelease{planned, variant})
+				s.releaseDueRounds()
+			})
 		}
 	}
-	s.addTask(s.plan.End, s.recordTraffic)
+	s.addTask(min(s.plan.End, time.Duration(len(s.plan.Rounds))*s.plan.Interval), s.recordTraffic)
+	s.addTask(s.plan.End, func() { s.figures.Trace = s.buildTrace() })
 	slices.SortStableFunc(s.tasks, func(a, b task) int { return cmp.Compare(a.at, b.at) })
 }
 
-func (s *simulation) releaseRound(planned scenario.Round, variant int) error {
-	if s.options.Progress != nil && variant == 0 {
-		fmt.Fprintf(s.options.Progress, "releasing round %d (%d of %d)\n", planned.Number, planned.Number-s.plan.PreloadedRounds, len(s.plan.Rounds))
+// releaseDueRounds releases rounds in order, as the product's publisher does: an
+// interval apart, and only while it runs, has caught up and can write.
+func (s *simulation) releaseDueRounds() {
+	publisher := s.nodes[scenario.PublisherIndex]
+	for ; len(s.dueReleases) > 0 && s.engine.Now() < s.origin+s.plan.End; s.dueReleases = s.dueReleases[1:] {
+		due := s.dueReleases[0]
+		isEarly := due.variant == 0 && due.At > 0 && s.engine.Now() < s.releasedAt[s.engine.GetNewestID()]+s.plan.Interval
+		if isEarly || publisher.isPaused || publisher.Machine == nil || !publisher.Machine.Headers.GetStatus().IsCaughtUp {
+			return
+		}
+		var parent round.ID
+		if due.Number > 1 {
+			parent = s.engine.Headers[due.Number-2].ID
+		}
+		built, err := s.engine.BuildRound(parent, s.plan.RowCount, publisher.GetWallTime())
+		if err != nil || s.engine.ReleaseRound(built) != nil {
+			return
+		}
+		s.releasedAt[built.Header.ID] = s.engine.Now()
+		s.history.Releases = append(s.history.Releases, history.NewRelease(due.Round, due.variant, built.Header.Hash, convertTime(s.engine.Now())))
+		if s.options.Progress != nil {
+			fmt.Fprintf(s.options.Progress, "released round %d (%d of %d)\n", due.Number, due.Number-s.plan.PreloadedRounds, len(s.plan.Rounds))
+		}
 	}
-	var parent round.ID
-	if planned.Number > 1 {
-		parent = s.engine.Headers[planned.Number-2].ID
-	}
-	built, err := s.engine.BuildRound(parent, s.plan.RowCount, s.nodes[scenario.PublisherIndex].GetWallTime())
-	if err == nil {
-		err = s.engine.ReleaseRound(built)
-	}
-	if err != nil {
-		return fmt.Errorf("release round %d: %w", planned.Number, err)
-	}
-	s.releasedAt[built.Header.ID] = s.engine.Now()
-	s.history.Releases = append(s.history.Releases, history.NewRelease(planned, variant, built.Header.Hash, convertTime(s.engine.Now())))
-	return nil
 }
 
 // convertTime returns a virtual time as a time of the history.
@@ -202,7 +256,13 @@ func (s *simulation) buildResult() *Result {
 		s.history.Acceptances = append(s.history.Acceptances, node.acceptances...)
 		s.history.Disclosures = append(s.history.Disclosures, node.disclosures...)
 		s.history.Bans = append(s.history.Bans, node.bans...)
+		if node.StartError != nil {
+			node.addViolation(0, 0, "did not start: %v", node.StartError)
+		}
 		violations = append(violations, node.violations...)
+	}
+	for _, reader := range s.clients {
+		s.history.Reads, violations = append(s.history.Reads, reader.reads...), append(violations, reader.violations...)
 	}
 	slices.SortStableFunc(violations, func(a, b history.Violation) int { return cmp.Compare(a.At, b.At) })
 	s.history.Sort()

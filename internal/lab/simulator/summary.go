@@ -32,6 +32,7 @@ func (f *Figures) writeTrace(table io.Writer) {
 	writeSpread("first chunk", f.Stages.FirstChunk)
 	writeSpread("last custody chunk", f.Stages.LastCustodyChunk)
 	writeSpread("last sample chunk", f.Stages.LastSampleChunk)
+	writeSpread("custody stored", f.Stages.CustodyStored)
 	writeSpread("accepted", f.Stages.Accepted)
 	writeSpread("  after the last chunk", f.Stages.VerifyAndCommit)
 	for _, group := range []struct {

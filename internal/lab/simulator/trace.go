@@ -39,6 +39,7 @@ type Stages struct {
 	FirstChunk       Spread `json:"first_chunk"`
 	LastCustodyChunk Spread `json:"last_custody_chunk"`
 	LastSampleChunk  Spread `json:"last_sample_chunk"`
+	CustodyStored    Spread `json:"custody_stored"`
 	Accepted         Spread `json:"accepted"`
 	// VerifyAndCommit is the duration from the last needed chunk to acceptance.
 	VerifyAndCommit Spread `json:"verify_and_commit"`
@@ -148,14 +149,13 @@ func (s *simulation) listTracedRounds() []*tracedRound {
 	var traced []*tracedRound
 	members := s.listUndisturbed(scenario.RoleMember)
 	for _, release := range s.history.Releases {
-		id := round.ID{Number: release.Round, Hash: release.HeaderHash}
-		releasedAt, isLive := s.releasedAt[id]
-		if !isLive || cmp.Or(s.options.TraceRound, id.Number) != id.Number ||
+		id := getRoundID(release)
+		if id.Number <= s.plan.PreloadedRounds || cmp.Or(s.options.TraceRound, id.Number) != id.Number ||
 			release.Behavior != scenario.ReleaseHonest && len(release.Columns) < round.DataColumnCount {
 			continue
 		}
 		for _, node := range members {
-			t := &tracedRound{roundTrace: node.getTrace(id), node: node, id: id, releasedAt: releasedAt}
+			t := &tracedRound{roundTrace: node.getTrace(id), node: node, id: id, releasedAt: s.releasedAt[id]}
 			t.classifyChunks()
 			traced = append(traced, t)
 		}
@@ -205,6 +205,7 @@ func (s *simulation) buildTrace() Trace {
 		FirstChunk:       summarize(func(t *tracedRound) float64 { return t.getSeconds(t.chunks[0].arrivedAt) }),
 		LastCustodyChunk: summarize(func(t *tracedRound) float64 { return t.getSeconds(t.lastCustodyAt) }),
 		LastSampleChunk:  summarize(func(t *tracedRound) float64 { return t.getSeconds(t.lastSampleAt) }),
+		CustodyStored:    summarize(func(t *tracedRound) float64 { return t.getSeconds(t.storedAt) }),
 		Accepted:         summarize((*tracedRound).getWait),
 		VerifyAndCommit:  summarize(func(t *tracedRound) float64 { return (t.acceptedAt - max(t.lastCustodyAt, t.lastSampleAt)).Seconds() }),
 	}

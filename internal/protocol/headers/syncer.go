@@ -85,7 +85,9 @@ func (s *Syncer) getHorizonRound() round.Number {
 	if s.newestHeader != nil {
 		elapsed = max(elapsed, c.Wall.Sub(s.newestHeader.ReleasedAt))
 	}
-	return c.NewestRound + uint64(elapsed/c.Config.Interval)
+	// The margin covers the newest header's time in transit if the wall clock is
+	// behind. Round 1 can be released at any time.
+	return max(1, c.NewestRound+uint64((elapsed+c.Config.Interval/8)/c.Config.Interval))
 }
 
 // HandleEvent implements core.Component.

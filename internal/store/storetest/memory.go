@@ -86,6 +86,16 @@ func (m *Memory) DamageColumn(id round.ID, column int) {
 	}
 }
 
+// ListDamaged returns the columns that are damaged and have not been read since.
+func (m *Memory) ListDamaged(id round.ID) round.ColumnSet {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if stored := m.contents[id]; stored != nil {
+		return stored.damaged
+	}
+	return round.ColumnSet{}
+}
+
 // GetBounds implements store.Store.
 func (m *Memory) GetBounds() (oldest, newest round.Number) {
 	m.mutex.Lock()

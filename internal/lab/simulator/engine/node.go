@@ -63,7 +63,8 @@ type Node struct {
 	// Host has the link, the traffic counters, and the pause and partition faults.
 	Host  *netmodel.Host
 	Store *storetest.Memory
-	// Machine is the running machine, or the last one. It is nil for a client.
+	// Machine is the running machine, or the last one. It is nil for a client, and
+	// from Start until the next run.
 	Machine *protocol.Machine
 	// StartError is why the last start failed, which leaves the node stopped.
 	StartError error
@@ -122,7 +123,7 @@ func (n *Node) Start() {
 		OfferedGroupCount: n.GroupCount, Seed: e.drawSeed(),
 	}
 	p := &process{node: n}
-	p.onTimer, n.process = p.handleTimer, p
+	p.onTimer, n.process, n.Machine = p.handleTimer, p, nil
 	n.Host.Start(p)
 	// The machine is built in the next run, with the directory of that time and in
 	// parallel with other nodes.
@@ -175,6 +176,17 @@ func (n *Node) IsRunning() bool { return n.process != nil }
 func (n *Node) Inject(event core.Event) {
 	if p := n.process; p != nil {
 		n.Host.After(0, func() { p.step(event) })
+	}
+}
+
+// InspectAfter calls read once delay has passed, when the machine's clock is
+// current, unless the node stops first. read runs like Observe.
+func (n *Node) InspectAfter(delay time.Duration, read func()) {
+	if p := n.process; p != nil {
+		n.Host.After(delay, func() {
+			p.step(core.TimerExpired{})
+			read()
+		})
 	}
 }
 

@@ -38,17 +38,24 @@ func (e *Engine) BuildRound(parent round.ID, rowCount int, releasedAt time.Time)
 		copy(commitments[row], seed[:])
 	}
 	header, err := round.SignHeader(e.publisherKey, e.options.Parameters.NetworkID, parent, releasedAt, commitments)
-	if err != nil || rowCount == 0 {
-		return Round{Header: header}, err
+	if err != nil {
+		return Round{}, err
+	}
+	return e.GetRound(header), nil
+}
+
+// GetRound returns the columns of any header. It may be called during a run.
+func (e *Engine) GetRound(header *round.Header) Round {
+	if header.RowCount() == 0 {
+		return Round{Header: header}
 	}
 	scheme := modelScheme{costs: &e.options.Costs, meter: &meter{}}
 	chunks := make([]round.Chunk, round.ColumnCount)
 	for column := range chunks {
-		rows := round.RowRange{Count: rowCount}
+		rows := round.RowRange{Count: header.RowCount()}
 		chunks[column] = round.Chunk{Round: header.ID, Column: column, Rows: rows, Data: scheme.getData(header.ID, column, rows)}
 	}
-	columns, err := commitment.Codec{Scheme: scheme}.Verify(header, chunks)
-	return Round{Header: header, Columns: columns}, err
+	return Round{Header: header, Columns: commitment.Codec{Scheme: scheme}.VerifyEach(header, chunks)}
 }
 
 // IsReleasedData reports whether chunk holds the bytes of its round, column and rows.

@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator"
+)
+
+func newSweepCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sweep",
+		Short: "Simulate random fault schedules and check the promises in each",
+		Args:  cobra.NoArgs,
+	}
+	flags := command.Flags()
+	firstSeed := flags.Uint64("seed", 1, "seed of the first schedule")
+	count := flags.Uint64("count", 1000, "number of schedules, with consecutive seeds")
+	workerCount := flags.Int("workers", runtime.GOMAXPROCS(0), "schedules to run in parallel")
+	isPrinting := flags.Bool("print", false, "print the first schedule as a scenario file for 'simulate', and run nothing")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *isPrinting {
+			_, err := io.WriteString(command.OutOrStdout(), simulator.GenerateScenario(*firstSeed))
+			return err
+		}
+		if *workerCount < 1 {
+			return cli.NewUsageError("--workers is %d, expected at least 1", *workerCount)
+		}
+		return runSweep(command.Context(), command.OutOrStdout(), *firstSeed, *count, *workerCount)
+	}
+	return command
+}
+
+// runSweep prints the first violation of each schedule that has one.
+func runSweep(ctx context.Context, output io.Writer, firstSeed, count uint64, workerCount int) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(workerCount)
+	var mutex sync.Mutex
+	failedCount := 0
+	for offset := uint64(0); offset < count && ctx.Err() == nil; offset++ {
+		group.Go(func() error {
+			result, err := simulator.RunSeed(ctx, firstSeed+offset)
+			if err != nil {
+				return fmt.Errorf("seed %d: %w", firstSeed+offset, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if violations := result.Report.Violations; len(violations) > 0 {
+				failedCount++
+				first := violations[0]
+				fmt.Fprintf(output, "seed %d: %d violations, first: promise %d, %s, round %d: %s\n",
+					firstSeed+offset, len(violations), first.Promise, first.Node, first.Round, first.Message)
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if failedCount > 0 {
+		return fmt.Errorf("%d of %d schedules have a violation", failedCount, count)
+	}
+	_, err := fmt.Fprintf(output, "%d schedules, no violation\n", count)
+	return err
+}

@@ -1,0 +1,192 @@
+package simulator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// This file checks, at each step of an honest node, what must never happen.
+
+// getStoredVariant returns what the node's store lists under id.
+func (n *nodeState) getStoredVariant(id round.ID) (store.Variant, bool) {
+	rounds, _ := n.Store.ListRounds(id.Number, id.Number) // The in-memory store lists without error.
+	if len(rounds) == 0 {
+		return store.Variant{}, false
+	}
+	return serving.SelectVariant(rounds[0], id.Hash)
+}
+
+// listHeldColumns returns the columns of which the node received every row, or
+// could rebuild it.
+func (t *roundTrace) listHeldColumns(rowCount int, stored round.ColumnSet) round.ColumnSet {
+	received := slices.Repeat([]round.ColumnSet{stored}, round.RowCountLimit)
+	for _, chunk := range t.chunks {
+		for row := chunk.firstRow; row < chunk.firstRow+chunk.rowCount; row++ {
+			received[row].Add(int(chunk.column))
+		}
+	}
+	held := round.AllColumns()
+	for _, columns := range received[:rowCount] {
+		if columns.Len() < round.DataColumnCount {
+			held = held.Intersect(columns)
+		}
+	}
+	return held
+}
+
+// checkVerdict checks promise 1 when an acceptance becomes visible.
+func (n *nodeState) checkVerdict(header *round.Header, verdict store.Verdict) {
+	number := header.Number
+	if oldest, _ := n.Store.GetBounds(); number < oldest {
+		return
+	}
+	stored, _ := n.getStoredVariant(header.ID)
+	lost := n.damaged[header.ID]
+	switch {
+	case !stored.IsAccepted:
+		n.addViolation(1, number, "accepted without a stored verdict")
+	case verdict.CustodyColumns.Len() < custody.MinGroupCount || verdict.CustodyColumns != custody.GetColumns(n.ID, verdict.CustodyColumns.Len()):
+		n.addViolation(1, number, "accepted with columns %v, which are not its custody", verdict.CustodyColumns.List())
+	case verdict.CustodyColumns.Len() < n.getTrace(header.ID).pinnedCount:
+		n.addViolation(1, number, "accepted with %d custody columns, expected %d", verdict.CustodyColumns.Len(), n.getTrace(header.ID).pinnedCount)
+	case header.RowCount() > 0 && !stored.Columns.Union(lost).Contains(verdict.CustodyColumns):
+		n.addViolation(1, number, "accepted without stored columns %v", verdict.CustodyColumns.Subtract(stored.Columns).List())
+	case verdict.SampledColumns != sampling.DrawColumns(n.Key, header.Hash, verdict.CustodyColumns):
+		n.addViolation(1, number, "accepted with samples %v, which are not its draw", verdict.SampledColumns.List())
+	default:
+		if missing := verdict.SampledColumns.Subtract(n.getTrace(header.ID).listHeldColumns(header.RowCount(), stored.Columns)); !missing.IsEmpty() {
+			n.addViolation(1, number, "accepted without having received sampled columns %v", missing.List())
+		}
+	}
+}
+
+// checkSentChunk checks promise 2, and that nothing leaves before its release.
+func (n *nodeState) checkSentChunk(verified commitment.VerifiedChunk) {
+	chunk := verified.Chunk()
+	if _, isReleased := n.simulation.releasedAt[chunk.Round]; !isReleased {
+		n.addViolation(2, chunk.Round.Number, "sent column %d under a header that is not released", chunk.Column)
+	} else if !n.simulation.engine.IsReleasedData(chunk) {
+		n.addViolation(2, chunk.Round.Number, "sent column %d with bytes that differ from the released ones", chunk.Column)
+	}
+}
+
+// checkSentMessage checks that a request names columns of a round only after
+// its header is verified, and that a restart fetches nothing that is stored.
+func (n *nodeState) checkSentMessage(message wire.Control) {
+	switch message := message.(type) {
+	case *wire.ChunkControl:
+		var columns round.ColumnSet
+		for _, indexes := range [][]uint32{message.Reserve, message.Request, message.Watch} {
+			for _, index := range indexes {
+				columns.Add(int(index % round.ColumnCount))
+			}
+		}
+		n.checkRequest(message.Round, columns)
+	case *wire.ColumnsRequest:
+		for number := message.FirstRound; number < message.FirstRound+uint64(message.RoundCount); number++ {
+			n.checkRequest(number, round.DecodeColumnSet(message.Columns))
+		}
+	}
+}
+
+func (n *nodeState) checkRequest(number round.Number, columns round.ColumnSet) {
+	if again := columns.Intersect(n.storedAtStart[number]); !again.IsEmpty() {
+		n.addViolation(3, number, "requested columns %v, which it had stored before its restart", again.List())
+	}
+	if n.verifiedRounds[number] || n.Machine.GetCustodyColumns(number).Contains(columns) {
+		return
+	}
+	if _, isStored := n.getStoredVariant(round.ID{Number: number}); !isStored {
+		n.addViolation(1, number, "requested columns %v outside its custody before it verified the header", columns.List())
+	}
+}
+
+// recordStoredColumns notes what a starting node need not download again.
+func (n *nodeState) recordStoredColumns() {
+	n.storedAtStart = map[round.Number]round.ColumnSet{}
+	rounds, _ := n.Store.ListRounds(n.Store.GetBounds()) // The in-memory store lists without error.
+	for _, stored := range rounds {
+		id := round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}
+		if !n.simulation.isEquivocated(stored.Number) {
+			n.storedAtStart[stored.Number] = stored.Variants[0].Columns.Subtract(n.damaged[id])
+		}
+	}
+}
+
+// limitHistory returns the part of history up to round last.
+func limitHistory(history custody.History, last round.Number) custody.History {
+	kept := slices.DeleteFunc(slices.Clone(history), func(step custody.Step) bool { return step.FirstRound > last })
+	return append(kept, custody.Step{FirstRound: last + 1})
+}
+
+// holdCustody records that a fall was requested: the count stays promised for a
+// whole window.
+func (n *nodeState) holdCustody(requiredCount int) {
+	if n.Machine == nil {
+		return
+	}
+	if previous := n.Machine.Discovery.GetStatus().RequiredGroupCount; requiredCount < previous {
+		last := n.simulation.engine.GetNewestID().Number + n.simulation.plan.RetentionRounds
+		n.promised = n.promised.Merge(limitHistory(custody.NewHistory(previous), last))
+	}
+}
+
+// checkAdvertisement checks, after a start or a change, that no retained round
+// lost a column.
+func (n *nodeState) checkAdvertisement() {
+	oldest, newest := n.simulation.getRetainedRounds()
+	n.promised = n.promised.Merge(limitHistory(n.advertised, newest))
+	if n.Machine.IsCustodyProvisional {
+		return
+	}
+	n.advertised = n.Machine.Custody
+	for _, step := range slices.Concat(n.promised, n.advertised) {
+		number := max(step.FirstRound, oldest)
+		if actual, expected := n.advertised.GetCount(number), n.promised.GetCount(number); actual < expected {
+			n.addViolation(3, number, "advertises %d columns, expected at least %d", actual, expected)
+			return
+		}
+	}
+}
+
+// getPromisedColumns returns the columns that the node must serve or backfill.
+func (n *nodeState) getPromisedColumns(number round.Number) round.ColumnSet {
+	return custody.GetColumns(n.ID, max(n.promised.GetCount(number), n.advertised.GetCount(number)))
+}
+
+// probeColumn reads a random advertised column as the HTTP API does, and checks
+// the answer. It then schedules the next probe.
+func (n *nodeState) probeColumn() {
+	if rate := n.simulation.probeRate; rate > 0 {
+		n.InspectAfter(time.Duration(n.random.ExpFloat64()/rate*float64(time.Second)), n.probeColumn)
+	}
+	oldest, newest := n.simulation.getRetainedRounds()
+	if newest == 0 {
+		return
+	}
+	number := newest - n.random.Uint64N(newest-oldest+1)*n.random.Uint64N(2)
+	columns := n.getPromisedColumns(number).List()
+	if len(columns) == 0 || n.IsPublisher && number > n.Machine.NewestRound {
+		return
+	}
+	column := columns[n.random.IntN(len(columns))]
+	result := n.Machine.Serving.GetView().ReadColumn(n.Store, round.ID{Number: number}, column)
+	if result.Repair != nil {
+		n.Inject(*result.Repair)
+	}
+	switch result.Status {
+	case wire.ColumnStatus_COLUMN_STATUS_SERVED:
+		n.checkSentChunk(result.Column)
+	case wire.ColumnStatus_COLUMN_STATUS_BACKFILLING:
+	default:
+		n.addViolation(3, number, "answered %v for advertised column %d", result.Status, column)
+	}
+}

@@ -1,0 +1,145 @@
+package simulator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+)
+
+// smallScenario is a healthy network to which tests append events.
+const smallScenario = `
+dissemination = "forest"
+members = 48
+rounds = 2
+scale = 8
+warm_up = "8s"
+`
+
+// sweepSeedCount is the number of random fault schedules that the tests run.
+const sweepSeedCount = 8
+
+func resolvePlan(t *testing.T, text string) *scenario.Plan {
+	file, err := scenario.Parse("test.toml", []byte(text))
+	require.NoError(t, err)
+	plan, err := file.Resolve(scenario.Overrides{})
+	require.NoError(t, err)
+	return plan
+}
+
+func TestHealthyNetworkAcceptsAndIsTraced(t *testing.T) {
+	t.Parallel()
+	plan := resolvePlan(t, smallScenario)
+	result, err := Run(t.Context(), plan, Options{TimelineCount: 2})
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+	require.Zero(t, result.Report.NotAcceptedCount)
+	require.Equal(t, 2*48, result.Report.AcceptSeconds.Count)
+	require.Greater(t, result.Report.ReceivedPerUsefulByte, 1.0)
+
+	stages := result.Figures.Stages
+	require.InDelta(t, float64(result.Report.AcceptSeconds.Max), stages.Accepted.Max, 1e-5)
+	require.Positive(t, stages.Header.P50)
+	require.Less(t, stages.Header.P50, stages.LastSampleChunk.P50)
+	require.Less(t, max(stages.LastCustodyChunk.Max, stages.LastSampleChunk.Max), stages.Accepted.Max)
+
+	slowest, kindCounts := result.Figures.Timelines[0], map[ChunkKind]int{}
+	require.InDelta(t, stages.Accepted.Max, float64(slowest.Accepted), 1e-9)
+	for _, chunk := range slowest.Chunks {
+		kindCounts[chunk.Kind]++
+		require.Less(t, chunk.Path[0].Sent, chunk.Path[0].Arrived)
+	}
+	stripeCount := plan.RowCount / plan.StripeRows
+	require.Equal(t, sampling.SampleCount*stripeCount, kindCounts[KindSample])
+	var summary strings.Builder
+	require.NoError(t, result.Figures.WriteSummary(&summary))
+	require.Contains(t, summary.String(), fmt.Sprintf("%s, round %d", slowest.Node, slowest.Round))
+}
+
+func TestResultDependsOnlyOnTheSeed(t *testing.T) {
+	t.Parallel()
+	const faults = `
+[[event]]
+action = "power_loss"
+round = 1
+offset = "200ms"
+share = 0.2
+[[event]]
+action = "custody_change"
+round = 1
+share = 0.1
+groups = 12
+[[clients]]
+protocol = "peer"
+count = 2
+rate = 2
+`
+	simulate := func(seed, workerCount int) string {
+		plan := resolvePlan(t, fmt.Sprintf("seed = %d\npreloaded_rounds = 2%s%s", seed, smallScenario, faults))
+		result, err := Run(t.Context(), plan, Options{WorkerCount: workerCount, TimelineCount: 3})
+		require.NoError(t, err)
+		encoded, err := json.Marshal([]any{result.Report.Simulation, result.History})
+		require.NoError(t, err)
+		return string(encoded)
+	}
+	expected := simulate(1, 1)
+	require.True(t, expected == simulate(1, 5), "the results for 1 and 5 workers differ")
+	require.False(t, expected == simulate(2, 1), "the results for seeds 1 and 2 are equal")
+}
+
+func TestGossipsubIsRefused(t *testing.T) {
+	t.Parallel()
+	_, err := Run(t.Context(), resolvePlan(t, "dissemination = \"gossipsub\"\nmembers = 16"), Options{})
+	require.ErrorIs(t, err, ErrGossipsub)
+}
+
+func TestCanceledContextEndsTheRun(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, err := Run(ctx, resolvePlan(t, smallScenario), Options{})
+	require.ErrorIs(t, err, context.Canceled)
+}
+
+func TestGeneratedScenariosAreValid(t *testing.T) {
+	for seed := range uint64(1000) {
+		_, err := scenario.Parse("sweep.toml", []byte(GenerateScenario(seed)))
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
+
+func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
+	for seed := uint64(1); seed <= sweepSeedCount; seed++ {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			result, err := RunSeed(t.Context(), seed)
+			require.NoError(t, err)
+			require.Empty(t, result.Report.Violations, "print the schedule with: colonnade-lab sweep --seed %d --print", seed)
+		})
+	}
+}
+
+func TestEveryScenarioFileKeepsThePromises(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			file, err := scenario.Load(path)
+			require.NoError(t, err)
+			plan, err := file.Resolve(scenario.Overrides{MemberCount: 64, Dissemination: "forest"})
+			require.NoError(t, err)
+			result, err := Run(t.Context(), plan, Options{WorkerCount: 1})
+			require.NoError(t, err)
+			require.Empty(t, result.Report.Violations)
+		})
+	}
+}
