@@ -86,24 +86,30 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 	require.Eventually(t, condition, eventTimeout, 5*time.Millisecond, description)
 }
 
-// startResponder answers each Ping until Close, and returns the other events.
-func startResponder(transport *Transport) <-chan core.Event {
-	events := make(chan core.Event, 1<<14)
-	go func() {
-		for {
-			select {
-			case <-transport.context.Done():
-				return
-			case <-transport.Ready():
-			}
-			event := transport.NextEvent()
-			received, _ := event.(core.MessageReceived)
-			if ping, isPing := received.Message.(*wire.Ping); isPing {
-				transport.Perform(core.Send{Peer: received.Peer, Message: &wire.Pong{Nonce: ping.Nonce}})
-			} else if event != nil {
-				events <- event
+// runEventLoop passes each event to handleEvent until Close.
+func runEventLoop(transport *Transport, handleEvent func(core.Event)) {
+	for {
+		select {
+		case <-transport.context.Done():
+			return
+		case <-transport.Ready():
+			if event := transport.NextEvent(); event != nil {
+				handleEvent(event)
 			}
 		}
-	}()
+	}
+}
+
+// startResponder answers each Ping until Close, and returns the other events.
+func startResponder(transport *Transport) <-chan core.Event {
+	events := make(chan core.Event, 1<<10)
+	go runEventLoop(transport, func(event core.Event) {
+		received, _ := event.(core.MessageReceived)
+		if ping, isPing := received.Message.(*wire.Ping); isPing {
+			transport.Perform(core.Send{Peer: received.Peer, Message: &wire.Pong{Nonce: ping.Nonce}})
+		} else {
+			events <- event
+		}
+	})
 	return events
 }

@@ -2,65 +2,102 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
 
+	natpmp "github.com/jackpal/go-nat-pmp"
 	"github.com/libp2p/go-libp2p/p2p/net/nat"
+	"github.com/libp2p/go-netroute"
 )
 
 const (
-	routerTimeout       = 20 * time.Second
-	routerRetryInterval = 5 * time.Minute
+	natPMPTimeout = 2 * time.Second
+	upnpTimeout   = 20 * time.Second
+	// mappingInterval is the period of renewals and retries. A mapping lasts three times as long.
+	mappingInterval = 5 * time.Minute
 )
 
-// portMapper keeps a UPnP or NAT-PMP mapping of the socket's port.
+// portMapper keeps a NAT-PMP or UPnP mapping of the socket's port. UPnP is
+// libp2p's. Its NAT-PMP finds no gateway on Linux and ignores the granted port.
 type portMapper struct {
-	transport *Transport
-	router    atomic.Pointer[nat.NAT]
+	transport     *Transport
+	natPMPAddress atomic.Pointer[netip.AddrPort]
+	// upnpRouter renews its mapping itself.
+	upnpRouter atomic.Pointer[nat.NAT]
 }
 
-// maintainMapping runs until Close. libp2p renews the mapping.
+// maintainMapping runs until Close. A NAT-PMP mapping then expires at the router.
 func (m *portMapper) maintainMapping() {
 	t := m.transport
-	for t.context.Err() == nil && m.router.Load() == nil {
+	for t.context.Err() == nil {
 		if err := m.requestMapping(); err != nil && t.context.Err() == nil {
 			t.options.Logger.Warn("router did not map the port", "error", err)
-			select {
-			case <-t.context.Done():
-			case <-time.After(routerRetryInterval):
-			}
+		}
+		sendSignal(t.addressInputChanged)
+		select {
+		case <-t.context.Done():
+		case <-time.After(mappingInterval):
 		}
 	}
-	sendSignal(t.addressInputChanged)
-	<-t.context.Done()
-	if router := m.router.Load(); router != nil {
+	if router := m.upnpRouter.Load(); router != nil {
 		_ = router.Close() // It removes the mapping and returns nil.
 	}
 }
 
 func (m *portMapper) requestMapping() error {
-	discoveryContext, cancelDiscovery := context.WithTimeout(m.transport.context, routerTimeout)
-	defer cancelDiscovery()
-	router, err := nat.DiscoverNAT(discoveryContext)
-	if err != nil {
-		return err
+	if m.upnpRouter.Load() != nil {
+		return nil
 	}
-	m.router.Store(router)
-	mappingContext, cancelMapping := context.WithTimeout(m.transport.context, routerTimeout)
-	defer cancelMapping()
-	return router.AddMapping(mappingContext, "udp", m.getPort())
+	address, natPMPError := m.requestByNATPMP()
+	m.natPMPAddress.Store(&address)
+	if natPMPError == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(m.transport.context, upnpTimeout)
+	defer cancel()
+	router, err := nat.DiscoverNAT(ctx)
+	if err != nil {
+		return errors.Join(natPMPError, err)
+	}
+	m.upnpRouter.Store(router)
+	return router.AddMapping(ctx, "udp", m.getPort())
+}
+
+func (m *portMapper) requestByNATPMP() (netip.AddrPort, error) {
+	routes, err := netroute.New()
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	// A documentation address selects the default route. Nothing is sent to it.
+	_, gateway, _, err := routes.Route(net.IPv4(192, 0, 2, 1))
+	if err != nil || gateway == nil {
+		return netip.AddrPort{}, errors.Join(errors.New("no default gateway"), err)
+	}
+	client := natpmp.NewClientWithTimeout(gateway, natPMPTimeout)
+	external, err := client.GetExternalAddress()
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	mapping, err := client.AddPortMapping("udp", m.getPort(), m.getPort(), int(3*mappingInterval/time.Second))
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	return netip.AddrPortFrom(netip.AddrFrom4(external.ExternalIPAddress), mapping.MappedExternalPort), nil
 }
 
 func (m *portMapper) getPort() int { return int(m.transport.endpoint.localAddress.Port()) }
 
-// getAddress returns the zero value without a mapping on a public address.
-func (m *portMapper) getAddress() netip.AddrPort {
-	if router := m.router.Load(); router != nil {
-		mapped, isFound := router.GetMapping("udp", m.getPort())
-		if address := mapped.Addr().Unmap(); isFound && isPublicAddress(address) {
-			return netip.AddrPortFrom(address, mapped.Port())
-		}
+// getAddress returns the mapped address, and false unless that is public.
+func (m *portMapper) getAddress() (netip.AddrPort, bool) {
+	var mapped netip.AddrPort
+	if router := m.upnpRouter.Load(); router != nil {
+		mapped, _ = router.GetMapping("udp", m.getPort())
+	} else if address := m.natPMPAddress.Load(); address != nil {
+		mapped = *address
 	}
-	return netip.AddrPort{}
+	mapped = netip.AddrPortFrom(mapped.Addr().Unmap(), mapped.Port())
+	return mapped, isPublicAddress(mapped.Addr())
 }

@@ -108,7 +108,7 @@ func (m *addressManager) updateAddresses() {
 		}
 	}
 	// Nothing confirms that a mapping works, so it does not replace the relays.
-	if mapped := m.mapper.getAddress(); mapped.IsValid() && !slices.Contains(direct, mapped) {
+	if mapped, isMapped := m.mapper.getAddress(); isMapped && !slices.Contains(direct, mapped) {
 		direct = append(direct, mapped)
 	}
 	reachability := ReachabilityLocal
