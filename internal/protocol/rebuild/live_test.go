@@ -1,4 +1,5 @@
 package rebuild_test
+
 import (
 	"fmt"
 	"slices"
