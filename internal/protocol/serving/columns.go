@@ -24,6 +24,7 @@ type cursor struct {
 type request struct {
 	message     *wire.ColumnsRequest
 	cursor      cursor
+	class       upload.Class
 	isThrottled bool
 	isCanceled  bool
 	// items are enqueued and not yet sent, in order.
@@ -31,10 +32,17 @@ type request struct {
 	unsentBytes int
 }
 
-func newRequest(message *wire.ColumnsRequest, isThrottled bool) *request {
+func (s *Server) newRequest(reader *reader, message *wire.ColumnsRequest) *request {
 	start := cursor{round: round.ID{Number: message.FirstRound}, remaining: round.DecodeColumnSet(message.Columns)}
 	copy(start.round.Hash[:], message.HeaderHash)
-	return &request{message: message, cursor: start, isThrottled: isThrottled}
+	created := &request{message: message, cursor: start, class: upload.ClassBulk, isThrottled: len(reader.requests) >= MaxRequestsPerPeer}
+	// A full-custody node that gathers a new round rebuilds it for everyone, so
+	// it does not wait behind the members that lack the round.
+	record := s.context.Directory.GetRecord(reader.id)
+	if record != nil && record.IsFullCustody() && message.FirstRound+1 >= s.context.NewestRound {
+		created.class = upload.ClassRebuild
+	}
+	return created
 }
 
 func (r *request) cancelItems() {
@@ -131,6 +139,7 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 }
 
 func (s *Server) enqueueReply(reader *reader, owner *request, item *upload.Item, itemBytes int) {
+	item.Class = owner.class
 	owner.items = append(owner.items, item)
 	owner.unsentBytes += itemBytes
 	s.enqueueItem(reader, item, itemBytes, func() {

@@ -68,6 +68,6 @@ func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func()) {
 		for _, repair := range job.repairs {
 			s.context.Notify(repair)
 		}
-		s.enqueueItem(reader, &upload.Item{Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
+		s.enqueueItem(reader, &upload.Item{Class: upload.ClassBulk, Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
 	}
 }

@@ -131,7 +131,7 @@ func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 	case *wire.ColumnsRequest:
 		if reader := s.admitRequest(peer); reader != nil {
-			reader.requests = append(reader.requests, newRequest(message, len(reader.requests) >= MaxRequestsPerPeer))
+			reader.requests = append(reader.requests, s.newRequest(reader, message))
 			s.scheduleReader(reader)
 		}
 	case *wire.ColumnsCancel:
@@ -251,7 +251,7 @@ func (s *Server) enqueueItem(reader *reader, item *upload.Item, itemBytes int, o
 	}
 	reader.unsentBytes += itemBytes
 	reader.group.unsentBytes += itemBytes
-	item.Peer, item.Class = reader.id, upload.ClassBulk
+	item.Peer = reader.id
 	item.OnSent = func() {
 		if reader.isClosed {
 			return
