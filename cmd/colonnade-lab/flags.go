@@ -49,6 +49,7 @@ func (f *planFlags) loadPlan(command *cobra.Command, path string) (*scenario.Pla
 // outputFlags say where the results of a run go.
 type outputFlags struct {
 	reportPath  string
+	pagePath    string
 	historyPath string
 	isJSON      bool
 }
@@ -56,6 +57,7 @@ type outputFlags struct {
 func addOutputFlags(command *cobra.Command) *outputFlags {
 	f, flags := &outputFlags{}, command.Flags()
 	flags.StringVar(&f.reportPath, "report", "", "write the JSON report to `FILE`")
+	flags.StringVar(&f.pagePath, "html", "", "write the report as a self-contained HTML page to `FILE`")
 	flags.StringVar(&f.historyPath, "history", "", "write the history to `FILE`, compressed if the name ends in .gz")
 	flags.BoolVar(&f.isJSON, "json", false, "print the JSON report instead of the summary")
 	return f
@@ -68,6 +70,9 @@ func (f *outputFlags) writeResults(command *cobra.Command, recorded *history.His
 	err := cli.WriteJSON(&encoded, result)
 	if err == nil && f.reportPath != "" {
 		err = os.WriteFile(f.reportPath, encoded.Bytes(), 0o644)
+	}
+	if err == nil && f.pagePath != "" {
+		err = result.SavePage(f.pagePath)
 	}
 	if err == nil && f.historyPath != "" {
 		err = recorded.Save(f.historyPath)

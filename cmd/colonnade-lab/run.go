@@ -107,7 +107,7 @@ func newHostCommand() *cobra.Command {
 	flags.IntVar(&cluster.HostIndex, "index", 0, "index of this host in --hosts, from 0; host 0 runs the publisher")
 	flags.StringVar(&start, "start", "", "`TIME` at which all hosts launch their nodes, in Unix seconds or RFC 3339")
 	flags.DurationVar(&cluster.StartupTime, "startup", time.Minute, "time from --start to the scenario's warm-up")
-	flags.DurationVar(&cluster.LingerTime, "linger", 30*time.Second, "time for the final recoveries after the scenario's end")
+	flags.DurationVar(&cluster.LingerTime, "linger", time.Minute, "time for the final recoveries after the scenario's end")
 	flags.StringVar(&options.Directory, "dir", "", "keep data directories and logs in `DIR`")
 	flags.StringVar(&options.ShareDirectory, "share-dir", "", "write this host's share of the history to `DIR` (default: --dir)")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {

@@ -13,10 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// pushDuration is how long after a release a selective publisher takes the
-// machine's chunks to be pushed rather than requested.
-const pushDuration = 250 * time.Millisecond
-
 // Restriction limits what leaves the publisher in one round.
 type Restriction struct {
 	scenario.Round
@@ -44,6 +40,8 @@ type restrictedRound struct {
 	isReleased bool
 	releasedAt time.Duration
 	disclosed  round.ColumnSet
+	// requested has the columns that each peer asked a selective publisher for.
+	requested map[identity.NodeID]round.ColumnSet
 }
 
 type publisher struct {
@@ -67,7 +65,7 @@ func WrapPublisher(machine *protocol.Machine, restrictions []Restriction, onDisc
 	p.pushes = upload.NewScheduler(machine.Context)
 	machine.AddComponents(p.pushes, p)
 	for _, restriction := range restrictions {
-		p.rounds[restriction.Number] = &restrictedRound{Restriction: restriction}
+		p.rounds[restriction.Number] = &restrictedRound{Restriction: restriction, requested: map[identity.NodeID]round.ColumnSet{}}
 	}
 	return p
 }
@@ -75,6 +73,9 @@ func WrapPublisher(machine *protocol.Machine, restrictions []Restriction, onDisc
 func (p *publisher) Step(clock core.Clock, event core.Event) []core.Action {
 	clear(p.actions)
 	p.actions = p.actions[:0]
+	if received, ok := event.(core.MessageReceived); ok {
+		p.recordRequests(received)
+	}
 	p.filterActions(p.Machine.Step(clock, event))
 	for len(p.dropped) > 0 {
 		peer := p.dropped[0]
@@ -82,6 +83,23 @@ func (p *publisher) Step(clock core.Clock, event core.Event) []core.Action {
 		p.filterActions(p.Machine.Step(clock, core.ChunkSent{Peer: peer}))
 	}
 	return p.actions
+}
+
+func (p *publisher) recordRequests(received core.MessageReceived) {
+	var number round.Number
+	var columns round.ColumnSet
+	switch message := received.Message.(type) {
+	case *wire.ColumnsRequest:
+		number, columns = message.FirstRound, round.DecodeColumnSet(message.Columns)
+	case *wire.ChunkControl:
+		number = message.Round
+		for _, chunkIndex := range slices.Concat(message.Reserve, message.Request) {
+			columns.Add(int(chunkIndex % round.ColumnCount))
+		}
+	}
+	if state := p.rounds[number]; state != nil && state.Behavior == scenario.ReleaseSelective {
+		state.requested[received.Peer] = state.requested[received.Peer].Union(columns)
+	}
 }
 
 // HandleEvent implements core.Component. At a release it queues the released
@@ -136,7 +154,7 @@ func (p *publisher) admitColumn(number round.Number, column int, peer identity.N
 	isAllowed := state.isReleased && state.Columns.Has(column) &&
 		(state.disclosed.Has(column) || state.disclosed.Len() < state.ColumnLimit) &&
 		(len(state.RecipientIDs) == 0 || slices.Contains(state.RecipientIDs, peer)) &&
-		(state.Behavior != scenario.ReleaseSelective || age >= pushDuration)
+		(state.Behavior != scenario.ReleaseSelective || state.requested[peer].Has(column))
 	if (isRevealed || isAllowed) && !state.disclosed.Has(column) {
 		state.disclosed.Add(column)
 		p.onDisclosure(number, column)

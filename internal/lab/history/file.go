@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"compress/flate"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -122,11 +123,13 @@ func decodeRecords(input io.Reader) (*History, error) {
 	reader := bufio.NewReaderSize(input, maxLineBytes)
 	for lineNumber := 1; ; lineNumber++ {
 		line, err := reader.ReadSlice('\n')
-		if lineNumber > 1 && (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) && !json.Valid(line) {
+		// A power loss can cut a compressed stream short or leave zeros at its end.
+		isEnd := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, new(flate.CorruptInputError))
+		if lineNumber > 1 && isEnd && !json.Valid(line) {
 			return h, nil
 		}
 		var record Record
-		if err == nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		if err == nil || isEnd {
 			err = json.Unmarshal(line, &record)
 		}
 		switch {

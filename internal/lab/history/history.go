@@ -26,6 +26,7 @@ type History struct {
 	Bans        []Ban
 	Traffic     []Traffic
 	Usage       []Usage
+	Backfills   []Backfill
 	HostLoads   []HostLoad
 	Hosts       []Host
 }
@@ -46,6 +47,7 @@ type Record struct {
 	Ban        *Ban        `json:"ban,omitempty"`
 	Traffic    *Traffic    `json:"traffic,omitempty"`
 	Usage      *Usage      `json:"usage,omitempty"`
+	Backfill   *Backfill   `json:"backfill,omitempty"`
 	HostLoad   *HostLoad   `json:"host_load,omitempty"`
 	Host       *Host       `json:"host,omitempty"`
 }
@@ -116,6 +118,7 @@ func (h *History) getLists() []list {
 		newList(&h.Bans, func(r *Record) **Ban { return &r.Ban }, func(v *Ban) (Time, int) { return v.At, max(v.Node, v.Peer) }),
 		newList(&h.Traffic, func(r *Record) **Traffic { return &r.Traffic }, func(v *Traffic) (Time, int) { return Time(v.Node), v.Node }),
 		newList(&h.Usage, func(r *Record) **Usage { return &r.Usage }, func(v *Usage) (Time, int) { return v.At, v.Node }),
+		newList(&h.Backfills, func(r *Record) **Backfill { return &r.Backfill }, func(v *Backfill) (Time, int) { return v.At, v.Node }),
 		newList(&h.HostLoads, func(r *Record) **HostLoad { return &r.HostLoad }, func(v *HostLoad) (Time, int) { return Time(v.Round), 0 }),
 		newList(&h.Hosts, func(r *Record) **Host { return &r.Host }, func(v *Host) (Time, int) { return Time(v.Index), 0 }),
 	}

@@ -46,6 +46,20 @@ type Usage struct {
 	DiskBytes       int64 `json:"disk_bytes"`
 }
 
+// Backfill is one period during which a node lacked advertised columns. Nodes
+// that no event hits are not measured.
+type Backfill struct {
+	At   Time `json:"at"`
+	End  Time `json:"end"`
+	Node int  `json:"node"`
+	// MissingBytes is what the node lacked, and FetchedBytes the chunk data that it
+	// downloaded for that, samples of missed rounds included.
+	MissingBytes int64 `json:"missing_bytes"`
+	FetchedBytes int64 `json:"fetched_bytes"`
+	// LinkBytes is everything that passed the node's downlink meanwhile.
+	LinkBytes int64 `json:"link_bytes"`
+}
+
 // HostLoad is the share of a host's cores that was busy while one round was confirmed.
 type HostLoad struct {
 	Host  int          `json:"host"`

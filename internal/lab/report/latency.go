@@ -16,7 +16,17 @@ const (
 )
 
 // outage is a time during which a node cannot be expected to accept.
-type outage struct{ start, end history.Time }
+type outage struct {
+	start, end history.Time
+	// endedBy is the action that ends the outage.
+	endedBy scenario.Action
+}
+
+// endingActions maps each action that starts an outage to the one that ends it.
+var endingActions = map[scenario.Action]scenario.Action{
+	scenario.ActionKill: scenario.ActionStart, scenario.ActionPowerLoss: scenario.ActionStart, scenario.ActionStop: scenario.ActionStart,
+	scenario.ActionPause: scenario.ActionResume, scenario.ActionPartition: scenario.ActionHeal, scenario.ActionFillDisk: scenario.ActionFreeDisk,
+}
 
 type nodeState struct {
 	*history.Node
@@ -49,13 +59,13 @@ func (n *nodeState) addFault(fault history.Fault) {
 	if cause := string(fault.Cause); !slices.Contains(n.causes, cause) {
 		n.causes = append(n.causes, cause)
 	}
-	switch fault.Action {
-	case scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionStop, scenario.ActionPause, scenario.ActionPartition, scenario.ActionFillDisk:
-		n.outages = append(n.outages, outage{fault.At, never})
-	case scenario.ActionStart, scenario.ActionResume, scenario.ActionHeal, scenario.ActionFreeDisk:
-		if index := slices.IndexFunc(n.outages, func(o outage) bool { return o.end == never }); index >= 0 {
-			n.outages[index].end = fault.End
+	for index := range n.outages {
+		if current := &n.outages[index]; current.end == never && current.endedBy == fault.Action {
+			current.end = fault.End
 		}
+	}
+	if endedBy, ok := endingActions[fault.Action]; ok {
+		n.outages = append(n.outages, outage{fault.At, never, endedBy})
 	}
 }
 
@@ -63,7 +73,7 @@ func (b *builder) describeNodes() {
 	for index := range b.history.Nodes {
 		state := nodeState{Node: &b.history.Nodes[index], acceptedAt: map[round.Number]history.Time{}}
 		if state.IsAbsent {
-			state.outages, state.causes = []outage{{0, never}}, []string{string(scenario.EventJoin)}
+			state.outages, state.causes = []outage{{0, never, scenario.ActionStart}}, []string{string(scenario.EventJoin)}
 		}
 		switch state.Role {
 		case scenario.RoleMember:

@@ -40,7 +40,8 @@ type Report struct {
 	// Percentiles holds the waits at 0%, 1% and so on to 100%.
 	Percentiles []Seconds `json:"accept_percentiles_seconds"`
 
-	// BytesByType is the mean that an undisturbed member receives in a round.
+	// BytesByType is the mean that an undisturbed member receives in a round. The
+	// type "other" is packet headers, acknowledgments, retransmissions and gossipsub.
 	BytesByType        map[string]float64 `json:"member_bytes_per_round_by_type"`
 	DroppedPacketCount int64              `json:"dropped_packet_count"`
 	// PublisherCopyCount is the bytes that the publisher sent over those of all columns.
@@ -55,10 +56,11 @@ type Report struct {
 	Custodians     []int `json:"custodians_per_column"`
 	LiveCustodians []int `json:"live_custodians_per_column"`
 
-	Reads           Requests `json:"reads"`
-	Recoveries      Requests `json:"recoveries"`
-	HonestBanCount  int      `json:"honest_ban_count"`
-	HostileBanCount int      `json:"hostile_ban_count"`
+	Backfills       Backfills `json:"backfills"`
+	Reads           Requests  `json:"reads"`
+	Recoveries      Requests  `json:"recoveries"`
+	HonestBanCount  int       `json:"honest_ban_count"`
+	HostileBanCount int       `json:"hostile_ban_count"`
 
 	Hosts []Host `json:"hosts"`
 	// ColdStartSeconds runs from the first node's launch until every node knew the others.
@@ -146,6 +148,18 @@ type Usage struct {
 	MaxDiskBytes       int64   `json:"max_disk_bytes"`
 }
 
+// Backfills summarizes the finished backfills of members.
+type Backfills struct {
+	Count        int   `json:"count"`
+	MissingBytes int64 `json:"missing_bytes"`
+	// FetchedPerMissingByte includes the samples of rounds that a member missed.
+	FetchedPerMissingByte float64 `json:"fetched_per_missing_byte"`
+	// SpareDownlinkShare is the share that backfill used of the downlink that
+	// other traffic left, from the start of the process or the rise on.
+	SpareDownlinkShare float64 `json:"spare_downlink_share"`
+	MaxSeconds         float64 `json:"max_seconds"`
+}
+
 // Requests summarizes client requests. Seconds covers the successful ones.
 type Requests struct {
 	Outcomes map[string]int `json:"outcomes"`
@@ -170,6 +184,7 @@ func Build(h *history.History, violations []history.Violation) *Report {
 	b.addCustodians()
 	b.addTraffic()
 	b.addUsage()
+	b.addBackfills()
 	b.addRequests()
 	b.addHosts()
 	b.addCaveats()

@@ -2,6 +2,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
@@ -17,6 +18,9 @@ const (
 	maxScale              = 8
 	minHeadlineCustodians = 16
 )
+
+// packetOverhead is the ratio of a full QUIC packet on the link to its stream data.
+const packetOverhead = 1308.0 / 1250
 
 func (b *builder) addCustodians() {
 	b.Custodians, b.LiveCustodians = make([]int, round.ColumnCount), make([]int, round.ColumnCount)
@@ -61,6 +65,11 @@ func (b *builder) addTraffic() {
 			b.BytesByType[name] += float64(byteCount)
 		}
 	}
+	otherBytes := receivedBytes
+	for _, name := range slices.Sorted(maps.Keys(b.BytesByType)) {
+		otherBytes -= b.BytesByType[name]
+	}
+	b.BytesByType["other"] = max(0, otherBytes)
 	for name, byteCount := range b.BytesByType {
 		b.BytesByType[name] = divide(byteCount, memberRounds)
 	}
@@ -90,6 +99,23 @@ func (b *builder) addUsage() {
 		usage.MaxDescriptorCount = max(usage.MaxDescriptorCount, sample.DescriptorCount)
 		usage.MaxDiskBytes = max(usage.MaxDiskBytes, sample.DiskBytes)
 	}
+}
+
+func (b *builder) addBackfills() {
+	var fetchedBytes, spareBytes float64
+	for _, backfill := range b.history.Backfills {
+		if node := &b.nodes[backfill.Node]; node.isHonestMember() {
+			seconds := backfill.End.Sub(backfill.At).Seconds()
+			b.Backfills.Count++
+			b.Backfills.MissingBytes += backfill.MissingBytes
+			b.Backfills.MaxSeconds = max(b.Backfills.MaxSeconds, seconds)
+			fetchedBytes += float64(backfill.FetchedBytes)
+			otherBytes := max(0, float64(backfill.LinkBytes)-float64(backfill.FetchedBytes)*packetOverhead)
+			spareBytes += seconds*float64(node.DownlinkBitsPerSecond)/8 - otherBytes
+		}
+	}
+	b.Backfills.FetchedPerMissingByte = divide(fetchedBytes, float64(b.Backfills.MissingBytes))
+	b.Backfills.SpareDownlinkShare = divide(fetchedBytes*packetOverhead, spareBytes)
 }
 
 func summarizeRequests[T any](records []T, getRequest func(T) history.Request) Requests {

@@ -9,6 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/units"
 )
 
 const (
@@ -43,9 +44,12 @@ func (r *Report) listFigures() []figure {
 	add(true, "Member CPU", "%.3f core-seconds per round", r.MemberCPUSeconds)
 	if len(r.Usage) > 0 {
 		last := r.Usage[len(r.Usage)-1]
-		add(true, "Member at the end", "%.0f MB resident (max %.0f), %.0f goroutines, %.0f peers, max %d descriptors",
-			last.MeanResidentBytes/1e6, float64(last.MaxResidentBytes)/1e6, last.MeanGoroutineCount, last.MeanPeerCount, last.MaxDescriptorCount)
+		add(true, "Member at the end", "%.0f MB resident (max %.0f), %.0f goroutines, %.0f peers, max %d descriptors, max %s on disk",
+			last.MeanResidentBytes/1e6, float64(last.MaxResidentBytes)/1e6, last.MeanGoroutineCount, last.MeanPeerCount, last.MaxDescriptorCount,
+			units.FormatBytes(last.MaxDiskBytes))
 	}
+	add(r.Backfills.Count > 0, "Backfills", "%d, of %s in all, at %.0f%% of the spare downlink, %.2f bytes fetched per missing byte, longest %.1f s",
+		r.Backfills.Count, units.FormatBytes(r.Backfills.MissingBytes), 100*r.Backfills.SpareDownlinkShare, r.Backfills.FetchedPerMissingByte, r.Backfills.MaxSeconds)
 	add(len(r.Reads.Outcomes) > 0, "Column reads", "%v", r.Reads)
 	add(len(r.Recoveries.Outcomes) > 0, "Recoveries", "%v", r.Recoveries)
 	add(r.HonestBanCount+r.HostileBanCount > 0, "Bans", "%d of honest nodes, %d of hostile nodes", r.HonestBanCount, r.HostileBanCount)

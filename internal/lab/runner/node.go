@@ -81,7 +81,7 @@ func (r *run) newNode(planned *scenario.Node) *node {
 	}
 	for _, fault := range r.plan.Faults {
 		if _, isTarget := slices.BinarySearch(fault.Nodes, planned.Index); isTarget {
-			n.faults = append(n.faults, fault)
+			n.faults, n.spec.IsBackfillMeasured = append(n.faults, fault), true
 			n.spec.HasDiskFaults = n.spec.HasDiskFaults ||
 				fault.Action == scenario.ActionPowerLoss || fault.Action == scenario.ActionFillDisk || fault.Action == scenario.ActionSlowDisk
 		}
@@ -163,6 +163,9 @@ func (n *node) handleEvent(source *process, event worker.Event) {
 	case event.Disclosure != nil:
 		event.Disclosure.At = event.At
 		write(history.Record{Disclosure: event.Disclosure})
+	case event.Backfill != nil:
+		event.Backfill.Node = n.Index
+		write(history.Record{Backfill: event.Backfill})
 	case event.Ban != nil:
 		peer, isNode := n.run.nodeIndexes[event.Ban.Peer]
 		if !isNode {

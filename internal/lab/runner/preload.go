@@ -40,7 +40,7 @@ func (r *run) preloadRounds(ctx context.Context) error {
 	if r.plan.PreloadedRounds == 0 {
 		return nil
 	}
-	r.printProgress("preloading %d rounds", r.plan.PreloadedRounds)
+	r.printProgress("preparing %d preloaded rounds", r.plan.PreloadedRounds)
 	var parent round.ID
 	var batch []preloadedRound
 	for parent.Number < r.plan.PreloadedRounds && ctx.Err() == nil {

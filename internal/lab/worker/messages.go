@@ -7,6 +7,7 @@
 package worker
 
 import (
+	"net"
 	"net/netip"
 	"time"
 
@@ -27,9 +28,11 @@ type Spec struct {
 	Endpoint      Endpoint
 	Environment   Environment
 	Behavior      scenario.Behavior
-	// HasDiskFaults replaces the operating system's file system, and its fsync,
+	// HasDiskFaults replaces the operating system's file system
 	// with one that can fail and lose power.
 	HasDiskFaults bool
+	// IsBackfillMeasured makes the worker report each backfill.
+	IsBackfillMeasured bool
 	// Workload and Restrictions are for the publisher.
 	Workload     workload.Settings
 	Restrictions []behavior.Restriction
@@ -46,7 +49,7 @@ type Endpoint struct {
 
 // Listen binds the socket, outside any partition.
 func (e Endpoint) Listen() (*link.Conn, error) {
-	return link.Listen(newUDPAddress(e.Address), link.Profile{
+	return link.Listen(net.UDPAddrFromAddrPort(e.Address), link.Profile{
 		Position: link.Position(e.Position), Partition: getPartition(0),
 		GetDelay: func(a, b link.Position) time.Duration {
 			return e.Geography.GetDelay(scenario.Position(a), scenario.Position(b))
@@ -96,6 +99,7 @@ type Event struct {
 	Accepted   round.Number        `json:",omitempty"`
 	Released   *round.ID           `json:",omitempty"`
 	Disclosure *history.Disclosure `json:",omitempty"`
+	Backfill   *history.Backfill   `json:",omitempty"`
 	Ban        *Ban                `json:",omitempty"`
 	Sample     *Sample             `json:",omitempty"`
 }

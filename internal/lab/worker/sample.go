@@ -12,7 +12,10 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 )
+
+const backfillPollPeriod = 100 * time.Millisecond
 
 func (w *worker) sendSample(ctx context.Context) {
 	counters := w.conn.GetCounters()
@@ -35,6 +38,30 @@ func (w *worker) sendSample(ctx context.Context) {
 		w.daemon.Logger.Warn("resource sample is incomplete", "error", err)
 	}
 	w.emit(Event{Sample: sample})
+}
+
+// measureBackfills reports each period during which the node lacks columns.
+func (w *worker) measureBackfills(ctx context.Context) {
+	// start is the last poll at which nothing was missing, or the process's start.
+	start := history.Backfill{At: history.Now()}
+	for WaitUntil(ctx, history.Now().Add(backfillPollPeriod)) {
+		var status backfill.Status
+		if w.daemon.Inspect(ctx, func(machine *protocol.Machine) { status = machine.Backfill.GetStatus() }) != nil {
+			return
+		}
+		current := history.Backfill{At: history.Now(), FetchedBytes: status.ReceivedBytes, LinkBytes: int64(w.conn.GetCounters().Downlink.Bytes)}
+		if status.MissingColumnCount > 0 {
+			start.MissingBytes = status.MissingBytes + status.CompletedBytes
+			continue
+		}
+		if start.MissingBytes > 0 {
+			w.emit(Event{Backfill: &history.Backfill{
+				At: start.At, End: current.At, MissingBytes: start.MissingBytes,
+				FetchedBytes: current.FetchedBytes - start.FetchedBytes, LinkBytes: current.LinkBytes - start.LinkBytes,
+			}})
+		}
+		start = current
+	}
 }
 
 func measureProcess(sample *Sample) error {

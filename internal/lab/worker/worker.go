@@ -6,10 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math"
 	"math/rand/v2"
-	"net"
-	"net/netip"
 	"os"
 	"sync/atomic"
 	"time"
@@ -44,8 +43,6 @@ type worker struct {
 	releases    chan ReleaseCommand
 }
 
-func newUDPAddress(address netip.AddrPort) *net.UDPAddr { return net.UDPAddrFromAddrPort(address) }
-
 // getPartition maps a side to link.Profile.Partition, where 0 would reach all sides.
 func getPartition(side int) uint16 { return uint16(side%math.MaxUint16 + 1) }
 
@@ -71,6 +68,9 @@ func Run(ctx context.Context, input io.Reader, output, log io.Writer) (err error
 	}()
 	group.Go(func() error { return w.daemon.Run(ctx) })
 	group.Go(func() error { return w.releaseRounds(ctx) })
+	if w.spec.IsBackfillMeasured {
+		group.Go(func() error { w.measureBackfills(ctx); return nil })
+	}
 	w.emit(Event{APIURL: w.daemon.API.GetURL()})
 	err = group.Wait()
 	w.events <- Event{}
@@ -89,7 +89,7 @@ func (w *worker) openNode(log io.Writer) (err error) {
 	}
 	if w.spec.HasDiskFaults {
 		options.FS = w.disk
-		w.disk.SetHook(w.delayOperation)
+		w.disk.SetHook(w.interceptOperation)
 	}
 	if w.daemon, err = daemon.Open(options); err != nil {
 		return err
@@ -104,11 +104,23 @@ func (w *worker) applyEnvironment(environment Environment) {
 	w.disk.SetFull(environment.IsDiskFull)
 }
 
-func (w *worker) delayOperation(operation faultfs.Operation) error {
-	if operation.Kind == faultfs.KindRead || operation.Kind == faultfs.KindSync || operation.Kind == faultfs.KindSyncDirectory {
+// interceptOperation delays reads and syncs, and adds the real fsync that
+// faultfs leaves out, since the host itself may lose power.
+func (w *worker) interceptOperation(operation faultfs.Operation) error {
+	isSync := operation.Kind == faultfs.KindSync || operation.Kind == faultfs.KindSyncDirectory
+	if isSync || operation.Kind == faultfs.KindRead {
 		time.Sleep(w.environment.Load().DiskDelay)
 	}
-	return nil
+	if !isSync {
+		return nil
+	}
+	file, err := os.Open(operation.Path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil // The file was deleted while it was open.
+	} else if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }
 
 func (w *worker) emit(event Event) {
