@@ -80,7 +80,7 @@ func (m *Monitor) checkPeers() {
 
 func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	now := m.context.Now
-	isHeld := peer.HeldAt > 0 && now-peer.HeldAt < idleTimeout
+	isHeld := peer.IsPinned || (peer.HeldAt > 0 && now-peer.HeldAt < idleTimeout)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
 		if now-probe.sentAt > deadTimeout {
