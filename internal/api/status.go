@@ -19,6 +19,9 @@ type probeReply struct {
 }
 
 func (s *Server) getNode(writer http.ResponseWriter, request *http.Request) error {
+	if err := s.node.WaitForCustody(request.Context()); err != nil {
+		return err
+	}
 	status, err := s.node.GetStatus(request.Context())
 	if err != nil {
 		return err

@@ -162,3 +162,18 @@ func FuzzApplyRegistryUpdate(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkLoadRecord compares reading a stored record with also verifying it.
+func BenchmarkLoadRecord(b *testing.B) {
+	record := signTestRecord(b, newTestRecord(custody.NewHistory(8)), nil)
+	b.Run("decode", func(b *testing.B) {
+		for b.Loop() {
+			_, _ = DecodeRecord(record.Encode())
+		}
+	})
+	b.Run("verify", func(b *testing.B) {
+		for b.Loop() {
+			_ = record.Verify(parameters)
+		}
+	})
+}

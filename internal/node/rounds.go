@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
@@ -144,6 +145,11 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 // the rules that apply to peers. id is as in ReadHeader.
 func (n *Node) ReadColumn(ctx context.Context, id round.ID, column int) (round.Chunk, error) {
 	view, err := n.getView(ctx)
+	if err == nil && view.IsCustodyProvisional && !custody.GetColumns(view.NodeID, view.Custody.GetCount(id.Number)).Has(column) {
+		if err = n.WaitForCustody(ctx); err == nil {
+			view, err = n.getView(ctx)
+		}
+	}
 	if err != nil {
 		return round.Chunk{}, err
 	}

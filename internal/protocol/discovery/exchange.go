@@ -34,9 +34,11 @@ type link struct {
 	pulledDigest uint64
 	// isNode is set once the peer sent a first summary, which clients do not.
 	isNode, hasSentFirst bool
-	sentRecord           *membership.Record
-	nextRecordCheckAt    time.Duration
-	skippedUntil         time.Duration
+	// hasState is set if the peer's first summary carried a record.
+	hasState          bool
+	sentRecord        *membership.Record
+	nextRecordCheckAt time.Duration
+	skippedUntil      time.Duration
 }
 
 // exchange sends and handles summaries, and routes the other messages.
@@ -154,11 +156,11 @@ func (e *exchange) handleSummary(l *link, summary *wire.DirectorySummary) error 
 		e.sendSummary(l, false)
 	}
 	if summary.IsFirst && !l.isNode {
-		l.isNode = true
 		if _, err := e.checkRecord(summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
 			return err
 		}
-		e.recovery.addAnswer(l.peer, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0)
+		l.isNode, l.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
+		e.recovery.checkCompletion()
 	}
 	if l.nextRecordCheckAt <= e.context.Now {
 		isChecked, err := e.checkRecord(summary.SenderRecord, l.peer)

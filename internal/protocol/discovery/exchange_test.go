@@ -315,3 +315,14 @@ func FuzzHandleMessage(f *testing.F) {
 		}
 	})
 }
+
+func TestNodesThatConnectedBeforeTheFirstRegistrySignRecords(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	c.nodes[0].store = storetest.NewMemory()
+	startNodes(c.nodes[:2]...)
+	c.runFor(10 * time.Second)
+	c.nodes[1].stop()
+	c.nodes[1].storeRegistry(c.Registry)
+	startNodes(c.nodes[1])
+	c.waitForConvergence()
+}

@@ -25,22 +25,29 @@ type recovery struct {
 	timer         *core.Timer
 }
 
-func (r *recovery) addAnswer(peer identity.NodeID, hasState bool) {
-	if r.advertiser.isRecovered || !r.isTrusted(peer) {
-		return
+// collectAnswers looks at all links, because a peer may have answered before a
+// registry showed that it is a member.
+func (r *recovery) collectAnswers() {
+	for _, l := range r.orderedLinks {
+		if !l.isNode || !r.isTrusted(l.peer) {
+			continue
+		}
+		if r.timer == nil {
+			r.timer = r.context.After(recoveryTimeout, r.checkCompletion)
+		}
+		if l.hasState && len(r.informedPeers) < recoveryAnswerCount && !slices.Contains(r.informedPeers, l.peer) {
+			r.informedPeers = append(r.informedPeers, l.peer)
+		}
 	}
-	if r.timer == nil {
-		r.timer = r.context.After(recoveryTimeout, r.checkCompletion)
-	}
-	if hasState && len(r.informedPeers) < recoveryAnswerCount && !slices.Contains(r.informedPeers, peer) {
-		r.informedPeers = append(r.informedPeers, peer)
-	}
-	r.checkCompletion()
 }
 
 func (r *recovery) checkCompletion() {
+	if r.advertiser.isRecovered {
+		return
+	}
+	r.collectAnswers()
 	registry := r.replica.registry
-	if r.advertiser.isRecovered || registry == nil || r.advertiser.registry != registry {
+	if registry == nil || r.advertiser.registry != registry {
 		return
 	}
 	// The stake in a newer registry may require a higher count.
