@@ -118,16 +118,13 @@ func (r *Reader) verifyReply(header *round.Header, rows round.RowRange, reply Co
 }
 
 // readColumn asks custodians for rows of a column until one supplies them or ctx
-// ends. It calls onScarce once if several or all of them have failed to.
-func (r *Reader) readColumn(ctx context.Context, header *round.Header, column int, rows round.RowRange, onScarce func()) (commitment.VerifiedChunk, error) {
-	isScarce := false
+// ends. It calls onFailure after each failed or stalled attempt; isScarce is set
+// once several or all custodians have failed.
+func (r *Reader) readColumn(ctx context.Context, header *round.Header, column int, rows round.RowRange, onFailure func(isScarce bool)) (commitment.VerifiedChunk, error) {
 	return runHedged(ctx, r.pool, hedgedRequest[commitment.VerifiedChunk]{
 		listPeers: func() []*membership.Record { return ListCustodians(r.getCachedDirectory(), header.Number, column) },
 		onFailure: func(failureCount int, isExhausted bool) bool {
-			if !isScarce && (isExhausted || failureCount >= scarceFailureCount) {
-				isScarce = true
-				onScarce()
-			}
+			onFailure(isExhausted || failureCount >= scarceFailureCount)
 			if isExhausted {
 				r.startDirectoryDownload(failingDirectoryLifetime)
 			}

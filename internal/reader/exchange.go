@@ -135,13 +135,14 @@ func (e *exchange) getProgressTime() time.Time {
 	return e.session.activeAt
 }
 
-// getTimeUntilStall returns how much longer the peer may stay silent.
-func (e *exchange) getTimeUntilStall() time.Duration {
+// getTimeUntilStall returns how much longer the peer may stay silent. The
+// timeout of a dial is divided by dialSpeedup.
+func (e *exchange) getTimeUntilStall(dialSpeedup int) time.Duration {
 	e.pool.mutex.Lock()
 	defer e.pool.mutex.Unlock()
 	switch {
 	case !e.session.isConnected:
-		return e.pool.dialDelays.getTimeout() - time.Since(e.session.activeAt)
+		return e.pool.dialDelays.getTimeout()/time.Duration(dialSpeedup) - time.Since(e.session.activeAt)
 	case e.isAnswered || e.sentAt.IsZero():
 		return minStallTimeout
 	default:

@@ -13,7 +13,9 @@ import (
 
 const (
 	// maxAttempts bounds the peers that work on one request at a time.
-	maxAttempts = 4
+	maxAttempts = 8
+	// maxDialSpeedup bounds how much each unanswered dial shortens the wait for the next.
+	maxDialSpeedup = 4
 	// immediateRetryCount is the number of failures before backoff begins.
 	immediateRetryCount = 6
 	backoffStep         = 50 * time.Millisecond
@@ -142,7 +144,7 @@ func (h *hedger[T]) waitForOutcome(ctx context.Context, backoff time.Duration) (
 	for ctx.Err() == nil {
 		delay := time.Until(backoffEnd)
 		if h.current != nil {
-			if delay = h.current.getTimeUntilStall(); delay <= 0 {
+			if delay = h.current.getTimeUntilStall(min(len(h.running), maxDialSpeedup)); delay <= 0 && h.current.isConnected {
 				h.pool.penalizePeer(h.current.peer, failurePenalty)
 			}
 		}

@@ -114,6 +114,7 @@ func (p *pool) handleNextEvent() {
 			close(s.connected)
 		}
 	case core.DialFailed:
+		p.ensurePeer(event.Peer).addPenalty(failurePenalty)
 		p.endSession(p.ensurePeer(event.Peer), errDialFailed)
 	case core.PeerDisconnected:
 		p.endSession(p.ensurePeer(event.Peer), errDisconnected)
@@ -232,11 +233,15 @@ func (p *peer) getPenalty(now time.Time) time.Duration {
 	return p.penalty
 }
 
-// penalizePeer makes a peer a later choice. It never excludes the peer.
+// addPenalty makes a peer a later choice. It never excludes the peer.
+func (p *peer) addPenalty(penalty time.Duration) {
+	if now := time.Now(); penalty >= p.getPenalty(now) {
+		p.penalty, p.penalizedAt = penalty, now
+	}
+}
+
 func (p *pool) penalizePeer(target *peer, penalty time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if now := time.Now(); penalty >= target.getPenalty(now) {
-		target.penalty, target.penalizedAt = penalty, now
-	}
+	target.addPenalty(penalty)
 }

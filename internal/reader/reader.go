@@ -59,6 +59,7 @@ type Reader struct {
 	options   Options
 	pool      *pool
 	verifier  *verifier
+	window    requestWindow
 	directory directoryCache
 }
 

@@ -91,7 +91,7 @@ func (r *Reader) readSamples(ctx context.Context, header *round.Header, columns 
 	outcomes := make(chan outcome, columns.Len())
 	for column := range columns.All() {
 		go func() {
-			_, err := r.readColumn(ctx, header, column, round.RowRange{Count: header.RowCount()}, func() {})
+			_, err := r.readColumn(ctx, header, column, round.RowRange{Count: header.RowCount()}, func(bool) {})
 			outcomes <- outcome{column, err}
 		}()
 	}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -50,6 +52,10 @@ type columnEvent struct {
 type segmentRead struct {
 	segment
 	reader *Reader
+	// deadline expires after Options.Timeout in which no column started or arrived.
+	deadline *time.Timer
+	// queuedCount is the number of started columns that wait for the request window.
+	queuedCount atomic.Int32
 	// events has room for both events of every column.
 	events                            chan columnEvent
 	needed, started, scarce, received round.ColumnSet
@@ -63,6 +69,7 @@ func (r *Reader) readSegment(ctx context.Context, target segment) ([]byte, error
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &segmentRead{segment: target, reader: r, events: make(chan columnEvent, 2*round.ColumnCount), needed: target.GetColumns()}
+	s.deadline = time.NewTimer(r.options.Timeout)
 	for column := range s.needed.All() {
 		s.startColumn(ctx, column)
 	}
@@ -75,9 +82,24 @@ func (r *Reader) readSegment(ctx context.Context, target segment) ([]byte, error
 
 func (s *segmentRead) startColumn(ctx context.Context, column int) {
 	s.started.Add(column)
+	reserved := s.reader.window.reserve(s.GetRows().Count * round.CellBytes)
+	s.queuedCount.Add(1)
 	go func() {
-		// readColumn fails only if ctx ends or the reader closes, which waitForColumns sees.
-		if chunk, err := s.reader.readColumn(ctx, s.header, column, s.GetRows(), func() { s.events <- columnEvent{column: column} }); err == nil {
+		defer reserved.release()
+		if !reserved.waitUntilGranted(ctx) {
+			return
+		}
+		s.deadline.Reset(s.reader.options.Timeout)
+		s.queuedCount.Add(-1)
+		defer time.AfterFunc(maxReservationTime, reserved.release).Stop()
+		reportScarce := sync.OnceFunc(func() { s.events <- columnEvent{column: column} })
+		chunk, err := s.reader.readColumn(ctx, s.header, column, s.GetRows(), func(isScarce bool) {
+			if reserved.release(); isScarce {
+				reportScarce()
+			}
+		})
+		if err == nil { // Otherwise ctx has ended or the reader is closed, which waitForColumns sees.
+			s.reader.window.recordDelivery(reserved.byteCount)
 			s.events <- columnEvent{column, chunk}
 		}
 	}()
@@ -99,8 +121,6 @@ func (s *segmentRead) startSubstitutes(ctx context.Context) {
 
 func (s *segmentRead) waitForColumns(ctx context.Context) error {
 	startedAt, timeout := time.Now(), s.reader.options.Timeout
-	deadline := time.NewTimer(timeout)
-	defer deadline.Stop()
 	var stragglerDeadline <-chan time.Time
 	hasCheckedExpiry := false
 	for !s.received.Contains(s.needed) && s.received.Len() < round.DataColumnCount {
@@ -113,14 +133,18 @@ func (s *segmentRead) waitForColumns(ctx context.Context) error {
 			}
 			s.chunks[event.column] = event.chunk
 			s.received.Add(event.column)
-			deadline.Reset(timeout)
+			s.deadline.Reset(timeout)
 			if stragglerDeadline == nil && 2*s.received.Len() >= s.needed.Len() {
 				stragglerDeadline = time.After(time.Until(startedAt.Add(stragglerFactor*time.Since(startedAt) + stragglerSlack)))
 			}
 		case <-stragglerDeadline:
 			s.scarce = s.scarce.Union(s.needed)
 			s.startSubstitutes(ctx)
-		case <-deadline.C:
+		case <-s.deadline.C:
+			if s.queuedCount.Load() > 0 {
+				s.deadline.Reset(timeout)
+				break
+			}
 			return fmt.Errorf("%w: round %d: no custodian supplied columns %v for %s, and only %d of the %d columns needed to decode them arrived",
 				ErrUnavailable, s.header.Number, s.needed.Subtract(s.received).List(), timeout, s.received.Len(), round.DataColumnCount)
 		case <-ctx.Done():
@@ -133,7 +157,7 @@ func (s *segmentRead) waitForColumns(ctx context.Context) error {
 			if err := s.reader.explainAbsence(ctx, s.header.Number, true); errors.Is(err, ErrExpired) {
 				return err
 			}
-			deadline.Reset(timeout)
+			s.deadline.Reset(timeout)
 		}
 	}
 	return nil

@@ -1,0 +1,194 @@
+package reader_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"io"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/lab/link"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	homeMbit       = 25
+	datacenterMbit = 1000
+	fullCount      = 2
+	memberCount    = 64
+	roundBytes     = network.DefaultMaxRows * round.RowPayloadBytes
+	smallBytes     = 100_000
+)
+
+// shapedNetwork is real nodes in this process, each behind an emulated link of
+// the reference network, that hold two full kzg rounds.
+type shapedNetwork struct {
+	file   *network.File
+	random *rand.Rand
+	// links has the publisher, then the full-custody nodes, then the members.
+	links     []*link.Conn
+	data      []byte
+	reference round.Reference
+}
+
+func (n *shapedNetwork) listen(b *testing.B, address string, mbit int64) *link.Conn {
+	resolved, err := net.ResolveUDPAddr("udp", address)
+	require.NoError(b, err)
+	conn, err := link.Listen(resolved, link.Profile{
+		Position: link.Position{X: n.random.Float64(), Y: n.random.Float64()}, UplinkBitsPerSecond: mbit * 1e6, DownlinkBitsPerSecond: mbit * 1e6,
+	}, n.random.Uint64())
+	require.NoError(b, err)
+	return conn
+}
+
+func startShapedNetwork(b *testing.B) *shapedNetwork {
+	nodes := devnettest.CreateLayout(b, devnet.Layout{FullCount: fullCount, MemberCount: memberCount, Scheme: "kzg", Interval: network.DefaultInterval, MaxRows: network.DefaultMaxRows})
+	n := &shapedNetwork{random: rand.New(rand.NewPCG(1, 1))}
+	for index := range nodes.Nodes {
+		options, mbit := nodes.GetOptions(index), int64(homeMbit)
+		if index <= fullCount {
+			mbit = datacenterMbit
+		}
+		n.links = append(n.links, n.listen(b, options.Config.ListenAddress, mbit))
+		options.PacketConn, options.Config.UplinkMbit, options.Config.DownlinkMbit = n.links[index], float64(mbit), float64(mbit)
+		nodes.StartNode(options)
+	}
+	data, publication := nodes.Publish(2 * roundBytes)
+	var err error
+	n.data = data
+	n.reference, err = round.ParseReference(publication.Reference)
+	require.NoError(b, err)
+	n.file, err = network.Load(nodes.NetworkFile)
+	require.NoError(b, err)
+	for _, described := range nodes.Nodes {
+		devnettest.WaitForAcceptance(b, described, publication.Round+1)
+	}
+	return n
+}
+
+func (n *shapedNetwork) openReader(b *testing.B, mbit int64) (*reader.Reader, *link.Conn) {
+	conn := n.listen(b, "127.0.0.1:0", mbit)
+	r, err := reader.Open(reader.Options{Network: n.file, PacketConn: conn})
+	require.NoError(b, err)
+	return r, conn
+}
+
+func (n *shapedNetwork) sliceReference(offset, length int) round.Reference {
+	return round.Reference{Round: n.reference.Round, Offset: offset, Length: int64(length), Digest: sha256.Sum256(n.data[offset:][:length])}
+}
+
+// measureFetch uses a new reader for each fetch, unless isWarm is set.
+func (n *shapedNetwork) measureFetch(mbit int64, reference round.Reference, isWarm bool) func(*testing.B) {
+	return func(b *testing.B) {
+		var slowest time.Duration
+		var chunkBytes, linkBytes uint64
+		for b.Loop() {
+			b.StopTimer()
+			r, conn := n.openReader(b, mbit)
+			if isWarm {
+				require.NoError(b, r.Fetch(b.Context(), reference, io.Discard))
+			}
+			chunkBytes, linkBytes = chunkBytes-r.GetTransportStatus().Traffic["Chunk"].ReceivedBytes, linkBytes-conn.GetCounters().Downlink.Bytes
+			b.StartTimer()
+			startedAt := time.Now()
+			require.NoError(b, r.Fetch(b.Context(), reference, io.Discard))
+			slowest = max(slowest, time.Since(startedAt))
+			b.StopTimer()
+			chunkBytes, linkBytes = chunkBytes+r.GetTransportStatus().Traffic["Chunk"].ReceivedBytes, linkBytes+conn.GetCounters().Downlink.Bytes
+			b.ReportMetric(float64(r.GetTransportStatus().ConnectionCount), "connections")
+			require.NoError(b, r.Close())
+			b.StartTimer()
+		}
+		payloadBytes := float64(b.N) * float64(reference.Length)
+		b.ReportMetric(100*8*payloadBytes/b.Elapsed().Seconds()/float64(mbit*1e6), "payload-%-of-downlink")
+		b.ReportMetric(float64(chunkBytes)/payloadBytes, "chunk-B/B")
+		b.ReportMetric(float64(linkBytes)/payloadBytes, "link-B/B")
+		b.ReportMetric(slowest.Seconds(), "slowest-s")
+	}
+}
+
+// measureColumnRead reads whole columns from one member, with a new client for
+// every tenth read, while otherCount clients read from it without pause.
+func (n *shapedNetwork) measureColumnRead(otherCount int) func(*testing.B) {
+	return func(b *testing.B) {
+		r, _ := n.openReader(b, homeMbit)
+		header, err := r.ReadHeader(b.Context(), n.reference.Round)
+		require.NoError(b, err)
+		directory, err := r.GetDirectory(b.Context())
+		require.NoError(b, err)
+		member := directory.ListCustodians(0)[0]
+		readColumn := func(ctx context.Context, r *reader.Reader) (wire.ColumnStatus, error) {
+			status, _, err := r.ReadColumnFrom(ctx, member, header, 0, round.RowRange{Count: header.RowCount()})
+			return status, err
+		}
+		ctx, cancel := context.WithCancel(b.Context())
+		var group sync.WaitGroup
+		for range otherCount {
+			other, _ := n.openReader(b, homeMbit)
+			group.Go(func() {
+				defer other.Close()
+				for ctx.Err() == nil {
+					_, _ = readColumn(ctx, other) // This is only load.
+				}
+			})
+		}
+		var durations []time.Duration
+		for range 100 {
+			if len(durations)%10 == 0 {
+				require.NoError(b, r.Close())
+				r, _ = n.openReader(b, homeMbit)
+				_, err := r.ReadHeadersFrom(ctx, member, header.Number, 1)
+				require.NoError(b, err)
+			}
+			startedAt := time.Now()
+			status, err := readColumn(ctx, r)
+			durations = append(durations, time.Since(startedAt))
+			require.NoError(b, err)
+			require.Equal(b, wire.ColumnStatus_COLUMN_STATUS_SERVED, status)
+		}
+		cancel()
+		group.Wait()
+		require.NoError(b, r.Close())
+		slices.Sort(durations)
+		b.ReportMetric(durations[49].Seconds(), "p50-s")
+		b.ReportMetric(durations[98].Seconds(), "p99-s")
+		b.ReportMetric(durations[99].Seconds(), "slowest-s")
+	}
+}
+
+func (n *shapedNetwork) silence(links []*link.Conn) {
+	for _, conn := range links {
+		conn.UpdateProfile(func(profile *link.Profile) { profile.IsSilent = true })
+	}
+}
+
+// BenchmarkShapedReads takes several minutes with -benchtime 5x.
+func BenchmarkShapedReads(b *testing.B) {
+	n := startShapedNetwork(b)
+	wholeRound, small := n.sliceReference(0, roundBytes), n.sliceReference(1_000_000, smallBytes)
+	b.Run("round/cold", n.measureFetch(homeMbit, wholeRound, false))
+	b.Run("round/warm", n.measureFetch(homeMbit, wholeRound, true))
+	b.Run("round/cold/5Mbit", n.measureFetch(5, wholeRound, false))
+	b.Run("round/cold/100Mbit", n.measureFetch(100, wholeRound, false))
+	b.Run("two-rounds/cold", n.measureFetch(homeMbit, n.reference, false))
+	b.Run("100KB/cold", n.measureFetch(homeMbit, small, false))
+	b.Run("100KB/warm", n.measureFetch(homeMbit, small, true))
+	b.Run("column/idle", n.measureColumnRead(0))
+	b.Run("column/4-other-readers", n.measureColumnRead(4))
+	n.silence(n.links[:1+fullCount])
+	b.Run("round/cold/members-only", n.measureFetch(homeMbit, wholeRound, false))
+	n.silence(n.links[:1+fullCount+memberCount/2])
+	b.Run("round/cold/half-of-members", n.measureFetch(homeMbit, wholeRound, false))
+	b.Run("100KB/cold/half-of-members", n.measureFetch(homeMbit, small, false))
+}
