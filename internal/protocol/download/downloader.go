@@ -18,8 +18,9 @@ const (
 	// maxWindowBytes bounds the data that is requested and not yet verified. On a
 	// slower link the bound is one second of the downlink.
 	maxWindowBytes = 24 << 20
-	// maxRangeBytes ends a range request.
-	maxRangeBytes = 64 << 10
+	// maxRangeTime of the downlink ends a range request. A fast source sends the
+	// reply in one burst, which must fit the router's queue.
+	maxRangeTime = 20 * time.Millisecond
 	// minPassSpacing lets one pass over the fetches serve many replies.
 	minPassSpacing = 5 * time.Millisecond
 	// dialPollPeriod is how often transfers that wait for a dial are reconsidered.
@@ -234,7 +235,7 @@ func (d *Downloader) groupTransfers(index int, first *transfer) []*transfer {
 		position := slices.IndexFunc(fetch.transfers, func(t *transfer) bool { return t.column == first.column })
 		groupBytes += d.getTransferBytes(fetch)
 		if fetch.Header.Number+uint64(len(group)) != first.fetch.Header.Number || position < 0 ||
-			!isGroupable(fetch.transfers[position]) || len(group) == wire.MaxRoundsPerRequest || groupBytes > maxRangeBytes {
+			!isGroupable(fetch.transfers[position]) || len(group) == wire.MaxRoundsPerRequest || d.pacer.getTransferTime(groupBytes) > maxRangeTime {
 			break
 		}
 		group = append(group, fetch.transfers[position])

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// downlinkPercent is the share of the downlink that requests are paced to.
-	downlinkPercent = 97
+	// downlinkPercent is the share of the downlink that requests are paced to. A
+	// higher one delays live rounds: see journal/backfill.md.
+	downlinkPercent = 93
 	// burstDuration is how far requests run ahead of the link.
 	burstDuration = 40 * time.Millisecond
 	// maxDrainTime is the time allowed for the last replies before a release.
