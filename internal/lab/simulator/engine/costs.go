@@ -12,8 +12,8 @@ type Costs struct {
 	// A verification costs VerifyBatch, plus VerifyColumn for each distinct column
 	// and VerifyCell for each cell.
 	VerifyBatch, VerifyColumn, VerifyCell time.Duration
-	// A recovery costs RecoverRow for each row and RecoverCell for each missing cell.
-	RecoverRow, RecoverCell time.Duration
+	// GetRecoveryTime returns the cost of recovering missingCount cells of one row.
+	GetRecoveryTime func(missingCount int) time.Duration
 
 	// Step is the cost of one event of the machine.
 	Step time.Duration
@@ -38,10 +38,14 @@ func GetCosts(scheme string) (Costs, error) {
 	case "kzg":
 		costs.ProofBytes, costs.CommitmentBytes = 48, 48
 		costs.VerifyBatch, costs.VerifyColumn, costs.VerifyCell = 2300*time.Microsecond, 50*time.Microsecond, 120*time.Microsecond
-		costs.RecoverRow, costs.RecoverCell = 3*time.Millisecond, 1480*time.Microsecond
+		costs.GetRecoveryTime = func(missingCount int) time.Duration {
+			// The scheme has two methods and picks the cheaper one.
+			return time.Duration(min(3000+1580*missingCount, 50_000+260*missingCount)) * time.Microsecond
+		}
 	case "sha256":
 		costs.ProofBytes, costs.CommitmentBytes = 224, 32
-		costs.VerifyCell, costs.RecoverRow = 2500*time.Nanosecond, 300*time.Microsecond
+		costs.VerifyCell = 2900 * time.Nanosecond
+		costs.GetRecoveryTime = func(int) time.Duration { return 500 * time.Microsecond }
 	default:
 		return Costs{}, fmt.Errorf("no costs for commitment scheme %q, expected kzg or sha256", scheme)
 	}

@@ -76,7 +76,7 @@ func (s modelScheme) VerifyBatch(_ *round.Header, chunks []round.Chunk) (err err
 }
 
 func (s modelScheme) RecoverStripe(known []round.Chunk, missing round.ColumnSet) ([][]byte, error) {
-	s.meter.cpuTime += time.Duration(known[0].Rows.Count) * (s.costs.RecoverRow + time.Duration(missing.Len())*s.costs.RecoverCell)
+	s.meter.cpuTime += time.Duration(known[0].Rows.Count) * s.costs.GetRecoveryTime(missing.Len())
 	recovered := make([][]byte, 0, missing.Len())
 	for column := range missing.All() {
 		recovered = append(recovered, s.getData(known[0].Round, column, known[0].Rows))
