@@ -29,3 +29,6 @@ The signed times were exactly one interval apart in both runs.
 
 A test cuts the power before each of the 66 writes, syncs, renames and removals of a three-round workload, with and without torn writes, and restarts the publisher with no help from the network.
 No run gave a second header or a gap, and every durable submission was published exactly once.
+
+With real processes (`devnet` with 4 members and 1 full-custody node, `sha256`, a 1 s interval), the publisher was killed with SIGKILL four times during a 90 MB submission.
+The submission took 15 consecutive rounds, the minimum. The client's retry got the reference, `fetch` returned the same bytes, and the full-custody node accepted every round.
