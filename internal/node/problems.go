@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/transport"
+
 	"github.com/cobalt-relay/colonnade/internal/units"
 )
 
@@ -30,6 +32,8 @@ const (
 	clockSampleCount, minClockSampleCount = 8, 3
 	// connectGrace and reachabilityGrace keep a node that has just started from reporting problems.
 	connectGrace, reachabilityGrace = 10 * time.Second, 5 * time.Minute
+
+	portForwardingAdvice = "Forward the UDP port of listen_address on the router, or set port_mapping = true."
 	// silentIntervalCount is the number of intervals without a new round that is a problem.
 	silentIntervalCount = 5
 	// storeFailureMemory is how long a failed write stays a problem.
@@ -67,8 +71,10 @@ func listProblems(status Status, observed symptoms) []Problem {
 	case status.PeerCount == 0 && uptime > connectGrace:
 		add(ProblemNoPeers, "Check the Internet connection, that outgoing UDP is allowed, and that the network file is current.",
 			"This node is not connected to any peer.")
+	case observed.isRegistered && status.Reachability == transport.ReachabilityUnreachable && uptime > connectGrace:
+		add(ProblemUnreachable, portForwardingAdvice, "This node is behind NAT and has found no relay, so others cannot read its columns.")
 	case observed.isRegistered && !observed.hasInboundPeer && uptime > reachabilityGrace:
-		add(ProblemUnreachable, "Forward the UDP port of listen_address on the router, or set port_mapping = true.",
+		add(ProblemUnreachable, portForwardingAdvice,
 			"No peer has opened a connection to this node, so others may be unable to read its columns.")
 	}
 	if offset := observed.clockOffset; offset.Abs() > maxClockOffset {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/transport"
+
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -22,6 +24,7 @@ func TestEachSymptomGivesItsProblem(t *testing.T) {
 		{"", "", func(_ *Status, o *symptoms) { o.hasRegistry, o.isRegistered = false, false }},
 		{ProblemNotRegistered, "not in the registry", func(_ *Status, o *symptoms) { o.isRegistered = false }},
 		{ProblemNoPeers, "not connected", func(s *Status, o *symptoms) { s.PeerCount, o.hasInboundPeer = 0, false }},
+		{ProblemUnreachable, "no relay", func(s *Status, _ *symptoms) { s.Reachability = transport.ReachabilityUnreachable }},
 		{ProblemUnreachable, "No peer has opened", func(_ *Status, o *symptoms) { o.hasInboundPeer = false }},
 		{ProblemClockOffset, "1m0s behind", func(_ *Status, o *symptoms) { o.clockOffset = -time.Minute }},
 		{ProblemClockOffset, "1h0m0s ahead of", func(_ *Status, o *symptoms) { o.clockOffset = time.Hour }},

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
 )
 
 // Role is what a node does in the network.
@@ -51,9 +52,10 @@ type Status struct {
 	BackfillSeconds     float64 `json:"backfill_seconds"`
 	ReceivedColumnBytes int64   `json:"received_column_bytes"`
 
-	Addresses            []string `json:"addresses"`
-	PeerCount            int      `json:"peer_count"`
-	DirectoryRecordCount int      `json:"directory_record_count"`
+	Addresses            []string               `json:"addresses"`
+	Reachability         transport.Reachability `json:"reachability"`
+	PeerCount            int                    `json:"peer_count"`
+	DirectoryRecordCount int                    `json:"directory_record_count"`
 
 	DiskUsedBytes int64 `json:"disk_used_bytes"`
 	DiskFreeBytes int64 `json:"disk_free_bytes"`
@@ -71,6 +73,7 @@ func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
 	}
 	connections := n.Transport.GetStatus()
 	status.Addresses = append([]string{}, connections.Addresses...)
+	status.Reachability = connections.Reachability
 	observed.hasInboundPeer = connections.InboundMemberCount+connections.InboundClientCount > 0
 	status.OldestRound, _ = n.Store.GetBounds()
 	status.DiskUsedBytes, status.DiskFreeBytes, err = n.Store.GetUsage()

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -138,4 +139,30 @@ func getLiveBytes() uint64 {
 	runtime.GC()
 	runtime.ReadMemStats(&stats)
 	return stats.HeapAlloc + stats.StackInuse
+}
+
+// BenchmarkColdStart has 1,500 members dial one full-custody node at the same
+// moment, and dial again a second after each refusal.
+func BenchmarkColdStart(b *testing.B) {
+	const memberCount = 1500
+	full := openTestTransport(b, 0, Options{Limits: GetFullCustodyLimits(), IsMember: acceptAllMembers})
+	go runEventLoop(full, func(core.Event) {})
+	members := make([]*Transport, memberCount)
+	for index := range members {
+		members[index] = openTestTransport(b, 1+index, Options{IsDialOnly: true})
+	}
+	b.ResetTimer()
+	var failureCount atomic.Int64
+	var dialers sync.WaitGroup
+	for _, member := range members {
+		dialers.Go(func() {
+			for member.Perform(newDial(full)); waitForEvent(b, member) == (core.DialFailed{Peer: full.nodeID}); member.Perform(newDial(full)) {
+				failureCount.Add(1)
+				time.Sleep(time.Second)
+			}
+		})
+	}
+	dialers.Wait()
+	b.ReportMetric(float64(failureCount.Load()), "failed-dials")
+	b.ReportMetric(float64(full.GetStatus().RefusedCount), "refused-for-capacity")
 }
