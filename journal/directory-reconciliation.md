@@ -1,0 +1,48 @@
+# Directory reconciliation
+
+## Problem
+
+Every node keeps every member's record: about 1 MB at 6,000 members, plus a 240 KB registry. Members have
+25 Mbit/s and 100 to 150 connections. Idle traffic should stay under 1 KB/s, a cold start should converge
+in seconds, and a signature check costs 74 µs against 2.1 µs to decode a record (`BenchmarkLoadRecord`,
+one core of a loaded shared host). So each record should be downloaded and verified once, and not again
+after a restart: that would add 0.44 s to each start at 6,000 members.
+
+## Options
+
+Only the last was built. The figures for the others are arithmetic, not measurements.
+
+| Option | Why not |
+|---|---|
+| Flood each new record to 8 peers | Up to 8 copies: about 8 MB per node at a cold start of 6,000. It still needs a repair mechanism for nodes that were down. |
+| Compare 256 bucket digests, send whole buckets | One change moves 23 records. During a cold start nearly all buckets differ in every exchange, so the directory is sent repeatedly. |
+| Announce changes on all connections | About 18 KB sent per node and change. |
+| Invertible Bloom filter | Smallest for one change, but needs a size estimate and a fallback for a cold start. |
+| **Summaries, then a pull by buckets and fingerprints** | Chosen: one mechanism for joining, repair and news, and no duplicate records. |
+
+## Measurements
+
+`go test ./internal/protocol/discovery -run xxx -bench . -benchtime 1x`. The real component and real
+signatures in virtual time: 70 ms round trips, a 25 Mbit/s upload scheduler, no downlink limit, loss or
+rounds, and a fixed 4 ms per job, so verification time is **not** included. Bytes are frames received,
+without QUIC overhead or handshakes. The runs are deterministic.
+
+| Members, 32 bootstrap nodes | Cold start of all | Bytes per node | Idle | One change reaches all | Bytes per node |
+|---|---|---|---|---|---|
+| 100 | 2.5 s | 50 KB | 119 B/s | 0.55 s | 3.2 KB |
+| 1,000 | 3.45 s | 257 KB | 126 B/s | 0.75 s | 3.1 KB |
+
+One empty node joining 6,000 records takes 1.9 s and 1.21 MB, and 24,000 records 5.15 s and 4.86 MB.
+A cold start of 6,000 was not run here: it is 36 million signature checks in one process.
+
+Two thirds of the cost of one change are the 2 KB of bucket digests. A second level of digests would cut
+that and add a round trip. Records change only with addresses and custody, not on restarts, so it was left.
+
+## What failed
+
+- **Remembering a pulled digest for all peers.** It saved repeated pulls, but one peer that answered with
+  no records made the node ignore every honest peer with the same digest, for good in a quiet network.
+  `TestOnlyProofCausesABan` found it. The memory is now per peer.
+- **Counting a peer's answer only on arrival.** A bootstrap node that started without a registry did not yet
+  know that the peer was a member, dropped the answer, and never signed its record. Every virtual-time test
+  had given the bootstrap nodes a registry; the test with the real commands found it.
