@@ -108,6 +108,8 @@ func (d *Downloader) HandleEvent(event core.Event) {
 		case *wire.Chunk:
 			if request := d.getRequest(event.Peer, message.RequestId); request != nil {
 				d.handleChunk(request, message)
+			} else if message.RequestId == 0 {
+				d.pacer.observeArrival(message.Round)
 			}
 		case *wire.ColumnResult:
 			if request := d.getRequest(event.Peer, message.RequestId); request != nil {

@@ -24,11 +24,19 @@ type pacer struct {
 	linkFreeAt  time.Duration
 	activeRound round.ID
 	activatedAt time.Duration
+	// arrivedAt is when dissemination last delivered a chunk of activeRound.
+	arrivedAt time.Duration
 }
 
 func (p *pacer) observeActivation(id round.ID) {
 	if id.Number > p.activeRound.Number {
 		p.activeRound, p.activatedAt = id, p.context.Now
+	}
+}
+
+func (p *pacer) observeArrival(number round.Number) {
+	if number == p.activeRound.Number {
+		p.arrivedAt = p.context.Now
 	}
 }
 
@@ -47,12 +55,13 @@ func (p *pacer) getDelay(priority Priority, replyBytes int) time.Duration {
 	}
 	// Each part of the pause is bounded, so a round that is late or never
 	// accepted does not stop the downloads.
-	if resumeAt := p.activatedAt + interval/3; p.context.ActiveRounds[p.activeRound] && now < resumeAt {
+	resumeAt := min(max(p.activatedAt+interval/3, p.arrivedAt+interval/16), p.activatedAt+interval*3/4)
+	if p.context.ActiveRounds[p.activeRound] && now < resumeAt {
 		return resumeAt - now
 	}
 	releaseAt := p.activatedAt + interval
 	drainTime := min(p.getTransferTime(replyBytes)+maxDrainTime, interval/4)
-	if resumeAt := releaseAt + interval/8; max(now, p.linkFreeAt)+drainTime > releaseAt && now < resumeAt {
+	if resumeAt = releaseAt + interval/8; max(now, p.linkFreeAt)+drainTime > releaseAt && now < resumeAt {
 		return resumeAt - now
 	}
 	return 0
