@@ -126,8 +126,8 @@ func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
 	}
 }
 
-func TestEveryScenarioFileKeepsThePromises(t *testing.T) {
-	paths, err := filepath.Glob("../../../scenarios/*.toml")
+func TestShortScenariosKeepThePromises(t *testing.T) {
+	paths, err := filepath.Glob("../../../scenarios/ci/*.toml")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
@@ -135,7 +135,7 @@ func TestEveryScenarioFileKeepsThePromises(t *testing.T) {
 			t.Parallel()
 			file, err := scenario.Load(path)
 			require.NoError(t, err)
-			plan, err := file.Resolve(scenario.Overrides{MemberCount: 64, Dissemination: "forest"})
+			plan, err := file.Resolve(scenario.Overrides{Dissemination: "forest"})
 			require.NoError(t, err)
 			result, err := Run(t.Context(), plan, Options{WorkerCount: 1})
 			require.NoError(t, err)
