@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -14,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/cli"
 	"github.com/cobalt-relay/colonnade/internal/lab/runner"
 	"github.com/cobalt-relay/colonnade/internal/lab/worker"
+	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
 const workerCommandName = "worker"
@@ -43,14 +43,17 @@ func addRunnerFlags(command *cobra.Command) *runner.Options {
 }
 
 func completeOptions(command *cobra.Command, options *runner.Options) error {
+	config := node.DefaultConfig()
+	config.LogLevel = options.LogLevel
+	if err := config.Validate(); err != nil {
+		return cli.NewUsageError("%w", err)
+	}
 	executable, err := os.Executable()
 	if err != nil {
 		return err
 	}
 	options.WorkerCommand, options.Progress = []string{executable, workerCommandName}, command.ErrOrStderr()
-	options.Directory, err = filepath.Abs(options.Directory)
-	options.ShareDirectory = cmp.Or(options.ShareDirectory, options.Directory)
-	return err
+	return nil
 }
 
 func newRunCommand() *cobra.Command {
@@ -66,14 +69,14 @@ func newRunCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := completeOptions(command, options); err != nil {
+			return err
+		}
 		isTemporary := options.Directory == ""
 		if isTemporary {
 			if options.Directory, err = os.MkdirTemp("", "colonnade-lab-"); err != nil {
 				return err
 			}
-		}
-		if err := completeOptions(command, options); err != nil {
-			return err
 		}
 		sharePath, err := runner.Run(command.Context(), plan, *options)
 		if err == nil {

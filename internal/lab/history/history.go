@@ -115,7 +115,12 @@ func (h *History) getLists() []list {
 		newList(&h.Reads, func(r *Record) **Read { return &r.Read }, func(v *Read) (Time, int) { return v.At, v.Node }),
 		newList(&h.Recoveries, func(r *Record) **Recovery { return &r.Recovery }, func(v *Recovery) (Time, int) { return v.At, 0 }),
 		newList(&h.Acceptances, func(r *Record) **Acceptance { return &r.Acceptance }, func(v *Acceptance) (Time, int) { return v.At, v.Node }),
-		newList(&h.Bans, func(r *Record) **Ban { return &r.Ban }, func(v *Ban) (Time, int) { return v.At, max(v.Node, v.Peer) }),
+		newList(&h.Bans, func(r *Record) **Ban { return &r.Ban }, func(v *Ban) (Time, int) {
+			if v.Peer >= len(h.Nodes) {
+				return v.At, v.Peer
+			}
+			return v.At, v.Node
+		}),
 		newList(&h.Traffic, func(r *Record) **Traffic { return &r.Traffic }, func(v *Traffic) (Time, int) { return Time(v.Node), v.Node }),
 		newList(&h.Usage, func(r *Record) **Usage { return &r.Usage }, func(v *Usage) (Time, int) { return v.At, v.Node }),
 		newList(&h.Backfills, func(r *Record) **Backfill { return &r.Backfill }, func(v *Backfill) (Time, int) { return v.At, v.Node }),

@@ -71,7 +71,7 @@ func (a axis) getOffset(value float64) float64 {
 }
 
 func (a axis) listTicks() (ticks []tick) {
-	for index := 0.0; a.lowest+index*a.step < a.highest+a.step/2; index++ {
+	for index := 0.0; a.lowest+index*a.step < a.highest+a.step/1000; index++ {
 		value := a.lowest + index*a.step
 		ticks = append(ticks, tick{a.getOffset(value), fmt.Sprintf("%.6g", value)})
 	}
@@ -89,6 +89,7 @@ func (c chart) layOut() chart {
 		}
 	}
 	xAxis, yAxis := newAxis(min(lowestX, highestX), highestX, 1, plotWidth), newAxis(0, highestY, 0.001, plotHeight)
+	xAxis.highest = max(highestX, xAxis.lowest+1)
 	c.XTicks, c.YTicks = xAxis.listTicks(), yAxis.listTicks()
 	for _, line := range c.Series {
 		var path strings.Builder

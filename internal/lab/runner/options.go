@@ -26,7 +26,7 @@ type Options struct {
 	// Directory holds the nodes' data directories and logs. It is empty, or holds
 	// the state of an interrupted run with the same Cluster, which Run resumes.
 	Directory string
-	// ShareDirectory receives this host's share of the history.
+	// ShareDirectory receives this host's share of the history. Empty means Directory.
 	ShareDirectory string
 	// CacheDirectory holds encoded rows across runs. Empty disables the cache.
 	CacheDirectory string

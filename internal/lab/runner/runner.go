@@ -6,10 +6,12 @@
 package runner
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
@@ -59,6 +61,10 @@ type run struct {
 // Run executes this host's part of plan and returns the path of its share of
 // the history. It leaves no process running.
 func Run(ctx context.Context, plan *scenario.Plan, options Options) (sharePath string, err error) {
+	if options.Directory, err = filepath.Abs(options.Directory); err != nil {
+		return "", err
+	}
+	options.ShareDirectory = cmp.Or(options.ShareDirectory, options.Directory)
 	r := &run{
 		Options: options, plan: plan, cluster: options.Cluster, nodeIndexes: map[identity.NodeID]int{},
 		headerHashes: map[round.Number][]round.Hash{}, acceptances: map[round.Number][]history.Time{},

@@ -1,0 +1,223 @@
+package main
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/report"
+	"github.com/cobalt-relay/colonnade/internal/lab/runner"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+)
+
+// commandVariable makes the test binary act as colonnade-lab, for its workers too.
+const commandVariable = "COLONNADE_LAB_TEST_COMMAND"
+
+func TestMain(m *testing.M) {
+	if os.Getenv(commandVariable) != "" {
+		main()
+	}
+	m.Run()
+}
+
+func newLabCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(t.Context(), os.Args[0], arguments...)
+	command.Env = append(os.Environ(), commandVariable+"=1")
+	return command
+}
+
+func startProcessTest(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a network of real processes")
+	}
+	t.Parallel()
+}
+
+// runToReport runs a command that reports, and requires that it finds no
+// violation. After a failure the history stays in the temporary directory.
+func runToReport(t *testing.T, arguments ...string) (*report.Report, *history.History) {
+	directory, err := os.MkdirTemp("", "colonnade-lab-test-")
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the history is in %s", directory)
+		} else {
+			require.NoError(t, os.RemoveAll(directory))
+		}
+	})
+	reportPath, historyPath := filepath.Join(directory, "report.json"), filepath.Join(directory, "history.jsonl.gz")
+	output, err := newLabCommand(t, append(arguments, "--report", reportPath, "--history", historyPath)...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	encoded, err := os.ReadFile(reportPath)
+	require.NoError(t, err)
+	result := &report.Report{}
+	require.NoError(t, json.Unmarshal(encoded, result))
+	recorded, err := history.Load(historyPath)
+	require.NoError(t, err)
+	require.Empty(t, result.Violations)
+	require.Zero(t, result.NotAcceptedCount, "%s", output)
+	require.Zero(t, result.HonestBanCount)
+	require.Equal(t, map[string]int{history.OutcomeOK: len(recorded.Recoveries)}, result.Recoveries.Outcomes)
+	return result, recorded
+}
+
+// runScenario runs a short scenario and requires that every planned fault was applied.
+func runScenario(t *testing.T, name string) (*report.Report, *history.History) {
+	startProcessTest(t)
+	path := filepath.Join("..", "..", "scenarios", "ci", name+".toml")
+	result, recorded := runToReport(t, "run", path)
+	file, err := scenario.Load(path)
+	require.NoError(t, err)
+	plan, err := file.Resolve(scenario.Overrides{})
+	require.NoError(t, err)
+	var expected, applied []string
+	for _, fault := range plan.Faults {
+		for _, node := range fault.Nodes {
+			expected = append(expected, fmt.Sprint(fault.Action, " ", node))
+		}
+	}
+	for _, fault := range recorded.Faults {
+		applied = append(applied, fmt.Sprint(fault.Action, " ", fault.Node)+fault.Error)
+	}
+	require.ElementsMatch(t, expected, applied)
+	require.Len(t, result.Rounds, len(plan.Rounds))
+	return result, recorded
+}
+
+func TestWithholding(t *testing.T) {
+	result, recorded := runScenario(t, "withholding")
+	disclosedCounts := map[uint64]int{}
+	for _, disclosure := range recorded.Disclosures {
+		disclosedCounts[disclosure.Round]++
+	}
+	require.Equal(t, map[uint64]int{2: 63, 3: 64}, disclosedCounts)
+	require.Equal(t, result.MemberCount, result.Rounds[1].NotAcceptedCount)
+	fetchable := map[int]bool{}
+	for _, read := range recorded.Reads {
+		if read.Round == 3 && read.Outcome == history.OutcomeOK && recorded.Nodes[read.Node].Role == scenario.RoleMember {
+			fetchable[read.Column] = true
+		}
+	}
+	require.Len(t, fetchable, 128)
+}
+
+func TestCrashes(t *testing.T) {
+	result, _ := runScenario(t, "crashes")
+	require.Positive(t, result.Backfills.Count)
+}
+
+func TestDiskAndClockFaults(t *testing.T) {
+	result, recorded := runScenario(t, "disks")
+	require.Positive(t, result.Reads.Outcomes["backfilling"])
+	require.True(t, slices.ContainsFunc(recorded.Verdicts, func(verdict history.Verdict) bool { return verdict.AcceptedAt.Sub(verdict.At) > 700*time.Hour }))
+}
+
+func TestCustodyChanges(t *testing.T) {
+	_, recorded := runScenario(t, "custody")
+	lastCounts := map[int]int{}
+	for _, status := range recorded.Statuses {
+		lastCounts[status.Node] = len(status.AdvertisedColumns)
+	}
+	for _, fault := range recorded.Faults {
+		require.GreaterOrEqual(t, lastCounts[fault.Node], max(fault.GroupCount, recorded.Nodes[fault.Node].GroupCount), "%+v", fault)
+	}
+}
+
+func TestMisbehavior(t *testing.T) {
+	result, recorded := runScenario(t, "misbehavior")
+	require.Positive(t, result.HostileBanCount)
+	require.Len(t, recorded.Releases, len(result.Rounds)+1)
+}
+
+// waitForLine reads the progress of a command that it starts until a line contains text.
+func waitForLine(t *testing.T, command *exec.Cmd, text string) {
+	progress, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	var lines []string
+	for scanner := bufio.NewScanner(progress); scanner.Scan(); {
+		if lines = append(lines, scanner.Text()); strings.Contains(scanner.Text(), text) {
+			return
+		}
+	}
+	require.Failf(t, "command ended", "no line has %q in %q", text, lines)
+}
+
+func TestHostsRunResumeAndMerge(t *testing.T) {
+	startProcessTest(t)
+	directory := t.TempDir()
+	path := filepath.Join(directory, "hosts.toml")
+	require.NoError(t, os.WriteFile(path, []byte(`
+members = 24
+rounds = 5
+preloaded_rounds = 2
+scheme = "sha256"
+rows = 1
+round_interval = "4s"
+warm_up = "4s"
+settle = "16s"`), 0o600))
+	hosts := fmt.Sprintf("%v,%v,%v", runner.NewLoopbackHost(), runner.NewLoopbackHost(), runner.NewLoopbackHost())
+	start := strconv.FormatInt(time.Now().Unix()+3, 10)
+	newHost := func(index string) *exec.Cmd {
+		return newLabCommand(t, "host", path, "--hosts", hosts, "--index", index, "--start", start, "--startup", "10s", "--linger", "10s",
+			"--dir", filepath.Join(directory, "host-"+index))
+	}
+	results := make(chan error, 3)
+	runHost := func(index string) {
+		output, err := newHost(index).CombinedOutput()
+		if err != nil {
+			err = fmt.Errorf("host %s: %w: %s", index, err, output)
+		}
+		results <- err
+	}
+	go runHost("0")
+	go runHost("1")
+	interrupted := newHost("2")
+	waitForLine(t, interrupted, "round 3:")
+	require.NoError(t, interrupted.Process.Kill())
+	require.Error(t, interrupted.Wait())
+	// Its nodes can start again only if the earlier ones died with it and freed their ports and locks.
+	go runHost("2")
+	for range 3 {
+		require.NoError(t, <-results)
+	}
+	result, recorded := runToReport(t, "merge", directory)
+	require.Len(t, result.Hosts, 3)
+	require.Positive(t, result.ColdStartSeconds)
+	require.Len(t, recorded.Faults, 2*len(recorded.Nodes)/3, "each node of host 2 loses power and starts")
+	require.Equal(t, result.MemberCount, result.Rounds[4].AcceptSeconds.Count)
+}
+
+func TestBadInputFailsBeforeAnythingRuns(t *testing.T) {
+	invalidPath := filepath.Join(t.TempDir(), "invalid.toml")
+	require.NoError(t, os.WriteFile(invalidPath, []byte("\nrows = 0\n"), 0o600))
+	const reference = "../../scenarios/reference.toml"
+	for _, test := range []struct {
+		arguments []string
+		exitCode  int
+		message   string
+	}{
+		{[]string{"run", invalidPath}, 1, "invalid.toml:2: rows is 0"},
+		{[]string{"run", reference, "--scheme", "md5"}, 2, `scheme is "md5"`},
+		{[]string{"run", reference, "--log-level", "loud"}, 2, `log_level is "loud"`},
+		{[]string{"host", reference}, 2, "are required"},
+		{[]string{"merge", t.TempDir()}, 1, "no share"},
+		{[]string{"merge", invalidPath, "--partition", "1/2"}, 2, "expected HOSTS/START/END"},
+	} {
+		command := newLabCommand(t, test.arguments...)
+		output, _ := command.CombinedOutput()
+		require.Equal(t, test.exitCode, command.ProcessState.ExitCode(), "%s", output)
+		require.Contains(t, string(output), test.message)
+	}
+}

@@ -1,0 +1,109 @@
+package behavior_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// output summarizes the actions of one node.
+type output struct {
+	columns                            round.ColumnSet
+	recipients                         map[identity.NodeID]bool
+	validChunkCount, invalidChunkCount int
+	messageCounts                      map[string]int
+}
+
+// runRound releases one round in a network whose node at index is wrapped.
+func runRound(t *testing.T, index int, duration time.Duration, wrap func(*engine.Engine, *protocol.Machine) protocol.Stepper) (*engine.Engine, *output) {
+	options := engine.NewOptions(1)
+	options.Design = core.DesignForest
+	network, err := engine.NewNetwork(options, 32, 2)
+	require.NoError(t, err)
+	sent := &output{recipients: map[identity.NodeID]bool{}, messageCounts: map[string]int{}}
+	node := network.Nodes[index]
+	node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return wrap(network, machine) }
+	node.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			switch action := action.(type) {
+			case core.Send:
+				sent.messageCounts[wire.GetTypeName(action.Message)]++
+			case core.SendChunk:
+				sent.columns.Add(action.Chunk.Chunk().Column)
+				sent.recipients[action.Peer] = true
+				if network.IsReleasedData(action.Chunk.Chunk()) {
+					sent.validChunkCount++
+				} else {
+					sent.invalidChunkCount++
+				}
+			}
+		}
+	}
+	network.Run(4 * time.Second)
+	_, err = network.Release(2)
+	require.NoError(t, err)
+	network.Run(duration)
+	return network, sent
+}
+
+func TestMemberBehaviors(t *testing.T) {
+	outputs := map[scenario.Behavior]*output{}
+	for _, name := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorCorrupt, scenario.BehaviorStall, scenario.BehaviorSilent, scenario.BehaviorFlood} {
+		_, outputs[name] = runRound(t, 10, 2*time.Second, func(_ *engine.Engine, machine *protocol.Machine) protocol.Stepper {
+			return behavior.WrapMember(machine, name)
+		})
+	}
+	honest, corrupt, stall, silent := outputs[scenario.BehaviorHonest], outputs[scenario.BehaviorCorrupt], outputs[scenario.BehaviorStall], outputs[scenario.BehaviorSilent]
+	require.Positive(t, honest.validChunkCount)
+	require.Zero(t, honest.invalidChunkCount)
+	require.Positive(t, corrupt.invalidChunkCount)
+	require.Zero(t, corrupt.validChunkCount)
+	require.Empty(t, stall.recipients)
+	require.Positive(t, stall.messageCounts["ChunkControl"])
+	require.Empty(t, silent.recipients)
+	require.Zero(t, silent.messageCounts["ChunkControl"])
+	require.Greater(t, outputs[scenario.BehaviorFlood].messageCounts["ColumnsRequest"], 1000+honest.messageCounts["ColumnsRequest"])
+}
+
+func runRestrictedRound(t *testing.T, planned scenario.Round) (*engine.Engine, *output) {
+	var disclosed round.ColumnSet
+	planned.Number = 1
+	network, sent := runRound(t, scenario.PublisherIndex, 20*time.Second, func(network *engine.Engine, machine *protocol.Machine) protocol.Stepper {
+		restriction := behavior.Restriction{Round: planned}
+		for _, index := range planned.Recipients {
+			restriction.RecipientIDs = append(restriction.RecipientIDs, network.Nodes[index].ID)
+		}
+		return behavior.WrapPublisher(machine, []behavior.Restriction{restriction}, func(_ round.Number, column int) { disclosed.Add(column) })
+	})
+	require.Equal(t, sent.columns, disclosed)
+	return network, sent
+}
+
+func TestPublisherReleasesChosenColumnsToChosenNodes(t *testing.T) {
+	upperHalf := round.ColumnSet{0, ^uint64(0)}
+	network, sent := runRestrictedRound(t, scenario.Round{Behavior: scenario.ReleaseWithhold, Columns: upperHalf, ColumnLimit: 64, Recipients: []int{1}})
+	require.Equal(t, upperHalf, sent.columns)
+	require.Equal(t, map[identity.NodeID]bool{network.Nodes[1].ID: true}, sent.recipients)
+}
+
+func TestSelectivePublisherStopsAtItsLimit(t *testing.T) {
+	_, sent := runRestrictedRound(t, scenario.Round{Behavior: scenario.ReleaseSelective, Columns: round.AllColumns(), ColumnLimit: 63})
+	require.Equal(t, 63, sent.columns.Len())
+}
+
+func TestRevealedRoundIsAccepted(t *testing.T) {
+	network, _ := runRestrictedRound(t, scenario.Round{Behavior: scenario.ReleaseWithhold, RevealAfter: 3 * time.Second})
+	for _, node := range network.Nodes {
+		require.True(t, node.HasAccepted(network.GetNewestID()), node.Index)
+	}
+}
