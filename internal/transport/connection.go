@@ -42,6 +42,9 @@ type connection struct {
 // addConnection admits or refuses a new connection. The swarm calls it before
 // it accepts a stream.
 func (t *Transport) addConnection(swarm network.Network, conn network.Conn) {
+	if inner := (*quic.Conn)(nil); conn.As(&inner) && getConnectionState(inner).isInbound {
+		getConnectionState(inner).finishHandshake()
+	}
 	c, err := t.admitConnection(conn, len(swarm.ConnsToPeer(conn.RemotePeer())))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -40,8 +40,9 @@ type endpoint struct {
 // connectionState is attached to the context of each QUIC connection.
 type connectionState struct {
 	isInbound bool
-	// finishHandshake returns the capacity that an inbound handshake took.
-	finishHandshake func()
+	// handshake is done once an inbound connection has reached admission or has closed.
+	handshake       context.Context
+	finishHandshake context.CancelFunc
 	// isTrusted is set if the peer is a member, or the machine dialed it.
 	isTrusted atomic.Bool
 }
@@ -71,8 +72,10 @@ func openEndpoint(options Options, admission *admission) (*endpoint, error) {
 			if err != nil {
 				return nil, err
 			}
-			context.AfterFunc(ctx, release)
-			return context.WithValue(ctx, connectionStateKey{}, &connectionState{isInbound: true, finishHandshake: release}), nil
+			state := &connectionState{isInbound: true}
+			state.handshake, state.finishHandshake = context.WithCancel(ctx)
+			context.AfterFunc(state.handshake, release)
+			return context.WithValue(ctx, connectionStateKey{}, state), nil
 		},
 	}}
 	// With a key that survives restarts, the first packet of an old connection
@@ -146,17 +149,7 @@ func (e *endpoint) Listen(tlsConfig *tls.Config, _ *quic.Config) (quicreuse.QUIC
 	if err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", e.localAddress, err)
 	}
-	return listener{inner}, nil
-}
-
-type listener struct{ *quic.Listener }
-
-func (l listener) Accept(ctx context.Context) (*quic.Conn, error) {
-	conn, err := l.Listener.Accept(ctx)
-	if err == nil {
-		getConnectionState(conn).finishHandshake()
-	}
-	return conn, err
+	return startListener(inner), nil
 }
 
 func (e *endpoint) close() error {

@@ -133,7 +133,8 @@ func TestStalledReaderIsBoundedAndDropped(t *testing.T) {
 		node.Perform(core.SendChunk{Peer: stalled.nodeID, Chunk: chunk})
 		time.Sleep(100 * time.Microsecond)
 	}
-	for waitForEvent(t, node) != (core.PeerDisconnected{Peer: stalled.nodeID}) {
+	for event := waitForEvent(t, node); event != (core.PeerDisconnected{Peer: stalled.nodeID}); event = waitForEvent(t, node) {
+		require.Equal(t, core.ChunkSent{Peer: stalled.nodeID}, event)
 	}
 	require.Less(t, stalled.GetStatus().Traffic["Chunk"].ReceivedBytes, uint64(maxEventQueueBytes+2*len(chunk.Chunk().Data)))
 	require.Less(t, node.GetStatus().Traffic["Chunk"].SentBytes, uint64(2*initialWindowBytes))

@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"context"
+
+	"github.com/quic-go/quic-go"
+)
+
+// maxHandoverCount is below the length of libp2p's accept queue, which is 16.
+const maxHandoverCount = 12
+
+// listener queues connections between quic-go and libp2p. Both close a finished
+// handshake that finds their short queue full, which wastes it in a burst of dials.
+type listener struct {
+	*quic.Listener
+	accepted chan *quic.Conn
+	// handovers has an element for each connection that libp2p has not yet passed to admission.
+	handovers chan struct{}
+	// context ends with the error of the QUIC listener.
+	context context.Context
+}
+
+func startListener(inner *quic.Listener) *listener {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	l := &listener{Listener: inner, accepted: make(chan *quic.Conn, maxHandshakeCount), handovers: make(chan struct{}, maxHandoverCount), context: ctx}
+	go func() { cancel(l.queueConnections()) }()
+	return l
+}
+
+func (l *listener) queueConnections() error {
+	for {
+		conn, err := l.Listener.Accept(context.Background())
+		if err != nil {
+			return err
+		}
+		select {
+		case l.accepted <- conn:
+		default:
+			_ = conn.CloseWithError(0, "accept queue is full") // It only returns nil.
+		}
+	}
+}
+
+// Accept implements quicreuse.QUICListener. Only Close interrupts it.
+func (l *listener) Accept(context.Context) (*quic.Conn, error) {
+	select {
+	case <-l.context.Done():
+		return nil, context.Cause(l.context)
+	case l.handovers <- struct{}{}:
+	}
+	select {
+	case <-l.context.Done():
+		return nil, context.Cause(l.context)
+	case conn := <-l.accepted:
+		context.AfterFunc(getConnectionState(conn).handshake, func() { <-l.handovers })
+		return conn, nil
+	}
+}
