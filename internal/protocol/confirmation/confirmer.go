@@ -45,6 +45,9 @@ type Confirmer struct {
 	early             earlyMessages
 	verifier          verifier
 	outbox            outbox
+	// downlinkLoad is the download time of the chunks that arrived unrequested,
+	// decayed exponentially over requestWindow up to downlinkLoadAt.
+	downlinkLoad, downlinkLoadAt time.Duration
 }
 
 // NewConfirmer returns a confirmer for the rounds after context.NewestRound.

@@ -1,6 +1,7 @@
 package confirmation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -16,7 +17,7 @@ const (
 	// minSourceCount is the number of responsive holders below which more are dialed.
 	minSourceCount = 2
 	// minRequestWindow is the least number of chunks that may be requested at once.
-	minRequestWindow = 8
+	minRequestWindow = 2
 	// timeoutPenalty ranks an announcer that already timed out, or the publisher,
 	// behind the others.
 	timeoutPenalty = time.Second
@@ -31,9 +32,14 @@ const (
 	requestMargin = 200 * time.Millisecond
 )
 
-// getRequestWindow returns how many more chunks may be requested now.
+func (c *Confirmer) getDownlinkLoad() time.Duration {
+	return time.Duration(float64(c.downlinkLoad) * math.Exp(float64(c.downlinkLoadAt-c.context.Now)/float64(requestWindow)))
+}
+
+// getRequestWindow returns how many more chunks may be requested now: what the
+// downlink carries in requestWindow beside the chunks that planned sources send.
 func (c *Confirmer) getRequestWindow(state *roundState) int {
-	window := max(minRequestWindow, int(requestWindow/max(1, c.getDownloadTime(state, 1))))
+	window := max(minRequestWindow, int((requestWindow-c.getDownlinkLoad())/max(1, c.getDownloadTime(state, 1))))
 	for chunk := range state.listChunks {
 		if chunk.fetch.kind == sourceRequest {
 			window--
@@ -66,8 +72,10 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	if publisher := c.overlay.GetPublisher(); publisher != nil && (isKept || holderCount == 0 || isRepeat && len(fullCustody) == 0) {
 		c.addWatches(state, chunk, []*core.Peer{publisher}, 1)
 	}
-	if holderCount < minSourceCount || isRepeat && len(fullCustody) == 0 && len(members) < 2*minSourceCount {
-		fetch.nextWatchAt = now + reviewPeriod
+	// On a busy downlink, replies time out although their senders are alive.
+	if holderCount < minSourceCount && c.getDownlinkLoad() < requestWindow/2 ||
+		isRepeat && len(fullCustody) == 0 && len(members) < 2*minSourceCount && c.isOverdue(state) {
+		fetch.nextWatchAt = now + slowReviewPeriod
 		c.expandSources(state, chunk.column, isKept)
 	}
 }
@@ -103,7 +111,7 @@ func (c *Confirmer) expandSources(state *roundState, column int, isKept bool) {
 func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 	fetch, now := &chunk.fetch, c.context.Now
 	announcer := c.chooseAnnouncer(state, fetch)
-	if announcer == nil {
+	if announcer == nil || now+announcer.RoundTrip < fetch.slotAt {
 		return false
 	}
 	if fetch.kind != sourceNone {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -32,17 +33,28 @@ func (c *Confirmer) planDeliveries(state *roundState) {
 	for column := range state.custody.All() {
 		for stripe := range state.stripeCount {
 			for _, child := range c.overlay.ListChildren(column, stripe) {
-				class := upload.ClassLeaf
-				if child.IsRelay {
-					class = upload.ClassRelay
+				planned := &delivery{item: upload.Item{Peer: child.Peer.ID, Class: upload.ClassRelay}, isSubscribed: true}
+				if !child.IsRelay {
+					planned.item.Class, planned.notBefore = upload.ClassLeaf, c.getLeafSlot(state, child, column, stripe)
 				}
-				c.addDelivery(state, &state.columns[column][stripe], &delivery{
-					item: upload.Item{Peer: child.Peer.ID, Class: class}, isSubscribed: true,
-				})
+				c.addDelivery(state, &state.columns[column][stripe], planned)
 			}
 		}
 	}
 	c.planAnnouncements(state)
+}
+
+// getLeafSlot returns the earliest time at which to push a chunk to a leaf. All
+// parents of the leaf order its custody chunks alike, by stripe and column, and
+// so together send no faster than its downlink.
+func (c *Confirmer) getLeafSlot(state *roundState, child dissemination.Child, column, stripe int) time.Duration {
+	if child.Peer.Record == nil {
+		return 0
+	}
+	columns := child.Peer.Record.Columns
+	position := stripe*columns.Len() + slices.Index(columns.List(), column)
+	delay := upload.GetTransferTime(position*state.chunkBytes, child.DownlinkBitsPerSecond)
+	return state.startedAt + min(delay, c.context.Config.Interval) - child.Peer.RoundTrip/2
 }
 
 func (c *Confirmer) planAnnouncements(state *roundState) {

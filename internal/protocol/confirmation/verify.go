@@ -50,6 +50,10 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 	}
 	target := &state.columns[chunk.Column][stripe]
 	isKept := state.getKeptColumns().Has(chunk.Column)
+	state.lastArrivalAt = c.context.Now
+	if target.fetch.kind != sourceRequest {
+		c.downlinkLoad, c.downlinkLoadAt = c.getDownlinkLoad()+c.getDownloadTime(state, 1), c.context.Now
+	}
 	if target.hasArrived || !isKept && !slices.Contains(target.fetch.tried, peer) {
 		return
 	}

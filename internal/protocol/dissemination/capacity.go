@@ -20,6 +20,9 @@ const (
 	// fullHeadStart is how much earlier than a member a full-custody node can
 	// start uploading, as a share of the horizon.
 	fullHeadStart = 0.25
+	// hubTreeShare is the share of a full-custody node's uploads that trees may
+	// take. A relay that gets its chunk later than that would delay its leaves.
+	hubTreeShare = 0.55
 	// leafSlack is how far a member's leaf subscriptions may exceed its fair share.
 	leafSlack = 1.15
 	// uploadSlack is how far all of a node's uploads may exceed its fair share.
@@ -71,7 +74,7 @@ func estimateCapacity(context *core.Context, laneCount int) Capacity {
 	c.treeBudget = min(c.UploadBudget, c.meanTreeLoad*leafSlack*ownRate/c.meanRate)
 	if context.Custody.GetCount(context.NewestRound+1) == round.ColumnCount {
 		c.UploadBudget *= 1 + fullHeadStart
-		c.treeBudget = c.UploadBudget
+		c.treeBudget = c.UploadBudget * hubTreeShare
 	}
 	return c
 }

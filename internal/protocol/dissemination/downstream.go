@@ -21,6 +21,8 @@ type Child struct {
 	Peer *core.Peer
 	// IsRelay is set if the child forwards the chunks.
 	IsRelay bool
+	// DownlinkBitsPerSecond is the rate that the child declared. It is positive.
+	DownlinkBitsPerSecond int64
 }
 
 // Subscriber is a peer that subscribes to anything at this node.
@@ -55,8 +57,9 @@ func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
 		paddedBytes: previous.paddedBytes,
 	}
 	reply := &wire.SubscribeReply{}
+	downlink := max(1, int64(message.DownlinkBitsPerSecond))
 	for index, value := range slices.Concat(message.RelayTrees, message.LeafTrees) {
-		tree, child := Tree(value), Child{Peer: peer, IsRelay: index < len(message.RelayTrees)}
+		tree, child := Tree(value), Child{Peer: peer, IsRelay: index < len(message.RelayTrees), DownlinkBitsPerSecond: downlink}
 		switch {
 		case slices.Contains(subscriber.trees, tree):
 		case slices.Contains(previous.trees, tree) && o.columns.Has(tree.getColumn()), o.isAdmissible(tree, child):

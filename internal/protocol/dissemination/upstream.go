@@ -195,7 +195,7 @@ func (o *Overlay) addHeaderSources(candidates []*core.Peer, limit int) int {
 func (o *Overlay) sendSubscriptions() {
 	o.upstream.ordered = slices.DeleteFunc(o.upstream.ordered, func(entry *subscription) bool {
 		if entry.isChanged && o.context.Peers.Get(entry.peer.ID) == entry.peer {
-			o.context.Send(entry.peer.ID, entry.toMessage())
+			o.context.Send(entry.peer.ID, entry.toMessage(o.context.Config.DownlinkBitsPerSecond))
 			o.context.Peers.ExpectReply(entry.peer, subscribeTimeout)
 		}
 		entry.isChanged = false
@@ -208,9 +208,10 @@ func (o *Overlay) sendSubscriptions() {
 	})
 }
 
-func (s *subscription) toMessage() *wire.Subscribe {
+func (s *subscription) toMessage(downlinkBitsPerSecond int64) *wire.Subscribe {
 	message := &wire.Subscribe{
 		WantsHeaders: s.wantsHeaders, RelayTrees: slices.Clone(s.relayTrees), LeafTrees: slices.Clone(s.leafTrees),
+		DownlinkBitsPerSecond: uint64(downlinkBitsPerSecond),
 	}
 	if !s.announcedColumns.IsEmpty() {
 		message.AnnouncedColumns = s.announcedColumns.Encode()
