@@ -80,7 +80,7 @@ func (r *run) getNetworkPath() string {
 
 // prepare writes the network's files and this host's data directories, and
 // fills the encoding cache.
-func (r *run) prepare(ctx context.Context) error {
+func (r *run) prepare(ctx context.Context) (err error) {
 	for index := range r.plan.Nodes {
 		r.nodeIndexes[r.plan.Nodes[index].ID] = index
 		if r.cluster.isLocal(index) {
@@ -94,6 +94,9 @@ func (r *run) prepare(ctx context.Context) error {
 		if err := errors.Join(r.writeNetwork(), r.createIdentities()); err != nil {
 			return err
 		}
+	}
+	if r.networkFile, err = network.Load(r.getNetworkPath()); err != nil {
+		return err
 	}
 	if err := r.preloadRounds(ctx); err != nil {
 		return fmt.Errorf("preload rounds: %w", err)

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,7 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -70,23 +71,19 @@ func (r *run) runFinalRecoveries(ctx context.Context) error {
 
 // recoverRound records one recovery. It fails only if the client cannot be set up.
 func (r *run) recoverRound(ctx context.Context, id round.ID) error {
-	file, err := network.Load(r.getNetworkPath())
-	if err != nil {
-		return err
-	}
 	conn, err := r.listenAsClient(r.plan.NewRandom("recovery client", int(id.Number)))
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	recovery := traffic.Recover(ctx, conn, file, r.source.GetReference(id, 0))
+	recovery := traffic.Recover(ctx, conn, r.networkFile, r.source.GetReference(id, 0))
 	r.writer.Write(history.Record{Recovery: &recovery})
 	return nil
 }
 
-// submitRegistries issues a registry for each change of stake, and hands it to
-// the first honest node of this host that takes it.
+// submitRegistries hands the bootstrap nodes a new registry for each change of
+// stake, as the cooperative would.
 func (r *run) submitRegistries(schedule schedule) error {
 	random := r.plan.NewRandom("registry client", 0)
 	for index, fault := range r.plan.Faults {
@@ -97,19 +94,15 @@ func (r *run) submitRegistries(schedule schedule) error {
 		if err != nil {
 			return err
 		}
-		for _, candidate := range r.nodes {
-			_, peer, isServing := candidate.getInterfaces()
-			if !isServing || candidate.Behavior != scenario.BehaviorHonest || schedule.timeline.Err() != nil {
-				continue
-			}
-			conn, err := r.listenAsClient(random)
-			if err != nil {
-				return err
-			}
-			if err = traffic.SubmitRegistry(schedule.requests, conn, peer, r.plan.Network.File, registry); err == nil {
-				break
-			}
-			r.printProgress("%s did not take the new registry: %v", candidate.Name, err)
+		conn, err := r.listenAsClient(random)
+		if err != nil {
+			return err
+		}
+		err = remote.VisitBootstrapNodesFrom(schedule.requests, conn, r.networkFile, func(ctx context.Context, connection remote.Connection) error {
+			return remote.SubmitRegistry(ctx, connection, r.networkFile, registry)
+		})
+		if err != nil {
+			return fmt.Errorf("submit the registry with changed stakes: %w", err)
 		}
 	}
 	return nil

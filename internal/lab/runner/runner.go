@@ -24,6 +24,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
 	"github.com/cobalt-relay/colonnade/internal/lab/worker"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -40,6 +41,8 @@ type run struct {
 	cluster *Cluster
 	source  *workload.Source
 	writer  *history.Writer
+	// networkFile is what a client would read from the network file.
+	networkFile *network.File
 	// nodes holds this host's nodes.
 	nodes       []*node
 	nodeIndexes map[identity.NodeID]int
@@ -189,9 +192,9 @@ func (r *run) waitForDiscovery(ctx context.Context, deadline history.Time) {
 func (r *run) runTimeline(parent context.Context) error {
 	ctx, cancel := context.WithTimeout(parent, r.getTime(r.plan.End).Sub(history.Now()))
 	defer cancel()
+	group, ctx := errgroup.WithContext(ctx)
 	// Requests use parent, so that the end of the timeline does not cut them short.
 	schedule := schedule{ctx, parent}
-	var group errgroup.Group
 	for _, node := range r.nodes {
 		group.Go(func() error { node.applyFaults(schedule); return nil })
 		group.Go(func() error { node.runProbes(schedule); return nil })

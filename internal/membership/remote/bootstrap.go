@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -29,7 +30,13 @@ var ErrUnreachable = errors.New("no bootstrap node is reachable")
 // order in which they connect, until a call succeeds. It then visits up to two
 // more if they are already connected. It returns nil if any call succeeded.
 func VisitBootstrapNodes(ctx context.Context, file *network.File, visit func(context.Context, Connection) error) error {
-	opened, err := transport.Open(transport.Options{NetworkID: file.NetworkID, IsDialOnly: true})
+	return VisitBootstrapNodesFrom(ctx, nil, file, visit)
+}
+
+// VisitBootstrapNodesFrom is VisitBootstrapNodes over conn, which it closes. A
+// nil conn selects a new socket.
+func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
+	opened, err := transport.Open(transport.Options{NetworkID: file.NetworkID, PacketConn: conn, IsDialOnly: true})
 	if err != nil {
 		return err
 	}
