@@ -67,7 +67,7 @@ func (r statusReport) writeText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	uptime := time.Duration(r.UptimeSeconds) * time.Second
 	fmt.Fprintf(table, "Node\t%s (%s, up %s)\n", r.NodeID, r.Role, uptime)
-	fmt.Fprintf(table, "Peers\t%d connected, %d members known\n", r.PeerCount, r.DirectoryRecordCount)
+	fmt.Fprintf(table, "Peers\t%d connected, %d members known; reachability: %s\n", r.PeerCount, r.DirectoryRecordCount, r.Reachability)
 	columns := strings.Trim(fmt.Sprint(r.AdvertisedColumns), "[]")
 	if len(r.AdvertisedColumns) == round.ColumnCount {
 		columns = "all"

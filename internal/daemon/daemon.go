@@ -4,9 +4,6 @@ package daemon
 import (
 	"context"
 	"errors"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"golang.org/x/sync/errgroup"
 
@@ -14,16 +11,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
-const (
-	// spareProcessorCount is added to the job workers, so that the event loop and
-	// QUIC are scheduled by the kernel at once and not after Go's 10 ms time slice.
-	spareProcessorCount = 2
-)
-
 // Daemon is a node and its HTTP API.
 type Daemon struct {
 	*node.Node
 	API *api.Server
+
+	isCollectionScheduled bool
 }
 
 // Open opens the node and binds its API. The caller must call Run.
@@ -45,16 +38,8 @@ func (d *Daemon) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.Node.Run(ctx) })
 	group.Go(func() error { return d.API.Serve(ctx) })
+	if d.isCollectionScheduled {
+		go d.collectBetweenRounds(ctx)
+	}
 	return errors.Join(group.Wait(), d.Close())
-}
-
-// TuneRuntime sets the Go runtime up for a process that runs only this daemon.
-// GOMAXPROCS and GOGC in the environment take precedence.
-func (d *Daemon) TuneRuntime() {
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(100)
-	}
 }

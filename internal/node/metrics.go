@@ -96,6 +96,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("disk_used_bytes", "Size of the store.", float64(status.DiskUsedBytes), nil)
 	emitGauge("disk_free_bytes", "Free space on the store's disk.", float64(status.DiskFreeBytes), nil)
 	emitGauge("disk_required_bytes", "Size of a retention window at the recent round size.", float64(status.DiskRequiredBytes), nil)
+	emitGauge("queued_bytes", "Data that waits in the publisher's queue.", float64(status.QueuedBytes), nil)
 	emitCounter("received_column_bytes_total", "Cells and proofs received from peers.", float64(status.ReceivedColumnBytes), nil)
 	for _, problem := range status.Problems {
 		emitGauge("problem", "1 while the node reports the problem.", 1, prometheus.Labels{"code": string(problem.Code)})

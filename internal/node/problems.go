@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/transport"
-
 	"github.com/cobalt-relay/colonnade/internal/units"
 )
 

@@ -62,6 +62,9 @@ type Status struct {
 	// DiskRequiredBytes is the size of a whole retention window at the recent round size.
 	DiskRequiredBytes int64 `json:"disk_required_bytes"`
 
+	// QueuedBytes is the data that waits for a round. It is 0 except on the publisher.
+	QueuedBytes int64 `json:"queued_bytes"`
+
 	Problems []Problem `json:"problems"`
 }
 
@@ -78,6 +81,10 @@ func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
 	status.OldestRound, _ = n.Store.GetBounds()
 	status.DiskUsedBytes, status.DiskFreeBytes, err = n.Store.GetUsage()
 	observed.storeError = cmp.Or(observed.storeError, err)
+	if n.publisher != nil {
+		queue := n.publisher.GetStatus()
+		status.QueuedBytes, observed.storeError = queue.QueuedBytes, cmp.Or(observed.storeError, queue.StorageError)
+	}
 	status.Problems = listProblems(status, observed)
 	return status, nil
 }

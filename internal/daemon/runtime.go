@@ -1,0 +1,67 @@
+package daemon
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+const (
+	// spareProcessorCount is added to the job workers, so that the kernel schedules
+	// the event loop and QUIC at once, and not Go after its 10 ms time slice.
+	spareProcessorCount = 2
+	// heapReserveBytes is added to the collector's allocation budget, so that a
+	// member's whole round fits between two collections. See journal/event-loop.md.
+	heapReserveBytes = 24 << 20
+	// minLiveHeapBytes bounds GOGC, which also scales the runtime's minimum heap size.
+	minLiveHeapBytes = 8 << 20
+)
+
+// TuneRuntime sets the Go runtime up for a process that runs only this daemon.
+// Call it before Run. GOMAXPROCS and GOGC in the environment take precedence.
+func (d *Daemon) TuneRuntime() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
+	}
+	if d.isCollectionScheduled = os.Getenv("GOGC") == ""; d.isCollectionScheduled {
+		maintainHeapReserve(struct{}{})
+	}
+}
+
+// maintainHeapReserve lets the heap grow by its live size plus heapReserveBytes
+// before the next collection, and runs again after that collection.
+func maintainHeapReserve(struct{}) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	debug.SetGCPercent(int(100 + 100*heapReserveBytes/max(samples[0].Value.Uint64(), minLiveHeapBytes)))
+	runtime.AddCleanup(new(*byte), maintainHeapReserve, struct{}{})
+}
+
+// collectBetweenRounds runs the garbage collector half an interval after each
+// new round, when the node is idle, until ctx ends.
+func (d *Daemon) collectBetweenRounds(ctx context.Context) {
+	notices, cancel := d.Subscribe(func(notice core.Event) bool {
+		_, isActivation := notice.(core.RoundActivated)
+		return isActivation
+	})
+	defer cancel()
+	var idle <-chan time.Time
+	for {
+		select {
+		case _, isOpen := <-notices:
+			if !isOpen {
+				return // The collector's own pacing still applies.
+			}
+			idle = time.After(d.Network.Interval / 2)
+		case <-idle:
+			runtime.GC()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
