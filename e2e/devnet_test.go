@@ -142,3 +142,19 @@ func TestBadInputHasClearErrorsAndExitStatuses(t *testing.T) {
 		require.Contains(t, result.stderr, test.expected)
 	}
 }
+
+func TestDevnetOutlivesANodeAndReportsItsMissingRounds(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	results := make(chan commandResult, 1)
+	go func() {
+		defer close(results)
+		results <- runCommand(t, "devnet", "--dir", directory, "--members=2", "--full=1", "--scheme=sha256", "--round-interval=1s", "--rounds=8")
+	}()
+	killNode(t, waitForManifest(t, directory).Nodes[2])
+	result := <-results
+	require.Equal(t, 1, result.exitCode, result.stderr)
+	require.Contains(t, result.stdout, "round 8: ")
+	require.Contains(t, result.stderr, "member-0 ended (signal: killed)")
+	require.Regexp(t, "not every node accepted .*; not by member-0", result.stderr)
+}

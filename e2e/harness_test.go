@@ -80,11 +80,15 @@ func startBackground(t *testing.T, argv ...string) (stop func()) {
 
 func startDevnet(t *testing.T, directory string, arguments ...string) (manifest devnet.Manifest, stop func()) {
 	stop = startBackground(t, append([]string{executable, "devnet", "--dir", directory}, arguments...)...)
+	return waitForManifest(t, directory), stop
+}
+
+func waitForManifest(t *testing.T, directory string) (manifest devnet.Manifest) {
 	devnettest.WaitUntil(t, "devnet.json exists", func() bool {
 		text, err := os.ReadFile(filepath.Join(directory, devnet.ManifestFileName))
 		return err == nil && json.Unmarshal(text, &manifest) == nil
 	})
-	return manifest, stop
+	return manifest
 }
 
 func isRunning(described devnet.Node) bool { return syscall.Kill(described.PID, 0) == nil }

@@ -91,7 +91,7 @@ func Parse(text []byte) (*File, error) {
 	var parsed document
 	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark))))
 	if err := decoder.DisallowUnknownFields().Decode(&parsed); err != nil {
-		return nil, describeDecodeError(err)
+		return nil, DescribeDecodeError(err)
 	}
 	var zero round.Hash
 	switch {
@@ -120,7 +120,9 @@ func Parse(text []byte) (*File, error) {
 	return file, nil
 }
 
-func describeDecodeError(err error) error {
+// DescribeDecodeError prefixes an error of the TOML decoder with its line number.
+// Other errors, and nil, are returned unchanged.
+func DescribeDecodeError(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
 		line, _ := unknown.Errors[0].Position()
 		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))

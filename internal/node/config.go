@@ -96,18 +96,10 @@ func parseConfig(text []byte) (Config, error) {
 	if err == nil {
 		err = config.Validate()
 	}
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return Config{}, fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := syntax.Position()
-		return Config{}, fmt.Errorf("line %d: %w", line, err)
-	}
 	if invalid, ok := errors.AsType[*invalidValueError](err); ok {
 		return Config{}, fmt.Errorf("line %d: %w", findKeyLine(text, invalid.key), err)
 	}
-	return config, err
+	return config, network.DescribeDecodeError(err)
 }
 
 // findKeyLine returns the number of the line that assigns a top-level key.

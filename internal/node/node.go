@@ -143,6 +143,9 @@ func (n *Node) createMachine() error {
 	if err != nil {
 		return err
 	}
+	if n.config.IsPublisher && n.isAwaitingRelease(initial.NewestRound) {
+		initial.NewestRound--
+	}
 	n.registry.Store(initial.Registry)
 	n.directory.Store(initial.Directory)
 	n.CoreCount = runtime.GOMAXPROCS(0)

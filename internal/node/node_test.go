@@ -4,13 +4,16 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/daemon"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
@@ -51,6 +54,36 @@ func TestPublisherWithEmptyDiskContinuesTheChain(t *testing.T) {
 	for number := range after.Round {
 		require.Empty(t, devnettest.WaitForAcceptance(t, network.Nodes[2], number+1).Variants)
 	}
+}
+
+func TestRestartedPublisherHidesARoundUntilItsRelease(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 0, 1)
+	options := network.GetOptions(0)
+	options.IsReleaseExternal = true
+	publisher, stop := network.StartNode(options)
+	key, err := publisher.Network.ReadPublisherKey(node.ResolvePath(options.DataDirectory, options.Config.PublisherKeyFile))
+	require.NoError(t, err)
+	header, err := round.SignHeader(key, publisher.Network.NetworkID, round.ID{}, time.Now().Add(time.Hour), nil)
+	require.NoError(t, err)
+	require.NoError(t, publisher.Store.Commit(store.Batch{Header: header, PinnedGroupCount: round.ColumnCount}))
+	stop()
+
+	publisher, _ = network.StartNode(options)
+	member, _ := network.StartNode(network.GetOptions(1))
+	for _, running := range []*daemon.Daemon{publisher, member} {
+		devnettest.WaitUntil(t, "headers have caught up", func() bool {
+			status, err := running.GetStatus(t.Context())
+			require.NoError(t, err)
+			require.Zero(t, status.LatestRound)
+			return status.IsCaughtUp
+		})
+	}
+	_, err = publisher.ReadHeader(t.Context(), header.ID)
+	require.ErrorIs(t, err, node.ErrUnknownRound)
+
+	require.NoError(t, publisher.Release(t.Context(), header, nil))
+	devnettest.WaitForAcceptance(t, network.Nodes[1], 1)
 }
 
 func TestFullDiskIsReportedAndDelaysAcceptance(t *testing.T) {

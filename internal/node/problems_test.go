@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/transport"
-
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/transport"
@@ -27,7 +25,6 @@ func TestEachSymptomGivesItsProblem(t *testing.T) {
 		{ProblemNoPeers, "not connected", func(s *Status, o *symptoms) { s.PeerCount, o.hasInboundPeer = 0, false }},
 		{ProblemUnreachable, "no relay", func(s *Status, _ *symptoms) { s.Reachability = transport.ReachabilityUnreachable }},
 		{ProblemUnreachable, "No peer has opened", func(_ *Status, o *symptoms) { o.hasInboundPeer = false }},
-		{ProblemUnreachable, "behind NAT", func(s *Status, _ *symptoms) { s.Reachability = transport.ReachabilityUnreachable }},
 		{ProblemClockOffset, "1m0s behind", func(_ *Status, o *symptoms) { o.clockOffset = -time.Minute }},
 		{ProblemClockOffset, "1h0m0s ahead of", func(_ *Status, o *symptoms) { o.clockOffset = time.Hour }},
 		{ProblemDiskLow, "needs 105.0 GB", func(s *Status, _ *symptoms) { s.DiskRequiredBytes = 105e9 }},

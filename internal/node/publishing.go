@@ -33,6 +33,17 @@ func (n *Node) openPublisher() (err error) {
 	return err
 }
 
+// isAwaitingRelease reports whether the publisher stored a round and stopped
+// before its release time. The machine must not serve that round until then.
+func (n *Node) isAwaitingRelease(number round.Number) bool {
+	rounds, err := n.Store.ListRounds(number, number)
+	if err != nil || len(rounds) == 0 {
+		return false // An unreadable round cannot be served either.
+	}
+	variant := rounds[0].Variants[0]
+	return !variant.IsAccepted && variant.ReleasedAt.After(n.Now())
+}
+
 // informPublisher keeps the publisher from signing a number that the network already has.
 func (n *Node) informPublisher(notice core.Event) {
 	switch notice := notice.(type) {
