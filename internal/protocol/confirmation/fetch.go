@@ -146,6 +146,9 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 		return
 	}
 	isOverdue := c.isOverdue(state)
+	if isOverdue && state.lateShare == 0 {
+		state.lateShare = float64(state.awaitedCount) / float64(state.getRequiredColumns().Len()*state.stripeCount)
+	}
 	window := c.getRequestWindow(state)
 	for chunk := range state.listChunks {
 		if !chunk.hasArrived && c.needsPull(state, chunk, isOverdue) {

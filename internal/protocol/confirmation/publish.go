@@ -2,6 +2,7 @@ package confirmation
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -10,8 +11,14 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// seedCopyCount is the number of copies of a chunk without a tree.
-const seedCopyCount = 3
+const (
+	// seedCopyCount is the number of copies of a chunk without a tree.
+	seedCopyCount = 3
+	// The publisher announces a chunk to more watchers every announcementPeriod,
+	// at most maxAnnouncementCount at a time.
+	announcementPeriod   = 100 * time.Millisecond
+	maxAnnouncementCount = 16
+)
 
 // publishRound disseminates a round that this node encoded and stored.
 func (c *Confirmer) publishRound(header *round.Header, columns []commitment.VerifiedChunk) {
@@ -31,12 +38,7 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 	}
 	// Peers may pull only once every first copy has had the time to leave.
 	firstCopyTime := upload.GetTransferTime(round.ColumnCount*state.stripeCount*state.chunkBytes, c.context.Config.UplinkBitsPerSecond)
-	state.announceAt = c.context.Now + firstCopyTime
-	c.context.After(firstCopyTime, func() {
-		for chunk := range state.listChunks {
-			c.announceChunk(state, chunk)
-		}
-	})
+	c.context.After(firstCopyTime, func() { c.announceAsPublisher(state, 1) })
 	c.addChunks(state, columns)
 	if c.context.Config.Design == core.DesignGossipsub {
 		for _, index := range c.context.Random.Perm(len(columns)) {
@@ -45,6 +47,32 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 	} else {
 		c.seedChunks(state)
 	}
+}
+
+// announceAsPublisher announces each chunk to its full-custody watchers and to
+// limit others, then repeats with a rising limit. Peers get most copies from each
+// other in the meantime, so that the publisher does not become the bottleneck.
+func (c *Confirmer) announceAsPublisher(state *roundState, limit int) {
+	if state.isEvicted || c.isPastDeadline(state) {
+		return
+	}
+	isIdle := c.scheduler.IsIdle()
+	for chunk := range state.listChunks {
+		remaining := limit
+		chunk.watchers = slices.DeleteFunc(chunk.watchers, func(peer *core.Peer) bool {
+			if peer.Record == nil || !peer.Record.IsFullCustody() {
+				if remaining--; remaining < 0 || !isIdle {
+					return false
+				}
+			}
+			c.sendHave(state, chunk, peer)
+			return true
+		})
+	}
+	if isIdle {
+		limit = min(limit+1, maxAnnouncementCount)
+	}
+	c.context.After(announcementPeriod, func() { c.announceAsPublisher(state, limit) })
 }
 
 // seedChunks queues one copy of every chunk before any second copy. The first
@@ -66,7 +94,7 @@ func (c *Confirmer) seedChunks(state *roundState) {
 func (c *Confirmer) seedChunk(state *roundState, chunk *chunkState, class upload.Class) {
 	for _, peer := range c.listSeedReceivers(chunk) {
 		c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}})
-		class = upload.ClassRebuild
+		class = upload.ClassSample
 	}
 }
 

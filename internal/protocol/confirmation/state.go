@@ -35,12 +35,13 @@ type roundState struct {
 	// awaitedCount is the number of chunks that have not arrived.
 	awaitedCount  int
 	lastArrivalAt time.Duration
+	// lateShare is the share of the chunks that were missing when the round became overdue.
+	lateShare float64
 	// expectedDuration is the time from the header to the last chunk in a healthy network.
 	expectedDuration time.Duration
 	// deliveryCount is the number of chunks that this node has committed to send.
 	deliveryCount int
-	// announceAt is when this node starts to announce chunks.
-	announceAt        time.Duration
+	// expandedAt is when holders of a column were last dialed.
 	expandedAt        map[int]time.Duration
 	fullCustodyCredit float64
 

@@ -88,12 +88,16 @@ func (c *Confirmer) startDelivery(chunk *chunkState, started *delivery) {
 }
 
 func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
-	if chunk.isVerified() && c.context.Now >= state.announceAt {
-		control := c.editControl(state, peer)
-		control.Have = append(control.Have, chunk.getIndex())
+	if chunk.isVerified() && !c.context.Config.IsPublisher {
+		c.sendHave(state, chunk, peer)
 	} else if !slices.Contains(chunk.watchers, peer) {
 		chunk.watchers = append(chunk.watchers, peer)
 	}
+}
+
+func (c *Confirmer) sendHave(state *roundState, chunk *chunkState, peer *core.Peer) {
+	control := c.editControl(state, peer)
+	control.Have = append(control.Have, chunk.getIndex())
 }
 
 // forwardChunk starts the deliveries and announcements of a chunk that was just verified.
@@ -101,10 +105,6 @@ func (c *Confirmer) forwardChunk(state *roundState, chunk *chunkState) {
 	for _, pending := range chunk.deliveries {
 		c.startDelivery(chunk, pending)
 	}
-	c.announceChunk(state, chunk)
-}
-
-func (c *Confirmer) announceChunk(state *roundState, chunk *chunkState) {
 	watchers := chunk.watchers
 	chunk.watchers = nil
 	for _, peer := range watchers {
@@ -191,6 +191,9 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 		}
 		peerState.sampleCount++
 		class = upload.ClassSample
+	}
+	if c.context.Config.IsPublisher {
+		class = upload.ClassRebuild
 	}
 	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}, notBefore: c.context.Now + delay})
 	return true

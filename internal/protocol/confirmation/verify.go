@@ -17,6 +17,8 @@ const (
 	// a kept chunk for keptBatchDelay, a sample for sampleBatchDelay.
 	keptBatchDelay   = 20 * time.Millisecond
 	sampleBatchDelay = 50 * time.Millisecond
+	// maxRatedLateShare is the share of overdue chunks up to which their sources are blamed.
+	maxRatedLateShare = 0.25
 	// maxBatchChunks bounds how long a batch blocks a worker.
 	maxBatchChunks = 12
 )
@@ -57,7 +59,7 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 	if target.hasArrived || !isKept && !slices.Contains(target.fetch.tried, peer) {
 		return
 	}
-	c.rateSources(target, peer)
+	c.rateSources(state, target, peer)
 	c.markArrived(state, target, peer)
 	dueAt := c.context.Now + sampleBatchDelay
 	switch {
@@ -71,9 +73,11 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 }
 
 // rateSources tells the overlay which planned source failed to deliver a chunk first.
-func (c *Confirmer) rateSources(chunk *chunkState, sender *core.Peer) {
+func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *core.Peer) {
 	fetch := &chunk.fetch
-	if !slices.Contains(fetch.pending, sender) {
+	isPunctual := len(fetch.pending) == 1
+	// If much of the round is late, the fault lies upstream of any one source.
+	if !slices.Contains(fetch.pending, sender) || !isPunctual && state.lateShare > maxRatedLateShare {
 		return
 	}
 	if fetch.parent != nil {

@@ -20,9 +20,9 @@ const (
 	ClassRelay Class = iota
 	// ClassLeaf is a custody chunk that its receiver does not forward.
 	ClassLeaf
-	// ClassSample is a chunk for a sampler.
+	// ClassSample is a chunk for a sampler, or a second copy from the publisher.
 	ClassSample
-	// ClassRebuild is a rebuilt chunk, or a second copy from the publisher.
+	// ClassRebuild is a rebuilt chunk, or one requested from the publisher.
 	ClassRebuild
 	// ClassBulk is reads, backfill and directory transfers. It has a guaranteed share.
 	ClassBulk
@@ -101,6 +101,9 @@ func GetTransferTime(messageBytes int, bitsPerSecond int64) time.Duration {
 func (s *Scheduler) GetBacklog() time.Duration {
 	return GetTransferTime(s.backlogBytes, s.context.Config.UplinkBitsPerSecond)
 }
+
+// IsIdle reports whether the uplink has capacity that no queued item can use.
+func (s *Scheduler) IsIdle() bool { return s.linkFreeAt-s.context.Now < burstDuration/2 }
 
 // Enqueue queues item, or drops it if it is canceled or its peer is not connected.
 func (s *Scheduler) Enqueue(item *Item) {
