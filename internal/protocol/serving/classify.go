@@ -27,6 +27,9 @@ type View struct {
 	NewestRound round.Number
 	// HorizonRound is the highest round that may have been released.
 	HorizonRound round.Number
+
+	// columns caches the custody columns for the count that is its length.
+	columns round.ColumnSet
 }
 
 // RepairNeeded is an event that makes the machine compare a round with its
@@ -116,9 +119,13 @@ func (v View) ClassifyMissingHeader(number round.Number) wire.ColumnStatus {
 
 func (v View) classifyMissing(number round.Number, column int) wire.ColumnStatus {
 	status := v.ClassifyMissingHeader(number)
-	mayBeAdvertised := v.IsCustodyProvisional || len(v.Custody) == 0 ||
-		custody.GetColumns(v.NodeID, v.Custody.GetCount(number)).Has(column)
-	if status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING && !mayBeAdvertised {
+	if status != wire.ColumnStatus_COLUMN_STATUS_BACKFILLING || v.IsCustodyProvisional || len(v.Custody) == 0 {
+		return status
+	}
+	if count := v.Custody.GetCount(number); count != v.columns.Len() {
+		v.columns = custody.GetColumns(v.NodeID, count)
+	}
+	if !v.columns.Has(column) {
 		return wire.ColumnStatus_COLUMN_STATUS_NOT_CUSTODIED
 	}
 	return status

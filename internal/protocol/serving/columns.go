@@ -2,6 +2,7 @@ package serving
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -98,9 +99,9 @@ func (j *columnsJob) Run(resources core.Resources) {
 	}
 }
 
-func (s *Server) prepareColumnsRead(reader *reader, request *request) (core.Job, func()) {
+func (s *Server) prepareColumnsRead(reader *reader, request *request) (core.Job, func() time.Duration) {
 	job := &columnsJob{view: s.GetView(), message: request.message, isThrottled: request.isThrottled, cursor: request.cursor}
-	return job, func() {
+	return job, func() (delay time.Duration) {
 		request.cursor = job.cursor
 		var reported round.Number
 		for _, result := range job.results {
@@ -109,22 +110,23 @@ func (s *Server) prepareColumnsRead(reader *reader, request *request) (core.Job,
 				s.context.Notify(*repair)
 			}
 			if !request.isCanceled {
-				s.sendColumn(reader, request, result)
+				delay += s.sendColumn(reader, request, result)
 			}
 		}
+		return delay
 	}
 }
 
 // sendColumn enqueues the requested rows, split at stripe boundaries, and the
 // result. The whole column stays charged until the result is sent, because the
-// chunks share its memory.
-func (s *Server) sendColumn(reader *reader, request *request, result columnResult) {
+// chunks share its memory. It returns the delay that the reader owes.
+func (s *Server) sendColumn(reader *reader, request *request, result columnResult) time.Duration {
 	message, column := request.message, result.Column.Chunk()
 	endRow := column.Rows.Count
 	if message.RowCount > 0 {
 		endRow = min(endRow, int(message.FirstRow+message.RowCount))
 	}
-	stripeRows := s.context.Config.StripeRows
+	stripeRows, sentRowCount := s.context.Config.StripeRows, max(0, endRow-int(message.FirstRow))
 	for row := int(message.FirstRow); row < endRow; {
 		rows := round.RowRange{First: row, Count: min(endRow-row, stripeRows-row%stripeRows)}
 		s.enqueueReply(reader, request, &upload.Item{Chunk: result.Column.Slice(rows), RequestID: message.RequestId}, 0)
@@ -136,6 +138,11 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 	if result.Status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING && reader.group == &s.groups[0] {
 		s.rememberRefusal(reader, result.Round.Number, result.index)
 	}
+	delay := time.Duration(s.context.Config.GetChunkBytes(column.Rows.Count-sentRowCount)) * unusedByteDelay
+	if sentRowCount == 0 {
+		delay += resultDelay
+	}
+	return delay
 }
 
 func (s *Server) enqueueReply(reader *reader, owner *request, item *upload.Item, itemBytes int) {

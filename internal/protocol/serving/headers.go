@@ -1,6 +1,8 @@
 package serving
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -52,7 +54,7 @@ func (j *headersJob) Run(resources core.Resources) {
 	}
 }
 
-func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func()) {
+func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func() time.Duration) {
 	request, status := reader.headerRequests[0], s.syncer.GetStatus()
 	reader.headerRequests = reader.headerRequests[1:]
 	job := &headersJob{
@@ -64,10 +66,11 @@ func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func()) {
 	}
 	// The publisher stores a round before its release.
 	job.last = min(job.last, s.context.NewestRound)
-	return job, func() {
+	return job, func() time.Duration {
 		for _, repair := range job.repairs {
 			s.context.Notify(repair)
 		}
 		s.enqueueItem(reader, &upload.Item{Class: upload.ClassBulk, Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
+		return resultDelay
 	}
 }

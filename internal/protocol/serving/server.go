@@ -33,6 +33,11 @@ const (
 	contendedStallTimeout = 2 * time.Second
 	// resultBytes is the memory charged for a queued ColumnResult.
 	resultBytes = 256
+	// The uplink does not limit work that sends almost nothing, so a reader waits
+	// this long for each result and each byte that is read and not sent, times
+	// the number of readers that wait. That bounds the total rate of such work.
+	resultDelay     = 100 * time.Microsecond
+	unusedByteDelay = 5 * time.Nanosecond
 )
 
 // Status describes the server's load.
@@ -56,7 +61,8 @@ type reader struct {
 	headerRequests []*wire.HeadersRequest
 	requests       []*request
 	unsentBytes    int
-	// isScheduled is set while the reader is in group.ready or has a read job.
+	// isScheduled is set while the reader is in group.ready or has a read job
+	// or its delay.
 	isScheduled bool
 	isClosed    bool
 	progressAt  time.Duration
@@ -76,6 +82,8 @@ type Server struct {
 	groups          [2]group
 	turn            int
 	runningJobCount int
+	delayedCount    int
+	columns         round.ColumnSet
 	stallTimer      *core.Timer
 	servedBytes     int64
 }
@@ -92,9 +100,18 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *heade
 func (s *Server) GetView() View {
 	status := s.syncer.GetStatus()
 	return View{
-		NodeID: s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyProvisional: s.context.IsCustodyProvisional,
+		columns: s.getAdvertisedColumns(),
+		NodeID:  s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyProvisional: s.context.IsCustodyProvisional,
 		IsCaughtUp: status.IsCaughtUp, FloorRound: status.FloorRound, NewestRound: s.context.NewestRound, HorizonRound: status.HorizonRound,
 	}
+}
+
+// getAdvertisedColumns returns the columns of the highest advertised count.
+func (s *Server) getAdvertisedColumns() round.ColumnSet {
+	if s.columns.Len() != s.context.Custody.GetCount(0) {
+		s.columns = s.context.GetCustodyColumns(0)
+	}
+	return s.columns
 }
 
 // GetStatus returns the server's load.
@@ -224,7 +241,7 @@ func (s *Server) startReads() {
 
 func (s *Server) startRead(reader *reader) {
 	var job core.Job
-	var sendReply func()
+	var sendReply func() (delay time.Duration)
 	if len(reader.headerRequests) > 0 {
 		job, sendReply = s.prepareHeadersRead(reader)
 	} else if request := reader.getNextRequest(); request != nil {
@@ -237,8 +254,16 @@ func (s *Server) startRead(reader *reader) {
 	s.context.StartJob(job, func() {
 		s.runningJobCount--
 		if !reader.isClosed {
-			sendReply()
+			s.delayReader(reader, sendReply())
 		}
+		s.startReads()
+	})
+}
+
+func (s *Server) delayReader(reader *reader, delay time.Duration) {
+	s.delayedCount++
+	s.context.After(time.Duration(s.delayedCount)*delay, func() {
+		s.delayedCount--
 		reader.isScheduled = false
 		s.scheduleReader(reader)
 	})

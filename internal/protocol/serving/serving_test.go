@@ -233,3 +233,24 @@ func TestHeadersRequest(t *testing.T) {
 	require.Equal(t, []any{uint64(1), uint64(5), false}, []any{newest.OldestRound, newest.NewestRound, newest.IsCatchingUp})
 	require.Equal(t, [][]byte{network.Headers[3].Encode(), network.Headers[4].Encode()}, client.HeaderReplies[1].Headers)
 }
+
+func TestRefusalFloodIsPacedAndDoesNotDelayReads(t *testing.T) {
+	network := archivetest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, 8)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, 9)
+	for _, client := range clients[1:] {
+		for range 50 {
+			client.RequestColumns(1000, wire.MaxRoundsPerRequest, round.AllColumns())
+		}
+	}
+	network.Run(4 * time.Second)
+	resultCount := 0
+	for _, client := range clients {
+		resultCount += len(client.Results)
+	}
+	require.InDelta(t, 4*10_000, resultCount, 15_000)
+	clients[0].RequestColumns(1, 1, getCustody(server))
+	clients[0].WaitForResults(8, time.Second)
+}
