@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -62,6 +63,8 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		b.context.Every(b.context.Config.Interval, b.dropExpiredRounds)
 	case headers.CaughtUp:
 		b.decideJoinedRound()
+	case retention.RoundsPruned:
+		b.dropExpiredRounds()
 	case core.CustodyChanged:
 		b.surveyAllRounds()
 	case core.HeaderVerified:

@@ -22,6 +22,9 @@ const (
 	scrubsPerInterval = 4
 )
 
+// RoundsPruned is a notice that the rounds below OldestRound are deleted.
+type RoundsPruned struct{ OldestRound round.Number }
+
 // Status describes pruning and scrubbing since the start.
 type Status struct {
 	// OldestRound is the lowest round that is not pruned.
@@ -81,6 +84,7 @@ func (k *Keeper) pruneRounds() {
 		k.status.OldestRound, k.status.PruneError = job.oldest, job.err
 		k.syncer.RaiseFloorRound(job.oldest)
 		if hasAdvanced {
+			k.context.Notify(RoundsPruned{OldestRound: job.oldest})
 			k.pruneRounds()
 		}
 	})
