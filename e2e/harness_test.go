@@ -44,7 +44,7 @@ type commandResult struct {
 	stdout, stderr string
 }
 
-func runCommand(t *testing.T, arguments ...string) commandResult {
+func runCommand(t testing.TB, arguments ...string) commandResult {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*devnettest.Timeout)
 	defer cancel()
 	var stdout, stderr bytes.Buffer
@@ -56,7 +56,7 @@ func runCommand(t *testing.T, arguments ...string) commandResult {
 }
 
 // requireSuccess runs a command and returns its standard output.
-func requireSuccess(t *testing.T, arguments ...string) string {
+func requireSuccess(t testing.TB, arguments ...string) string {
 	t.Helper()
 	result := runCommand(t, arguments...)
 	require.Zero(t, result.exitCode, "%v\n%s%s", arguments, result.stdout, result.stderr)
@@ -64,7 +64,7 @@ func requireSuccess(t *testing.T, arguments ...string) string {
 }
 
 // startBackground starts argv. stop sends SIGTERM and requires exit status 0.
-func startBackground(t *testing.T, argv ...string) (stop func()) {
+func startBackground(t testing.TB, argv ...string) (stop func()) {
 	var output bytes.Buffer
 	command := exec.Command(argv[0], argv[1:]...)
 	command.Stdout, command.Stderr = &output, &output

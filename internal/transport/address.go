@@ -14,6 +14,7 @@ import (
 	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -94,11 +95,7 @@ func isPublicAddress(address netip.Addr) bool {
 // parseAdvertisedAddresses converts Options.AdvertisedAddresses to multiaddresses.
 func parseAdvertisedAddresses(configured []string) (addresses []string, err error) {
 	for _, address := range configured {
-		if parsed, err := netip.ParseAddrPort(address); err == nil {
-			address = FormatAddress(parsed)
-		} else if host, port, err := net.SplitHostPort(address); err == nil && !strings.HasPrefix(address, "/") {
-			address = fmt.Sprintf("/dns/%s/udp/%s/quic-v1", host, port)
-		}
+		address = network.ConvertAddress(address)
 		if _, err := multiaddr.NewMultiaddr(address); err != nil {
 			return nil, fmt.Errorf("advertised address %q: %w", address, err)
 		}

@@ -111,9 +111,11 @@ func (h *Host) attachHost(port string, address netip.Addr) *Host {
 
 // ShapeLink limits a public host in each direction with tc tbf and a queue of 100 ms.
 func (n *Internet) ShapeLink(host *Host, bitsPerSecond int64) {
-	const command = "tc qdisc add dev %s root tbf rate %dbit burst 3000 latency 100ms"
-	host.runCommand("", command, "uplink", bitsPerSecond)
-	n.bridge.runCommand("", command, host.bridgePort, bitsPerSecond)
+	const command = "tc qdisc add dev %s root tbf rate %dbit burst %d latency 100ms"
+	// The bucket holds 1 ms, which covers the latency of the kernel's timer.
+	burstBytes := max(3000, bitsPerSecond/8000)
+	host.runCommand("", command, "uplink", bitsPerSecond, burstBytes)
+	n.bridge.runCommand("", command, host.bridgePort, bitsPerSecond, burstBytes)
 }
 
 // NewCommand returns a command that runs in the host.
