@@ -17,6 +17,9 @@ const (
 	directoryLifetime = 10 * time.Minute
 	// failingDirectoryLifetime replaces it while reads find no custodian.
 	failingDirectoryLifetime = 3 * time.Second
+	// extraBootstrapDials selects a live and near source: a first read spends five
+	// round trips with it.
+	extraBootstrapDials = 2
 )
 
 // directoryCache is the union of the downloaded directories.
@@ -119,7 +122,7 @@ func (r *Reader) downloadDirectory() (directorySnapshot, error) {
 	r.directory.mutex.Unlock()
 	candidates := slices.DeleteFunc(slices.Clone(sources), func(record *membership.Record) bool { return record.NodeID == previous })
 	return runHedged(ctx, r.pool, hedgedRequest[directorySnapshot]{
-		listPeers: func() []*membership.Record { return candidates },
+		listPeers: func() []*membership.Record { return candidates }, extraDialCount: extraBootstrapDials,
 		onFailure: func(_ int, isExhausted bool) bool {
 			if isExhausted {
 				candidates = sources

@@ -36,6 +36,8 @@ type hedgedRequest[T any] struct {
 	request[T]
 	// listPeers returns the current candidates. The result is not modified.
 	listPeers func() []*membership.Record
+	// extraDialCount further peers are dialed at the start, and the first to connect is asked.
+	extraDialCount int
 	// onFailure is called after an attempt failed or stalled. isExhausted is set
 	// if all candidates have. If it returns true, the request stops.
 	onFailure func(failureCount int, isExhausted bool) (shouldStop bool)
@@ -75,10 +77,13 @@ func runHedged[T any](ctx context.Context, p *pool, request hedgedRequest[T]) (r
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	h := &hedger[T]{hedgedRequest: request, pool: p, events: make(chan attemptEvent[T]), tried: map[identity.NodeID]bool{}}
+	for range h.extraDialCount {
+		if candidates := h.listCandidates(); len(candidates) > 1 {
+			h.startAttempt(ctx, candidates)
+		}
+	}
 	for failureCount, isDone := 0, false; !isDone && err == nil; failureCount++ {
-		candidates := slices.DeleteFunc(slices.Clone(h.listPeers()), func(record *membership.Record) bool {
-			return h.tried[record.NodeID] || len(record.Addresses) == 0
-		})
+		candidates := h.listCandidates()
 		isExhausted := len(candidates) == 0
 		if (failureCount > 0 || isExhausted) && h.onFailure != nil && h.onFailure(failureCount, isExhausted) {
 			return result, errStopped
@@ -97,6 +102,12 @@ func runHedged[T any](ctx context.Context, p *pool, request hedgedRequest[T]) (r
 		err = fmt.Errorf("%w (last failure: %s)", err, h.lastError.Error())
 	}
 	return result, err
+}
+
+func (h *hedger[T]) listCandidates() []*membership.Record {
+	return slices.DeleteFunc(slices.Clone(h.listPeers()), func(record *membership.Record) bool {
+		return h.tried[record.NodeID] || len(record.Addresses) == 0
+	})
 }
 
 func (h *hedger[T]) forgetFinishedPeers() {
