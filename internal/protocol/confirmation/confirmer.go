@@ -20,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -81,14 +82,12 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 }
 
 func (c *Confirmer) handleMessage(peer *core.Peer, message wire.Message) {
-	if push, ok := message.(*wire.HeaderPush); ok {
-		c.handleHeaderPush(peer, push)
-		return
-	}
 	if peer.Record == nil {
 		return
 	}
 	switch message := message.(type) {
+	case *wire.HeaderPush:
+		c.handleHeaderPush(peer, message)
 	case *wire.HeaderQuery:
 		c.handleHeaderQuery(peer, message)
 	case *wire.Chunk:
@@ -119,9 +118,13 @@ func (c *Confirmer) listVariants(number round.Number) []*roundState {
 	return variants
 }
 
-// isNew reports whether a header with this number could still be activated.
-func (c *Confirmer) isNew(number round.Number) bool {
-	return number > c.lastArchivedRound && number+1 >= c.context.NewestRound
+// canActivate reports whether a further header with this number would be
+// activated. A node that may have forgotten its custody leaves rounds to backfill.
+func (c *Confirmer) canActivate(number round.Number) bool {
+	if variantCount := len(c.listVariants(number)); variantCount > 0 {
+		return variantCount < store.MaxVariants
+	}
+	return !c.context.IsCustodyProvisional && number > c.lastArchivedRound && number+1 >= c.context.NewestRound
 }
 
 // addRound puts a round in memory and evicts older ones.

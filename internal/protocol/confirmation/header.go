@@ -71,10 +71,10 @@ func (c *Confirmer) pushHeader(state *roundState, peer *core.Peer) {
 // activateRound starts to confirm a verified header, unless it is old or
 // already active. sender may be nil.
 func (c *Confirmer) activateRound(header *round.Header, sender *core.Peer) {
-	variants := c.listVariants(header.Number)
-	if c.findRound(header.ID) != nil || len(variants) >= store.MaxVariants || len(variants) == 0 && !c.isNew(header.Number) {
+	if c.findRound(header.ID) != nil || !c.canActivate(header.Number) {
 		return
 	}
+	variants := c.listVariants(header.Number)
 	state := c.addRound(header)
 	if sender != nil {
 		state.getPeer(sender).hasHeader = true
@@ -111,7 +111,7 @@ func (c *Confirmer) relayHeader(state *roundState) {
 // bufferEarlyMessage keeps a message whose header is unknown and arranges to
 // ask for the header. It reports false if the round is too old for that.
 func (c *Confirmer) bufferEarlyMessage(peer *core.Peer, message wire.Message, number round.Number) bool {
-	if variantCount := len(c.listVariants(number)); variantCount >= store.MaxVariants || variantCount == 0 && !c.isNew(number) {
+	if !c.canActivate(number) {
 		return false
 	}
 	early := &c.early

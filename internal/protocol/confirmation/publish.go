@@ -14,6 +14,9 @@ import (
 const (
 	// seedCopyCount is the number of copies of a chunk without a tree.
 	seedCopyCount = 3
+	// seedStallTimeout is how long the second half of a round waits for a
+	// stalled receiver of the first.
+	seedStallTimeout = 100 * time.Millisecond
 	// The publisher announces a chunk to more watchers every announcementPeriod,
 	// at most maxAnnouncementCount at a time.
 	announcementPeriod   = 100 * time.Millisecond
@@ -36,14 +39,12 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 			c.editControl(state, peer)
 		}
 	}
-	// Peers may pull only once every first copy has had the time to leave.
-	firstCopyTime := upload.GetTransferTime(round.ColumnCount*state.stripeCount*state.chunkBytes, c.context.Config.UplinkBitsPerSecond)
-	c.context.After(firstCopyTime, func() { c.announceAsPublisher(state, 1) })
 	c.addChunks(state, columns)
 	if c.context.Config.Design == core.DesignGossipsub {
 		for _, index := range c.context.Random.Perm(len(columns)) {
 			c.context.Emit(core.GossipColumn{Header: header, Chunks: columns[index : index+1]})
 		}
+		c.announceAsPublisher(state, 1)
 	} else {
 		c.seedChunks(state)
 	}
@@ -81,20 +82,35 @@ func (c *Confirmer) announceAsPublisher(state *roundState, limit int) {
 // and no member can accept, before that half has left.
 func (c *Confirmer) seedChunks(state *roundState) {
 	order := c.context.Random.Perm(round.ColumnCount)
-	for half, class := range []upload.Class{upload.ClassRelay, upload.ClassLeaf} {
-		for stripe := range state.stripeCount {
-			first := (half + stripe) % 2 * round.DataColumnCount
-			for _, column := range order[first : first+round.DataColumnCount] {
-				c.seedChunk(state, &state.columns[column][stripe], class)
-			}
-		}
+	halfTime := upload.GetTransferTime(round.DataColumnCount*state.stripeCount*state.chunkBytes, c.context.Config.UplinkBitsPerSecond)
+	seedSecondHalf := func() {
+		c.seedHalf(state, order, 1, nil)
+		c.context.After(halfTime, func() { c.announceAsPublisher(state, 1) })
 	}
+	timer := c.context.After(halfTime+seedStallTimeout, seedSecondHalf)
+	unsentCount := round.DataColumnCount * state.stripeCount
+	c.seedHalf(state, order, 0, func() {
+		if unsentCount--; unsentCount == 0 && timer.IsPending() {
+			timer.Stop()
+			seedSecondHalf()
+		}
+	})
 }
 
-func (c *Confirmer) seedChunk(state *roundState, chunk *chunkState, class upload.Class) {
-	for _, peer := range c.listSeedReceivers(chunk) {
-		c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}})
-		class = upload.ClassSample
+// seedHalf queues half 0 or 1 of the chunks. onSent, if not nil, is called as
+// the first copy of each leaves.
+func (c *Confirmer) seedHalf(state *roundState, order []int, half int, onSent func()) {
+	for stripe := range state.stripeCount {
+		first := (half + stripe) % 2 * round.DataColumnCount
+		for _, column := range order[first : first+round.DataColumnCount] {
+			chunk := &state.columns[column][stripe]
+			item := upload.Item{Class: upload.ClassRelay + upload.Class(half), OnSent: onSent}
+			for _, peer := range c.listSeedReceivers(chunk) {
+				item.Peer = peer.ID
+				c.addDelivery(state, chunk, &delivery{item: item})
+				item = upload.Item{Class: upload.ClassSample}
+			}
+		}
 	}
 }
 

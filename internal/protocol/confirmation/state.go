@@ -71,8 +71,9 @@ type peerState struct {
 	backlog time.Duration
 	// pendingCount is the number of chunks that this node awaits from the peer.
 	pendingCount int
-	// sampleCount is the number of chunks outside its custody that the peer asked for.
-	sampleCount  int
+	// The peer's accepted requests, for chunks inside and outside its custody.
+	custodyRequestCount, sampleRequestCount int
+
 	hasHeader    bool
 	hasTimedOut  bool
 	hasDeclined  bool

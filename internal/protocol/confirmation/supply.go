@@ -52,7 +52,10 @@ func (c *Confirmer) getLeafSlot(state *roundState, child dissemination.Child, co
 		return 0
 	}
 	columns := child.Peer.Record.Columns
-	position := stripe*columns.Len() + slices.Index(columns.List(), column)
+	const laneCount = wire.MaxLaneCount
+	// In each group of stripes, the chunks that the leaf relays come first.
+	groupStart, lane := stripe/laneCount*laneCount, stripe%laneCount
+	position := (groupStart+1)*columns.Len() + (lane*columns.Len()+slices.Index(columns.List(), column))*(laneCount-1)/laneCount
 	delay := upload.GetTransferTime(position*state.chunkBytes, child.DownlinkBitsPerSecond)
 	return state.startedAt + min(delay, c.context.Config.Interval) - child.Peer.RoundTrip/2
 }
@@ -183,15 +186,15 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 	if slices.ContainsFunc(chunk.deliveries, func(existing *delivery) bool { return existing.item.Peer == peer.ID }) {
 		return true
 	}
-	class := upload.ClassLeaf
+	peerState := state.getPeer(peer)
+	class, count, columnLimit := upload.ClassLeaf, &peerState.custodyRequestCount, peer.Record.Columns.Len()
 	if !peer.Record.Columns.Has(chunk.column) {
-		peerState := state.getPeer(peer)
-		if peerState.sampleCount >= maxUncustodiedColumns*state.stripeCount {
-			return false
-		}
-		peerState.sampleCount++
-		class = upload.ClassSample
+		class, count, columnLimit = upload.ClassSample, &peerState.sampleRequestCount, maxUncustodiedColumns
 	}
+	if *count >= columnLimit*state.stripeCount {
+		return false
+	}
+	*count++
 	if c.context.Config.IsPublisher {
 		class = upload.ClassRebuild
 	}

@@ -125,8 +125,10 @@ func (o *Overlay) maintain() {
 	o.maintainHeaderSources()
 	o.sendSubscriptions()
 	for _, subscriber := range o.downstream.subscribers {
-		o.context.Peers.Hold(subscriber.Peer)
-		o.warmUpConnection(subscriber)
+		if subscriber.Peer.Record != nil {
+			o.context.Peers.Hold(subscriber.Peer)
+			o.warmUpConnection(subscriber)
+		}
 	}
 }
 

@@ -1,0 +1,82 @@
+package dissemination_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	stripeCount = 6
+	maxDepth    = 8
+	settleTime  = 15 * time.Second
+)
+
+func startNetwork(t *testing.T, design core.Design, fullCount int) *archivetest.Network {
+	network := archivetest.NewNetwork(t, 128, fullCount, func(options *engine.Options) {
+		options.Design = design
+		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
+	})
+	network.Run(settleTime)
+	return network
+}
+
+// requireRootedTrees checks that each running node reaches the publisher through
+// running parents, in each tree of each of its columns.
+func requireRootedTrees(t *testing.T, network *archivetest.Network) {
+	t.Helper()
+	for _, node := range network.Nodes {
+		if !node.IsRunning() {
+			continue
+		}
+		for column := range node.Record.Columns.All() {
+			for stripe := range stripeCount {
+				for current, depth := node, 0; current != network.Publisher; depth++ {
+					parent := current.Machine.Overlay.GetParent(column, stripe)
+					require.NotNil(t, parent, "node %d has no parent for column %d, stripe %d", current.Index, column, stripe)
+					current = network.GetNode(parent.ID)
+					require.True(t, current.IsRunning())
+					require.Less(t, depth, maxDepth)
+				}
+			}
+		}
+	}
+}
+
+func TestEveryTreeIsRootedAtThePublisher(t *testing.T) {
+	for _, fullCount := range []int{0, 3} {
+		requireRootedTrees(t, startNetwork(t, core.DesignForest, fullCount))
+	}
+}
+
+func TestTreesAreRepairedAfterMembersAndHubsDie(t *testing.T) {
+	network := startNetwork(t, core.DesignForest, 3)
+	archivetest.KillAll(network.Members[:25]...)
+	archivetest.KillAll(network.FullNodes[:2]...)
+	network.RunRounds(2, stripeCount)
+	requireRootedTrees(t, network)
+}
+
+func TestEveryColumnHasThreeConnectedCustodians(t *testing.T) {
+	network := startNetwork(t, core.DesignForest, 2)
+	for _, node := range network.Members {
+		for column := range round.ColumnCount {
+			require.GreaterOrEqual(t, len(node.Machine.Overlay.ListCustodians(column)), 3)
+		}
+		require.True(t, node.Machine.Overlay.GetThinColumns().IsEmpty())
+	}
+}
+
+func TestPullSubscribesToAnnouncementsAndToNoTree(t *testing.T) {
+	node := startNetwork(t, core.DesignPull, 2).Members[0]
+	for column := range node.Record.Columns.All() {
+		require.GreaterOrEqual(t, len(node.Machine.Overlay.ListAnnouncers(column)), 6)
+		require.Nil(t, node.Machine.Overlay.GetParent(column, 0))
+	}
+}

@@ -1,0 +1,61 @@
+package keepalive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
+	const roundTrip = 30 * time.Millisecond
+	for name, test := range map[string]struct {
+		isHeld, isAlive, isPinging bool
+		expectedReason             string
+	}{
+		"held and alive":   {isHeld: true, isAlive: true},
+		"held by the peer": {isAlive: true, isPinging: true},
+		"held and dead":    {isHeld: true, expectedReason: "ping timed out"},
+		"unused":           {isAlive: true, expectedReason: "connection is idle"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			id := identity.NodeID{1}
+			config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second}}
+			context := core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})
+			context.AddComponents(NewMonitor(context))
+			context.Step(core.Clock{}, core.Started{})
+			context.Step(core.Clock{}, core.PeerConnected{Peer: id})
+			reason := ""
+			for now := time.Second; now < 3*idleTimeout && reason == ""; now += time.Second {
+				var event core.Event = core.TimerExpired{}
+				if test.isPinging {
+					event = core.MessageReceived{Peer: id, Message: &wire.Ping{}}
+				}
+				var pong *wire.Pong
+				for _, action := range context.Step(core.Clock{Now: now}, event) {
+					if disconnect, ok := action.(core.Disconnect); ok {
+						reason = disconnect.Reason
+					} else if send, ok := action.(core.Send); ok && test.isAlive {
+						if ping, ok := send.Message.(*wire.Ping); ok {
+							pong = &wire.Pong{Nonce: ping.Nonce}
+						}
+					}
+				}
+				if pong != nil {
+					context.Step(core.Clock{Now: now + roundTrip}, core.MessageReceived{Peer: id, Message: pong})
+					require.Equal(t, roundTrip, context.Peers.Get(id).RoundTrip)
+				}
+				if test.isHeld {
+					context.Peers.Hold(context.Peers.Get(id))
+				}
+			}
+			require.Equal(t, test.expectedReason, reason)
+		})
+	}
+}

@@ -1,0 +1,59 @@
+package sampling
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func newKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
+}
+
+func newHash(index int) round.Hash { return sha256.Sum256(binary.AppendUvarint(nil, uint64(index))) }
+
+func TestDrawIsOutsideCustodyAndSurvivesARise(t *testing.T) {
+	for index := range 200 {
+		var previous round.ColumnSet
+		for count := custody.MinGroupCount; count <= round.ColumnCount; count += 5 {
+			columns := custody.GetColumns(identity.NodeID(newHash(-index)), count)
+			samples := DrawColumns(newKey(1), newHash(index), columns)
+			require.Equal(t, min(SampleCount, round.ColumnCount-count), samples.Len())
+			require.True(t, samples.Intersect(columns).IsEmpty())
+			require.True(t, samples.Union(columns).Contains(previous))
+			previous = samples
+		}
+	}
+}
+
+func TestDrawDependsOnKeyAndHeaderOnly(t *testing.T) {
+	samples := DrawColumns(newKey(1), newHash(1), round.ColumnSet{})
+	require.Equal(t, samples, DrawColumns(newKey(1), newHash(1), round.ColumnSet{}))
+	require.NotEqual(t, samples, DrawColumns(newKey(2), newHash(1), round.ColumnSet{}))
+	require.NotEqual(t, samples, DrawColumns(newKey(1), newHash(2), round.ColumnSet{}))
+}
+
+// With 63 columns released, a member whose custody lies inside them accepts with
+// probability C(55, 8) / C(120, 8) = 1.45e-3.
+func TestFalseAcceptanceRateMatchesTheBound(t *testing.T) {
+	const trialCount = 200_000
+	var released round.ColumnSet
+	for column := range round.DataColumnCount - 1 {
+		released.Add(column)
+	}
+	key, custodyColumns, acceptedCount := newKey(1), round.NewColumnSet(0, 1, 2, 3, 4, 5, 6, 7), 0
+	for index := range trialCount {
+		if released.Contains(DrawColumns(key, newHash(index), custodyColumns)) {
+			acceptedCount++
+		}
+	}
+	require.InEpsilon(t, 1.45e-3, float64(acceptedCount)/trialCount, 0.2)
+}

@@ -1,0 +1,104 @@
+package upload
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
+	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const uplinkBitsPerSecond = 1_000_000
+
+// harness drives a scheduler with peers 1 to 4. A chunk's request ID labels it.
+type harness struct {
+	*core.Context
+	scheduler   *Scheduler
+	chunk       commitment.VerifiedChunk
+	stalledPeer identity.NodeID
+	sent        []uint64
+}
+
+func newHarness(t *testing.T) *harness {
+	codec, err := schemes.New("sha256")
+	require.NoError(t, err)
+	built := commitmenttest.BuildRound(t, codec, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), round.Hash{}, round.ID{}, []byte{1})
+	context := core.NewContext(&core.Config{UplinkBitsPerSecond: uplinkBitsPerSecond}, core.InitialState{Directory: membership.NewDirectory(nil)})
+	h := &harness{Context: context, scheduler: NewScheduler(context), chunk: built.Columns[0]}
+	context.AddComponents(h.scheduler)
+	for peer := range byte(4) {
+		h.Step(h.Clock, core.PeerConnected{Peer: identity.NodeID{peer + 1}})
+	}
+	return h
+}
+
+func (h *harness) enqueue(peer byte, class Class, label uint64) *Item {
+	item := &Item{Peer: identity.NodeID{peer}, Class: class, Chunk: h.chunk, RequestID: label}
+	h.scheduler.Enqueue(item)
+	return item
+}
+
+func (h *harness) runUntilIdle() {
+	for deadline, ok := h.GetDeadline(); ok; deadline, ok = h.GetDeadline() {
+		for events := []core.Event{core.TimerExpired{}}; len(events) > 0; events = events[1:] {
+			for _, action := range h.Step(core.Clock{Now: deadline}, events[0]) {
+				if send, ok := action.(core.SendChunk); ok {
+					h.sent = append(h.sent, send.RequestID)
+					if send.Peer != h.stalledPeer {
+						events = append(events, core.ChunkSent{Peer: send.Peer})
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestItemsLeaveByClassAndRoundRobin(t *testing.T) {
+	h := newHarness(t)
+	h.enqueue(1, ClassBulk, 6)
+	h.enqueue(1, ClassSample, 2)
+	h.enqueue(1, ClassSample, 4)
+	h.enqueue(1, ClassSample, 5)
+	h.enqueue(2, ClassSample, 3)
+	h.enqueue(3, ClassRelay, 1)
+	require.True(t, h.enqueue(4, ClassRelay, 99).Cancel())
+	h.enqueue(9, ClassRelay, 98) // Not connected.
+	h.runUntilIdle()
+	require.Equal(t, []uint64{1, 2, 3, 4, 5, 6}, h.sent)
+	require.Zero(t, h.scheduler.GetBacklog())
+}
+
+func TestItemsArePacedAndBulkIsNotStarved(t *testing.T) {
+	const itemCount = 100
+	h := newHarness(t)
+	for range itemCount {
+		h.enqueue(1, ClassRelay, 1)
+	}
+	h.enqueue(2, ClassBulk, 2)
+	backlog := h.scheduler.GetBacklog()
+	require.Equal(t, GetTransferTime(itemCount*len(h.chunk.Chunk().Data), uplinkBitsPerSecond), backlog)
+	h.runUntilIdle()
+	require.InDelta(t, backlog, h.Now, float64(50*time.Millisecond))
+	require.Contains(t, h.sent[:bulkShareInterval], uint64(2))
+}
+
+func TestStalledPeerDoesNotBlockOthers(t *testing.T) {
+	h := newHarness(t)
+	h.stalledPeer = identity.NodeID{1}
+	for range 10 {
+		h.enqueue(1, ClassRelay, 1)
+	}
+	h.enqueue(2, ClassBulk, 2)
+	h.runUntilIdle()
+	require.Equal(t, []uint64{1, 1, 2}, h.sent)
+	h.Step(h.Clock, core.PeerDisconnected{Peer: h.stalledPeer})
+	require.Zero(t, h.scheduler.GetBacklog())
+}
