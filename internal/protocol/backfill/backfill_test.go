@@ -277,3 +277,27 @@ func TestCoverMembersStandInForDeadCustodians(t *testing.T) {
 	}
 	require.True(t, network.RunUntil(2*archivetest.Interval, func() bool { return archivetest.ListStoredColumns(member, built.Header.ID).Has(column) }))
 }
+
+func TestDownlinkSettingFarTooHighDegradesGently(t *testing.T) {
+	network := archivetest.NewNetwork(t, 48, 2)
+	network.PreloadAll(400, 48)
+	member := network.Members[0]
+	member.Kill()
+	member.Link.DownlinkBitsPerSecond = 1e9 // The configuration; member.Host keeps 25 Mbit/s.
+	member.Start()
+	network.Run(5 * time.Second)
+	network.RunRounds(1, 48)
+	member.Inject(discovery.CustodyOffered{GroupCount: 16})
+	network.RunRounds(5, 48)
+
+	status := member.Machine.Backfill.GetStatus()
+	t.Logf("stored %d of %d received bytes", status.CompletedBytes, status.ReceivedBytes)
+	for _, header := range network.Headers[401:] {
+		verdict, err := member.Store.ReadVerdict(header.ID)
+		require.NoError(t, err)
+		t.Logf("round %d was accepted after %v", header.Number, verdict.AcceptedAt.Sub(header.ReleasedAt))
+		require.Less(t, verdict.AcceptedAt.Sub(header.ReleasedAt), archivetest.Interval/2)
+	}
+	require.Greater(t, status.CompletedBytes, int64(0.6*25e6/8*5*archivetest.Interval.Seconds()))
+	require.Less(t, float64(status.ReceivedBytes), 1.1*float64(status.CompletedBytes))
+}

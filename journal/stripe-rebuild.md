@@ -1,0 +1,49 @@
+# Rebuilding stored rounds, and by stripe
+
+Figures are from the simulator: 48 rows, `kzg` costs, `forest`, reference links, one seed, only
+the 64 even columns released. `go test -v ./internal/protocol/rebuild` prints most of them.
+
+## Who starts a stripe rebuild
+
+The starting design had the chosen members decide for themselves and push the result. It was not
+built, for two reasons. A rebuilder whose own columns arrived cannot know that others are missing,
+least of all for an old round. And pushing means finding live custodians of 64 columns.
+
+So the work is driven by demand: a custodian that failed to download a column asks the stripe's
+rebuilder. That needs no new trigger for old rounds, and the reply is an ordinary download. If all
+custodians asked, nearly all of 6,000 members would dial six rebuilders, so two per column are
+chosen by rendezvous hashing, and the others download from those.
+
+| Case | Members | All columns on their custodians | Stripes rebuilt |
+|---|---|---|---|
+| New round, no full-custody node | 64 | 7.5 s | 6 |
+| New round, no full-custody node | 1,000 | 8.3 s | 12 |
+| Old round, no full-custody node, from a cold start | 128 | 7.5 s | 6 |
+| The same with a quarter of the members dead | 128 | 13.5 s | 10 |
+| New round, one full-custody node | 64 | 1.8 s | 0 |
+| New round, one full-custody node | 1,000 | 2.5 s | 0 |
+| Old round, one full-custody node, from a cold start | 48 | 5.4 s | 0 |
+
+In the new-round cases no member's backfill downloaded more than 1.3 MB, of a 6.4 MB half round.
+Stripes beyond six are the work of substitutes.
+
+## Each part by itself
+
+| Part removed | Case | With it | Without it |
+|---|---|---|---|
+| Starting on a stalled round before its deadline | New round, no full-custody node | 7.5 s | 17.6 s |
+| | A 25 Mbit/s publisher dies at the first acceptance (limit 12 s) | 4.6 s | 11.8 s |
+| `ColumnsAvailable` announcements | Delivery of a round that had been failing for 3 minutes | 3.5 s | over 12 s |
+| | New round, no full-custody node | 7.5 s | 7.5 s |
+
+Announcements matter only once the backoff has grown. They go to the members that were refused
+the column, so a healthy network sends none.
+
+## What went wrong
+
+At 1,000 members one run never completed. The lab's withholding publisher pushed 6.4 MB at once,
+above the transport's limit, and lost its connection to the full-custody node. That was the lab's
+fault, but what followed was ours: the node then fetched only 14 columns in 24 s, apparently
+because its requests shared the publisher's lowest upload class with hundreds of members. A
+full-custody node's requests for the two newest rounds now use the rebuild class. The lab was fixed
+at the same time, so this change was not measured by itself.
