@@ -6,6 +6,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -119,12 +120,22 @@ func (r *Reader) verifyReply(header *round.Header, rows round.RowRange, reply Co
 
 // readColumn asks custodians for rows of a column until one supplies them or ctx
 // ends. It calls onFailure after each failed or stalled attempt; isScarce is set
-// once several or all custodians have failed.
+// once several or all custodians have failed. From then on it also asks the
+// members that store the column while it is thin.
 func (r *Reader) readColumn(ctx context.Context, header *round.Header, column int, rows round.RowRange, onFailure func(isScarce bool)) (commitment.VerifiedChunk, error) {
+	isScarce := false
 	return runHedged(ctx, r.pool, hedgedRequest[commitment.VerifiedChunk]{
-		listPeers: func() []*membership.Record { return ListCustodians(r.getCachedDirectory(), header.Number, column) },
+		listPeers: func() []*membership.Record {
+			directory := r.getCachedDirectory()
+			peers := ListCustodians(directory, header.Number, column)
+			if isScarce {
+				peers = append(peers, dissemination.ListCoverMembers(directory, column)...)
+			}
+			return peers
+		},
 		onFailure: func(failureCount int, isExhausted bool) bool {
-			onFailure(isExhausted || failureCount >= scarceFailureCount)
+			isScarce = isScarce || isExhausted || failureCount >= scarceFailureCount
+			onFailure(isScarce)
 			if isExhausted {
 				r.startDirectoryDownload(failingDirectoryLifetime)
 			}

@@ -25,6 +25,8 @@ const (
 	// propagationDelay is how long a header that may have just been released is
 	// searched for.
 	propagationDelay = 2 * time.Second
+	// silentNodeDelay is how long a survey without a quorum waits for silent nodes.
+	silentNodeDelay  = 2 * time.Second
 	headerRetryDelay = 200 * time.Millisecond
 )
 
@@ -115,6 +117,7 @@ func (s *survey) getResult() (headers []*round.Header, respondentCount int) {
 // its quorum are reachable, those decide.
 func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, error) {
 	s.respondents = map[identity.NodeID]bool{}
+	startedAt := time.Now()
 	_, err := runHedged(ctx, r.pool, hedgedRequest[struct{}]{
 		listPeers: r.listKnownNodes,
 		onFailure: func(_ int, isExhausted bool) bool {
@@ -122,7 +125,8 @@ func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, err
 				r.startDirectoryDownload(failingDirectoryLifetime)
 			}
 			_, respondentCount := s.getResult()
-			return isExhausted && respondentCount > 0
+			nodeCount := max(len(r.getCachedDirectory().ListRecords()), len(r.options.Network.Bootstrap))
+			return isExhausted && respondentCount > 0 && (respondentCount >= nodeCount || time.Since(startedAt) > silentNodeDelay)
 		},
 		request: request[struct{}]{run: func(ctx context.Context, e *exchange) (struct{}, error) {
 			reply, err := r.exchangeHeaders(ctx, e, s.first, s.count)

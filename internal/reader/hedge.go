@@ -191,6 +191,7 @@ func (h *hedger[T]) handleConnection(connected *attempt) {
 	h.running = slices.DeleteFunc(h.running, func(other *attempt) bool {
 		if !other.isConnected {
 			other.cancel()
+			delete(h.tried, other.peer.id)
 		}
 		return !other.isConnected
 	})

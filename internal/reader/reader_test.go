@@ -291,3 +291,12 @@ func TestReadFromOnePeer(t *testing.T) {
 		require.ErrorIs(t, err, reader.ErrInvalidReply, fmt.Sprint("fault ", fault))
 	}
 }
+
+func TestFetchAsksCoverMembers(t *testing.T) {
+	n := startNetwork(t, slices.Repeat([]int{8}, 7)...) // They advertise fewer than 64 columns.
+	reference, data := publishRandom(n, 0, rowBytes)
+	for _, node := range n.Mocks {
+		node.IsCovering.Store(true)
+	}
+	requireFetch(t, openReader(t, n, 0), reference, data)
+}

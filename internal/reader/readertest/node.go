@@ -41,6 +41,8 @@ type Node struct {
 	Record *membership.Record
 	// Stop closes the node's socket. It may be called more than once.
 	Stop func()
+	// IsCovering makes the node serve columns outside its custody.
+	IsCovering atomic.Bool
 
 	network   *Network
 	transport *transport.Transport
@@ -129,7 +131,7 @@ func (n *Node) sendColumn(peer identity.NodeID, request *wire.ColumnsRequest, co
 	switch {
 	case index < 0:
 		return wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND
-	case !n.Record.Columns.Has(column):
+	case !n.Record.Columns.Has(column) && !n.IsCovering.Load():
 		return wire.ColumnStatus_COLUMN_STATUS_NOT_CUSTODIED
 	case n.network.withheld.Has(column):
 		return wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
