@@ -19,7 +19,7 @@ const (
 	DesignPull      Design = "pull"
 	DesignForest    Design = "forest"
 	// DefaultDesign is the design of a node that configures none.
-	DefaultDesign = DesignGossipsub
+	DefaultDesign = DesignForest
 )
 
 // Config is the part of a machine's input that is fixed for its lifetime.
