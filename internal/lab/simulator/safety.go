@@ -101,20 +101,19 @@ func (n *nodeState) checkRequest(number round.Number, columns round.ColumnSet) {
 	if again := columns.Intersect(n.storedAtStart[number]); !again.IsEmpty() {
 		n.addViolation(3, number, "requested columns %v, which it had stored before its restart", again.List())
 	}
-	if n.verifiedRounds[number] || n.Machine.GetCustodyColumns(number).Contains(columns) {
-		return
-	}
-	if _, isStored := n.getStoredVariant(round.ID{Number: number}); !isStored {
+	if !n.verifiedRounds[number] && !n.Machine.GetCustodyColumns(number).Contains(columns) {
 		n.addViolation(1, number, "requested columns %v outside its custody before it verified the header", columns.List())
 	}
 }
 
-// recordStoredColumns notes what a starting node need not download again.
+// recordStoredColumns notes the headers that a starting node has verified, and
+// the columns that it need not download again.
 func (n *nodeState) recordStoredColumns() {
 	n.storedAtStart = map[round.Number]round.ColumnSet{}
 	rounds, _ := n.Store.ListRounds(n.Store.GetBounds()) // The in-memory store lists without error.
 	for _, stored := range rounds {
 		id := round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}
+		n.verifiedRounds[stored.Number] = true
 		if !n.simulation.isEquivocated(stored.Number) {
 			n.storedAtStart[stored.Number] = stored.Variants[0].Columns.Subtract(n.damaged[id])
 		}
