@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"math/rand/v2"
 	"syscall"
 
@@ -54,6 +55,20 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 	}
 }
 
+// retryFailedStarts acts as a service manager. A disk that is both empty and full
+// is the only acceptable reason for a failed start.
+func (s *simulation) retryFailedStarts() {
+	for _, node := range s.nodes {
+		if node.isUp && !node.IsRunning() && node.StartError != nil {
+			if !errors.Is(node.StartError, syscall.ENOSPC) {
+				node.addViolation(0, 0, "did not start: %v", node.StartError)
+			}
+			node.lastFaultAt, node.joinedRound = s.engine.Now(), 0
+			node.startProcess()
+		}
+	}
+}
+
 // changeCustody gives the machine the required count as the operator's offer,
 // since a machine with a shared directory has no registry to read its stake from.
 func (n *nodeState) changeCustody(fault scenario.Fault) {
@@ -77,8 +92,12 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 		n.forgetPinnedCounts()
 	case scenario.ActionSnapshotDisk:
 		n.diskSnapshot = n.Store.Clone()
+		n.hasSnapshotJoined = n.Machine != nil && n.Machine.Headers.GetStatus().IsCaughtUp
 	case scenario.ActionRestoreDisk:
 		n.Store = n.diskSnapshot.Clone()
+		if _, newest := n.Store.GetBounds(); newest == 0 && !n.hasSnapshotJoined {
+			n.joinedRound = 0 // The disk is from before the first catch-up, so it equals an empty one.
+		}
 		n.forgetPinnedCounts()
 	case scenario.ActionFlipBits:
 		n.damageColumns(fault.BitCount, n.simulation.plan.NewRandom("bit flip", len(n.simulation.history.Faults)))

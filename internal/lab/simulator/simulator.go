@@ -32,7 +32,7 @@ var ErrGossipsub = errors.New("gossipsub is not a state machine and runs only on
 const (
 	// startSpread is the time over which the nodes start, before the warm-up.
 	startSpread = 2 * time.Second
-	// pollPeriod is how often a postponed release is tried again.
+	// pollPeriod is how often a failed start or a postponed release is tried again.
 	pollPeriod = 500 * time.Millisecond
 )
 
@@ -98,6 +98,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (*Result, er
 func (s *simulation) run(ctx context.Context) (*Result, error) {
 	advance := func(duration time.Duration) error {
 		for ; duration > 0 && ctx.Err() == nil; duration -= pollPeriod {
+			s.retryFailedStarts()
 			s.releaseDueRounds()
 			s.engine.Run(min(duration, pollPeriod))
 		}
@@ -256,9 +257,6 @@ func (s *simulation) buildResult() *Result {
 		s.history.Acceptances = append(s.history.Acceptances, node.acceptances...)
 		s.history.Disclosures = append(s.history.Disclosures, node.disclosures...)
 		s.history.Bans = append(s.history.Bans, node.bans...)
-		if node.StartError != nil {
-			node.addViolation(0, 0, "did not start: %v", node.StartError)
-		}
 		violations = append(violations, node.violations...)
 	}
 	for _, reader := range s.clients {

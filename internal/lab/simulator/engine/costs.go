@@ -31,7 +31,7 @@ type Costs struct {
 // docs/simulator.md says how they were measured.
 func GetCosts(scheme string) (Costs, error) {
 	costs := Costs{
-		Step: 5 * time.Microsecond, Packet: 25 * time.Microsecond, Handshake: time.Millisecond,
+		Step: 5 * time.Microsecond, Packet: 35 * time.Microsecond, Handshake: time.Millisecond,
 		Sync: 4 * time.Millisecond, Seek: 100 * time.Microsecond, DiskBytesPerSecond: 500e6,
 	}
 	switch scheme {
