@@ -11,7 +11,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/cli"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/lab/report"
 	"github.com/cobalt-relay/colonnade/internal/lab/runner"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 )
@@ -110,18 +109,5 @@ func mergeShares(command *cobra.Command, outputs *outputFlags, paths []string, p
 		merged.AddHostFault(partition.hosts, history.Fault{At: partition.end, End: partition.end, Action: scenario.ActionHeal})
 	}
 	merged.Sort()
-	violations, err := findViolations(merged)
-	if err != nil {
-		return err
-	}
-	return outputs.writeResults(command, merged, report.Build(merged, violations))
-}
-
-func findViolations(recorded *history.History) (violations []history.Violation, err error) {
-	for _, process := range recorded.Processes {
-		if process.State == history.ProcessCrashed {
-			violations = append(violations, history.Violation{Node: recorded.Nodes[process.Node].Name, At: process.At, Message: "crashed: " + process.Error})
-		}
-	}
-	return violations, nil
+	return outputs.checkHistory(command, merged)
 }

@@ -1,0 +1,175 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const statusAccepted = "accepted"
+
+const (
+	// maxComparedGroupCount is the largest custody count whose draws are compared
+	// with other draws. Two such draws are equal with a probability below 1e-11.
+	maxComparedGroupCount = 32
+	// minComparedNodeCount is the number of independent draws among which three
+	// quarters share a column with a probability below 1e-9.
+	minComparedNodeCount = 16
+)
+
+// checkAcceptance verifies promise 1.
+func (c *checker) checkAcceptance() {
+	for _, acceptance := range c.Acceptances {
+		node, released := c.nodes[acceptance.Node], c.rounds[acceptance.Round]
+		if released == nil {
+			c.addViolation(promiseAcceptance, node, acceptance.Round, acceptance.At, "accepted a round that was never released")
+		} else if node.isHonest() {
+			c.checkPreconditions(node, released, acceptance.At, c.getPinnedColumns(node, released))
+		}
+	}
+	draws := map[round.Number][]round.ColumnSet{}
+	for _, node := range c.nodes {
+		if !node.isHonest() {
+			continue
+		}
+		accepted := c.checkVerdicts(node)
+		for _, released := range c.roundList {
+			c.checkAcceptanceDeadline(node, released)
+			verdict, isAccepted := accepted[released.Round]
+			if samples, isValid := parseColumns(verdict.SampledColumns); isAccepted && isValid && len(verdict.CustodyColumns) <= maxComparedGroupCount {
+				draws[released.Round] = append(draws[released.Round], samples)
+				if previous, _ := parseColumns(accepted[released.Round-1].SampledColumns); previous == samples && !samples.IsEmpty() {
+					c.addViolation(promiseAcceptance, node, released.Round, verdict.At, "sampled columns %v equal those of the previous round", samples.List())
+				}
+			}
+		}
+	}
+	for _, released := range c.roundList {
+		c.checkDrawIndependence(released, draws[released.Round])
+	}
+}
+
+// checkVerdicts returns the node's last "accepted" verdict of each round.
+func (c *checker) checkVerdicts(node *nodeModel) map[round.Number]history.Verdict {
+	accepted := map[round.Number]history.Verdict{}
+	firstRequestTimes := map[round.Number]history.Time{}
+	for _, verdict := range node.verdicts {
+		released := c.rounds[verdict.Round]
+		switch {
+		case !slices.Contains([]string{statusAccepted, "pending", "unavailable"}, verdict.Status):
+			c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "status is %q, expected pending, accepted or unavailable", verdict.Status)
+		case verdict.Status == statusAccepted && (released == nil || released.findVariant(verdict.HeaderHash) == nil):
+			c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "accepted header %v, which was never released", verdict.HeaderHash)
+		case verdict.Status == statusAccepted:
+			c.checkVerdictColumns(node, released, verdict)
+			if previous, isKnown := accepted[verdict.Round]; isKnown {
+				c.checkVerdictUnchanged(node, previous, verdict)
+			}
+			accepted[verdict.Round] = verdict
+		case released != nil && c.isRetained(released, verdict.End):
+			// A request starts the sampling of an old round only in the process that received it.
+			if firstRequestTimes[verdict.Round] <= max(0, node.findLastFault(verdict.End, scenario.ActionStart), node.findLastDamage(verdict.End)) {
+				firstRequestTimes[verdict.Round] = verdict.End
+			}
+			c.checkOpenVerdict(node, released, verdict, firstRequestTimes[verdict.Round])
+		}
+	}
+	return accepted
+}
+
+func (c *checker) checkVerdictColumns(node *nodeModel, released *roundModel, verdict history.Verdict) {
+	custody, isCustodyValid := parseColumns(verdict.CustodyColumns)
+	expected := c.getPinnedColumns(node, released)
+	if !isCustodyValid || custody != node.getColumns(custody.Len()) || !custody.Contains(expected) {
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "accepted with custody columns %v, expected %v or the set of a higher count",
+			verdict.CustodyColumns, expected.List())
+		return
+	}
+	samples, areSamplesValid := parseColumns(verdict.SampledColumns)
+	if count := min(sampleCount, round.ColumnCount-custody.Len()); !areSamplesValid || samples.Len() != count || !samples.Intersect(custody).IsEmpty() {
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "accepted with sampled columns %v, expected %d distinct columns outside its custody",
+			verdict.SampledColumns, count)
+	}
+	c.checkPreconditions(node, released, verdict.End, custody.Union(samples))
+}
+
+// checkPreconditions verifies that a node that had accepted by a time could have received and stored columns.
+func (c *checker) checkPreconditions(node *nodeModel, released *roundModel, at history.Time, columns round.ColumnSet) {
+	if node.isPublisher() {
+		return
+	}
+	if withheld := columns.Subtract(released.getObtainableColumns(at)); !withheld.IsEmpty() {
+		c.addViolation(promiseAcceptance, node, released.Round, at, "accepted although columns %v had not left the publisher", withheld.List())
+	}
+	if filledAt := node.findLastFault(at, scenario.ActionFillDisk); filledAt > node.findLastFault(at, scenario.ActionFreeDisk) && filledAt < released.At {
+		c.addViolation(promiseAcceptance, node, released.Round, at, "accepted although every write since the release failed")
+	}
+}
+
+func (c *checker) checkVerdictUnchanged(node *nodeModel, previous, verdict history.Verdict) {
+	isSameInput := previous.HeaderHash == verdict.HeaderHash && len(previous.CustodyColumns) == len(verdict.CustodyColumns)
+	before, _ := parseColumns(previous.SampledColumns)
+	after, _ := parseColumns(verdict.SampledColumns)
+	switch {
+	case isSameInput && before != after:
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "sampled columns changed from %v to %v", previous.SampledColumns, verdict.SampledColumns)
+	case node.findLastDamage(verdict.End) >= c.rounds[verdict.Round].At:
+	case !isSameInput || previous.AcceptedAt != verdict.AcceptedAt:
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At,
+			"verdict changed from header %v, %d custody columns and accepted_at %d to %v, %d and %d", previous.HeaderHash,
+			len(previous.CustodyColumns), previous.AcceptedAt, verdict.HeaderHash, len(verdict.CustodyColumns), verdict.AcceptedAt)
+	}
+}
+
+// checkOpenVerdict verifies a "pending" or "unavailable", of which the first ended at firstRequestAt.
+func (c *checker) checkOpenVerdict(node *nodeModel, released *roundModel, verdict history.Verdict, firstRequestAt history.Time) {
+	if _, isAccepted := node.getStoredColumns(released, round.Hash{}, span{verdict.At, verdict.End}); isAccepted {
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "status is %q after it was accepted, with an intact disk", verdict.Status)
+		return
+	}
+	if len(released.variants) > 1 {
+		return
+	}
+	if deadline, isMissed := c.findMissedDeadline(node, released, round.Hash{}, span{max(firstRequestAt, released.At), verdict.At}); isMissed {
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "status is %q %v after the deadline for a fetchable round", verdict.Status, verdict.At.Sub(deadline))
+	}
+}
+
+// checkAcceptanceDeadline covers the rounds from the node's join on, which need no request.
+func (c *checker) checkAcceptanceDeadline(node *nodeModel, released *roundModel) {
+	isBeforeJoin := node.IsAbsent && node.stopped[0].end >= released.At
+	if released.isPreloaded || len(released.variants) > 1 || node.isPublisher() || isBeforeJoin {
+		return
+	}
+	period := span{released.At, min(node.getAcceptanceTime(released), c.end)}
+	for _, fault := range node.faults {
+		// A node with an empty disk joins again.
+		if fault.Action == scenario.ActionWipeDisk && node.findLastFault(released.At, scenario.ActionStart) < fault.At {
+			period.end = min(period.end, fault.At)
+		}
+	}
+	if deadline, isMissed := c.findMissedDeadline(node, released, round.Hash{}, period); isMissed {
+		c.addViolation(promiseAcceptance, node, released.Round, deadline, "not accepted %v after the release, although the node was healthy and the round fetchable",
+			deadline.Sub(released.At))
+	}
+}
+
+// checkDrawIndependence detects a draw that does not depend on the node's secret.
+func (c *checker) checkDrawIndependence(released *roundModel, draws []round.ColumnSet) {
+	// Under withholding, only the nodes with certain draws accept.
+	if len(draws) < minComparedNodeCount || released.isRestricted() {
+		return
+	}
+	var nodeCounts [round.ColumnCount]int
+	for _, draw := range draws {
+		for column := range draw.All() {
+			nodeCounts[column]++
+		}
+	}
+	if count := slices.Max(nodeCounts[:]); 4*count > 3*len(draws) {
+		c.addViolation(promiseAcceptance, nil, released.Round, released.At, "%d of %d nodes sampled column %d, so the draw is predictable",
+			count, len(draws), slices.Index(nodeCounts[:], count))
+	}
+}

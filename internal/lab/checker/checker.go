@@ -1,0 +1,127 @@
+// Package checker verifies the five promises over a recorded history.
+//
+// It is an independent oracle: it derives custody sets and column bytes from the
+// specification and from third-party libraries, and calls none of the node's
+// code for them. docs/checker.md lists every rule and its limits.
+package checker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// The values of history.Violation.Promise.
+const (
+	promiseNone = iota
+	promiseAcceptance
+	promiseServing
+	promiseCustody
+	promiseRebuilding
+	promiseRecovery
+)
+
+// defaultInterval is the round interval for which the promises state their
+// deadlines. A shorter interval does not shorten them.
+const defaultInterval = 12 * time.Second
+
+// Check returns the violations in a sorted history, ordered by time. Repeated
+// violations of one rule by one node in one round are reported once, with their
+// count. An error means that the history is malformed.
+func Check(recorded *history.History) ([]history.Violation, error) {
+	return checkHistory(recorded, max(recorded.Run.Interval, defaultInterval))
+}
+
+// checkHistory is Check with the duration of one round in a deadline as a parameter.
+func checkHistory(recorded *history.History, roundTime time.Duration) ([]history.Violation, error) {
+	if err := validateHistory(recorded); err != nil {
+		return nil, err
+	}
+	c := &checker{model: newModel(recorded, roundTime), repeatCounts: map[violationKey]int{}}
+	if err := c.computeColumnDigests(); err != nil {
+		return nil, err
+	}
+	c.checkRun()
+	c.checkAcceptance()
+	c.checkServing()
+	c.checkCustody()
+	c.checkRebuilding()
+	c.checkRecovery()
+	for index, key := range c.keys {
+		if count := c.repeatCounts[key]; count > 1 {
+			c.violations[index].Message += fmt.Sprintf(" (%d occurrences)", count)
+		}
+	}
+	slices.SortStableFunc(c.violations, func(a, b history.Violation) int { return cmp.Compare(a.At, b.At) })
+	return c.violations, nil
+}
+
+type violationKey struct {
+	node   *nodeModel
+	number round.Number
+	format string
+}
+
+type checker struct {
+	*model
+	// keys[i] is the key of violations[i].
+	violations   []history.Violation
+	keys         []violationKey
+	repeatCounts map[violationKey]int
+}
+
+// addViolation records a violation. node is nil and number is 0 if none applies.
+func (c *checker) addViolation(promise int, node *nodeModel, number round.Number, at history.Time, format string, arguments ...any) {
+	key := violationKey{node, number, format}
+	if c.repeatCounts[key]++; c.repeatCounts[key] > 1 {
+		return
+	}
+	violation := history.Violation{Promise: promise, Round: number, At: at, Message: fmt.Sprintf(format, arguments...)}
+	if node != nil {
+		violation.Node = node.Name
+	}
+	c.violations, c.keys = append(c.violations, violation), append(c.keys, key)
+}
+
+// validateHistory rejects the values that the model cannot represent. The
+// history package has already validated the node indexes of a loaded file.
+func validateHistory(recorded *history.History) error {
+	run := recorded.Run
+	if run.Interval <= 0 || run.RowCount < 1 || run.RowCount > round.RowCountLimit || run.RetentionRounds == 0 || run.StakePerGroup == 0 {
+		return fmt.Errorf("run has interval %v, row_count %d, retention_rounds %d and stake_per_group %d, expected positive values and at most %d rows",
+			run.Interval, run.RowCount, run.RetentionRounds, run.StakePerGroup, round.RowCountLimit)
+	}
+	if len(recorded.Nodes) == 0 {
+		return errors.New("history has no node record")
+	}
+	var columns []int
+	for _, read := range recorded.Reads {
+		columns = append(columns, read.Column)
+	}
+	for _, disclosure := range recorded.Disclosures {
+		columns = append(columns, disclosure.Column)
+	}
+	for _, release := range recorded.Releases {
+		columns = append(columns, release.Columns...)
+	}
+	if index := slices.IndexFunc(columns, isInvalidColumn); index >= 0 {
+		return fmt.Errorf("a read, disclosure or release has column %d, expected 0 to %d", columns[index], round.ColumnCount-1)
+	}
+	return nil
+}
+
+func isInvalidColumn(column int) bool { return column < 0 || column >= round.ColumnCount }
+
+// parseColumns reports whether a node's list holds distinct, valid column indexes.
+func parseColumns(list []int) (columns round.ColumnSet, isValid bool) {
+	if slices.ContainsFunc(list, isInvalidColumn) {
+		return columns, false
+	}
+	columns = round.NewColumnSet(list...)
+	return columns, columns.Len() == len(list)
+}

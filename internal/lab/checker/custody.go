@@ -1,0 +1,148 @@
+package checker
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	outcomeBackfilling  = "backfilling"
+	outcomeUnknownRound = "unknown_round"
+	// refetchFactor allows for the duplicates of retried and hedged requests.
+	refetchFactor = 2
+)
+
+// checkCustody verifies promise 3.
+func (c *checker) checkCustody() {
+	for _, node := range c.nodes {
+		if node.isHonest() {
+			c.checkStatuses(node)
+			c.checkReads(node)
+		}
+	}
+	for _, backfill := range c.Backfills {
+		if node := c.nodes[backfill.Node]; node.isHonest() {
+			c.checkBackfillSize(node, backfill)
+		}
+	}
+}
+
+func (c *checker) checkStatuses(node *nodeModel) {
+	var previousCount int
+	for _, status := range node.statuses {
+		advertised, isValid := parseColumns(status.AdvertisedColumns)
+		if status.NodeID != node.NodeID || !isValid || advertised != node.getColumns(advertised.Len()) {
+			c.addViolation(promiseCustody, node, 0, status.At, "advertises columns %v as node %v, expected a custody set of node %v",
+				status.AdvertisedColumns, status.NodeID, node.NodeID)
+			continue
+		}
+		expectedCount := max(status.RequiredGroupCount, node.getRequiredCount(span{c.getWindowStart(status.End), status.At}))
+		if node.findLastCustodyChange(c.getWindowStart(status.End)) == minTime {
+			expectedCount = max(expectedCount, previousCount)
+		}
+		// After a disk loss only peers know a count that the configuration does not have.
+		lostAt := node.findLastDiskLoss(status.End)
+		if lostAt != minTime && (status.At.Sub(lostAt) < c.getLivenessLimit() || !node.isReachable(span{status.At.Add(-c.roundTime), status.At})) {
+			expectedCount = status.RequiredGroupCount
+		} else {
+			previousCount = advertised.Len()
+		}
+		if advertised.Len() < expectedCount {
+			c.addViolation(promiseCustody, node, 0, status.At, "advertises %d columns, expected at least %d", advertised.Len(), expectedCount)
+		}
+	}
+}
+
+type columnKey struct {
+	round.ID
+	column int
+}
+
+func (c *checker) checkReads(node *nodeModel) {
+	firstRefusalTimes := map[columnKey]history.Time{}
+	for _, read := range node.reads {
+		released, key := c.rounds[read.Round], columnKey{round.ID{Number: read.Round, Hash: read.HeaderHash}, read.Column}
+		if read.Outcome == history.OutcomeOK {
+			delete(firstRefusalTimes, key)
+			continue
+		}
+		if released == nil || read.At < released.At || !c.isRetained(released, read.End) || node.isPublisher() && released.isRestricted() ||
+			!c.getAdvertisedColumns(node, released, read.At).Has(read.Column) {
+			continue
+		}
+		if read.Outcome == outcomeBackfilling {
+			if firstRefusalTimes[key] <= max(0, node.findLastDamage(read.End)) {
+				firstRefusalTimes[key] = read.End
+			}
+			c.checkBackfilling(node, released, read, firstRefusalTimes[key])
+		} else if !c.isFailureAllowed(node, released, read) {
+			c.addViolation(promiseCustody, node, read.Round, read.At, "outcome for advertised column %d over %s is %q after %v, expected the column or backfilling (error %q)",
+				read.Column, read.Protocol, read.Outcome, read.End.Sub(read.At), read.Error)
+		}
+	}
+}
+
+// isFailureAllowed reports whether a fault explains an outcome other than the column and "backfilling".
+func (c *checker) isFailureAllowed(node *nodeModel, released *roundModel, read history.Read) bool {
+	period := span{read.At, read.End}
+	switch read.Outcome {
+	case history.OutcomeTimeout, history.OutcomeUnreachable:
+		// The simulator knows the state of its connections and checks these outcomes itself.
+		return c.isSimulated() || node.stopped.hasOverlap(period) || read.Protocol == scenario.ProtocolPeer && node.partitioned.hasOverlap(period)
+	case outcomeUnknownRound:
+		// A node that has one variant cannot know of another until the evidence arrives.
+		variant := released.findVariant(read.HeaderHash)
+		period.start = read.At.Add(-c.roundTime)
+		return len(released.variants) > 1 && variant != nil && (period.start < released.variants[len(released.variants)-1].At || !node.isHealthy(period))
+	}
+	return false
+}
+
+// checkBackfilling verifies that a refusal, the first of which ended at firstRefusalAt, is truthful and temporary.
+func (c *checker) checkBackfilling(node *nodeModel, released *roundModel, read history.Read, firstRefusalAt history.Time) {
+	if stored, _ := node.getStoredColumns(released, read.HeaderHash, span{read.At, read.End}); stored.Has(read.Column) {
+		c.addViolation(promiseCustody, node, read.Round, read.At, "answered backfilling for column %d, which it had served or accepted with an intact disk", read.Column)
+		return
+	}
+	start := max(released.At, node.findLastDiskLoss(read.End))
+	if !c.getPinnedColumns(node, released).Has(read.Column) {
+		start = max(start, node.findLastCustodyChange(read.End))
+	}
+	if node.findLastFault(read.End, scenario.ActionFlipBits) >= released.At {
+		start = max(start, firstRefusalAt) // The node may have learned of the damage from that read.
+	}
+	if deadline, isMissed := c.findMissedDeadline(node, released, read.HeaderHash, span{start, read.At}); isMissed {
+		c.addViolation(promiseCustody, node, read.Round, read.At, "answered backfilling for column %d %v after the deadline for a fetchable round",
+			read.Column, read.At.Sub(deadline))
+	}
+}
+
+// checkBackfillSize verifies that a restart with an intact disk downloads no stored column.
+func (c *checker) checkBackfillSize(node *nodeModel, backfill history.Backfill) {
+	startedAt := node.findLastFault(backfill.At, scenario.ActionStart)
+	if startedAt == minTime || node.findLastDamage(backfill.End) != minTime {
+		return
+	}
+	stoppedAt := node.findLastFault(backfill.At, scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionStop)
+	var columnCount int
+	for _, released := range c.roundList {
+		if released.At > backfill.End {
+			break
+		}
+		stored, isAccepted := node.getStoredColumns(released, round.Hash{}, span{stoppedAt, backfill.End})
+		// The later time includes a rise that the node learned of during the backfill.
+		advertised := c.getAdvertisedColumns(node, released, backfill.End.Add(c.getLivenessLimit()))
+		columnCount += advertised.Subtract(stored).Len() + advertised.Len()*(len(released.variants)-1)
+		if !isAccepted {
+			columnCount += sampleCount
+		}
+		if released.isRestricted() {
+			columnCount += round.DataColumnCount // The node may rebuild the round.
+		}
+	}
+	if limit := int64(columnCount) * c.getColumnBytes(); backfill.MissingBytes > limit || backfill.FetchedBytes > refetchFactor*limit {
+		c.addViolation(promiseCustody, node, 0, backfill.At, "after a restart with an intact disk it reported %d bytes missing and fetched %d, but lacked at most %d",
+			backfill.MissingBytes, backfill.FetchedBytes, limit)
+	}
+}

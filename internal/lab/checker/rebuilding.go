@@ -1,0 +1,80 @@
+package checker
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	rebuildRoundCount = 2
+	gatherRoundCount  = 1
+)
+
+// checkRebuilding verifies promise 4. Promise 5 sets an earlier deadline for the
+// rounds that the publisher does not restrict.
+func (c *checker) checkRebuilding() {
+	deadlines := map[*roundModel]history.Time{}
+	for _, released := range c.roundList {
+		deadline := c.getRebuildDeadline(released)
+		if deadlines[released] = deadline; deadline <= c.end && c.isRetained(released, deadline) {
+			c.checkAllColumnsStored(released, deadline)
+		}
+	}
+	c.visitLateRefusals(func(released *roundModel) history.Time { return deadlines[released] }, func(node *nodeModel, read history.Read, deadline history.Time) {
+		c.addViolation(promiseRebuilding, node, read.Round, read.At, "custodian lacks column %d %v after the rebuild deadline", read.Column, read.At.Sub(deadline))
+	})
+}
+
+// getRebuildDeadline returns the time by which all columns must be fetchable, or maxTime.
+func (c *checker) getRebuildDeadline(released *roundModel) history.Time {
+	deadline := maxTime
+	if !released.isRestricted() || len(released.disclosures) < round.DataColumnCount {
+		return deadline
+	}
+	publisher := c.nodes[scenario.PublisherIndex]
+	for _, node := range c.nodes {
+		if c.getPinnedColumns(node, released).Len() < round.ColumnCount {
+			continue
+		}
+		// A disclosure marks a column's first chunk. The other chunks follow at the slower link's rate.
+		receivedAt := released.disclosures[round.DataColumnCount-1].At.Add(max(c.getTransferTime(round.DataColumnCount, node.DownlinkBitsPerSecond),
+			c.getTransferTime(round.DataColumnCount*max(1, len(released.Recipients)), publisher.UplinkBitsPerSecond)))
+		if !slices.Contains(released.Recipients, node.Index) {
+			receivedAt = receivedAt.Add(gatherRoundCount * c.roundTime)
+		}
+		if !publisher.isReachable(span{released.At, receivedAt}) {
+			receivedAt = maxTime
+		}
+		candidate := min(receivedAt, node.getAcceptanceTime(released)).Add(rebuildRoundCount * c.roundTime)
+		if c.isLiveCustodian(node, released, candidate) {
+			deadline = min(deadline, candidate)
+		}
+	}
+	return deadline
+}
+
+// checkAllColumnsStored requires, for each column with a live custodian, evidence
+// that one of them stores it, so that a column that nobody asked for cannot pass.
+func (c *checker) checkAllColumnsStored(released *roundModel, deadline history.Time) {
+	var expected, stored round.ColumnSet
+	for _, node := range c.nodes {
+		pinned := c.getPinnedColumns(node, released)
+		if !c.isLiveCustodian(node, released, c.end) {
+			continue
+		}
+		if pinned.Len() == round.ColumnCount {
+			if node.getAcceptanceTime(released) > deadline {
+				c.addViolation(promiseRebuilding, node, released.Round, deadline, "full-custody node lacks columns %v after the release", deadline.Sub(released.At))
+			}
+			continue
+		}
+		columns, _ := node.getStoredColumns(released, round.Hash{}, span{c.end.Add(history.RequestTimeout), c.end})
+		expected, stored = expected.Union(pinned), stored.Union(columns)
+	}
+	if missing := expected.Subtract(stored); !missing.IsEmpty() {
+		c.addViolation(promiseRebuilding, nil, released.Round, deadline, "no member served or accepted columns %v", missing.List())
+	}
+}
