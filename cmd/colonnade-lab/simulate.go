@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/lab/checker"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator"
 )
 
@@ -33,11 +32,6 @@ func newSimulateCommand() *cobra.Command {
 		} else if err != nil {
 			return err
 		}
-		violations, err := checker.Check(result.History)
-		if err != nil {
-			return err
-		}
-		result.Report.Violations = append(result.Report.Violations, violations...)
 		err = outputs.writeResults(command, result.History, result.Report)
 		if !outputs.isJSON {
 			err = errors.Join(err, result.Figures.WriteSummary(command.OutOrStdout()))

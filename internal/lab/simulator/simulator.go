@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/checker"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/report"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -114,7 +115,7 @@ func (s *simulation) run(ctx context.Context) (*Result, error) {
 	if err := s.checkLiveness(advance); err != nil {
 		return nil, err
 	}
-	return s.buildResult(), nil
+	return s.buildResult()
 }
 
 func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
@@ -251,7 +252,9 @@ func (s *simulation) releaseDueRounds() {
 // convertTime returns a virtual time as a time of the history.
 func convertTime(at time.Duration) history.Time { return history.NewTime(engine.StartTime.Add(at)) }
 
-func (s *simulation) buildResult() *Result {
+// buildResult adds the violations that the independent checker finds in the
+// history to those that the nodes and clients observed.
+func (s *simulation) buildResult() (*Result, error) {
 	var violations []history.Violation
 	for _, node := range s.nodes {
 		s.history.Acceptances = append(s.history.Acceptances, node.acceptances...)
@@ -262,9 +265,14 @@ func (s *simulation) buildResult() *Result {
 	for _, reader := range s.clients {
 		s.history.Reads, violations = append(s.history.Reads, reader.reads...), append(violations, reader.violations...)
 	}
-	slices.SortStableFunc(violations, func(a, b history.Violation) int { return cmp.Compare(a.At, b.At) })
 	s.history.Sort()
+	checked, err := checker.Check(s.history)
+	if err != nil {
+		return nil, fmt.Errorf("check history: %w", err)
+	}
+	violations = append(violations, checked...)
+	slices.SortStableFunc(violations, func(a, b history.Violation) int { return cmp.Compare(a.At, b.At) })
 	result := &Result{History: s.history, Report: report.Build(s.history, violations), Figures: &s.figures}
 	result.Report.Simulation = result.Figures
-	return result
+	return result, nil
 }

@@ -94,6 +94,15 @@ rate = 2
 	require.False(t, expected == simulate(2, 1), "the results for seeds 1 and 2 are equal")
 }
 
+func TestRoundsReleasedDuringAPartitionOfThePublisherSpread(t *testing.T) {
+	t.Parallel()
+	const partition = "[[event]]\naction = \"partition\"\nround = 1\noffset = \"-1s\"\nclass = \"publisher\"\nduration = \"20s\"\n"
+	result, err := Run(t.Context(), resolvePlan(t, smallScenario+partition), Options{WorkerCount: 1})
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+	require.Zero(t, result.Report.NotAcceptedCount)
+}
+
 func TestGossipsubIsRefused(t *testing.T) {
 	t.Parallel()
 	_, err := Run(t.Context(), resolvePlan(t, "dissemination = \"gossipsub\"\nmembers = 16"), Options{})

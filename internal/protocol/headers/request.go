@@ -48,24 +48,20 @@ func (s *Syncer) FetchRange(first round.Number, count int, onFinished func(heade
 
 // chooseMembers returns up to count random connected members for which
 // isExcluded, which may be nil, is false. Members that are suspect or have an
-// unanswered request are left out. The publisher comes last.
+// unanswered request are left out. The publisher is drawn like any other member,
+// because it alone has the headers that it released while it was cut off.
 func (s *Syncer) chooseMembers(count int, isExcluded func(identity.NodeID) bool) []identity.NodeID {
 	if count <= 0 {
 		return nil
 	}
-	var members, publisher []identity.NodeID
+	var members []identity.NodeID
 	for _, peer := range s.context.Peers.List() {
 		isBusy := slices.ContainsFunc(s.requests, func(r *request) bool { return r.peer == peer.ID })
-		switch {
-		case peer.Record == nil || peer.IsSuspect || isBusy || isExcluded != nil && isExcluded(peer.ID):
-		case peer.Record.IsPublisher && len(s.context.Peers.List()) > 2*publisherRule.quorum:
-			publisher = append(publisher, peer.ID)
-		default:
+		if peer.Record != nil && !peer.IsSuspect && !isBusy && (isExcluded == nil || !isExcluded(peer.ID)) {
 			members = append(members, peer.ID)
 		}
 	}
 	s.context.Random.Shuffle(len(members), func(i, j int) { members[i], members[j] = members[j], members[i] })
-	members = append(members, publisher...)
 	return members[:min(count, len(members))]
 }
 

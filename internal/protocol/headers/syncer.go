@@ -86,8 +86,8 @@ func (s *Syncer) getHorizonRound() round.Number {
 		elapsed = max(elapsed, c.Wall.Sub(s.newestHeader.ReleasedAt))
 	}
 	// The margin covers the newest header's time in transit if the wall clock is
-	// behind. Round 1 can be released at any time.
-	return max(1, c.NewestRound+uint64((elapsed+c.Config.Interval/8)/c.Config.Interval))
+	// behind. Round 1 may have been released when this node started.
+	return max(1, c.NewestRound) + uint64((elapsed+c.Config.Interval/8)/c.Config.Interval)
 }
 
 // HandleEvent implements core.Component.
