@@ -66,3 +66,14 @@ func TestDialFailures(t *testing.T) {
 	require.Nil(t, other.NextEvent())
 	connectPair(t, dialer, target)
 }
+
+func TestIPv6(t *testing.T) {
+	socket, err := ListenUDP("[::1]:0")
+	if err != nil {
+		t.Skipf("no IPv6 loopback: %v", err)
+	}
+	node := openTestTransport(t, 1, Options{PacketConn: socket})
+	client := openTestTransport(t, 2, Options{ListenAddress: "/ip6/::1/udp/0/quic-v1", IsDialOnly: true})
+	connectPair(t, client, node)
+	exchangePings(t, client, node)
+}

@@ -16,11 +16,12 @@ import (
 func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 	const roundTrip = 30 * time.Millisecond
 	for name, test := range map[string]struct {
-		isHeld, isAlive, isPinging bool
-		expectedReason             string
+		isHeld, isAlive, isPinging, isPinned bool
+		expectedReason                       string
 	}{
 		"held and alive":   {isHeld: true, isAlive: true},
 		"held by the peer": {isAlive: true, isPinging: true},
+		"pinned":           {isAlive: true, isPinned: true},
 		"held and dead":    {isHeld: true, expectedReason: "ping timed out"},
 		"unused":           {isAlive: true, expectedReason: "connection is idle"},
 	} {
@@ -31,6 +32,9 @@ func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 			context.AddComponents(NewMonitor(context))
 			context.Step(core.Clock{}, core.Started{})
 			context.Step(core.Clock{}, core.PeerConnected{Peer: id})
+			if test.isPinned {
+				context.Step(core.Clock{}, core.PeerPinned{Peer: id})
+			}
 			reason := ""
 			for now := time.Second; now < 3*idleTimeout && reason == ""; now += time.Second {
 				var event core.Event = core.TimerExpired{}
