@@ -23,9 +23,6 @@ scale = 8
 warm_up = "8s"
 `
 
-// sweepSeedCount is the number of random fault schedules that the tests run.
-const sweepSeedCount = 8
-
 func resolvePlan(t *testing.T, text string) *scenario.Plan {
 	file, err := scenario.Parse("test.toml", []byte(text))
 	require.NoError(t, err)
@@ -125,7 +122,8 @@ func TestGeneratedScenariosAreValid(t *testing.T) {
 }
 
 func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
-	for seed := uint64(1); seed <= sweepSeedCount; seed++ {
+	// Seeds 380 and 393 cut the publisher off for several rounds.
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 380, 393} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			result, err := RunSeed(t.Context(), seed)

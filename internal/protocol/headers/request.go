@@ -41,6 +41,7 @@ func (s *Syncer) FetchRange(first round.Number, count int, onFinished func(heade
 		s.context.After(catchUpPeriod, func() { onFinished(0) })
 		return
 	}
+	s.countMisses(first, count)
 	s.sendRequest(peers[0], first, count, func(reply *wire.HeadersReply) {
 		s.context.After(0, func() { s.waitUntilRecorded(func() { onFinished(len(reply.GetHeaders())) }) })
 	})

@@ -47,12 +47,14 @@ type Syncer struct {
 	catchUp  *catchUp
 	polledAt time.Duration
 	recorder recorder
+	// missCounts counts the requests for each header that has not arrived.
+	missCounts map[round.Number]int
 }
 
 // NewSyncer returns a syncer that has not caught up.
 func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
 	return &Syncer{
-		context: context, floorRound: max(1, initial.OldestRound),
+		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{},
 		catchUp:  &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}},
 		recorder: recorder{known: map[round.ID]bool{}, reported: map[round.ID]bool{}},
 	}
@@ -104,6 +106,7 @@ func (s *Syncer) HandleEvent(event core.Event) {
 	case core.HeaderVerified:
 		s.updateNewestHeader(event.Header)
 		s.recordHeader(event.Header)
+		s.relayIfScarce(event.Header)
 	case core.RoundReleased:
 		if event.Header.Number > s.context.NewestRound {
 			s.context.ObserveHeader(event.Header)
