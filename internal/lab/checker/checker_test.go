@@ -68,7 +68,7 @@ func TestRunRules(t *testing.T) {
 
 func TestAcceptanceRules(t *testing.T) {
 	runHistoryCases(t, promiseAcceptance, []historyCase{
-		{"unknown status", "status is \"ok\"", func(f *fixture) { f.addOpenVerdict(2, "ok", 30) }},
+		{"unknown status", "status is \"ok\"", func(f *fixture) { f.addOpenVerdict("ok", 30) }},
 		{"unreleased round", "never released", func(f *fixture) { f.addAcceptance(memberIndex, 9, 110) }},
 		{"unreleased header", "never released", func(f *fixture) { f.addVerdict(memberIndex, 2, 30).HeaderHash = round.Hash{99} }},
 		{"another node's custody", "custody columns", func(f *fixture) { f.addVerdict(memberIndex, 2, 30).CustodyColumns = f.getColumns(3, 8).List() }},
@@ -92,7 +92,7 @@ func TestAcceptanceRules(t *testing.T) {
 		}},
 		{"verdict lost at a power loss", "after it was accepted", func(f *fixture) {
 			f.restartMember(26, scenario.ActionPowerLoss)
-			f.addOpenVerdict(2, "pending", 28)
+			f.addOpenVerdict("pending", 28)
 		}},
 		{"verdict recomputed after a power loss", "verdict changed", func(f *fixture) {
 			f.restartMember(26, scenario.ActionPowerLoss)
@@ -100,16 +100,16 @@ func TestAcceptanceRules(t *testing.T) {
 		}},
 		{"verdict lost with the disk", "", func(f *fixture) {
 			f.restartMember(26, scenario.ActionKill, scenario.ActionWipeDisk)
-			f.addOpenVerdict(2, "pending", 28)
+			f.addOpenVerdict("pending", 28)
 		}},
 		{"requested verdict stays pending", "after the deadline", func(f *fixture) {
 			f.restartMember(26, scenario.ActionKill, scenario.ActionWipeDisk)
-			f.addOpenVerdict(2, "pending", 28)
-			f.addOpenVerdict(2, "pending", 70)
+			f.addOpenVerdict("pending", 28)
+			f.addOpenVerdict("pending", 70)
 		}},
 		{"first request for an old verdict", "", func(f *fixture) {
 			f.restartMember(26, scenario.ActionKill, scenario.ActionWipeDisk)
-			f.addOpenVerdict(2, "pending", 110)
+			f.addOpenVerdict("pending", 110)
 		}},
 		{"accepted on a full disk", "every write", func(f *fixture) { f.addFault(memberIndex, scenario.ActionFillDisk, 90) }},
 		{"accepted after the disk was freed", "", func(f *fixture) {
@@ -123,18 +123,18 @@ func TestAcceptanceRules(t *testing.T) {
 		}},
 		{"withheld round stays unavailable", "", func(f *fixture) {
 			f.withholdRound(f.getColumns(0, 63))
-			f.addOpenVerdict(2, "unavailable", 40)
-			f.addOpenVerdict(2, "unavailable", 110)
+			f.addOpenVerdict("unavailable", 40)
+			f.addOpenVerdict("unavailable", 110)
 		}},
 		{"unavailable is final", "not accepted", func(f *fixture) { f.withholdRound(f.getColumns(0, 63)); f.Releases[1].RevealAt = convertSecond(60) }},
-		{"never accepted", "not accepted 36s", func(f *fixture) { f.removeAcceptance(memberIndex, 2) }},
-		{"accepted just in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 2, 59) }},
-		{"missed round is never accepted", "not accepted", func(f *fixture) { f.restartMember(23.5, scenario.ActionKill); f.removeAcceptance(memberIndex, 2) }},
+		{"never accepted", "not accepted 36s", func(f *fixture) { f.removeAcceptance(memberIndex) }},
+		{"accepted just in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 59) }},
+		{"missed round is never accepted", "not accepted", func(f *fixture) { f.restartMember(23.5, scenario.ActionKill); f.removeAcceptance(memberIndex) }},
 		{"partitioned node does not accept", "", func(f *fixture) {
 			f.addFault(memberIndex, scenario.ActionPartition, 23)
-			f.removeAcceptance(memberIndex, 2)
+			f.removeAcceptance(memberIndex)
 		}},
-		{"equivocated round is not accepted", "", func(f *fixture) { f.equivocateRound(); f.removeAcceptance(memberIndex, 2) }},
+		{"equivocated round is not accepted", "", func(f *fixture) { f.equivocateRound(); f.removeAcceptance(memberIndex) }},
 	})
 }
 
@@ -171,13 +171,13 @@ func TestCustodyRules(t *testing.T) {
 		{"fall after the window", "", func(f *fixture) { addRiseAndFall(f) }},
 		{"round of the higher set is dropped", "not_custodied", func(f *fixture) {
 			addRiseAndFall(f)
-			f.addRefusal(5, "not_custodied", 80).Column = f.getAddedColumn(memberIndex)
+			f.addRefusal(5, "not_custodied", 80).Column = f.getAddedColumn()
 		}},
 		{"round after the higher set", "", func(f *fixture) {
 			addRiseAndFall(f)
-			f.addRefusal(6, "not_custodied", 80).Column = f.getAddedColumn(memberIndex)
+			f.addRefusal(6, "not_custodied", 80).Column = f.getAddedColumn()
 		}},
-		{"column is not advertised", "", func(f *fixture) { f.addRefusal(2, "not_custodied", 30).Column = f.getAddedColumn(memberIndex) }},
+		{"column is not advertised", "", func(f *fixture) { f.addRefusal(2, "not_custodied", 30).Column = f.getAddedColumn() }},
 		{"expired after the window", "", func(f *fixture) { f.Run.RetentionRounds = 3; f.addRefusal(2, "expired", 61) }},
 		{"expired just before its end", "expired", func(f *fixture) { f.Run.RetentionRounds = 3; f.addRefusal(2, "expired", 59) }},
 		{"timeout during a restart", "", func(f *fixture) {
@@ -212,11 +212,11 @@ func TestCustodyRules(t *testing.T) {
 		}},
 		{"backfilling after a rise", "", func(f *fixture) {
 			f.raiseCustody(90)
-			f.addRefusal(2, outcomeBackfilling, 110).Column = f.getAddedColumn(memberIndex)
+			f.addRefusal(2, outcomeBackfilling, 110).Column = f.getAddedColumn()
 		}},
 		{"backfill of a rise never ends", "after the deadline", func(f *fixture) {
 			f.raiseCustody(40)
-			f.addRefusal(2, outcomeBackfilling, 110).Column = f.getAddedColumn(memberIndex)
+			f.addRefusal(2, outcomeBackfilling, 110).Column = f.getAddedColumn()
 		}},
 		{"restart fetches a missed round", "", func(f *fixture) { addBackfill(f, 16) }},
 		{"restart fetches stored rounds", "lacked at most", func(f *fixture) { addBackfill(f, 16+4*8) }},
@@ -244,7 +244,7 @@ func TestRebuildingRules(t *testing.T) {
 	// The deadline is at second 49: two rounds after the full-custody node's acceptance.
 	refuseColumn := func(f *fixture, second float64) {
 		f.withholdRound(round.DataColumns())
-		f.moveAcceptance(memberIndex, 2, 55)
+		f.moveAcceptance(memberIndex, 55)
 		f.addRefusal(2, outcomeBackfilling, second)
 	}
 	runHistoryCases(t, promiseRebuilding, []historyCase{
@@ -255,9 +255,9 @@ func TestRebuildingRules(t *testing.T) {
 		{"recipient rebuilds late", "full-custody node lacks", func(f *fixture) {
 			f.withholdRound(round.DataColumns())
 			f.Releases[1].Recipients = []int{fullIndex}
-			f.moveAcceptance(fullIndex, 2, 55)
+			f.moveAcceptance(fullIndex, 55)
 		}},
-		{"gathering takes a round", "", func(f *fixture) { f.withholdRound(round.DataColumns()); f.moveAcceptance(fullIndex, 2, 55) }},
+		{"gathering takes a round", "", func(f *fixture) { f.withholdRound(round.DataColumns()); f.moveAcceptance(fullIndex, 55) }},
 		{"column reaches no custodian", "no member served or accepted", func(f *fixture) {
 			f.withholdRound(round.DataColumns())
 			f.Releases[1].Recipients = []int{fullIndex}
@@ -292,8 +292,8 @@ func TestRecoveryRules(t *testing.T) {
 		{"failure without the custodians of a column", "", func(f *fixture) {
 			killCustodians(f, func(node scenario.Node) bool { return node.Columns.Has(0) })
 		}},
-		{"column is stored late", "live custodian lacks", func(f *fixture) { f.moveAcceptance(memberIndex, 2, 45); f.addRefusal(2, outcomeBackfilling, 38) }},
-		{"column is stored in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 2, 45); f.addRefusal(2, outcomeBackfilling, 36) }},
+		{"column is stored late", "live custodian lacks", func(f *fixture) { f.moveAcceptance(memberIndex, 45); f.addRefusal(2, outcomeBackfilling, 38) }},
+		{"column is stored in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 45); f.addRefusal(2, outcomeBackfilling, 36) }},
 		{"one false acceptance is plausible", "", func(f *fixture) { f.withholdRound(f.getColumns(memberIndex, 63)); f.addAcceptance(memberIndex, 2, 25) }},
 		{"false acceptances exceed the bound", "2 nodes accepted", func(f *fixture) {
 			f.withholdRound(f.getColumns(memberIndex, 16).Union(f.getColumns(3, 8)))

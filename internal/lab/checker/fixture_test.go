@@ -82,9 +82,9 @@ func (f *fixture) getColumns(node, groupCount int) round.ColumnSet {
 	return (&nodeModel{groups: listCustodyGroups(f.Nodes[node].NodeID)}).getColumns(groupCount)
 }
 
-// getAddedColumn returns a column that the node custodies at 16 groups and not at 8.
-func (f *fixture) getAddedColumn(node int) int {
-	return f.getColumns(node, 16).Subtract(f.getColumns(node, 8)).List()[0]
+// getAddedColumn returns a column that the member custodies at 16 groups and not at 8.
+func (f *fixture) getAddedColumn() int {
+	return f.getColumns(memberIndex, 16).Subtract(f.getColumns(memberIndex, 8)).List()[0]
 }
 
 func (f *fixture) getDigests(number round.Number, variant int) []round.Hash {
@@ -118,13 +118,15 @@ func (f *fixture) addAcceptance(node int, number round.Number, second float64) {
 	f.Acceptances = append(f.Acceptances, history.Acceptance{At: convertSecond(second), Node: node, Round: number})
 }
 
-func (f *fixture) moveAcceptance(node int, number round.Number, second float64) {
-	f.removeAcceptance(node, number)
-	f.addAcceptance(node, number, second)
+// moveAcceptance sets the time at which the node accepts round 2.
+func (f *fixture) moveAcceptance(node int, second float64) {
+	f.removeAcceptance(node)
+	f.addAcceptance(node, 2, second)
 }
 
-func (f *fixture) removeAcceptance(node int, number round.Number) {
-	f.Acceptances = slices.DeleteFunc(f.Acceptances, func(other history.Acceptance) bool { return other.Node == node && other.Round == number })
+// removeAcceptance deletes the node's acceptance of round 2.
+func (f *fixture) removeAcceptance(node int) {
+	f.Acceptances = slices.DeleteFunc(f.Acceptances, func(other history.Acceptance) bool { return other.Node == node && other.Round == 2 })
 }
 
 // addVerdict adds a correct "accepted".
@@ -139,8 +141,9 @@ func (f *fixture) addVerdict(node int, number round.Number, second float64) *his
 	return &f.Verdicts[len(f.Verdicts)-1]
 }
 
-func (f *fixture) addOpenVerdict(number round.Number, status string, second float64) {
-	f.Verdicts = append(f.Verdicts, history.Verdict{Request: newRequest(second, history.OutcomeOK), Node: memberIndex, Round: number, Status: status})
+// addOpenVerdict adds the member's verdict on round 2.
+func (f *fixture) addOpenVerdict(status string, second float64) {
+	f.Verdicts = append(f.Verdicts, history.Verdict{Request: newRequest(second, history.OutcomeOK), Node: memberIndex, Round: 2, Status: status})
 }
 
 func (f *fixture) addStatus(node, groupCount int, second float64) *history.Status {
