@@ -39,6 +39,8 @@ func addRunnerFlags(command *cobra.Command) *runner.Options {
 	flags.StringVar(&options.CacheDirectory, "cache-dir", options.CacheDirectory, "keep KZG-encoded rows in `DIR` across runs")
 	flags.StringVar(&options.LogLevel, "log-level", "info", "log level of the nodes: debug, info, warn or error")
 	flags.StringVar(&options.ProfiledNode, "profile", "", "write a CPU profile of the live rounds of `NODE`, such as member-0, to --dir")
+	flags.IntVar(&options.MemberProcessorCount, "member-threads", 0, "GOMAXPROCS of the members; 1 saves CPU in dense runs (default: as in the product)")
+	flags.BoolVar(&options.IsDirectoryPreloaded, "preload-directory", false, "give every node all records before it starts, which skips discovery")
 	return options
 }
 

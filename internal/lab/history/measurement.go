@@ -77,8 +77,8 @@ const LoadWindow = 500 * time.Millisecond
 type Host struct {
 	Index     int `json:"index"`
 	CoreCount int `json:"core_count"`
-	// LaunchedAt is when the first node was started, ReadyAt when the last one
-	// knew all the nodes that were running, and End when the record was written.
+	// LaunchedAt is when the first node was started, ReadyAt when all knew each other
+	// and had connected, and End when the record was written.
 	LaunchedAt Time `json:"launched_at"`
 	ReadyAt    Time `json:"ready_at"`
 	End        Time `json:"end"`

@@ -63,7 +63,7 @@ type Report struct {
 	HostileBanCount int       `json:"hostile_ban_count"`
 
 	Hosts []Host `json:"hosts"`
-	// ColdStartSeconds runs from the first node's launch until every node knew the others.
+	// ColdStartSeconds runs from the first node's launch until all knew each other and had connected.
 	ColdStartSeconds float64 `json:"cold_start_seconds"`
 	// ClockErrorSeconds is the largest offset between two hosts' clocks.
 	ClockErrorSeconds float64 `json:"clock_error_seconds"`

@@ -16,8 +16,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// maxOutstandingReads bounds one open-loop client. Reads beyond it are skipped.
-const maxOutstandingReads = 256
+const (
+	// maxOutstandingReads bounds one open-loop client. Reads beyond it are skipped.
+	maxOutstandingReads = 256
+	// One in rangeReadInterval requests over the peer protocol covers up to maxRangeRounds rounds.
+	rangeReadInterval = 8
+	maxRangeRounds    = 3
+)
 
 // runClient issues reads at random times, whether or not earlier ones have
 // finished. A client reads from the nodes of its own host, whose state it knows.
@@ -42,9 +47,13 @@ func (r *run) runClient(schedule schedule, index int) (err error) {
 		}
 		id := r.selectRound(oldest+uint64(count-1-traffic.DrawRank(random, count, client.RoundSkew)), random)
 		column := columnsByRank[traffic.DrawRank(random, round.ColumnCount, client.ColumnSkew)]
+		roundCount := 1
+		if id.Hash == (round.Hash{}) && random.IntN(rangeReadInterval) == 0 {
+			roundCount = min(maxRangeRounds, int(oldest+uint64(count)-id.Number))
+		}
 		if target := r.selectCustodian(id.Number, column, random); target != nil {
 			reads.TryGo(func() error {
-				r.readColumn(schedule.requests, peerClient, target, id, column)
+				r.readColumn(schedule.requests, peerClient, target, id, roundCount, column)
 				return nil
 			})
 		}
@@ -52,15 +61,18 @@ func (r *run) runClient(schedule schedule, index int) (err error) {
 	return reads.Wait()
 }
 
-// readColumn reads over the peer protocol, or over HTTP if peerClient is nil.
-func (r *run) readColumn(ctx context.Context, peerClient *traffic.PeerClient, target *node, id round.ID, column int) {
-	var read history.Read
+// readColumn reads roundCount rounds over the peer protocol, or one over HTTP if
+// peerClient is nil.
+func (r *run) readColumn(ctx context.Context, peerClient *traffic.PeerClient, target *node, id round.ID, roundCount, column int) {
+	var reads []history.Read
 	if api, peer, _ := target.getInterfaces(); peerClient == nil {
-		read = api.ReadColumn(ctx, id, column)
+		reads = append(reads, api.ReadColumn(ctx, id, column))
 	} else {
-		read = peerClient.ReadColumn(ctx, peer, id, column)
+		reads = peerClient.ReadColumn(ctx, peer, id, roundCount, column)
 	}
-	r.writer.Write(history.Record{Read: &read})
+	for _, read := range reads {
+		r.writer.Write(history.Record{Read: &read})
+	}
 }
 
 // selectCustodian returns a random serving custodian other than the publisher, or nil.

@@ -68,8 +68,8 @@ func (n *node) requestSample(use sampleUse) {
 func (n *node) addSample(at history.Time, sample *worker.Sample) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	current, previous := sample.Traffic, n.lastTraffic
-	n.recordCount, n.lastTraffic = sample.RecordCount, current
+	current, previous := sample.Traffic, n.lastSample.Traffic
+	n.lastSample = *sample
 	if n.sampleUse != sampleForMeasurement {
 		return
 	}

@@ -26,6 +26,8 @@ import (
 const (
 	startTimeout = time.Minute
 	stopTimeout  = 15 * time.Second
+	// spareProcessorCount is what the product adds to its core count for the event loop and QUIC.
+	spareProcessorCount = 2
 	// acceptanceQueueLength bounds the acceptances that wait for a probe.
 	acceptanceQueueLength = 4
 )
@@ -50,14 +52,14 @@ type node struct {
 	api     traffic.API
 	peer    traffic.Peer
 	// isServing is set while the process is ready and not paused.
-	isServing   bool
-	recordCount int
+	isServing bool
 	// advertised is the node's last answer about its columns.
 	advertised round.ColumnSet
-	// traffic sums the measured intervals. lastTraffic is the current process's previous sample.
-	traffic, lastTraffic history.Traffic
-	sampleUse            sampleUse
-	probes               probeState
+	// traffic sums the measured intervals. lastSample is from the current process.
+	traffic    history.Traffic
+	lastSample worker.Sample
+	sampleUse  sampleUse
+	probes     probeState
 }
 
 func (r *run) newNode(planned *scenario.Node) *node {
@@ -93,6 +95,14 @@ func (n *node) getStoreDirectory() string {
 	return filepath.Join(n.spec.DataDirectory, product.StoreDirectoryName)
 }
 
+// countProcessors returns the GOMAXPROCS of the node's process.
+func (n *node) countProcessors() int {
+	if n.run.MemberProcessorCount > 0 && n.Role == scenario.RoleMember {
+		return n.run.MemberProcessorCount
+	}
+	return n.spec.Config.CoreCount + spareProcessorCount
+}
+
 // launch starts the node unless the plan has it down at this time.
 func (n *node) launch(ctx context.Context) error {
 	if !n.run.isResumed {
@@ -112,12 +122,12 @@ func (n *node) start(ctx context.Context) error {
 	address := n.run.cluster.getNodeAddress(n.Index, n.addressChangeCount)
 	n.spec.Endpoint.Address, n.spec.Endpoint.Seed = n.run.cluster.getBindAddress(address.Port()), n.random.Uint64()
 	n.spec.Config.AnnounceAddresses = []string{address.String()}
-	started, output, err := startProcess(n.run.WorkerCommand, filepath.Join(n.spec.DataDirectory, "log"), n.spec)
+	started, output, err := startProcess(n.run.WorkerCommand, filepath.Join(n.spec.DataDirectory, "log"), n.countProcessors(), n.spec)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	n.mutex.Lock()
-	n.process, n.lastTraffic, n.recordCount = started, history.Traffic{}, 0
+	n.process, n.lastSample = started, worker.Sample{}
 	n.peer = traffic.Peer{Node: n.Index, Dial: core.Dial{Peer: n.ID, PublicKey: identity.GetPublicKey(n.Key), Addresses: []string{transport.FormatAddress(address)}}}
 	n.mutex.Unlock()
 	var exitText string
@@ -205,10 +215,10 @@ func (n *node) getInterfaces() (traffic.API, traffic.Peer, bool) {
 	return n.api, n.peer, n.isServing
 }
 
-func (n *node) getRecordCount() int {
+func (n *node) getLastSample() worker.Sample {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.recordCount
+	return n.lastSample
 }
 
 // sendCommand does nothing unless the node is serving.

@@ -31,6 +31,14 @@ type Options struct {
 	// CacheDirectory holds encoded rows across runs. Empty disables the cache.
 	CacheDirectory string
 	LogLevel       string
+	// MemberProcessorCount, if not 0, is the members' GOMAXPROCS. 1 saves CPU
+	// time, but is off by default because verification then delays the network
+	// code. Turn it on for dense runs. See journal/lab.md.
+	MemberProcessorCount int
+	// IsDirectoryPreloaded gives every node all records before it starts. It saves
+	// CPU time at the start, but is off by default because it skips discovery. Turn
+	// it on for dense runs. See journal/lab.md.
+	IsDirectoryPreloaded bool
 	// ProfiledNode names a node whose CPU profile is written to Directory.
 	ProfiledNode string
 	// Progress receives one line per step and round.

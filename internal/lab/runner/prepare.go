@@ -128,7 +128,20 @@ func (r *run) writeNetwork() error {
 			return err
 		}
 	}
-	return provisioned.Write(r.getNetworkDirectory())
+	if err := provisioned.Write(r.getNetworkDirectory()); err != nil || !r.IsDirectoryPreloaded {
+		return err
+	}
+	provisioned.Nodes = slices.Clone(provisioned.Nodes)
+	for index, planned := range r.plan.Nodes {
+		if !planned.IsAbsent {
+			provisioned.Nodes[index].Addresses = []string{transport.FormatAddress(r.cluster.getNodeAddress(index, 0))}
+		}
+	}
+	records, err := provisioned.SignRecords()
+	if err != nil {
+		return err
+	}
+	return file.WritePreloadedRecords(records)
 }
 
 func (r *run) createIdentities() error {

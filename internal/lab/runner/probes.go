@@ -18,6 +18,8 @@ const (
 	// immediateProbeInterval is the share, one in this many, of acceptances that are
 	// probed at once. Probing all would load the host during confirmation.
 	immediateProbeInterval = 16
+	// jsonReadInterval is the share, one in this many, of reads that ask for JSON.
+	jsonReadInterval = 4
 	// recentRoundCount is the number of verdicts that are read again after a start and at the end.
 	recentRoundCount = 4
 	// maxOpenCount bounds the verdicts and the columns that a node's probes revisit.
@@ -135,13 +137,33 @@ func (n *node) probeAtEnd(ctx context.Context) {
 			p.readColumn(id)
 		}
 		p.readRandomColumns(n.run.plan.Checks.ReadsPerNode)
-		// The next release would come now, so there is no later chance to see all columns.
-		for _, planned := range n.run.plan.Rounds[max(0, len(n.run.plan.Rounds)-2):] {
-			if planned.Behavior != scenario.ReleaseHonest {
-				p.readAllColumns(planned.Number)
-			}
+		oldest, _ := n.run.getReadableRounds()
+		dishonest := slices.DeleteFunc(slices.Clone(n.run.plan.Rounds), func(planned scenario.Round) bool {
+			return planned.Behavior == scenario.ReleaseHonest || planned.Number < oldest
+		})
+		for _, planned := range dishonest[max(0, len(dishonest)-recentRoundCount):] {
+			p.readAllColumns(planned.Number)
 		}
+		p.readRefusedColumns()
 	})
+}
+
+// readRefusedColumns asks for what the node need not serve: a column that it does
+// not advertise, a round that is not released, and one that may have expired.
+func (p prober) readRefusedColumns() {
+	oldest, count := p.run.getReadableRounds()
+	newest, advertised := oldest+uint64(count)-1, p.getAdvertised()
+	ids := []columnID{{round.ID{Number: newest + 2}, advertised.List()[0]}}
+	if others := round.AllColumns().Subtract(advertised).List(); len(others) > 0 && count > 0 {
+		ids = append(ids, columnID{round.ID{Number: newest}, others[p.probes.random.IntN(len(others))]})
+	}
+	if oldest > 1 && p.Role != scenario.RolePublisher {
+		ids = append(ids, columnID{round.ID{Number: 1}, advertised.List()[0]})
+	}
+	for _, id := range ids {
+		read := p.api.ReadColumn(p.ctx, id.ID, id.column)
+		p.run.writer.Write(history.Record{Read: &read})
+	}
 }
 
 func (n *node) getAdvertised() round.ColumnSet {
@@ -212,7 +234,11 @@ func (p prober) readColumn(id columnID) {
 	if _, isServing := p.getProcess(); !isServing || !p.run.isReadable(p.node, id.Number) {
 		return
 	}
-	read := p.api.ReadColumn(p.ctx, id.ID, id.column)
+	readColumn := p.api.ReadColumn
+	if p.probes.random.IntN(jsonReadInterval) == 0 {
+		readColumn = p.api.ReadColumnAsJSON
+	}
+	read := readColumn(p.ctx, id.ID, id.column)
 	p.run.writer.Write(history.Record{Read: &read})
 	delete(p.probes.openColumns, id)
 	if read.Outcome != history.OutcomeOK && len(p.probes.openColumns) < maxOpenCount && p.run.getPlannedRound(id.Number).ColumnLimit >= round.DataColumnCount {

@@ -39,7 +39,7 @@ type process struct {
 
 // startProcess starts a worker that the kernel kills when this process dies.
 // The caller must call readEvents with the returned output.
-func startProcess(argv []string, logPath string, spec worker.Spec) (*process, io.Reader, error) {
+func startProcess(argv []string, logPath string, processorCount int, spec worker.Spec) (*process, io.Reader, error) {
 	log, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, nil, err
@@ -54,7 +54,7 @@ func startProcess(argv []string, logPath string, spec worker.Spec) (*process, io
 	command.Stdin, command.Stderr = workerInput, log
 	// Without GOMAXPROCS each worker would start threads for all of the host's
 	// cores. Its own process group keeps the terminal's SIGINT from it.
-	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", spec.Config.CoreCount+spareProcessorCount))
+	command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	output, err := command.StdoutPipe()
 	if err == nil {
@@ -67,9 +67,6 @@ func startProcess(argv []string, logPath string, spec worker.Spec) (*process, io
 	p.send(spec)
 	return p, output, nil
 }
-
-// spareProcessorCount is what a node adds to its core count for the event loop and QUIC.
-const spareProcessorCount = 2
 
 // send writes value to the worker. A failure means that the worker has exited or
 // is paused, which readEvents and the fault timeline account for.

@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,8 +32,10 @@ import (
 const (
 	// maxStartupTime bounds the wait for discovery in a run on one host.
 	maxStartupTime    = 3 * time.Minute
-	discoveryPollTime = 500 * time.Millisecond
-	heartbeatPeriod   = time.Second
+	discoveryPollTime = time.Second
+	// settledGrowth is the growth per poll below which the connection count has settled.
+	settledGrowth   = 1.01
+	heartbeatPeriod = time.Second
 )
 
 type run struct {
@@ -154,36 +157,33 @@ func (r *run) launchNodes(ctx context.Context) error {
 	return group.Wait()
 }
 
-// waitForDiscovery waits until every local node has the records of all nodes
-// that run from the start, or until deadline.
+// waitForDiscovery waits until every local node has the records of all nodes that
+// run from the start and their connection count has settled, or until deadline.
 func (r *run) waitForDiscovery(ctx context.Context, deadline history.Time) {
-	if r.isResumed && history.Now() > deadline {
-		return
-	}
-	expectedCount := 0
-	for _, planned := range r.plan.Nodes {
-		if !planned.IsAbsent {
-			expectedCount++
-		}
-	}
-	for {
-		waitingCount := 0
+	expectedCount := len(slices.DeleteFunc(slices.Clone(r.plan.Nodes), func(n scenario.Node) bool { return n.IsAbsent }))
+	for previousPeerCount, pollCount := 0, 1; history.Now() < deadline; pollCount++ {
 		for _, node := range r.nodes {
-			if !node.IsAbsent && node.getRecordCount() < expectedCount {
+			node.sendCommand(worker.Command{IsSample: true})
+		}
+		if !worker.WaitUntil(ctx, history.Now().Add(discoveryPollTime)) {
+			return
+		}
+		waitingCount, peerCount := 0, 0
+		for _, node := range r.nodes {
+			sample := node.getLastSample()
+			if peerCount += sample.Usage.PeerCount; !node.IsAbsent && sample.RecordCount < expectedCount {
 				waitingCount++
-				node.sendCommand(worker.Command{IsSample: true})
 			}
 		}
-		if waitingCount == 0 {
+		if waitingCount == 0 && peerCount > 0 && float64(peerCount) <= settledGrowth*float64(previousPeerCount) {
 			r.updateHost(func(host *history.Host) {
 				host.ReadyAt = history.Now()
-				r.printProgress("all nodes know each other after %.1f s", host.ReadyAt.Sub(host.LaunchedAt).Seconds())
+				r.printProgress("all nodes know each other and have connected after %.1f s", host.ReadyAt.Sub(host.LaunchedAt).Seconds())
 			})
 			return
 		}
-		if history.Now() > deadline || !worker.WaitUntil(ctx, history.Now().Add(discoveryPollTime)) {
-			r.printProgress("%d nodes still lack some of the %d records", waitingCount, expectedCount)
-			return
+		if previousPeerCount = peerCount; pollCount%10 == 0 {
+			r.printProgress("%d nodes lack some of the %d records; %d connections", waitingCount, expectedCount, peerCount)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -109,14 +110,34 @@ func (a API) GetVerdict(ctx context.Context, number round.Number) history.Verdic
 	return verdict
 }
 
-// ReadColumn gets /v1/rounds/{number}/columns/{index}. A zero id.Hash selects no variant.
+// ReadColumn gets /v1/rounds/{number}/columns/{index} as bytes. A zero id.Hash
+// selects no variant.
 func (a API) ReadColumn(ctx context.Context, id round.ID, column int) history.Read {
+	request, body := a.sendRequest(ctx, http.MethodGet, getColumnPath(id, column), http.Header{"Accept": {"application/octet-stream"}}, nil)
+	return newRead(request, scenario.ProtocolHTTP, a.Node, id, column, body)
+}
+
+// ReadColumnAsJSON is ReadColumn with the route's default format.
+func (a API) ReadColumnAsJSON(ctx context.Context, id round.ID, column int) history.Read {
+	var reply api.Column
+	request := a.getJSON(ctx, getColumnPath(id, column), &reply)
+	if request.Outcome == history.OutcomeOK && (reply.Round != id.Number || reply.Index != column || len(reply.Cells) != len(reply.Proofs)) {
+		request.Outcome, reply.Cells = history.OutcomeError, nil
+		request.Error = fmt.Sprintf("reply is round %d, index %d, with %d proofs", reply.Round, reply.Index, len(reply.Proofs))
+	}
+	var data []byte
+	for row := range min(len(reply.Cells), len(reply.Proofs)) {
+		data = append(append(data, reply.Cells[row]...), reply.Proofs[row]...)
+	}
+	return newRead(request, scenario.ProtocolHTTP, a.Node, id, column, data)
+}
+
+func getColumnPath(id round.ID, column int) string {
 	path := fmt.Sprintf("/v1/rounds/%d/columns/%d", id.Number, column)
 	if id.Hash != (round.Hash{}) {
 		path += "?header_hash=" + id.Hash.String()
 	}
-	request, body := a.sendRequest(ctx, http.MethodGet, path, http.Header{"Accept": {"application/octet-stream"}}, nil)
-	return newRead(request, scenario.ProtocolHTTP, a.Node, id, column, body)
+	return path
 }
 
 func newRead(request history.Request, protocol scenario.Protocol, node int, id round.ID, column int, data []byte) history.Read {

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,12 +39,28 @@ type PeerClient struct {
 	lastRequestID uint64
 }
 
+// pendingRead is a request for one column of consecutive rounds.
 type pendingRead struct {
 	peer    Peer
 	request *wire.ColumnsRequest
-	chunks  []*wire.Chunk
-	status  wire.ColumnStatus
+	// answers has one entry per round.
+	answers []answer
 	done    chan error
+}
+
+type answer struct {
+	chunks []*wire.Chunk
+	status wire.ColumnStatus
+	// end is 0 until the status has arrived.
+	end history.Time
+}
+
+// getAnswer returns the unfinished answer that a message belongs to, or nil.
+func (r *pendingRead) getAnswer(number round.Number) *answer {
+	if r == nil || number-r.request.FirstRound >= uint64(len(r.answers)) || r.answers[number-r.request.FirstRound].end != 0 {
+		return nil
+	}
+	return &r.answers[number-r.request.FirstRound]
 }
 
 // NewPeerClient returns a client on conn. The caller must call Run.
@@ -102,55 +119,60 @@ func (c *PeerClient) handleMessage(peer identity.NodeID, message wire.Message) {
 	case *wire.Ping:
 		c.transport.Perform(core.Send{Peer: peer, Message: &wire.Pong{Nonce: message.Nonce}})
 	case *wire.Chunk:
-		if read := c.reads[message.RequestId]; read != nil && len(read.chunks) <= round.RowCountLimit {
-			read.chunks = append(read.chunks, message)
+		if open := c.reads[message.RequestId].getAnswer(message.Round); open != nil && len(open.chunks) <= round.RowCountLimit {
+			open.chunks = append(open.chunks, message)
 		}
 	case *wire.ColumnResult:
-		if read := c.reads[message.RequestId]; read != nil {
-			delete(c.reads, message.RequestId)
-			read.status = message.Status
-			read.done <- nil
+		read := c.reads[message.RequestId]
+		if open := read.getAnswer(message.Round); open != nil {
+			open.status, open.end = message.Status, history.Now()
+			if !slices.ContainsFunc(read.answers, func(other answer) bool { return other.end == 0 }) {
+				delete(c.reads, message.RequestId)
+				read.done <- nil
+			}
 		}
 	}
 }
 
-// ReadColumn reads a whole column. A zero id.Hash selects no variant. If a
-// connection from an earlier read breaks, it dials once more, because the node
-// may have restarted or closed it as idle.
-func (c *PeerClient) ReadColumn(ctx context.Context, peer Peer, id round.ID, column int) history.Read {
+// ReadColumn reads a whole column of roundCount rounds from first on, in one
+// request, and returns a record per round. A zero first.Hash selects no variant.
+// If a connection from an earlier read breaks, it dials once more, because the
+// node may have restarted or closed it as idle.
+func (c *PeerClient) ReadColumn(ctx context.Context, peer Peer, first round.ID, roundCount, column int) (records []history.Read) {
 	ctx, cancel := context.WithTimeout(ctx, history.RequestTimeout)
 	defer cancel()
-	request := history.Request{At: history.Now()}
-	read, wasConnected := c.startRead(peer, id, column)
+	at := history.Now()
+	read, wasConnected := c.startRead(peer, first, roundCount, column)
 	err := c.waitForRead(ctx, read)
 	if wasConnected && errors.Is(err, errUnreachable) {
-		read, _ = c.startRead(peer, id, column)
+		read, _ = c.startRead(peer, first, roundCount, column)
 		err = c.waitForRead(ctx, read)
 	}
-	request.End = history.Now()
-	var data []byte
-	switch {
-	case errors.Is(err, errUnreachable):
-		request.Outcome = history.OutcomeUnreachable
-	case err != nil:
-		request.Outcome = history.OutcomeTimeout
-	case read.status != wire.ColumnStatus_COLUMN_STATUS_SERVED:
-		request.Outcome = strings.ToLower(strings.TrimPrefix(read.status.String(), "COLUMN_STATUS_"))
-	default:
-		request.Outcome = history.OutcomeOK
-		if data, err = joinChunks(read.chunks, id, column); err != nil {
-			request.Outcome, request.Error = history.OutcomeError, err.Error()
+	for index, answer := range read.answers {
+		id := round.ID{Number: first.Number + uint64(index), Hash: first.Hash}
+		request := history.Request{At: at, End: cmp.Or(answer.end, history.Now()), Outcome: history.OutcomeOK}
+		data, joinError := joinChunks(answer.chunks, id, column)
+		switch {
+		case answer.end == 0 && errors.Is(err, errUnreachable):
+			request.Outcome = history.OutcomeUnreachable
+		case answer.end == 0:
+			request.Outcome = history.OutcomeTimeout
+		case answer.status != wire.ColumnStatus_COLUMN_STATUS_SERVED:
+			request.Outcome = strings.ToLower(strings.TrimPrefix(answer.status.String(), "COLUMN_STATUS_"))
+		case joinError != nil:
+			request.Outcome, request.Error = history.OutcomeError, joinError.Error()
 		}
+		records = append(records, newRead(request, scenario.ProtocolPeer, peer.Node, id, column, data))
 	}
-	return newRead(request, scenario.ProtocolPeer, peer.Node, id, column, data)
+	return records
 }
 
-func (c *PeerClient) startRead(peer Peer, id round.ID, column int) (read *pendingRead, isConnected bool) {
+func (c *PeerClient) startRead(peer Peer, id round.ID, roundCount, column int) (read *pendingRead, isConnected bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastRequestID++
-	read = &pendingRead{peer: peer, done: make(chan error, 1), request: &wire.ColumnsRequest{
-		RequestId: c.lastRequestID, FirstRound: id.Number, RoundCount: 1, Columns: round.NewColumnSet(column).Encode(),
+	read = &pendingRead{peer: peer, answers: make([]answer, roundCount), done: make(chan error, 1), request: &wire.ColumnsRequest{
+		RequestId: c.lastRequestID, FirstRound: id.Number, RoundCount: uint32(roundCount), Columns: round.NewColumnSet(column).Encode(),
 	}}
 	if id.Hash != (round.Hash{}) {
 		read.request.HeaderHash = id.Hash[:]
