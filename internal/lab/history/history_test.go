@@ -91,12 +91,14 @@ func TestMergeCorrectsClocksAndAccountsForFailedHosts(t *testing.T) {
 	first.Hosts = []Host{{Index: 0, End: 9000, IsFinished: true}}
 	interrupted := &History{
 		Run: first.Run, Acceptances: []Acceptance{{At: 3000, Node: 1}}, Reads: []Read{{Request: Request{At: 3100, End: 3200}, Node: 1}},
-		Hosts: []Host{{Index: 1, End: 100}, {Index: 1, LaunchedAt: 1500, End: 5000, ClockOffset: time.Millisecond}},
+		Verdicts: []Verdict{{AcceptedAt: 3000}},
+		Hosts:    []Host{{Index: 1, End: 100}, {Index: 1, LaunchedAt: 1500, End: 5000, ClockOffset: time.Millisecond}},
 	}
 	resumed := &History{Run: first.Run, Hosts: []Host{{Index: 1, LaunchedAt: 7000, End: 9000, IsFinished: true}}}
 	merged, err := Merge([]*History{resumed, first, interrupted})
 	require.NoError(t, err)
 	require.Equal(t, []Acceptance{{At: 2000, Node: 1}}, merged.Acceptances)
+	require.Equal(t, []Verdict{{AcceptedAt: 3000}}, merged.Verdicts)
 	require.Equal(t, Request{At: 2100, End: 2200}, merged.Reads[0].Request)
 	require.Equal(t, []Fault{
 		{Node: 2, Action: scenario.ActionKill, Cause: CauseHostFailure},

@@ -76,14 +76,17 @@ func (h *History) AddHostFault(hosts []int, fault Fault) {
 	}
 }
 
-// shiftTimes adds offset to every Time that is not 0 and that value reaches.
+// shiftTimes adds offset to every Time that is not 0 and that value reaches,
+// except those that are part of a node's reply.
 func shiftTimes(value reflect.Value, offset time.Duration) {
 	switch {
 	case value.Kind() == reflect.Pointer && !value.IsNil():
 		shiftTimes(value.Elem(), offset)
 	case value.Kind() == reflect.Struct:
 		for index := range value.NumField() {
-			shiftTimes(value.Field(index), offset)
+			if value.Type().Field(index).Tag.Get("clock") != "node" {
+				shiftTimes(value.Field(index), offset)
+			}
 		}
 	case value.Type() == reflect.TypeFor[Time]() && !value.IsZero():
 		value.SetInt(value.Int() + offset.Microseconds())

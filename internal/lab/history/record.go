@@ -209,8 +209,8 @@ type Verdict struct {
 	Round      round.Number `json:"round"`
 	Status     string       `json:"status,omitempty"`
 	HeaderHash round.Hash   `json:"header_hash,omitzero"`
-	// AcceptedAt is on the node's own clock.
-	AcceptedAt     Time  `json:"accepted_at,omitempty"`
+	// AcceptedAt is on the node's own clock, and Merge does not correct it.
+	AcceptedAt     Time  `json:"accepted_at,omitempty" clock:"node"`
 	CustodyColumns []int `json:"custody_columns,omitempty"`
 	SampledColumns []int `json:"sampled_columns,omitempty"`
 }
