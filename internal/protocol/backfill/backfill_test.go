@@ -181,8 +181,11 @@ func TestManyUnobtainableRoundsDoNotBlockOlderOnes(t *testing.T) {
 	}
 	joiner := network.StartMember(8)
 	require.True(t, network.RunUntil(2*time.Minute, func() bool { return archivetest.ListStoredColumns(joiner, network.Headers[0].ID).Len() == 8 }))
-	// The newest rounds are not counted until the confirmation component hands them over.
-	network.Run(archivetest.Interval + time.Second)
+	network.Run(time.Second)
+	// The two newest rounds are not counted until the confirmation component hands them over.
+	require.GreaterOrEqual(t, joiner.Machine.Backfill.GetStatus().MissingColumnCount, 698*8)
+	require.Less(t, joiner.Machine.Backfill.GetStatus().FailingRoundCount, 300)
+	network.Run(archivetest.Interval)
 	status := joiner.Machine.Backfill.GetStatus()
 	require.Equal(t, 700*8, status.MissingColumnCount)
 	require.Less(t, status.FailingRoundCount, 300)
