@@ -93,8 +93,8 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 		return false
 	}
 	capacity := c.overlay.GetCapacity()
-	member := c.chooseReservation(state, fetch, c.overlay.ListCustodians(chunk.column))
-	source := c.chooseReservation(state, fetch, c.overlay.ListFullCustody())
+	member := c.chooseReservation(state, chunk, c.overlay.ListCustodians(chunk.column))
+	source := c.chooseReservation(state, chunk, c.overlay.ListFullCustody())
 	if source == nil || member != nil && !state.takeFullCustodyTurn(capacity.FullSampleShare) {
 		source = member
 	}
@@ -119,12 +119,12 @@ func (s *roundState) takeFullCustodyTurn(share float64) bool {
 
 // chooseReservation returns the candidate with the fewest pending chunks for its
 // capacity, or nil.
-func (c *Confirmer) chooseReservation(state *roundState, fetch *fetchState, candidates []*core.Peer) *core.Peer {
+func (c *Confirmer) chooseReservation(state *roundState, chunk *chunkState, candidates []*core.Peer) *core.Peer {
 	capacity := c.overlay.GetCapacity()
 	var best *core.Peer
 	bestCost := 0.0
 	for _, peer := range candidates {
-		if slices.Contains(fetch.tried, peer) {
+		if slices.Contains(chunk.fetch.tried, peer) {
 			continue
 		}
 		load := c.context.Random.Float64()
@@ -134,7 +134,10 @@ func (c *Confirmer) chooseReservation(state *roundState, fetch *fetchState, cand
 				load += avoidedLoad
 			}
 		}
-		if c.overlay.IsAvoided(peer.ID) {
+		// A member with many more columns gets its later stripes after this node needs them.
+		isLate := !peer.Record.IsFullCustody() &&
+			(chunk.stripe+1)*peer.Record.Columns.Len() > state.stripeCount*state.custody.Len()+chunk.stripe*state.samples.Len()/2
+		if isLate || c.overlay.IsAvoided(peer.ID) {
 			load += avoidedLoad
 		}
 		if cost := load / capacity.GetSampleWeight(peer.Record); best == nil || cost < bestCost {

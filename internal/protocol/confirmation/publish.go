@@ -114,15 +114,16 @@ func (c *Confirmer) seedHalf(state *roundState, order []int, half int, onSent fu
 	}
 }
 
-// listSeedReceivers returns a chunk's tree children, full-custody nodes first,
-// or else a random full-custody node and custodians.
+// listSeedReceivers returns a chunk's tree children, or else a random
+// full-custody node and custodians. A member comes before a hub: it subscribes
+// here only if hubs are scarce, and its subtree is deeper.
 func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	children := slices.DeleteFunc(slices.Clone(c.overlay.ListChildren(chunk.column, chunk.stripe)), func(child dissemination.Child) bool {
 		return child.Peer.IsSuspect || child.Peer.Record == nil
 	})
 	var receivers []*core.Peer
 	for _, child := range children {
-		if child.Peer.Record.IsFullCustody() {
+		if !child.Peer.Record.IsFullCustody() {
 			receivers = slices.Insert(receivers, 0, child.Peer)
 		} else {
 			receivers = append(receivers, child.Peer)

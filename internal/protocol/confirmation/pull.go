@@ -16,6 +16,8 @@ const (
 	expansionPeriod = 500 * time.Millisecond
 	// minSourceCount is the number of responsive holders below which more are dialed.
 	minSourceCount = 2
+	// maxThinSourceCount bounds the holders dialed for a thin column.
+	maxThinSourceCount = 12
 	// minRequestWindow is the least number of chunks that may be requested at once.
 	minRequestWindow = 2
 	// timeoutPenalty ranks an announcer that already timed out, or the publisher,
@@ -73,8 +75,10 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 		c.addWatches(state, chunk, []*core.Peer{publisher}, 1)
 	}
 	// On a busy downlink, replies time out although their senders are alive.
-	if holderCount < minSourceCount && c.getDownlinkLoad() < requestWindow/2 ||
-		isRepeat && len(fullCustody) == 0 && len(members) < 2*minSourceCount && c.isOverdue(state) {
+	isCutOff := holderCount < minSourceCount && c.getDownlinkLoad() < requestWindow/2
+	// The cover members of a thin column may all be waiting for each other.
+	isThin := len(members) < 2*minSourceCount || len(members) < maxThinSourceCount && c.overlay.GetThinColumns().Has(chunk.column)
+	if isCutOff || isRepeat && isThin && len(fullCustody) == 0 && c.isOverdue(state) {
 		fetch.nextWatchAt = now + slowReviewPeriod
 		c.expandSources(state, chunk.column, isKept)
 	}

@@ -16,9 +16,10 @@ const (
 	thinLostCount = 5
 	// thinProbeRatio slows the search for the custodians of a thin column.
 	thinProbeRatio = 8
-	// A column has about minCoverCount cover members, or one for every
-	// round.ColumnCount members if that is more, up to maxCoverShare of all.
+	// A column has about minCoverCount cover members, or minCoverShare of all
+	// members if that is more, up to maxCoverShare.
 	minCoverCount = 8
+	minCoverShare = 1.0 / 64
 	maxCoverShare = 1.0 / 8
 	// coverLeaseRounds is how long one request makes a member cover a column.
 	coverLeaseRounds = 3
@@ -35,7 +36,7 @@ type coverState struct {
 // IsCoverMember reports whether record is one of the members that hold column,
 // without advertising it, while the column has too few live custodians.
 func IsCoverMember(directory *membership.Directory, record *membership.Record, column int) bool {
-	share := min(maxCoverShare, max(1.0/round.ColumnCount, minCoverCount/float64(len(directory.ListRecords()))))
+	share := min(maxCoverShare, max(minCoverShare, minCoverCount/float64(len(directory.ListRecords()))))
 	return !record.Columns.Has(column) && float64(hashNode(record.NodeID, coverSalt+uint64(column))) < share*math.MaxUint64
 }
 

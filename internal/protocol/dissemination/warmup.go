@@ -10,7 +10,9 @@ const (
 	initialWindowBytes = 32 * 1280
 	// maxWarmUpBytes stays below the transport's limit of unsent bytes per peer.
 	maxWarmUpBytes = 3 << 20
-	paddingBytes   = 16 << 10
+	// reopenRatio is the growth of a window at which its connection is reopened.
+	reopenRatio  = 2
+	paddingBytes = 16 << 10
 )
 
 // warmUpConnection sends padding until a subscriber's congestion window can hold
@@ -21,6 +23,13 @@ func (o *Overlay) warmUpConnection(subscriber *Subscriber) {
 	roundBytes := len(subscriber.trees) * o.capacity.columnBytes / o.laneCount
 	pathBytes := int(float64(o.context.Config.UplinkBitsPerSecond) / 8 * subscriber.Peer.RoundTrip.Seconds())
 	targetBytes := min(roundBytes, pathBytes, maxWarmUpBytes)
+	// A connection that has carried rounds has left slow start, after which its
+	// window grows by one packet per round trip. A new one gets there sooner.
+	if subscriber.Peer.Record.IsFullCustody() && subscriber.Peer.ConnectedAt < o.context.NewestRoundSeenAt &&
+		subscriber.paddedBytes > 0 && targetBytes > reopenRatio*(initialWindowBytes+subscriber.paddedBytes) {
+		o.context.Peers.Disconnect(subscriber.Peer.ID, "reopening for a wider congestion window")
+		return
+	}
 	for ; initialWindowBytes+subscriber.paddedBytes < targetBytes; subscriber.paddedBytes += paddingBytes {
 		o.scheduler.Enqueue(&upload.Item{Peer: subscriber.Peer.ID, Class: upload.ClassBulk, Message: &wire.Padding{Zeros: zeros[:]}})
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,4 +57,28 @@ func TestFalseAcceptanceRateMatchesTheBound(t *testing.T) {
 		}
 	}
 	require.InEpsilon(t, 1.45e-3, float64(acceptedCount)/trialCount, 0.2)
+}
+
+// A publisher that sees every request and answers selectively, without letting
+// 64 columns out, convinces at least 3 of 6,000 members and fewer than 19.
+func TestSelectivePublisherConvincesFewMembers(t *testing.T) {
+	key := newKey(1)
+	required := make([]round.ColumnSet, 6000)
+	for index := range required {
+		columns := custody.GetColumns(identity.NodeID(newHash(-index)), custody.MinGroupCount)
+		required[index] = columns.Union(DrawColumns(key, newHash(index), columns))
+	}
+	var released round.ColumnSet
+	convincedCount := 0
+	for {
+		cheapest := slices.MinFunc(required, func(a, b round.ColumnSet) int { return a.Subtract(released).Len() - b.Subtract(released).Len() })
+		if released = released.Union(cheapest); released.Len() >= round.DataColumnCount {
+			break
+		}
+		required = slices.DeleteFunc(required, released.Contains)
+		convincedCount = 6000 - len(required)
+	}
+	require.GreaterOrEqual(t, convincedCount, 3)
+	require.Less(t, convincedCount, 19)
+	t.Logf("a greedy publisher convinced %d members", convincedCount)
 }
