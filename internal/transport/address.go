@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/udp"
 )
 
 // maxInterfaceAddressCount bounds the addresses taken from network interfaces.
@@ -31,7 +32,7 @@ func FormatAddress(address netip.AddrPort) string {
 }
 
 // ListenUDP binds a socket to an address in a format of Options.ListenAddress.
-func ListenUDP(address string) (*net.UDPConn, error) {
+func ListenUDP(address string) (*udp.Socket, error) {
 	hostPort := address
 	if strings.HasPrefix(address, "/") {
 		parsed, err := multiaddr.NewMultiaddr(address)
@@ -46,7 +47,7 @@ func ListenUDP(address string) (*net.UDPConn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
 	}
-	return net.ListenUDP("udp", resolved)
+	return udp.Listen(resolved)
 }
 
 // GetNodeID returns the node ID of a libp2p peer with an Ed25519 key.

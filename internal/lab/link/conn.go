@@ -15,10 +15,14 @@ import (
 	pool "github.com/libp2p/go-buffer-pool"
 	"github.com/quic-go/quic-go"
 	"golang.org/x/sys/unix"
+
+	"github.com/cobalt-relay/colonnade/internal/udp"
 )
 
 const (
 	socketBufferBytes = 8 << 20
+	// largeBufferBytes holds 10 ms at 1 Gbit/s, with the kernel's overhead.
+	largeBufferBytes = 4 << 20
 	// udpSegmentOption is Linux's UDP_SEGMENT.
 	udpSegmentOption = 103
 )
@@ -26,16 +30,16 @@ const (
 // Conn is a UDP socket behind an emulated link. It is safe for concurrent use.
 // It implements the optional interfaces by which quic-go writes and reads bursts.
 type Conn struct {
-	socket    *net.UDPConn
-	rawSocket syscall.RawConn
-	epoch     time.Time
+	socket *udp.Socket
+	epoch  time.Time
+	// hasLargeBuffer is set if the socket can stay unread for one propagation delay.
+	hasLargeBuffer bool
 
 	// mutex guards the fields below. It is never held while waiting.
 	mutex            sync.Mutex
 	profile          Profile
 	uplink, downlink shaper
 	sendErrorCount   uint64
-	readDeadline     time.Time
 
 	receiver receiver
 }
@@ -44,11 +48,12 @@ var _ quic.OOBCapablePacketConn = (*Conn)(nil)
 
 // Listen binds a socket to address. seed seeds loss and jitter.
 func Listen(address *net.UDPAddr, profile Profile, seed uint64) (*Conn, error) {
-	socket, err := net.ListenUDP("udp", address)
+	socket, err := udp.Listen(address)
 	if err != nil {
 		return nil, err
 	}
 	c := &Conn{socket: socket, epoch: time.Now(), profile: profile}
+	c.receiver.datagrams = newDatagramBuffers()
 	c.uplink.random, c.downlink.random = rand.New(rand.NewPCG(seed, 1)), rand.New(rand.NewPCG(seed, 2))
 	if err := c.configureSocket(); err != nil {
 		return nil, errors.Join(fmt.Errorf("configure socket %s: %w", address, err), socket.Close())
@@ -58,15 +63,13 @@ func Listen(address *net.UDPAddr, profile Profile, seed uint64) (*Conn, error) {
 
 // configureSocket enables arrival timestamps, so that a process that is
 // scheduled late does not shift its packets or queue them as one burst.
-func (c *Conn) configureSocket() (err error) {
-	if c.rawSocket, err = c.socket.SyscallConn(); err != nil {
+func (c *Conn) configureSocket() error {
+	if err := errors.Join(c.socket.SetOption(unix.SO_TIMESTAMP, 1), c.SetReadBuffer(socketBufferBytes), c.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return err
 	}
-	var optionError error
-	err = c.rawSocket.Control(func(fd uintptr) {
-		optionError = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
-	})
-	return errors.Join(err, optionError, c.SetReadBuffer(socketBufferBytes), c.SetWriteBuffer(socketBufferBytes))
+	bufferBytes, err := c.socket.GetOption(unix.SO_RCVBUF)
+	c.hasLargeBuffer = bufferBytes >= largeBufferBytes
+	return err
 }
 
 // UpdateProfile changes the link. update must not call the Conn.
@@ -102,7 +105,7 @@ func (c *Conn) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (paylo
 	buffer := pool.Get(headerBytes + len(payload) + packetPrefixBytes*(len(payload)/segmentBytes+1))
 	defer pool.Put(buffer)
 	if datagram := c.shapeUplink(buffer[:0], payload, segmentBytes); len(datagram) > headerBytes {
-		if _, err = c.socket.WriteToUDP(datagram, address); errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+		if _, _, err = c.socket.WriteMsgUDP(datagram, nil, address); errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, 0, err
 		} else if err != nil {
 			c.mutex.Lock()
@@ -141,21 +144,13 @@ func findControlMessage(control []byte, level, messageType int32) []byte {
 }
 
 // SetReadDeadline implements net.PacketConn.
-func (c *Conn) SetReadDeadline(deadline time.Time) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.readDeadline = deadline
-	// This wakes the reader, which then computes its next deadline.
-	return c.socket.SetReadDeadline(c.epoch)
-}
+func (c *Conn) SetReadDeadline(deadline time.Time) error { return c.socket.SetReadDeadline(deadline) }
 
 // SetWriteDeadline implements net.PacketConn.
 func (c *Conn) SetWriteDeadline(deadline time.Time) error { return c.socket.SetWriteDeadline(deadline) }
 
 // SetDeadline implements net.PacketConn.
-func (c *Conn) SetDeadline(deadline time.Time) error {
-	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
-}
+func (c *Conn) SetDeadline(deadline time.Time) error { return c.socket.SetDeadline(deadline) }
 
 // LocalAddr implements net.PacketConn.
 func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
@@ -170,4 +165,4 @@ func (c *Conn) SetReadBuffer(bytes int) error { return c.socket.SetReadBuffer(by
 func (c *Conn) SetWriteBuffer(bytes int) error { return c.socket.SetWriteBuffer(bytes) }
 
 // SyscallConn returns the host's socket, for setting options.
-func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.rawSocket, nil }
+func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }

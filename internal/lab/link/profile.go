@@ -42,6 +42,7 @@ func GetDelay(a, b Position) time.Duration {
 type Profile struct {
 	Position Position
 	// GetDelay, if not nil, replaces the package's GetDelay for received packets.
+	// It must be shortest between equal positions.
 	GetDelay func(a, b Position) time.Duration
 	// UplinkBitsPerSecond and DownlinkBitsPerSecond are unlimited if 0.
 	UplinkBitsPerSecond   int64
@@ -56,6 +57,22 @@ type Profile struct {
 	IsSilent bool
 	// Partition separates links with different values. A link with 0 reaches all.
 	Partition uint16
+}
+
+// getDelayFrom returns the propagation delay of a packet from source.
+func (p *Profile) getDelayFrom(source Position) time.Duration {
+	if p.GetDelay == nil {
+		return GetDelay(source, p.Position)
+	}
+	return p.GetDelay(source, p.Position)
+}
+
+// getTransmissionTime returns 0 for an unlimited link, whose bitsPerSecond is 0.
+func getTransmissionTime(packetBytes int, bitsPerSecond int64) time.Duration {
+	if bitsPerSecond <= 0 {
+		return 0
+	}
+	return time.Duration(int64(packetBytes) * 8 * int64(time.Second) / bitsPerSecond)
 }
 
 // DirectionCounters count the packets of one direction.
@@ -103,10 +120,7 @@ func (s *shaper) admitPacket(profile *Profile, bitsPerSecond int64, enterAt time
 		s.counters.QueueDropCount++
 		return 0, false
 	}
-	s.freeAt = max(s.freeAt, enterAt)
-	if bitsPerSecond > 0 {
-		s.freeAt += time.Duration(int64(packetBytes) * 8 * int64(time.Second) / bitsPerSecond)
-	}
+	s.freeAt = max(s.freeAt, enterAt) + getTransmissionTime(packetBytes, bitsPerSecond)
 	if profile.LossProbability > 0 && s.random.Float64() < profile.LossProbability {
 		s.counters.LossCount++
 		return 0, false

@@ -3,21 +3,23 @@ package link
 import (
 	"container/heap"
 	"encoding/binary"
-	"errors"
 	"net"
-	"os"
 	"sync"
 	"time"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/sys/unix"
+
+	"github.com/cobalt-relay/colonnade/internal/udp"
 )
 
 const (
 	// maxPropagatingCount bounds the packets that have not reached the downlink.
 	maxPropagatingCount = 1 << 16
 	// maxDrainCount bounds the datagrams read before due packets are delivered.
-	maxDrainCount = 1024
+	maxDrainCount      = 1024
+	maxDatagramBytes   = 1 << 16
+	controlBufferBytes = 256
 )
 
 type packet struct {
@@ -54,8 +56,20 @@ type receiver struct {
 	propagating packetHeap
 	queued      []*packet
 	sequence    uint64
-	datagram    [1 << 16]byte
-	control     [256]byte
+	// coalescer delays deliveries as the product's own socket would.
+	coalescer          udp.Coalescer
+	earliestDeliveryAt time.Time
+	// drainedAt is when the socket was last found empty.
+	drainedAt time.Time
+	datagrams []ipv4.Message
+}
+
+func newDatagramBuffers() []ipv4.Message {
+	datagrams := make([]ipv4.Message, udp.BatchLength)
+	for index := range datagrams {
+		datagrams[index] = ipv4.Message{Buffers: [][]byte{make([]byte, maxDatagramBytes)}, OOB: make([]byte, controlBufferBytes)}
+	}
+	return datagrams
 }
 
 // ReadFrom implements net.PacketConn.
@@ -87,6 +101,7 @@ func (c *Conn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 			packetPool.Put(due)
 		}
 		if messageCount > 0 {
+			r.coalescer.CountPackets(messageCount)
 			return messageCount, nil
 		}
 		if err := c.waitForPackets(); err != nil {
@@ -97,54 +112,55 @@ func (c *Conn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 
 // waitForPackets returns when a datagram arrived or a packet is due.
 func (c *Conn) waitForPackets() error {
-	if err := c.armDeadline(); err != nil {
+	if err := c.socket.Wait(c.scheduleWait()); err != nil {
 		return err
 	}
-	var datagramCount int
-	err := c.rawSocket.Read(func(fd uintptr) bool {
-		datagramCount = c.drainSocket(int(fd))
-		return datagramCount > 0
-	})
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		// Read does not look at the socket if the deadline had already passed.
-		err = c.rawSocket.Control(func(fd uintptr) { datagramCount = c.drainSocket(int(fd)) })
-	}
-	if datagramCount < maxDrainCount {
-		c.shapeDownlink(time.Since(c.epoch))
+	now := time.Now()
+	isDrained, err := c.drainSocket()
+	if isDrained {
+		c.receiver.drainedAt = now
+		c.shapeDownlink(now.Sub(c.epoch))
 	}
 	return err
 }
 
-func (c *Conn) armDeadline() error {
+// scheduleWait returns the time of the next delivery, or the zero time, and
+// whether a datagram that is still unread could have a packet that is due earlier.
+func (c *Conn) scheduleWait() (deliverAt time.Time, isWatching bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	deadline := c.readDeadline
-	if !deadline.IsZero() && !time.Now().Before(deadline) {
-		return os.ErrDeadlineExceeded
+	r := &c.receiver
+	if readAt := r.coalescer.ScheduleRead(time.Now()); !readAt.IsZero() {
+		r.earliestDeliveryAt = readAt
 	}
-	pending := c.receiver.queued
-	if len(pending) == 0 {
-		pending = c.receiver.propagating
+	switch {
+	case len(r.queued) > 0:
+		deliverAt = c.epoch.Add(r.queued[0].dueAt)
+	case len(r.propagating) > 0:
+		first := r.propagating[0]
+		deliverAt = c.epoch.Add(first.dueAt + getTransmissionTime(first.length+OverheadBytes, c.profile.DownlinkBitsPerSecond))
+	default:
+		return time.Time{}, true
 	}
-	if len(pending) > 0 {
-		if dueAt := c.epoch.Add(pending[0].dueAt); deadline.IsZero() || dueAt.Before(deadline) {
-			deadline = dueAt
-		}
+	if deliverAt.Before(r.earliestDeliveryAt) {
+		deliverAt = r.earliestDeliveryAt
 	}
-	return c.socket.SetReadDeadline(deadline)
+	return deliverAt, !c.hasLargeBuffer || deliverAt.Sub(r.drainedAt) > min(minDelay, c.profile.getDelayFrom(c.profile.Position))
 }
 
-// drainSocket reads without blocking and returns the number of datagrams.
-func (c *Conn) drainSocket(fd int) int {
-	r := &c.receiver
-	for datagramCount := range maxDrainCount {
-		datagramBytes, controlBytes, _, source, err := unix.Recvmsg(fd, r.datagram[:], r.control[:], 0)
-		if err != nil {
-			return datagramCount
+// drainSocket reads without blocking and reports whether the socket is empty.
+func (c *Conn) drainSocket() (bool, error) {
+	datagrams := c.receiver.datagrams
+	for range maxDrainCount / len(datagrams) {
+		datagramCount, err := c.socket.TryReadBatch(datagrams)
+		for _, datagram := range datagrams[:datagramCount] {
+			c.addDatagram(datagram.Buffers[0][:datagram.N], datagram.Addr.(*net.UDPAddr), c.getReceiveTime(datagram.OOB[:datagram.NN]))
 		}
-		c.addDatagram(r.datagram[:datagramBytes], toUDPAddress(source), c.getReceiveTime(r.control[:controlBytes]))
+		if datagramCount < len(datagrams) {
+			return true, err
+		}
 	}
-	return maxDrainCount
+	return false, nil
 }
 
 // getReceiveTime returns when the kernel received a datagram.
@@ -158,17 +174,6 @@ func (c *Conn) getReceiveTime(control []byte) time.Duration {
 	return now.Sub(c.epoch) - age
 }
 
-func toUDPAddress(source unix.Sockaddr) *net.UDPAddr {
-	switch source := source.(type) {
-	case *unix.SockaddrInet4:
-		return &net.UDPAddr{IP: source.Addr[:], Port: source.Port}
-	case *unix.SockaddrInet6:
-		return &net.UDPAddr{IP: source.Addr[:], Port: source.Port}
-	default:
-		return &net.UDPAddr{}
-	}
-}
-
 func (c *Conn) addDatagram(datagram []byte, source *net.UDPAddr, receivedAt time.Duration) {
 	header, isValid := parseHeader(datagram)
 	if !isValid {
@@ -177,11 +182,7 @@ func (c *Conn) addDatagram(datagram []byte, source *net.UDPAddr, receivedAt time
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	r := &c.receiver
-	getDelay := c.profile.GetDelay
-	if getDelay == nil {
-		getDelay = GetDelay
-	}
-	delay := getDelay(header.position, c.profile.Position)
+	delay := c.profile.getDelayFrom(header.position)
 	for hold, payload := range iteratePackets(datagram) {
 		if len(r.propagating) >= maxPropagatingCount {
 			c.downlink.counters.QueueDropCount++

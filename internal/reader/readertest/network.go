@@ -50,7 +50,7 @@ type Network struct {
 // network file is at File.Path.
 func StartNetwork(t Owner, settings network.Settings, groupCounts ...int) *Network {
 	options := provision.Options{Settings: settings, Seed: provision.NewSeed(1)}
-	var sockets []*net.UDPConn
+	var sockets []net.PacketConn
 	for index, groupCount := range groupCounts {
 		socket, err := transport.ListenUDP("127.0.0.1:0")
 		require.NoError(t, err)
