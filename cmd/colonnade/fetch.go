@@ -24,12 +24,19 @@ func addClientFlags(command *cobra.Command, defaultTimeout time.Duration) *clien
 	return flags
 }
 
-func (f *clientFlags) openClient() (*client.Client, error) {
+func (f *clientFlags) validate() error {
 	if f.networkPath == "" {
-		return nil, cli.NewUsageError("--network is required")
+		return cli.NewUsageError("--network is required")
 	}
 	if f.timeout <= 0 {
-		return nil, cli.NewUsageError("--timeout is %s, expected more than 0", f.timeout)
+		return cli.NewUsageError("--timeout is %s, expected more than 0", f.timeout)
+	}
+	return nil
+}
+
+func (f *clientFlags) openClient() (*client.Client, error) {
+	if err := f.validate(); err != nil {
+		return nil, err
 	}
 	return client.Open(f.networkPath, client.Options{Timeout: f.timeout})
 }

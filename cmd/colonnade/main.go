@@ -18,7 +18,7 @@ func newRootCommand() *cobra.Command {
 		Short: "Keep published data provably available without downloading all of it",
 	}
 	root.AddCommand(newDevnetCommand(), newNodeCommand(), newStatusCommand())
-	root.AddCommand(newPublishCommand(), newFetchCommand(), newSampleCommand())
+	root.AddCommand(newPublishCommand(), newFetchCommand(), newSampleCommand(), newAuditCommand())
 	root.AddCommand(newNetworkCommand(), newRegistryCommand(), newInitCommand(), newCustodyCommand())
 	return root
 }

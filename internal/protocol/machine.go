@@ -13,6 +13,7 @@ package protocol
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/confirmation"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -43,6 +44,7 @@ type Machine struct {
 	Rebuild   *rebuild.Rebuilder
 	Backfill  *backfill.Backfiller
 	Retention *retention.Keeper
+	Audit     *audit.Auditor
 }
 
 // NewMachine returns a machine that awaits core.Started.
@@ -57,9 +59,10 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Rebuild = rebuild.NewRebuilder(context, scheduler, downloader)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, downloader, m.Rebuild)
 	m.Retention = retention.NewKeeper(context, initial, m.Headers)
+	m.Audit = audit.NewAuditor(context, m.Backfill)
 	m.Overlay = dissemination.NewOverlay(context, scheduler)
 	context.AddComponents(scheduler, keepalive.NewMonitor(context), m.Discovery)
 	context.AddComponents(m.Overlay, confirmation.NewConfirmer(context, m.Overlay, scheduler))
-	context.AddComponents(m.Headers, m.Serving, downloader, m.Rebuild, m.Backfill, m.Retention)
+	context.AddComponents(m.Headers, m.Serving, downloader, m.Rebuild, m.Backfill, m.Retention, m.Audit)
 	return m
 }

@@ -76,9 +76,14 @@ func (r *Reader) Sample(ctx context.Context, number round.Number, sampleCount in
 }
 
 func drawColumns(count int) round.ColumnSet {
+	return round.NewColumnSet(newSecretRandom().Perm(round.ColumnCount)[:count]...)
+}
+
+// newSecretRandom returns a generator that no peer can predict.
+func newSecretRandom() *rand.Rand {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never returns an error.
-	return round.NewColumnSet(rand.New(rand.NewChaCha8(seed)).Perm(round.ColumnCount)[:count]...)
+	return rand.New(rand.NewChaCha8(seed))
 }
 
 func (r *Reader) readSamples(ctx context.Context, header *round.Header, columns round.ColumnSet) (missing round.ColumnSet, err error) {

@@ -91,6 +91,11 @@ func (n *nodeState) checkSentMessage(message wire.Control) {
 		}
 		n.checkRequest(message.Round, columns)
 	case *wire.ColumnsRequest:
+		if message.RoundCount == 1 && message.RowCount == 1 && n.Machine.Audit.HasRequest(message.RequestId) {
+			// A spot check of one cell is no download, even of a column that the node stores.
+			n.checkDisclosure(message.FirstRound, round.DecodeColumnSet(message.Columns))
+			return
+		}
 		for number := message.FirstRound; number < message.FirstRound+uint64(message.RoundCount); number++ {
 			n.checkRequest(number, round.DecodeColumnSet(message.Columns))
 		}
@@ -101,6 +106,10 @@ func (n *nodeState) checkRequest(number round.Number, columns round.ColumnSet) {
 	if again := columns.Intersect(n.storedAtStart[number]); !again.IsEmpty() {
 		n.addViolation(3, number, "requested columns %v, which it had stored before its restart", again.List())
 	}
+	n.checkDisclosure(number, columns)
+}
+
+func (n *nodeState) checkDisclosure(number round.Number, columns round.ColumnSet) {
 	if !n.verifiedRounds[number] && !n.Machine.GetCustodyColumns(number).Contains(columns) {
 		n.addViolation(1, number, "requested columns %v outside its custody before it verified the header", columns.List())
 	}

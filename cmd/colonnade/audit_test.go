@@ -1,0 +1,59 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func releaseEmptyRounds(n *readertest.Network, roundCount int) {
+	for range roundCount {
+		n.Release(n.GetNewestRound(), nil)
+	}
+}
+
+func TestAuditNamesEachKindOfFailure(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256", MaxRows: 1}, slices.Repeat([]int{round.ColumnCount}, 7)...)
+	releaseEmptyRounds(n, 200)
+	n.Publish(0, []byte(strings.Repeat("0123456789abcde", round.RowPayloadBytes/15)))
+	releaseEmptyRounds(n, 200)
+	for index, fault := range []readertest.Fault{readertest.FaultWrongColumn, readertest.FaultTruncated, readertest.FaultNoRounds, readertest.FaultSilent} {
+		n.Mocks[index].SetFault(fault)
+	}
+	n.Mocks[4].Stop()
+	arguments := []string{"audit", "--network", n.File.Path, "--timeout", "5s"}
+
+	status, stdout, stderr := runWithInput("", append(arguments, "--min-custodians", "2", "--max-failed", "4")...)
+	require.Zero(t, status, stderr)
+	for index, reason := range []string{"INVALID", "INVALID", "REFUSED", "SILENT", "UNREACHABLE"} {
+		require.Regexp(t, reason+" +"+n.Mocks[index].Record.NodeID.String(), stdout)
+	}
+	require.Equal(t, round.ColumnCount, strings.Count(stdout, " 2/6/7"))
+	require.Contains(t, stdout, "Any 1 audited members can be lost")
+}
+
+func TestAuditThresholds(t *testing.T) {
+	n := startMockNetwork(t)
+	arguments := []string{"audit", "--network", n.File.Path}
+	beforeData := runForJSON[reader.Audit](t, "", append(arguments, "--json")...)
+	require.Equal(t, coverage.Counts{Advertised: 1, Live: 1}, beforeData.Members)
+
+	n.Publish(0, []byte("data"))
+	releaseEmptyRounds(n, 3)
+	require.Equal(t, 1, runForJSON[reader.Audit](t, "", append(arguments, "--json")...).Members.Audited)
+	requireExit(t, 1, "128 columns have fewer audited custodians", append(arguments, "--min-custodians", "2")...)
+
+	n.Withhold(round.AllColumns())
+	requireExit(t, 1, "128 columns have fewer audited custodians", arguments...)
+	requireExit(t, 1, "1 members are up and failed", append(arguments, "--min-custodians", "0", "--max-failed", "0")...)
+	requireExit(t, 2, "--cells is 0", append(arguments, "--cells", "0")...)
+	requireExit(t, 2, "--network is required", "audit")
+}

@@ -1,0 +1,77 @@
+package coverage
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func newRecords(count int) (records []*membership.Record) {
+	for index := range count {
+		records = append(records, membership.NewRecord([]byte{byte(index)}, nil, 0, custody.NewHistory(custody.MinGroupCount)))
+	}
+	return records
+}
+
+func TestAuditableRange(t *testing.T) {
+	parameters := round.Parameters{Interval: time.Second, RetentionRounds: 100}
+	for _, test := range []struct {
+		newest, first, last round.Number
+		age                 time.Duration
+	}{
+		{newest: 0, first: 1, last: 0, age: time.Hour},
+		{newest: 3, first: 1, last: 0},
+		{newest: 3, first: 1, last: 1, age: time.Second},
+		{newest: 3, first: 1, last: 3, age: time.Hour},
+		{newest: 500, first: 403, last: 497},
+		{newest: 500, first: 403, last: 497, age: -time.Hour},
+	} {
+		first, last := GetAuditableRange(parameters, test.newest, test.age)
+		require.Equal(t, []round.Number{test.first, test.last}, []round.Number{first, last}, "%+v", test)
+	}
+}
+
+func TestReportCountsAndOrdersFindings(t *testing.T) {
+	records := newRecords(4)
+	findings := map[identity.NodeID]Finding{
+		records[0].NodeID: {Outcome: OutcomeUnreachable},
+		records[1].NodeID: {IsLive: true, Outcome: OutcomeBackfilling},
+		records[2].NodeID: {IsLive: true, Outcome: OutcomePassed},
+	}
+	report := BuildReport(membership.NewDirectory(records), func(id identity.NodeID) Finding { return findings[id] })
+	require.Equal(t, Counts{Advertised: 4, Live: 2, Audited: 1, Failed: 2}, report.Members)
+	require.Equal(t, Margin{ColumnCount: 8 - 64, CustodianCount: -1}, report.AuditedMargin)
+	require.Equal(t, records[2].Columns.Union(records[3].Columns).Len()-64, report.PresumedMargin.ColumnCount)
+	require.Len(t, report.Failures, 2)
+	require.Equal(t, records[1].NodeID, report.Failures[0].NodeID)
+	for index, column := range report.Columns {
+		require.Equal(t, index, column.Index)
+		require.Equal(t, records[2].Columns.Has(index), column.Audited == 1)
+	}
+}
+
+func TestLossWithinMarginLeavesEnoughColumns(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	getPass := func(identity.NodeID) Finding { return Finding{IsLive: true, Outcome: OutcomePassed} }
+	for memberCount := 16; memberCount < 100; memberCount++ {
+		records := newRecords(memberCount)
+		margin := BuildReport(membership.NewDirectory(records), getPass).AuditedMargin
+		random.Shuffle(memberCount, func(i, j int) { records[i], records[j] = records[j], records[i] })
+		remaining := BuildReport(membership.NewDirectory(records[margin.CustodianCount:]), getPass).AuditedMargin
+		require.GreaterOrEqual(t, remaining.ColumnCount, 0)
+	}
+	var counts custody.Coverage
+	for column := range round.DataColumnCount {
+		counts[column] = 3
+	}
+	require.Equal(t, Margin{ColumnCount: 0, CustodianCount: 2}, computeMargin(counts))
+	counts[0] = 0
+	require.Equal(t, Margin{ColumnCount: -1, CustodianCount: -1}, computeMargin(counts))
+}

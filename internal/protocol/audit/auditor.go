@@ -1,0 +1,147 @@
+// Package audit spot-checks other custodians: it reads a random cell of a random
+// retained round and verifies it against the stored header.
+//
+// One check runs at a time, between rounds, paid from a byte budget that grows
+// with the rounds' size. The state is one entry per member of the directory, and
+// is lost at a restart. A finding never affects a verdict or the choice of peers,
+// except that a wrong cell bans its sender, as it does anywhere.
+package audit
+
+import (
+	"crypto/sha256"
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// The budget counts the packets of both directions, because a node answers about
+// as many checks as it makes.
+const (
+	// budgetPerMille is the share of the bytes that the smallest member must receive.
+	budgetPerMille = 8
+	// idleBytesPerSecond keeps checks going while no data is published.
+	idleBytesPerSecond = 4
+	maxCreditBytes     = 64 << 10
+	// requestBytes is the request, the result, and the packet headers and ACKs.
+	requestBytes = 600
+	// dialBytes is a handshake and a minute of keep-alive packets.
+	dialBytes = 10 << 10
+
+	ticksPerInterval = 6
+)
+
+// Status counts what happened since the start.
+type Status struct {
+	CheckCounts map[coverage.Outcome]int
+	// SpentBytes is what the checks were charged.
+	SpentBytes int64
+	// ReceivedCellBytes counts the cells and proofs that checks received.
+	ReceivedCellBytes int64
+}
+
+// Auditor is the audit component.
+type Auditor struct {
+	context    *core.Context
+	backfiller *backfill.Backfiller
+	// random is separate from Context.Random, so that checks do not change the
+	// other components' draws in a seeded run.
+	random  *rand.Rand
+	entries map[identity.NodeID]*entry
+	// next is the custodian whose check awaits credit, and running the check in progress.
+	next           *membership.Record
+	running        *check
+	selectionCount int
+	creditBytes    float64
+	status         Status
+}
+
+// NewAuditor returns an auditor without findings or credit.
+func NewAuditor(context *core.Context, backfiller *backfill.Backfiller) *Auditor {
+	seed := sha256.Sum256(append([]byte("colonnade/audit"), context.Config.Seed[:]...))
+	return &Auditor{
+		context: context, backfiller: backfiller, random: rand.New(rand.NewChaCha8(seed)),
+		entries: map[identity.NodeID]*entry{}, status: Status{CheckCounts: map[coverage.Outcome]int{}},
+	}
+}
+
+// GetStatus returns the counters.
+func (a *Auditor) GetStatus() Status {
+	status := a.status
+	status.CheckCounts = maps.Clone(status.CheckCounts)
+	return status
+}
+
+// HandleEvent implements core.Component.
+func (a *Auditor) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started:
+		a.scheduleTick()
+	case core.RoundActivated:
+		roundBytes := (custody.MinGroupCount + sampling.SampleCount) * a.context.Config.GetChunkBytes(event.Header.RowCount())
+		a.addCredit(float64(roundBytes) * budgetPerMille / 1000)
+	case core.DirectoryChanged:
+		maps.DeleteFunc(a.entries, func(id identity.NodeID, _ *entry) bool { return event.Directory.GetRecord(id) == nil })
+	case core.PeerConnected:
+		a.recordConnection(event.Peer)
+		if a.isAwaiting(event.Peer, stageDialing) {
+			a.sendRequest()
+		}
+	case core.DialFailed:
+		if a.isAwaiting(event.Peer, stageDialing) {
+			a.finishCheck(coverage.OutcomeUnreachable)
+		} else {
+			a.recordOutcome(event.Peer, coverage.OutcomeUnreachable, coverage.Cell{})
+		}
+	case core.PeerDisconnected:
+		if a.isAwaiting(event.Peer, stageRequested) {
+			a.handleDisconnect()
+		}
+	case core.MessageReceived:
+		if a.isAwaiting(event.Peer, stageRequested) {
+			a.handleReply(event.Message)
+		}
+	}
+}
+
+func (a *Auditor) addCredit(bytes float64) { a.creditBytes = min(a.creditBytes+bytes, maxCreditBytes) }
+
+func (a *Auditor) scheduleTick() {
+	delay := time.Duration((0.5 + a.random.Float64()) * float64(a.context.Config.Interval/ticksPerInterval))
+	a.context.After(delay, func() {
+		a.scheduleTick()
+		a.addCredit(idleBytesPerSecond * delay.Seconds())
+		if a.running == nil && a.context.IsBetweenRounds() && len(a.context.Peers.List()) > 0 {
+			a.startCheck()
+		}
+	})
+}
+
+// getCostBytes returns the cost of checking a custodian now.
+func (a *Auditor) getCostBytes(id identity.NodeID) int {
+	costBytes := requestBytes + a.context.Config.GetChunkBytes(1)
+	if a.context.Peers.Get(id) == nil {
+		costBytes += dialBytes
+	}
+	return costBytes
+}
+
+func (a *Auditor) chargeBytes(bytes int) {
+	a.creditBytes -= float64(bytes)
+	a.status.SpentBytes += int64(bytes)
+}
+
+// getAuditableRange leaves out the rounds from before this node joined, on
+// which it has no verdict.
+func (a *Auditor) getAuditableRange() (first, last round.Number) {
+	first, last = coverage.GetAuditableRange(a.context.Config.Parameters, a.context.NewestRound, a.context.Now-a.context.NewestRoundSeenAt)
+	return max(first, a.backfiller.GetStatus().JoinedRound), last
+}

@@ -1,0 +1,144 @@
+package audit
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+)
+
+const (
+	// passLifetime is how long a passed check counts. A member of a network of
+	// 6,000 with full rounds checks all others in about a day.
+	passLifetime = 48 * time.Hour
+	// clearingPassCount is the number of consecutive passes that clear a data failure.
+	clearingPassCount = 3
+	// recheckPeriod gives every third check to a custodian that has failed.
+	recheckPeriod = 3
+	// candidateCount is the number of records from which a custodian is selected.
+	candidateCount = 64
+)
+
+// CustodianFailed is a notice that a custodian is up and failed a check, and had
+// no such failure before.
+type CustodianFailed struct {
+	NodeID  identity.NodeID
+	Outcome coverage.Outcome
+	Cell    coverage.Cell
+}
+
+// entry is what is known about one member.
+type entry struct {
+	// isDown is the result of the latest dial or check, at checkedAt.
+	isDown    bool
+	checkedAt time.Duration
+	// passedAt is 0 if no check has passed.
+	passedAt time.Duration
+	// failure is the latest data failure, at cell, or else OutcomeNone.
+	failure   coverage.Outcome
+	cell      coverage.Cell
+	passCount int
+}
+
+// GetCoverage returns the network's coverage as this node sees it.
+func (a *Auditor) GetCoverage() coverage.Report {
+	return coverage.BuildReport(a.context.Directory, a.getFinding)
+}
+
+func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
+	if id == a.context.Config.NodeID {
+		return a.getOwnFinding()
+	}
+	peer, known := a.context.Peers.Get(id), a.entries[id]
+	finding := coverage.Finding{IsLive: peer != nil && !peer.IsSuspect}
+	if known == nil {
+		return finding
+	}
+	age := a.context.Now - known.checkedAt
+	finding.IsLive = finding.IsLive || !known.isDown && age < passLifetime
+	finding.CheckedAt = a.context.Wall.Add(-age)
+	switch {
+	case known.failure.IsDataFailure():
+		finding.Outcome, finding.Cell = known.failure, known.cell
+	case known.isDown && !finding.IsLive:
+		finding.Outcome = coverage.OutcomeUnreachable
+	case known.passedAt > 0 && a.context.Now-known.passedAt < passLifetime:
+		finding.Outcome = coverage.OutcomePassed
+	}
+	return finding
+}
+
+// getOwnFinding takes backfill's inventory in place of a check.
+func (a *Auditor) getOwnFinding() coverage.Finding {
+	finding := coverage.Finding{IsLive: true}
+	if status := a.backfiller.GetStatus(); status.MissingColumnCount == 0 && !status.IsScanning {
+		finding.Outcome = coverage.OutcomePassed
+	}
+	return finding
+}
+
+func (a *Auditor) recordConnection(id identity.NodeID) {
+	if known := a.entries[id]; known != nil {
+		known.isDown = false
+	}
+}
+
+func (a *Auditor) recordOutcome(id identity.NodeID, outcome coverage.Outcome, cell coverage.Cell) {
+	// A node without any connection cannot tell who is down.
+	isIsolated := outcome == coverage.OutcomeUnreachable && len(a.context.Peers.List()) == 0
+	if isIsolated || a.context.Directory.GetRecord(id) == nil {
+		return
+	}
+	known := a.entries[id]
+	if known == nil {
+		known = &entry{}
+		a.entries[id] = known
+	}
+	known.isDown, known.checkedAt = outcome == coverage.OutcomeUnreachable, a.context.Now
+	switch {
+	case outcome == coverage.OutcomePassed:
+		known.passedAt = a.context.Now
+		if known.passCount++; known.passCount >= clearingPassCount {
+			known.failure = coverage.OutcomeNone
+		}
+	case outcome.IsDataFailure():
+		if !known.failure.IsDataFailure() {
+			a.context.Notify(CustodianFailed{NodeID: id, Outcome: outcome, Cell: cell})
+		}
+		known.failure, known.cell, known.passCount = outcome, cmp.Or(cell, known.cell), 0
+	default:
+		known.passedAt = 0 // It may return with another disk.
+	}
+}
+
+// selectCustodian returns the next custodian to check, or nil if there is none.
+// Preferring the oldest check covers a directory without repeats.
+func (a *Auditor) selectCustodian() (selected *membership.Record) {
+	var selectedAt time.Duration
+	if a.selectionCount++; a.selectionCount%recheckPeriod == 0 {
+		for id, known := range a.entries {
+			if (known.isDown || known.failure.IsDataFailure()) &&
+				(selected == nil || cmp.Or(cmp.Compare(known.checkedAt, selectedAt), id.Compare(selected.NodeID)) < 0) {
+				selected, selectedAt = a.context.Directory.GetRecord(id), known.checkedAt
+			}
+		}
+	}
+	records := a.context.Directory.ListRecords()
+	if selected != nil || len(records) == 0 {
+		return selected
+	}
+	offset := a.random.IntN(len(records))
+	for index := range min(candidateCount, len(records)) {
+		candidate := records[(offset+index)%len(records)]
+		var checkedAt time.Duration
+		if known := a.entries[candidate.NodeID]; known != nil {
+			checkedAt = known.checkedAt
+		}
+		if candidate.NodeID != a.context.Config.NodeID && (selected == nil || checkedAt < selectedAt) {
+			selected, selectedAt = candidate, checkedAt
+		}
+	}
+	return selected
+}

@@ -1,0 +1,181 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// auditWorkerCount custodians are checked at a time, each with one request.
+	auditWorkerCount = maxConnections / 2
+	// auditPageCount is the number of header pages with rows that cells are drawn from.
+	auditPageCount = 32
+)
+
+// Audit is the result of spot-checking every member.
+type Audit struct {
+	NewestRound round.Number `json:"newest_round"`
+	// RoundCount is the number of rounds that the cells were drawn from. If it is
+	// 0, no retained round has rows, and members were only dialed.
+	RoundCount int `json:"round_count"`
+	CheckCount int `json:"check_count"`
+	coverage.Report
+}
+
+// auditPlan is the input that the checks of one audit share.
+type auditPlan struct {
+	// headers is in ascending order.
+	headers     []*round.Header
+	newestRound round.Number
+	startedAt   time.Time
+	cellCount   int
+}
+
+// Audit reads up to cellCount random cells from every member, from rounds spread
+// over the retention window, and stops at a member's first failure.
+// Options.Timeout applies to each dial and each cell.
+func (r *Reader) Audit(ctx context.Context, cellCount int) (Audit, error) {
+	directory, err := r.RefreshDirectory(ctx)
+	if err != nil {
+		return Audit{}, err
+	}
+	plan := auditPlan{startedAt: time.Now(), cellCount: cellCount}
+	if newest, err := r.ReadNewestHeader(ctx); err == nil {
+		plan.newestRound = newest.Number
+		if plan.headers, err = r.drawAuditHeaders(ctx, newest); err != nil {
+			return Audit{}, err
+		}
+	} else if !errors.Is(err, ErrUnknown) {
+		return Audit{}, err
+	}
+	result := Audit{NewestRound: plan.newestRound, RoundCount: len(plan.headers)}
+	findings := map[identity.NodeID]coverage.Finding{}
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(auditWorkerCount)
+	for _, record := range directory.ListRecords() {
+		group.Go(func() error {
+			finding, checkCount := r.auditCustodian(ctx, plan, record)
+			finding.CheckedAt = time.Now()
+			mutex.Lock()
+			defer mutex.Unlock()
+			findings[record.NodeID] = finding
+			result.CheckCount += checkCount
+			return errors.Join(context.Cause(ctx), context.Cause(r.pool.context))
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Audit{}, err
+	}
+	result.Report = coverage.BuildReport(directory, func(id identity.NodeID) coverage.Finding { return findings[id] })
+	return result, nil
+}
+
+// drawAuditHeaders returns the rounds with rows and one variant of the oldest
+// page of the window and of random other pages. Old rounds are the likeliest to
+// be dropped.
+func (r *Reader) drawAuditHeaders(ctx context.Context, newest *round.Header) (headers []*round.Header, err error) {
+	first, last := coverage.GetAuditableRange(r.options.Network.Parameters, newest.Number, time.Since(newest.ReleasedAt))
+	if first > last {
+		return nil, nil
+	}
+	pages := newSecretRandom().Perm(int((last-first)/wire.MaxRoundsPerRequest) + 1)
+	oldestIndex := slices.Index(pages, 0)
+	pages[0], pages[oldestIndex] = 0, pages[0]
+	for index, usefulCount := 0, 0; index < len(pages) && usefulCount < auditPageCount; index++ {
+		start := first + uint64(pages[index])*wire.MaxRoundsPerRequest
+		page, err := r.readHeaderPage(ctx, start, int(min(wire.MaxRoundsPerRequest, last-start+1)))
+		if err != nil {
+			return nil, err
+		}
+		if len(page) > 0 {
+			headers, usefulCount = append(headers, page...), usefulCount+1
+		}
+	}
+	slices.SortFunc(headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) })
+	return headers, nil
+}
+
+// readHeaderPage asks further nodes until it has every round, so that a node
+// cannot keep a round out of the audit by omitting its header.
+func (r *Reader) readHeaderPage(ctx context.Context, first round.Number, count int) ([]*round.Header, error) {
+	// A survey waits for each silent node in turn.
+	ctx, cancel := context.WithTimeoutCause(ctx, max(r.options.Timeout, DefaultTimeout),
+		fmt.Errorf("%w: no node supplied the headers from round %d on", ErrUnavailable, first))
+	defer cancel()
+	countVariants := func(headers []*round.Header) map[round.Number]int {
+		counts := map[round.Number]int{}
+		for _, header := range headers {
+			counts[header.Number]++
+		}
+		return counts
+	}
+	isComplete := func(headers []*round.Header) bool { return len(countVariants(headers)) == count }
+	headers, err := r.runSurvey(ctx, &survey{first: first, count: count, quorum: absenceQuorum, isSufficient: isComplete})
+	counts := countVariants(headers)
+	return slices.DeleteFunc(headers, func(header *round.Header) bool { return header.RowCount() == 0 || counts[header.Number] > 1 }), err
+}
+
+// auditCustodian draws one round from each of plan.cellCount equal parts of plan.headers.
+func (r *Reader) auditCustodian(ctx context.Context, plan auditPlan, custodian *membership.Record) (finding coverage.Finding, checkCount int) {
+	if r.connectPeer(ctx, custodian) != nil {
+		return coverage.Finding{Outcome: coverage.OutcomeUnreachable}, 0
+	}
+	finding.IsLive = true
+	random := newSecretRandom()
+	for ; checkCount < plan.cellCount && len(plan.headers) > 0; checkCount++ {
+		header := plan.headers[(checkCount*len(plan.headers)+random.IntN(len(plan.headers)))/plan.cellCount]
+		cell := coverage.DrawCell(random, custodian, header)
+		switch outcome := r.checkCell(ctx, custodian, header, cell); {
+		case outcome == coverage.OutcomePassed:
+			finding.Outcome = outcome
+		case outcome == coverage.OutcomeUnreachable:
+			return coverage.Finding{Outcome: outcome}, checkCount + 1
+		case outcome != coverage.OutcomeRefused || !plan.mayHaveExpired(r.options.Network.Parameters, cell.Round):
+			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: cell}, checkCount + 1
+		}
+	}
+	return finding, checkCount
+}
+
+func (p auditPlan) mayHaveExpired(parameters round.Parameters, number round.Number) bool {
+	first, _ := coverage.GetAuditableRange(parameters, p.newestRound+uint64(time.Since(p.startedAt)/parameters.Interval), 0)
+	return number < first
+}
+
+func (r *Reader) connectPeer(ctx context.Context, peer *membership.Record) error {
+	ctx, cancel := r.withTimeout(ctx, "no connection")
+	defer cancel()
+	_, err := askPeer(ctx, r.pool, peer, request[struct{}]{run: func(context.Context, *exchange) (struct{}, error) { return struct{}{}, nil }})
+	return err
+}
+
+// checkCell takes a timeout for silence, because the custodian has just
+// completed a handshake.
+func (r *Reader) checkCell(ctx context.Context, custodian *membership.Record, header *round.Header, cell coverage.Cell) coverage.Outcome {
+	ctx, cancel := r.withTimeout(ctx, "no reply")
+	defer cancel()
+	switch status, verified, err := r.ReadColumnFrom(ctx, custodian, header, cell.Column, cell.GetRows()); {
+	case err == nil:
+		return coverage.ClassifyReply(status, !verified.IsZero())
+	case errors.Is(err, ErrInvalidReply):
+		return coverage.OutcomeInvalid
+	case errors.Is(err, errDialFailed):
+		return coverage.OutcomeUnreachable
+	default:
+		return coverage.OutcomeSilent
+	}
+}
