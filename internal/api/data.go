@@ -19,11 +19,15 @@ type Publication struct {
 	Length    int64        `json:"length"`
 }
 
-func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
+func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
 	if request.ContentLength > publisher.DefaultMaxQueueBytes {
-		return &http.MaxBytesError{Limit: publisher.DefaultMaxQueueBytes}
+		return round.Reference{}, &http.MaxBytesError{Limit: publisher.DefaultMaxQueueBytes}
 	}
-	reference, err := s.node.Publish(request.Context(), limitBody(writer, request, publisher.DefaultMaxQueueBytes))
+	return s.node.Publish(request.Context(), limitBody(writer, request, publisher.DefaultMaxQueueBytes))
+}
+
+func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
+	reference, err := s.publishBody(writer, request)
 	if err != nil {
 		return err
 	}
@@ -35,6 +39,10 @@ func (s *Server) getData(writer http.ResponseWriter, request *http.Request) erro
 	if err != nil {
 		return err
 	}
+	return s.writeData(writer, request, reference)
+}
+
+func (s *Server) writeData(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
 	select {
 	case s.dataReads <- struct{}{}:
 		defer func() { <-s.dataReads }()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
@@ -49,11 +50,13 @@ func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 	for name, reply := range map[string]any{
 		"Node": node.Status{}, "Problem": node.Problem{}, "Round": Round{}, "Header": Header{},
 		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": probeReply{},
+		"Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},
+		"Margin": coverage.Margin{}, "Failure": coverage.Failure{}, "Cell": coverage.Cell{},
 	} {
 		var fields, required []string
-		for field := range reflect.TypeOf(reply).Fields() {
+		for _, field := range reflect.VisibleFields(reflect.TypeOf(reply)) {
 			key, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-			if key == "-" {
+			if key == "-" || field.Anonymous {
 				continue
 			}
 			if fields = append(fields, key); options == "" {

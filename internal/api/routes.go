@@ -12,7 +12,7 @@ import (
 //go:embed openapi.json
 var openAPIDescription []byte
 
-// route is one operation. Every method other than GET needs the bearer token.
+// route is one operation.
 type route struct {
 	method, path string
 	// handle either writes the whole response or returns an error, which
@@ -31,18 +31,21 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPut, "/v1/custody", s.putCustody},
 		{http.MethodPost, "/v1/data", s.postData},
 		{http.MethodGet, "/v1/data/{reference}", s.getData},
+		{http.MethodGet, "/v1/coverage", s.getCoverage},
 		{http.MethodGet, "/v1/openapi.json", getOpenAPIDescription},
 		{http.MethodGet, "/metrics", s.getMetrics},
 		{http.MethodGet, "/healthz", s.getHealth},
 		{http.MethodGet, "/readyz", s.getReadiness},
+		{http.MethodGet, "/{$}", getDashboard},
 	}
 }
 
-func (s *Server) newHandler() http.Handler {
+// newHandler serves routes. authorize guards every method other than GET.
+func (s *Server) newHandler(routes []route, authorize func(http.ResponseWriter, *http.Request) error) http.Handler {
 	mux := http.NewServeMux()
 	methodsByPath := map[string][]string{}
-	for _, route := range s.listRoutes() {
-		mux.Handle(route.method+" "+route.path, s.guardRoute(route))
+	for _, route := range routes {
+		mux.Handle(route.method+" "+route.path, s.guardRoute(route, authorize))
 		methodsByPath[route.path] = append(methodsByPath[route.path], route.method)
 	}
 	for path, methods := range methodsByPath {
@@ -57,13 +60,13 @@ func (s *Server) newHandler() http.Handler {
 	return mux
 }
 
-func (s *Server) guardRoute(route route) http.HandlerFunc {
+func (s *Server) guardRoute(route route, authorize func(http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(rawWriter http.ResponseWriter, request *http.Request) {
 		writer := &responseWriter{ResponseWriter: rawWriter}
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		err := checkHost(request.Host, s.node.Config.APIAllowedHosts)
 		if err == nil && route.method != http.MethodGet {
-			err = s.checkToken(writer, request)
+			err = authorize(writer, request)
 		}
 		if err == nil {
 			err = route.handle(writer, request)

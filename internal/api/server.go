@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
@@ -32,12 +33,14 @@ type Server struct {
 	node     *node.Node
 	token    string
 	listener net.Listener
+	// altDAListener is nil unless alt_da_address is set.
+	altDAListener net.Listener
 	// eventStreams and dataReads are semaphores.
 	eventStreams, dataReads chan struct{}
 }
 
-// Listen binds the node's API address and loads its token, which it creates on
-// the first start. The caller must call Serve.
+// Listen binds the node's API and alt-DA addresses and loads its token, which it
+// creates on the first start. The caller must call Serve.
 func Listen(served *node.Node) (*Server, error) {
 	token, err := loadOrCreateToken(node.ResolvePath(served.DataDirectory, served.Config.TokenFile))
 	if err != nil {
@@ -47,8 +50,14 @@ func Listen(served *node.Node) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
 	}
+	var altDAListener net.Listener
+	if address := served.Config.AltDAAddress; address != "" {
+		if altDAListener, err = net.Listen("tcp", address); err != nil {
+			return nil, errors.Join(fmt.Errorf("alt_da_address: %w", err), listener.Close())
+		}
+	}
 	return &Server{
-		node: served, token: token, listener: netutil.LimitListener(listener, maxConnectionCount),
+		node: served, token: token, listener: listener, altDAListener: altDAListener,
 		eventStreams: make(chan struct{}, maxEventStreamCount), dataReads: make(chan struct{}, maxDataReadCount),
 	}, nil
 }
@@ -56,10 +65,28 @@ func Listen(served *node.Node) (*Server, error) {
 // GetURL returns the API's base URL.
 func (s *Server) GetURL() string { return "http://" + s.listener.Addr().String() }
 
+// GetAltDAURL returns the alt-DA server's base URL, or "" if it is off.
+func (s *Server) GetAltDAURL() string {
+	if s.altDAListener == nil {
+		return ""
+	}
+	return "http://" + s.altDAListener.Addr().String()
+}
+
 // Serve answers requests until ctx ends, which also cancels those in progress.
 func (s *Server) Serve(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return s.serveListener(ctx, s.listener, s.newHandler(s.listRoutes(), s.checkToken)) })
+	if s.altDAListener != nil {
+		s.node.Logger.Info("alt-DA server listening", "url", s.GetAltDAURL())
+		group.Go(func() error { return s.serveListener(ctx, s.altDAListener, s.newAltDAHandler()) })
+	}
+	return group.Wait()
+}
+
+func (s *Server) serveListener(ctx context.Context, listener net.Listener, handler http.Handler) error {
 	server := &http.Server{
-		Handler:           s.newHandler(),
+		Handler:           handler,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ErrorLog:          slog.NewLogLogger(s.node.Logger.Handler(), slog.LevelDebug),
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -67,7 +94,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		IdleTimeout:       stallTimeout,
 	}
 	failure := make(chan error, 1)
-	go func() { failure <- server.Serve(s.listener) }()
+	go func() { failure <- server.Serve(netutil.LimitListener(listener, maxConnectionCount)) }()
 	select {
 	case err := <-failure:
 		return errors.Join(fmt.Errorf("serve HTTP API: %w", err), server.Close())

@@ -29,6 +29,14 @@ func (s *Server) getNode(writer http.ResponseWriter, request *http.Request) erro
 	return writeJSON(writer, status)
 }
 
+func (s *Server) getCoverage(writer http.ResponseWriter, request *http.Request) error {
+	report, err := s.node.GetCoverage(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, report)
+}
+
 func (s *Server) putCustody(writer http.ResponseWriter, request *http.Request) error {
 	text, err := io.ReadAll(limitBody(writer, request, maxJSONBodyBytes))
 	if err != nil {

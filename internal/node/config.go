@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -44,6 +45,7 @@ type Config struct {
 	PublisherKeyFile     string      `toml:"publisher_key_file" comment:"Path of the publisher key. Empty: this node is not the publisher."`
 	APIAddress           string      `toml:"api_address" comment:"HOST:PORT of the HTTP API."`
 	APIAllowedHosts      []string    `toml:"api_allowed_hosts" comment:"Host names that the API answers to, besides localhost and IP addresses."`
+	AltDAAddress         string      `toml:"alt_da_address" comment:"Loopback IP:PORT of the OP Stack alt-DA server. Empty: off."`
 	TokenFile            string      `toml:"token_file" comment:"Path of the API's bearer token, created on the first start."`
 	LogLevel             string      `toml:"log_level" comment:"Log level: debug, info, warn or error."`
 	LogFormat            string      `toml:"log_format" comment:"Log format: text or json."`
@@ -125,6 +127,7 @@ func (c Config) Validate() error {
 	const expectedAddresses = "IP:PORT or /ip4/IP/udp/PORT/quic-v1"
 	expectedRate := fmt.Sprintf("%g to %.0f", minLinkMbit, maxLinkMbit)
 	_, _, apiAddressError := net.SplitHostPort(c.APIAddress)
+	altDAAddress, _ := netip.ParseAddrPort(c.AltDAAddress)
 	designs := []core.Design{"", core.DesignGossipsub, core.DesignPull, core.DesignForest}
 	for _, check := range []struct {
 		isValid bool
@@ -139,6 +142,7 @@ func (c Config) Validate() error {
 		{slices.Contains(designs, c.Dissemination), invalidValueError{"dissemination", c.Dissemination, "gossipsub, pull or forest"}},
 		{c.CoreCount >= 0 && c.CoreCount <= maxCoreCount, invalidValueError{"core_count", c.CoreCount, fmt.Sprintf("0 to %d", maxCoreCount)}},
 		{apiAddressError == nil, invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
+		{c.AltDAAddress == "" || altDAAddress.Addr().IsLoopback(), invalidValueError{"alt_da_address", c.AltDAAddress, "a loopback IP:PORT, because its client sends no token"}},
 		{c.TokenFile != "", invalidValueError{"token_file", c.TokenFile, "a path"}},
 		{new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, invalidValueError{"log_level", c.LogLevel, "debug, info, warn or error"}},
 		{c.LogFormat == "text" || c.LogFormat == "json", invalidValueError{"log_format", c.LogFormat, "text or json"}},

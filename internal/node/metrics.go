@@ -66,6 +66,9 @@ func (i *instruments) timeJob(queue core.Queue, run func()) {
 	run()
 }
 
+// emitFunc reports one sample. name lacks metricPrefix.
+type emitFunc func(name, help string, value float64, labels prometheus.Labels)
+
 // statusCollector is an unchecked collector: its label values vary.
 type statusCollector struct{ node *Node }
 
@@ -79,7 +82,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 		return
 	}
-	newEmitter := func(valueType prometheus.ValueType) func(name, help string, value float64, labels prometheus.Labels) {
+	newEmitter := func(valueType prometheus.ValueType) emitFunc {
 		return func(name, help string, value float64, labels prometheus.Labels) {
 			metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc(metricPrefix+name, help, nil, labels), valueType, value)
 		}
@@ -103,6 +106,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for queue, pool := range c.node.pools {
 		emitGauge("pending_jobs", "Jobs that wait for a worker.", float64(pool.countPending()), prometheus.Labels{"queue": queueNames[queue]})
+	}
+	if err := c.node.collectCoverage(ctx, emitGauge, emitCounter); err != nil {
+		metrics <- prometheus.NewInvalidMetric(prometheus.NewInvalidDesc(err), err)
 	}
 	connections := c.node.Transport.GetStatus()
 	emitCounter("refused_connections_total", "Connections refused for capacity.", float64(connections.RefusedCount), nil)

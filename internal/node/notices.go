@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
@@ -89,6 +90,8 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.Logger.Info("registry changed", "version", notice.Registry.GetHead().Version, "is_member", notice.Registry.HasMember(n.config.NodeID))
 	case discovery.SpaceShortageDetected:
 		n.Logger.Warn("disk is too small for the required custody", "error", notice.Err)
+	case audit.CustodianFailed:
+		n.Logger.Warn("custodian failed a spot check", "peer", notice.NodeID, "reason", notice.Outcome, "round", notice.Cell.Round, "column", notice.Cell.Column)
 	case headers.CaughtUp:
 		n.Logger.Info("headers caught up", "latest_round", n.machine.NewestRound)
 	}
