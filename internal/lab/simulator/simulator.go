@@ -112,6 +112,12 @@ func (s *simulation) run(ctx context.Context) (*Result, error) {
 		}
 		next.run()
 	}
+	if len(s.dueReleases) > 0 && s.nodes[scenario.PublisherIndex].isUp {
+		// Postponed rounds follow an interval apart, and the last needs its own.
+		if err := advance(time.Duration(len(s.dueReleases)+1) * s.plan.Interval); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.checkLiveness(advance); err != nil {
 		return nil, err
 	}
@@ -227,7 +233,7 @@ func (s *simulation) scheduleTasks() {
 // interval apart, and only while it runs, has caught up and can write.
 func (s *simulation) releaseDueRounds() {
 	publisher := s.nodes[scenario.PublisherIndex]
-	for ; len(s.dueReleases) > 0 && s.engine.Now() < s.origin+s.plan.End; s.dueReleases = s.dueReleases[1:] {
+	for ; len(s.dueReleases) > 0; s.dueReleases = s.dueReleases[1:] {
 		due := s.dueReleases[0]
 		isEarly := due.variant == 0 && due.At > 0 && s.engine.Now() < s.releasedAt[s.engine.GetNewestID()]+s.plan.Interval
 		if isEarly || publisher.isPaused || publisher.Machine == nil || !publisher.Machine.Headers.GetStatus().IsCaughtUp {
