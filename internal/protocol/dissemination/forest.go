@@ -16,7 +16,7 @@ const (
 	// maxRejectionCount is the number of relays that a leaf tries before a hub.
 	maxRejectionCount = 6
 	// relayFanout is the fanout among relays that have no hub.
-	relayFanout = 5
+	relayFanout = 8
 	// fallbackRounds is how long a fallback parent is kept before a new search.
 	fallbackRounds = 8
 )
