@@ -105,7 +105,7 @@ func (c *Conn) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (paylo
 	buffer := pool.Get(headerBytes + len(payload) + packetPrefixBytes*(len(payload)/segmentBytes+1))
 	defer pool.Put(buffer)
 	if datagram := c.shapeUplink(buffer[:0], payload, segmentBytes); len(datagram) > headerBytes {
-		if _, _, err = c.socket.WriteMsgUDP(datagram, nil, address); errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+		if err = c.writeDatagram(datagram, address); errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, 0, err
 		} else if err != nil {
 			c.mutex.Lock()
@@ -114,6 +114,30 @@ func (c *Conn) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (paylo
 		}
 	}
 	return len(payload), len(control), nil
+}
+
+// writeDatagram sends a burst. QUIC forbids fragmentation on its socket, but a
+// burst can exceed the MTU of the real path, so that is allowed when needed.
+func (c *Conn) writeDatagram(datagram []byte, address *net.UDPAddr) error {
+	_, _, err := c.socket.WriteMsgUDP(datagram, nil, address)
+	if !errors.Is(err, unix.EMSGSIZE) {
+		return err
+	}
+	rawConn, err := c.socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	level, option := unix.IPPROTO_IP, unix.IP_MTU_DISCOVER
+	if address.IP.To4() == nil {
+		level, option = unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER
+	}
+	var optionError error
+	err = rawConn.Control(func(fd uintptr) { optionError = unix.SetsockoptInt(int(fd), level, option, unix.IP_PMTUDISC_DONT) })
+	if err = errors.Join(err, optionError); err != nil {
+		return err
+	}
+	_, _, err = c.socket.WriteMsgUDP(datagram, nil, address)
+	return err
 }
 
 func (c *Conn) shapeUplink(datagram, payload []byte, segmentBytes int) []byte {
