@@ -42,8 +42,9 @@ func maintainHeapReserve(struct{}) {
 	runtime.AddCleanup(new(*byte), maintainHeapReserve, struct{}{})
 }
 
-// collectBetweenRounds runs the garbage collector half an interval after each
-// new round, when the node is idle, until ctx ends.
+// collectBetweenRounds runs the garbage collector half an interval after a new
+// round, when the node is idle, unless the next round fits in the heap. It
+// returns when ctx ends.
 func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 	notices, cancel := d.Subscribe(func(notice core.Event) bool {
 		_, isActivation := notice.(core.RoundActivated)
@@ -51,6 +52,7 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 	})
 	defer cancel()
 	var idle <-chan time.Time
+	var forecast heapForecast
 	for {
 		select {
 		case _, isOpen := <-notices:
@@ -59,9 +61,26 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 			}
 			idle = time.After(d.Network.Interval / 2)
 		case <-idle:
-			runtime.GC()
+			if !forecast.hasCapacityForRound() {
+				runtime.GC()
+			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// heapForecast predicts the allocations of a round from those of the previous one.
+type heapForecast struct{ totalAllocatedBytes uint64 }
+
+// hasCapacityForRound reports whether the heap stays below its goal if the node
+// allocates twice as much as it did since the previous call. The factor covers
+// variation, and the collector starting before the goal.
+func (f *heapForecast) hasCapacityForRound() bool {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	totalAllocatedBytes, heapBytes, goalBytes := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	roundBytes := totalAllocatedBytes - f.totalAllocatedBytes
+	f.totalAllocatedBytes = totalAllocatedBytes
+	return heapBytes+2*roundBytes < goalBytes
 }
