@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"time"
 
@@ -31,7 +32,7 @@ func newWorkerCommand() *cobra.Command {
 }
 
 // addRunnerFlags returns options that completeOptions must complete.
-func addRunnerFlags(command *cobra.Command) *runner.Options {
+func addRunnerFlags(command *cobra.Command, launchRate float64) *runner.Options {
 	options, flags := &runner.Options{}, command.Flags()
 	if cacheRoot, err := os.UserCacheDir(); err == nil {
 		options.CacheDirectory = filepath.Join(cacheRoot, "colonnade-lab")
@@ -41,6 +42,7 @@ func addRunnerFlags(command *cobra.Command) *runner.Options {
 	flags.StringVar(&options.ProfiledNode, "profile", "", "write a CPU profile of the live rounds of `NODE`, such as member-0, to --dir")
 	flags.IntVar(&options.MemberProcessorCount, "member-threads", 0, "GOMAXPROCS of the members; 1 saves CPU in dense runs (default: as in the product)")
 	flags.BoolVar(&options.IsDirectoryPreloaded, "preload-directory", false, "give every node all records before it starts, which skips discovery")
+	flags.Float64Var(&options.LaunchRate, "launch-rate", launchRate, "nodes launched per second beyond 8 per core; 0 launches all at once")
 	return options
 }
 
@@ -64,7 +66,7 @@ func newRunCommand() *cobra.Command {
 		Short: "Run a scenario with one real process per node on this machine",
 		Args:  cobra.ExactArgs(1),
 	}
-	plans, outputs, options := addPlanFlags(command), addOutputFlags(command), addRunnerFlags(command)
+	plans, outputs, options := addPlanFlags(command), addOutputFlags(command), addRunnerFlags(command, float64(runtime.NumCPU())/4)
 	command.Flags().StringVar(&options.Directory, "dir", "", "keep data directories, logs and the history in `DIR` (default: a temporary one, kept only after a failure)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		plan, err := plans.loadPlan(command, arguments[0])
@@ -107,7 +109,7 @@ func newHostCommand() *cobra.Command {
 	var cluster runner.Cluster
 	var hosts []string
 	var start string
-	plans, options, flags := addPlanFlags(command), addRunnerFlags(command), command.Flags()
+	plans, options, flags := addPlanFlags(command), addRunnerFlags(command, 0), command.Flags()
 	flags.StringSliceVar(&hosts, "hosts", nil, fmt.Sprintf("all hosts in order, comma-separated, each HOST or HOST:BASE_PORT (default port %d)", runner.DefaultBasePort))
 	flags.IntVar(&cluster.HostIndex, "index", 0, "index of this host in --hosts, from 0; host 0 runs the publisher")
 	flags.StringVar(&start, "start", "", "`TIME` at which all hosts launch their nodes, in Unix seconds or RFC 3339")

@@ -39,6 +39,10 @@ type Options struct {
 	// CPU time at the start, but is off by default because it skips discovery. Turn
 	// it on for dense runs. See journal/lab.md.
 	IsDirectoryPreloaded bool
+	// LaunchRate, if positive, is how many nodes per second this host launches once
+	// it has burstPerCore for each core. A node's handshakes cost over a
+	// core-second, and time out if too many nodes share a core at once.
+	LaunchRate float64
 	// ProfiledNode names a node whose CPU profile is written to Directory.
 	ProfiledNode string
 	// Progress receives one line per step and round.

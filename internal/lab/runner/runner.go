@@ -30,6 +30,7 @@ import (
 )
 
 const (
+	burstPerCore = 8
 	// maxStartupTime bounds the wait for discovery in a run on one host.
 	maxStartupTime    = 3 * time.Minute
 	discoveryPollTime = time.Second
@@ -76,7 +77,7 @@ func Run(ctx context.Context, plan *scenario.Plan, options Options) (sharePath s
 		headerHashes: map[round.Number][]round.Hash{}, acceptances: map[round.Number][]history.Time{},
 	}
 	if r.cluster == nil {
-		r.cluster = &Cluster{Hosts: []netip.AddrPort{NewLoopbackHost()}, StartAt: time.Now(), StartupTime: maxStartupTime}
+		r.cluster = &Cluster{Hosts: []netip.AddrPort{NewLoopbackHost()}, StartAt: time.Now()}
 	}
 	if err := r.cluster.validate(len(plan.Nodes)); err != nil {
 		return "", err
@@ -115,8 +116,10 @@ func (r *run) execute(ctx context.Context) error {
 	if err := r.launchNodes(ctx); err != nil {
 		return err
 	}
-	r.waitForDiscovery(ctx, deadline)
-	if r.Cluster == nil {
+	if r.Cluster != nil {
+		r.waitForDiscovery(ctx, deadline)
+	} else {
+		r.waitForDiscovery(ctx, history.Now().Add(maxStartupTime))
 		r.origin = history.Now().Add(r.plan.WarmUp)
 	}
 	r.printProgress("first release in %.0f s, end in %.0f s", r.origin.Sub(history.Now()).Seconds(), r.getTime(r.plan.End).Sub(history.Now()).Seconds())
@@ -151,7 +154,12 @@ func (r *run) launchNodes(ctx context.Context) error {
 	r.updateHost(func(host *history.Host) { host.LaunchedAt = history.Now() })
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.NumCPU())
-	for _, node := range r.nodes {
+	startedAt, burstCount := history.Now(), burstPerCore*runtime.NumCPU()
+	for index, node := range r.nodes {
+		if r.LaunchRate > 0 && index > burstCount &&
+			!worker.WaitUntil(ctx, startedAt.Add(time.Duration(float64(index-burstCount)/r.LaunchRate*float64(time.Second)))) {
+			break
+		}
 		group.Go(func() error { return node.launch(ctx) })
 	}
 	return group.Wait()
