@@ -92,12 +92,8 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 		n.forgetPinnedCounts()
 	case scenario.ActionSnapshotDisk:
 		n.diskSnapshot = n.Store.Clone()
-		n.hasSnapshotJoined = n.Machine != nil && n.Machine.Headers.GetStatus().IsCaughtUp
 	case scenario.ActionRestoreDisk:
 		n.Store = n.diskSnapshot.Clone()
-		if _, newest := n.Store.GetBounds(); newest == 0 && !n.hasSnapshotJoined {
-			n.joinedRound = 0 // The disk is from before the first catch-up, so it equals an empty one.
-		}
 		n.forgetPinnedCounts()
 	case scenario.ActionFlipBits:
 		n.damageColumns(fault.BitCount, n.simulation.plan.NewRandom("bit flip", len(n.simulation.history.Faults)))

@@ -33,8 +33,6 @@ type nodeState struct {
 	lastFaultAt                               time.Duration
 	isUp, isPaused, isPartitioned, isDiskFull bool
 	diskSnapshot                              *storetest.Memory
-	// hasSnapshotJoined is set if the node had caught up when diskSnapshot was taken.
-	hasSnapshotJoined bool
 	// offeredCount and stakeCount are the two inputs of the required custody count.
 	offeredCount, stakeCount int
 	// joinedRound is the first round that the node must accept without being

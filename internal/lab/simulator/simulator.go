@@ -31,8 +31,10 @@ import (
 var ErrGossipsub = errors.New("gossipsub is not a state machine and runs only on real processes; use pull or forest")
 
 const (
-	// startSpread is the time over which the nodes start, before the warm-up.
-	startSpread = 2 * time.Second
+	// startSpread is the time over which the nodes start. The plan's warm-up begins
+	// when the last is ready, which is readinessDelay later.
+	startSpread    = 2 * time.Second
+	readinessDelay = 3 * time.Second
 	// pollPeriod is how often a failed start or a postponed release is tried again.
 	pollPeriod = 500 * time.Millisecond
 )
@@ -134,7 +136,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	}
 	s := &simulation{
 		plan: plan, options: options, history: history.New(plan, history.ModeSimulation, costs.ProofBytes, 1),
-		origin: startSpread + plan.WarmUp, releasedAt: map[round.ID]time.Duration{},
+		origin: startSpread + readinessDelay + plan.WarmUp, releasedAt: map[round.ID]time.Duration{},
 	}
 	var positions []scenario.Position
 	for index := range plan.Nodes {
