@@ -1,0 +1,109 @@
+# Dissemination
+
+Unless a line says otherwise, figures here are from `colonnade-lab simulate` with `--scale 1` and `kzg` costs, one run each (the
+simulator is deterministic), and list the p99 of consecutive rounds. The simulator's CPU costs were recalibrated upward part-way, which added about
+0.02 s; a comparison within one table is always from one build. Current figures are in docs/performance.md.
+
+## The problem and the roofline
+
+A member needs 96 chunks of 16.8 KB. With 8% for packet headers and acknowledgments, one chunk occupies a 25 Mbit/s link for 5.8 ms.
+
+| Stage | Limit | Simulated, 6,000 members |
+|---|---|---|
+| Header: publisher, hub, member | 2 one-way delays, about 0.06 s | 0.063 s |
+| Publisher, one copy at 1 Gbit/s | 0.11 s, overlapped with the rest | |
+| First chunk: 2 hops and one verification | about 0.08 s | 0.107 s |
+| Hubs to relays: 48,000 chunks over 40 Gbit/s | 0.17 s, overlapped | |
+| A member's downlink | 0.56 s | |
+| A member's uplink: 40 leaf and about 36 sample chunks | 0.44 s, from about 0.15 s | |
+| Last verification and fsync | about 0.006 s | 0.007 s |
+| Sum along the critical path | about 0.65 s | p50 0.70 s |
+
+So the downlink must be busy from the first chunk on, and there is no room for duplicates: each costs 5.8 ms.
+
+## Options
+
+**Trees by position in the directory.** Sorting a column's custodians and dealing them into cliques of six gives perfect balance with no
+negotiation. Rejected without building it: one join shifts every later position, and the directory lists dead members too, so a negotiated
+fallback is needed anyway.
+
+**Trees inside a fixed mesh.** With 12 neighbors per column and one custodian in nine fed by a hub, a quarter of the members have no such
+neighbor and sit a level deeper. Rejected on that arithmetic.
+
+**Roles by hash, parents by subscription** (built). A hash makes each member a relay in one of a column's six trees. Parents admit children up to a budget.
+A rank that does not depend on the directory prevents cycles.
+
+**Announcements in the healthy case.** The link model announces every chunk to ten neighbors. That is about 500 packets each way per member, a third as many
+as the data itself, and packets are what costs CPU. The forest sends none until a source fails: about 110 control messages per member and round.
+
+The first build of the three designs, 1,000 members:
+
+| Design | p99 | Received per useful byte |
+|---|---|---|
+| `forest` | 0.95, 0.85, 0.84 | 1.11 |
+| `pull` (after the changes below) | 1.11, 1.03, 1.02, 1.05 | 1.16 |
+
+`gossipsub` runs only on real processes; see [scale.md](scale.md).
+
+## What each change gained
+
+### The tail was packet loss, not slow senders
+
+The guess was that the slowest of a member's 48 sample sources would set the tail, so the first tuning was of load balance. It changed little. The per-chunk
+timelines showed chunks sent at 0.46 s arriving at 0.80 s: the member's own router queue had overflowed, and QUIC retransmitted after a timeout.
+Each reservation carries a time before which the sample must not be sent, and these slots were too close together.
+
+| Change, 1,000 members, 5 rounds | p99 of rounds 2 to 5 | Queue drops |
+|---|---|---|
+| No slots | 0.879, 0.881, 0.852, 0.847 | 8,469 |
+| Slots from 30% to 90% of the download time (first build) | 0.850, 0.840, 0.833, 0.828 | 3,260 |
+| Slots from 45% to 100% | 0.764, 0.751, 0.751, 0.752 | 108 |
+| First build, no admission control at custodians | 0.848, 0.806, 0.808, 0.822 | 2,824 |
+| First build, more samples at full-custody nodes | 0.825, 0.823, 0.819, 0.816 | 1,348 |
+| First build, fewer samples at full-custody nodes | 0.791, 0.788, 0.774, 0.770 | 625 |
+| First build, no hedging | 0.878, 0.914, 0.885, 0.883 | 3,476 |
+
+Asking for the samples later made them arrive earlier. Slots are now exactly one chunk time apart. With the last at 0.95, 1.0 and 1.05 of the download time,
+round 3 took 0.784, 0.747 and 0.734 s, with 848, 18 and 0 drops.
+
+### Slow start in the first round
+
+With few hubs, one connection from the publisher carries megabytes. Sending that much padding once, when the subscription is made, took the first
+round from 0.966 to 0.752 s at 1,000 members.
+
+### Large rounds collapsed
+
+At 192 rows (256 members, scale 8) the pushes alone overflowed the downlink for a second. Control messages were lost with them, live peers timed out, and members
+began to pull and dial on a full link: p99 5.97 and 8.69 s, 2.07 bytes per useful byte, 500,000 drops. Two changes, measured only together, gave 3.06 and 2.91 s, 1.17 and 37,000 (in three rounds):
+slots for leaf pushes too, and a request window that shrinks by what planned sources are delivering.
+
+### Without hubs everyone pulled from the publisher
+
+After the hubs died, each member that could reach the publisher asked it, at the same priority as the tree roots. It sent 8.2 copies of each round, and
+`thin-columns` stayed at 1.80, 1.73, 1.81 s (1,000 members). Three changes, measured together, gave 1.57, 1.06, 1.20 s and 3.1 copies: the publisher announces a
+chunk to a few watchers at a time, serves tree roots first, and children blame a parent only if the rest of the round was on time. With no full-custody node at all,
+the forest takes 0.90 s.
+
+At 6,000 members `thin-columns` was still slow. Timelines showed chunks leaving the publisher a second late: four hubs each needed 3 MB per round on a connection that had left
+slow start at a tenth of that, and Reno adds one packet per round trip.
+
+| Change, each on top of the first row | Rounds 4, 5, 6 |
+|---|---|
+| None | 2.65, 1.75, 1.67 |
+| A tree's member root gets the first copy, its hub the second | 2.06, 1.53, 1.46 |
+| Fanout 8 instead of 5 among relays | 2.06, 1.63, 1.64 |
+| Watch one full-custody node instead of two (not kept) | 2.42, 1.67, 1.69 |
+| Hubs admit fewer relays (not kept: the healthy rounds went from 0.77 to 0.91) | 2.78, 1.69, 1.60 |
+| Reopen a connection whose window must double, and twice the cover members | 1.94, 1.61, 1.68 |
+| First two rows' changes and the last together (kept) | 2.05, 1.18, 1.18 |
+
+The round after the failure still misses 1.5 s: with 22% of the members and 36 hubs dead, finding new parents through dial timeouts takes longer than one idle period.
+
+### What did not help
+
+Larger verification batches (40 and 100 ms of delay, 24 chunks) saved 0.002 core-seconds and no time. A chunk with waiting children is verified at once whatever the setting.
+
+## A bug that a test found
+
+The publisher queued both halves of a round at once, in two priority classes. When one hub's connection was slow, the second half to the other hub overtook it, so a column could
+be complete before every stripe was recoverable. The second half now waits for the first, or for a timeout if a hub is dead.
