@@ -112,6 +112,7 @@ func newHostCommand() *cobra.Command {
 	plans, options, flags := addPlanFlags(command), addRunnerFlags(command, 0), command.Flags()
 	flags.StringSliceVar(&hosts, "hosts", nil, fmt.Sprintf("all hosts in order, comma-separated, each HOST or HOST:BASE_PORT (default port %d)", runner.DefaultBasePort))
 	flags.IntVar(&cluster.HostIndex, "index", 0, "index of this host in --hosts, from 0; host 0 runs the publisher")
+	flags.IntVar(&cluster.DedicatedCount, "dedicated", 0, "give each of the first `N` nodes (the publisher, then the full-custody nodes) its own host")
 	flags.StringVar(&start, "start", "", "`TIME` at which all hosts launch their nodes, in Unix seconds or RFC 3339")
 	flags.DurationVar(&cluster.StartupTime, "startup", time.Minute, "time from --start to the scenario's warm-up")
 	flags.DurationVar(&cluster.LingerTime, "linger", time.Minute, "time for the final recoveries after the scenario's end")

@@ -129,8 +129,8 @@ func (h *History) getLists() []list {
 	}
 }
 
-// New returns a history with the "run" and "node" records of plan. Node i runs
-// on host i modulo hostCount.
+// New returns a history with the "run" and "node" records of plan. All nodes
+// are on host 0 until the caller assigns others.
 func New(plan *scenario.Plan, mode Mode, proofBytes, hostCount int) *History {
 	h := &History{Run: Run{
 		Version: FormatVersion, Mode: mode, Scenario: plan.Name, Seed: plan.Seed, Scheme: plan.Scheme, Dissemination: string(plan.Design),
@@ -140,7 +140,7 @@ func New(plan *scenario.Plan, mode Mode, proofBytes, hostCount int) *History {
 	}}
 	for _, node := range plan.Nodes {
 		h.Nodes = append(h.Nodes, Node{
-			Index: node.Index, Host: node.Index % hostCount, Name: node.Name, Class: node.Class, Role: node.Role, Behavior: node.Behavior,
+			Index: node.Index, Name: node.Name, Class: node.Class, Role: node.Role, Behavior: node.Behavior,
 			NodeID: node.ID, OfferedGroupCount: node.OfferedGroupCount, Stake: node.Stake, GroupCount: node.GroupCount, IsAbsent: node.IsAbsent,
 			UplinkBitsPerSecond: node.Link.UplinkBitsPerSecond, DownlinkBitsPerSecond: node.Link.DownlinkBitsPerSecond,
 		})

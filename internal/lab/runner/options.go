@@ -51,12 +51,14 @@ type Options struct {
 	Cluster *Cluster
 }
 
-// Cluster spreads a run over hosts. Node i runs on host i modulo len(Hosts). All
-// hosts must be given the same values, apart from HostIndex.
+// Cluster spreads a run over hosts. All hosts must be given the same values, apart from HostIndex.
 type Cluster struct {
 	// Hosts has each host's address and base port.
 	Hosts     []netip.AddrPort
 	HostIndex int
+	// Each of the first DedicatedCount nodes has the host with its index to itself.
+	// The other nodes are dealt to the other hosts in turn.
+	DedicatedCount int
 	// StartAt is when all hosts launch their nodes. The first release follows
 	// after StartupTime and the plan's warm-up.
 	StartAt     time.Time
@@ -92,8 +94,9 @@ func NewLoopbackHost() netip.AddrPort {
 
 // getNodeAddress returns a node's address after changeCount address changes.
 func (c *Cluster) getNodeAddress(node, changeCount int) netip.AddrPort {
-	host := c.Hosts[node%len(c.Hosts)]
-	return netip.AddrPortFrom(host.Addr(), host.Port()+uint16(1+2*(node/len(c.Hosts))+changeCount%2))
+	hostIndex, slot := c.locateNode(node)
+	host := c.Hosts[hostIndex]
+	return netip.AddrPortFrom(host.Addr(), host.Port()+uint16(1+2*slot+changeCount%2))
 }
 
 // getBindAddress returns the address to bind on this host for a port.
@@ -104,13 +107,29 @@ func (c *Cluster) getBindAddress(port uint16) netip.AddrPort {
 	return netip.AddrPortFrom(netip.IPv4Unspecified(), port)
 }
 
-func (c *Cluster) isLocal(index int) bool { return index%len(c.Hosts) == c.HostIndex }
+// locateNode returns a node's host, and its position among that host's nodes.
+func (c *Cluster) locateNode(node int) (hostIndex, slot int) {
+	if node < c.DedicatedCount {
+		return node, 0
+	}
+	position, sharedCount := node-c.DedicatedCount, len(c.Hosts)-c.DedicatedCount
+	return c.DedicatedCount + position%sharedCount, position / sharedCount
+}
+
+func (c *Cluster) isLocal(node int) bool {
+	hostIndex, _ := c.locateNode(node)
+	return hostIndex == c.HostIndex
+}
 
 func (c *Cluster) validate(nodeCount int) error {
 	if c.HostIndex < 0 || c.HostIndex >= len(c.Hosts) {
 		return fmt.Errorf("host index is %d, expected 0 to %d", c.HostIndex, len(c.Hosts)-1)
 	}
-	portCount := 1 + 2*((nodeCount+len(c.Hosts)-1)/len(c.Hosts))
+	if c.DedicatedCount < 0 || c.DedicatedCount >= len(c.Hosts) {
+		return fmt.Errorf("dedicated host count is %d, expected 0 to %d", c.DedicatedCount, len(c.Hosts)-1)
+	}
+	_, lastSlot := c.locateNode(nodeCount - 1)
+	portCount := 1 + 2*(lastSlot+1)
 	for _, host := range c.Hosts {
 		if int(host.Port())+portCount > maxPort {
 			return fmt.Errorf("host %s needs %d ports from its base port, which exceeds %d", host, portCount, maxPort)

@@ -58,6 +58,9 @@ func (r *run) openShare() (path string, err error) {
 		return "", err
 	}
 	recorded := history.New(r.plan, history.ModeProcesses, r.source.Codec.ProofBytes(), len(r.cluster.Hosts))
+	for index := range recorded.Nodes {
+		recorded.Nodes[index].Host, _ = r.cluster.locateNode(index)
+	}
 	r.writer.Write(history.Record{Run: &recorded.Run})
 	if r.cluster.HostIndex == 0 && !r.isResumed {
 		for index := range recorded.Nodes {
