@@ -129,7 +129,7 @@ func writeAudit(output io.Writer, result reader.Audit) error {
 	case margin.ColumnCount < 0:
 		fmt.Fprintf(&text, "Margin: NONE. Only %d columns have an audited custodian, and recovery needs %d.\n", coveredCount, round.DataColumnCount)
 	default:
-		fmt.Fprintf(&text, "Margin: %d columns have an audited custodian, %d more than recovery needs. Any %d audited members can be lost.\n",
+		fmt.Fprintf(&text, "Margin: %d columns have an audited custodian, %d more than recovery needs. Audited members that can be lost: %d.\n",
 			coveredCount, margin.ColumnCount, margin.CustodianCount)
 	}
 	for _, failure := range result.Failures {

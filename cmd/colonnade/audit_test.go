@@ -37,7 +37,7 @@ func TestAuditNamesEachKindOfFailure(t *testing.T) {
 		require.Regexp(t, reason+" +"+n.Mocks[index].Record.NodeID.String(), stdout)
 	}
 	require.Equal(t, round.ColumnCount, strings.Count(stdout, " 2/6/7"))
-	require.Contains(t, stdout, "Any 1 audited members can be lost")
+	require.Contains(t, stdout, "Audited members that can be lost: 1.")
 }
 
 func TestAuditThresholds(t *testing.T) {

@@ -74,12 +74,12 @@ function renderNode(node) {
   renderTile("round", formatCount(node.latest_round), node.is_caught_up ? `retained from round ${formatCount(node.oldest_round)}` : "catching up on headers");
   renderTile("custody", `${node.advertised_columns.length} columns`, `${node.required_group_count} required, of ${COLUMN_COUNT}`);
   if (node.missing_column_count === 0) {
-    renderTile("backfill", "Complete", "every advertised column is stored");
+    renderTile("backfill", "Complete", "no column is missing");
   } else {
     const estimate = node.backfill_seconds > 0 ? `about ${formatDuration(node.backfill_seconds)}` : "no time estimate yet";
     renderTile("backfill", `${formatCount(node.missing_column_count)} left`, estimate);
   }
-  renderTile("peers", formatCount(node.peer_count), `${formatCount(node.directory_record_count)} members known, ${node.reachability} address`);
+  renderTile("peers", formatCount(node.peer_count), `${formatCount(node.directory_record_count)} members, ${node.reachability}`);
   renderTile("disk", formatScaled(node.disk_used_bytes, "B"),
     `${formatScaled(node.disk_required_bytes, "B")} needed, ${formatScaled(node.disk_free_bytes, "B")} free`);
   updateChildren(getElement("problems"), node.problems.map((problem) => createElement("li", "", problem.message, createElement("span", "", problem.remedy))));

@@ -145,6 +145,16 @@ func TestChecksStayWithinBudgetAndBetweenRounds(t *testing.T) {
 	}
 }
 
+func TestDeadNeighborIsNotLiveUntilItsNextCheck(t *testing.T) {
+	network := createNetwork(t, 4, 1000)
+	network.Run(30 * time.Second)
+	releaseRounds(t, network, 5, 48)
+	releaseRounds(t, network, 10, 0) // Spends the credit.
+	network.Nodes[1].Kill()
+	releaseRounds(t, network, 3, 0)
+	require.Equal(t, map[identity.NodeID]coverage.Outcome{network.Nodes[1].ID: coverage.OutcomeUnreachable}, getReasons(network.Nodes[2]))
+}
+
 func TestChecksContinueWithoutPublisher(t *testing.T) {
 	network := createNetwork(t, 2, 1000)
 	network.Run(30 * time.Second)

@@ -119,6 +119,7 @@ func (a *Auditor) scheduleTick() {
 	a.context.After(delay, func() {
 		a.scheduleTick()
 		a.addCredit(idleBytesPerSecond * delay.Seconds())
+		a.recordSuspects()
 		if a.running == nil && a.context.IsBetweenRounds() && len(a.context.Peers.List()) > 0 {
 			a.startCheck()
 		}

@@ -31,8 +31,9 @@ type CustodianFailed struct {
 
 // entry is what is known about one member.
 type entry struct {
-	// isDown is the result of the latest dial or check, at checkedAt.
-	isDown    bool
+	// isDown is the result of the latest dial, ping or check.
+	isDown bool
+	// checkedAt is the time of the latest check or failed dial.
 	checkedAt time.Duration
 	// passedAt is 0 if no check has passed.
 	passedAt time.Duration
@@ -82,6 +83,16 @@ func (a *Auditor) getOwnFinding() coverage.Finding {
 func (a *Auditor) recordConnection(id identity.NodeID) {
 	if known := a.entries[id]; known != nil {
 		known.isDown = false
+	}
+}
+
+// recordSuspects takes the other components' timeouts as evidence, so that a
+// neighbor that dies does not count as live until its next check.
+func (a *Auditor) recordSuspects() {
+	for _, peer := range a.context.Peers.List() {
+		if known := a.entries[peer.ID]; known != nil {
+			known.isDown = peer.IsSuspect
+		}
 	}
 }
 

@@ -1,0 +1,89 @@
+# Alert rules for nodes that are scraped under the job name "colonnade".
+# Coverage rules take the median node's view, so that one node on a bad link raises no network alert.
+groups:
+  - name: colonnade-network
+    rules:
+      - alert: ColonnadeRoundsUnrecoverable
+        expr: quantile by (job) (0.5, colonnade_coverage_margin_columns{state="presumed"}) < 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Fewer than 64 columns have a working custodian."
+          description: Run colonnade audit, and bring the members that it names back before their disks are lost.
+      - alert: ColonnadeColumnUncovered
+        expr: quantile by (job) (0.5, colonnade_coverage_min_custodians{state="presumed"}) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "A column has no working custodian."
+          description: Start a full-custody node, which rebuilds it, and add members that cover it.
+      - alert: ColonnadeColumnThin
+        expr: quantile by (job) (0.5, colonnade_coverage_min_custodians{state="presumed"}) > 0 < 4
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The thinnest column has {{ $value }} working custodians."
+          description: Add members whose identities cover the thinnest columns.
+      - alert: ColonnadeCustodiansFailChecks
+        expr: max by (job) (sum without (reason) (colonnade_coverage_failed_members{reason!="unreachable"})) > 0
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} members failed their spot checks."
+          description: Run colonnade audit to name them.
+      - alert: ColonnadeNoNewRounds
+        expr: max by (job) (changes(colonnade_latest_round[5m])) == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node has seen a new round for 10 minutes."
+          description: Check the publisher.
+      - alert: ColonnadeEquivocation
+        expr: sum by (job) (colonnade_problem{code="equivocation"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The publisher signed two headers for one round."
+          description: Check whether the publisher key is in use twice.
+  - name: colonnade-node
+    rules:
+      - alert: ColonnadeNodeDown
+        expr: up{job="colonnade"} == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          description: Check the process and its log.
+      - alert: ColonnadeRoundsUnavailable
+        expr: increase(colonnade_rounds_unavailable_total[10m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} missed the deadline of a round."
+          description: Run colonnade sample to tell a local fault from withheld data.
+      - alert: ColonnadeAcceptanceSlow
+        expr: histogram_quantile(0.5, rate(colonnade_round_accept_seconds_bucket[10m])) > 3
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes over 3 s to accept most rounds."
+          description: Check its clock, link rates and CPU load.
+      - alert: ColonnadeBackfillStalled
+        expr: min_over_time(colonnade_missing_columns[30m]) > 0 and delta(colonnade_missing_columns[30m]) >= 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} makes no progress with backfill."
+          description: Check downlink_mbit, and run colonnade audit for the columns' other custodians.
+      - alert: ColonnadeStoreFailure
+        expr: colonnade_problem{code="store_failure"} > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its disk."
+          description: Free space or replace the disk.
+      - alert: ColonnadeNodeProblem
+        expr: colonnade_problem{code=~"disk_low|no_peers|unreachable|not_registered|clock_offset"} > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reports {{ $labels.code }}."
+          description: Run colonnade status, which says what to do.
