@@ -14,7 +14,7 @@ Measured on loopback with real nodes, sha256, counting the UDP packets of both d
 | Handshake and one cell | 10,336 to 10,473 | 13,112, with the idle minute |
 | The idle minute until the connection closes | 494 to 934 | |
 
-A connection costs three cells. Checking only connected peers would be four times cheaper, but a member of 6,000 has about a hundred neighbors, and a member that refuses connections would never be checked. So the auditor dials.
+A connection costs three cells. Checking only connected peers would be four times cheaper, but a member of 6,000 is connected to few of the others, and a member that refuses connections would never be checked. So the auditor dials.
 
 ## Rate
 
@@ -41,6 +41,10 @@ The price is slow coverage with small rounds. The `audit` command has no budget 
 - **Down or silent.** After 10 s without a reply the node pings. A pong means `silent`, and none means `unreachable`. The command takes its own handshake as that evidence.
 - **Two margins.** A node that has just started has audited nobody, so alerts on the audited margin would fire at each restart. Alerts use the presumed margin.
 - **The custodian margin is a lower bound.** The exact number is a covering problem. The 64th highest column count takes one sort, and can only understate.
+
+## On a real network
+
+A devnet of 33 processes (sha256, 24 rows every 2 s) ran on a shared 32-core host with a load average near 1,000. Two members were killed, and one was restarted with an empty store and a backfill rate near zero. About two minutes later, all 31 running nodes listed both killed members as `unreachable`, and 23 of the other 30 listed the third as `backfilling`. No healthy member was listed, after 4,488 checks.
 
 ## What went wrong
 
