@@ -84,6 +84,13 @@ func (s *sourceTable) recordFailure(peer identity.NodeID) {
 	s.getLoad(peer).penalizedUntil = s.context.Now + failurePenaltyTime
 }
 
+// HasFailedRecently reports whether a request to a connected peer timed out
+// within failurePenaltyTime.
+func (d *Downloader) HasFailedRecently(peer identity.NodeID) bool {
+	load := d.sources.loads[peer]
+	return load != nil && load.penalizedUntil > d.context.Now
+}
+
 func (t *transfer) recordTry(peer *core.Peer) {
 	t.tried = append(t.tried, peer.ID)
 	if peer.Record != nil && peer.Record.IsFullCustody() {

@@ -44,9 +44,9 @@ type Syncer struct {
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
 	// catchUp is nil once the node has caught up.
-	catchUp  *catchUp
-	polledAt time.Duration
-	recorder recorder
+	catchUp             *catchUp
+	startedAt, polledAt time.Duration
+	recorder            recorder
 	// missCounts counts the requests for each header that has not arrived.
 	missCounts map[round.Number]int
 }
@@ -84,12 +84,16 @@ func (s *Syncer) getHorizonRound() round.Number {
 		return c.NewestRound
 	}
 	elapsed := c.Now - c.NewestRoundSeenAt
+	if c.NewestRoundSeenAt-s.startedAt < c.Config.Interval {
+		// The newest round predates the start, or may, so the next can come at any time.
+		elapsed += c.Config.Interval
+	}
 	if s.newestHeader != nil {
 		elapsed = max(elapsed, c.Wall.Sub(s.newestHeader.ReleasedAt))
 	}
 	// The margin covers the newest header's time in transit if the wall clock is
-	// behind. Round 1 may have been released when this node started.
-	return max(1, c.NewestRound) + uint64((elapsed+c.Config.Interval/8)/c.Config.Interval)
+	// behind.
+	return c.NewestRound + uint64((elapsed+c.Config.Interval/8)/c.Config.Interval)
 }
 
 // HandleEvent implements core.Component.
@@ -134,7 +138,7 @@ func (s *Syncer) updateNewestHeader(header *round.Header) {
 func (s *Syncer) start() {
 	// Until a header arrives, silence is measured from the start.
 	s.context.NewestRoundSeenAt = s.context.Now
-	s.polledAt = s.context.Now
+	s.startedAt, s.polledAt = s.context.Now, s.context.Now
 	job := &newestHeaderJob{}
 	s.context.StartJob(job, func() {
 		s.updateNewestHeader(job.header)

@@ -67,6 +67,12 @@ func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int
 	index := stripe + candidate*r.context.Config.CountStripes(header.RowCount())
 	// Each wrap of a short ranking shifts by one, so that it names new members.
 	record := members[(index+index/len(members))%len(members)]
+	// A stalling rebuilder would cost its timeout again in every attempt. The last
+	// candidates are always tried, in case the timeouts were this node's fault.
+	if triedCount < candidatesPerStripe/2 && r.downloader.HasFailedRecently(record.NodeID) {
+		continueRequest(false)
+		return
+	}
 	if record.NodeID == r.context.Config.NodeID {
 		r.obtainStripe(header.ID, stripe, waiter{peer: record.NodeID, onFinished: func(finished *session, status wire.ColumnStatus) {
 			if status == wire.ColumnStatus_COLUMN_STATUS_SERVED {
