@@ -122,23 +122,39 @@ func sumTerms(terms []term) bls12381.G1Jac {
 	}
 	var sum bls12381.G1Jac
 	sum.FromAffine(new(bls12381.G1Affine))
+	var addends []addend
 	for position := length - 1; position >= 0; position-- {
 		sum.DoubleAssign()
-		for _, term := range terms {
-			for half, digit := range term.scalar.digits[position] {
-				if digit == 0 {
-					continue
-				}
-				addend := term.point[max(digit, -digit)/2]
-				if half == 1 {
-					addend.X.Mul(&addend.X, beta)
-				}
-				if digit < 0 {
-					addend.Y.Neg(&addend.Y)
-				}
-				sum.AddMixed(&addend)
+		addends = appendAddends(addends[:0], terms, position)
+		for index := range addends {
+			next := &addends[index]
+			if next.isHigh {
+				next.point.X.Mul(&next.point.X, beta)
 			}
+			if next.isNegative {
+				next.point.Y.Neg(&next.point.Y)
+			}
+			sum.AddMixed(&next.point)
 		}
 	}
 	return sum
+}
+
+// addend is a table entry that still lacks the endomorphism if isHigh, and its sign.
+type addend struct {
+	point              bls12381.G1Affine
+	isHigh, isNegative bool
+}
+
+// appendAddends copies the table entries of one digit position. Tables are rarely
+// in the cache, and a loop without arithmetic lets their loads overlap.
+func appendAddends(addends []addend, terms []term, position int) []addend {
+	for _, term := range terms {
+		for half, digit := range term.scalar.digits[position] {
+			if digit != 0 {
+				addends = append(addends, addend{term.point[max(digit, -digit)/2], half == 1, digit < 0})
+			}
+		}
+	}
+	return addends
 }
