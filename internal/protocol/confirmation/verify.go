@@ -15,12 +15,14 @@ import (
 const (
 	// A chunk that no tree child awaits is held back for a larger, cheaper batch:
 	// a kept chunk for keptBatchDelay, a sample for sampleBatchDelay.
-	keptBatchDelay   = 20 * time.Millisecond
-	sampleBatchDelay = 50 * time.Millisecond
+	keptBatchDelay   = 100 * time.Millisecond
+	sampleBatchDelay = 200 * time.Millisecond
 	// maxRatedLateShare is the share of overdue chunks up to which their sources are blamed.
 	maxRatedLateShare = 0.25
 	// maxBatchChunks bounds how long a batch blocks a worker.
 	maxBatchChunks = 12
+	// tailChunkCount is the number of a round's last chunks that are never held back.
+	tailChunkCount = 3
 )
 
 // arrival is a chunk that awaits verification.
@@ -105,7 +107,7 @@ func (c *Confirmer) startVerification() {
 	for len(v.queue) > 0 && v.runningCount < core.QueueVerify.CountWorkers(c.context.Config.CoreCount) {
 		first := v.queue[0]
 		// The tail is verified as it arrives, so that the last batch is small.
-		isTail := first.state.awaitedCount < maxBatchChunks/2
+		isTail := first.state.awaitedCount < tailChunkCount
 		if first.dueAt > c.context.Now && len(v.queue) < maxBatchChunks && !isTail {
 			v.timer = c.context.After(first.dueAt-c.context.Now, c.startVerification)
 			return
