@@ -27,6 +27,9 @@ const (
 	// overdueShare is the share of the expected duration after which planned
 	// sources are hedged.
 	overdueShare = 1.1
+	// pathLatenessFactor converts the lateness of a reply to that of a chunk, which
+	// takes several hops.
+	pathLatenessFactor = 6
 	// idleThreshold is the time without a chunk that shows a downlink to be idle.
 	idleThreshold = 50 * time.Millisecond
 )
@@ -168,9 +171,9 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 // isOverdue reports whether hedging can help: the round is late, and the
 // downlink is idle or only the last chunks are missing.
 func (c *Confirmer) isOverdue(state *roundState) bool {
-	now := c.context.Now
-	return float64(now-state.startedAt) > overdueShare*float64(state.expectedDuration) &&
-		(now-state.lastArrivalAt > idleThreshold || c.getDownloadTime(state, state.awaitedCount) < idleThreshold)
+	now, lateness := c.context.Now, c.context.Peers.GetLateness()
+	return float64(now-state.startedAt-pathLatenessFactor*lateness) > overdueShare*float64(state.expectedDuration) &&
+		(now-state.lastArrivalAt > idleThreshold+lateness || c.getDownloadTime(state, state.awaitedCount) < idleThreshold)
 }
 
 // needsPull reports whether a missing chunk needs another source than its current one.

@@ -14,6 +14,8 @@ const (
 	watchPeriod = 300 * time.Millisecond
 	// expansionPeriod is the time between two rounds of dials for one column.
 	expansionPeriod = 500 * time.Millisecond
+	// maxExpansionCount bounds those rounds of dials in one round.
+	maxExpansionCount = 12
 	// minSourceCount is the number of responsive holders below which more are dialed.
 	minSourceCount = 2
 	// maxThinSourceCount bounds the holders dialed for a thin column.
@@ -30,8 +32,10 @@ const (
 	// requestWindow bounds the requested chunks, as downlink time: a round trip
 	// plus most of the router's queue.
 	requestWindow = 200 * time.Millisecond
-	// requestMargin is added to the expected arrival to give a request's deadline.
-	requestMargin = 200 * time.Millisecond
+	// requestMargin is added to the expected arrival to give a request's deadline. It
+	// doubles with each source that has not delivered, up to maxBackoffShift times.
+	maxBackoffShift = 3
+	requestMargin   = 200 * time.Millisecond
 )
 
 func (c *Confirmer) getDownlinkLoad() time.Duration {
@@ -61,7 +65,8 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	if !isRepeat {
 		fetch.watchedAt = now
 	}
-	fetch.nextWatchAt = now + watchPeriod
+	lateness := c.context.Peers.GetLateness()
+	fetch.nextWatchAt = now + watchPeriod + pathLatenessFactor*lateness
 	members, fullCustody := c.overlay.ListCustodians(chunk.column), c.overlay.ListFullCustody()
 	isKept, holderCount := state.getKeptColumns().Has(chunk.column), len(members)+len(fullCustody)
 	if state.custody.Len() == len(state.columns) {
@@ -79,7 +84,7 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	// The cover members of a thin column may all be waiting for each other.
 	isThin := len(members) < 2*minSourceCount || len(members) < maxThinSourceCount && c.overlay.GetThinColumns().Has(chunk.column)
 	if isCutOff || isRepeat && isThin && len(fullCustody) == 0 && c.isOverdue(state) {
-		fetch.nextWatchAt = now + slowReviewPeriod
+		fetch.nextWatchAt = now + slowReviewPeriod + lateness
 		c.expandSources(state, chunk.column, isKept)
 	}
 }
@@ -101,13 +106,14 @@ func (c *Confirmer) addWatches(state *roundState, chunk *chunkState, candidates 
 }
 
 func (c *Confirmer) expandSources(state *roundState, column int, isKept bool) {
-	if expandedAt, ok := state.expandedAt[column]; ok && c.context.Now-expandedAt < expansionPeriod {
+	if expandedAt, ok := state.expandedAt[column]; ok && c.context.Now-expandedAt < expansionPeriod || state.expansionCount >= maxExpansionCount {
 		return
 	}
 	if state.expandedAt == nil {
 		state.expandedAt = map[int]time.Duration{}
 	}
 	state.expandedAt[column] = c.context.Now
+	state.expansionCount++
 	c.overlay.ExpandSources(column, isKept)
 }
 
@@ -126,7 +132,8 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 			return false
 		}
 	}
-	fetch.deadline = now + min(c.estimateArrival(state, announcer), state.expectedDuration) + requestMargin
+	fetch.deadline = now + min(c.estimateArrival(state, announcer), state.expectedDuration) +
+		(requestMargin+2*c.context.Peers.GetLateness())<<min(max(0, len(fetch.pending)-1), maxBackoffShift)
 	state.addSource(fetch, announcer, sourceRequest)
 	control := c.editControl(state, announcer)
 	control.Request = append(control.Request, chunk.getIndex())

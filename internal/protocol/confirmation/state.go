@@ -43,6 +43,7 @@ type roundState struct {
 	deliveryCount int
 	// expandedAt is when holders of a column were last dialed.
 	expandedAt        map[int]time.Duration
+	expansionCount    int
 	fullCustodyCredit float64
 
 	reviewTimer     *core.Timer

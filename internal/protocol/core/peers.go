@@ -34,7 +34,7 @@ type Peer struct {
 	// HeldAt is when a component last called Hold.
 	HeldAt time.Duration
 
-	replyTimer *Timer
+	expectation expectation
 	// IsPinned is set by PeerPinned. A pinned connection is never closed for being idle.
 	IsPinned  bool
 	isClosing bool
@@ -56,6 +56,7 @@ type PeerTable struct {
 	ordered     []*Peer
 	dials       map[identity.NodeID]*dialState
 	bannedUntil map[identity.NodeID]time.Duration
+	replies     replyStatistics
 }
 
 func newPeerTable(context *Context) *PeerTable {
@@ -97,14 +98,6 @@ func (t *PeerTable) GetDialDuration(id identity.NodeID) time.Duration {
 
 // Hold keeps peer's connection open and monitored for about a minute.
 func (t *PeerTable) Hold(peer *Peer) { peer.HeldAt = t.context.Now }
-
-// ExpectReply marks peer suspect unless a message from it arrives within
-// timeout. An earlier expectation stays in force.
-func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
-	if !peer.replyTimer.IsPending() {
-		peer.replyTimer = t.context.After(timeout, func() { peer.IsSuspect = true })
-	}
-}
 
 // HasFailedDial reports whether the last finished dial to id failed, with no
 // connection since.
@@ -171,7 +164,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 			return false
 		}
 		peer.HeardAt, peer.IsSuspect = now, false
-		peer.replyTimer.Stop()
+		t.recordReply(peer)
 		switch event.Message.(type) {
 		case *wire.Ping, *wire.Pong:
 		default:
@@ -185,6 +178,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 			return false
 		}
 		peer.IsSuspect = true
+		t.endExpectation(peer)
 		delete(t.byID, event.Peer)
 		t.ordered = slices.DeleteFunc(t.ordered, func(other *Peer) bool { return other == peer })
 		if peer.Record != nil {

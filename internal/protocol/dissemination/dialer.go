@@ -13,7 +13,12 @@ const (
 	// slowDialTimeout is how long the overlay waits for a dial before it also
 	// tries another peer.
 	slowDialTimeout = 1500 * time.Millisecond
+	// maxDialCount bounds the dials in progress that are not yet slow. Every
+	// slowDialWeight slow ones, and each latenessPerDial of the peers' lateness,
+	// take one of them, because handshakes add to an overload.
 	maxDialCount    = 16
+	slowDialWeight  = 4
+	latenessPerDial = 20 * time.Millisecond
 	// redialPeriod paces dials to peers whose last dial failed.
 	redialPeriod = time.Second
 )
@@ -23,12 +28,19 @@ type dialer struct {
 	context *core.Context
 	// pending holds the dials in progress that are not yet slow.
 	pending      []*membership.Record
+	slow         []*membership.Record
 	nextRedialAt time.Duration
 }
 
 func (d *dialer) removeFinished() {
+	peers := d.context.Peers
+	d.slow = slices.DeleteFunc(d.slow, func(record *membership.Record) bool { return !peers.IsDialing(record.NodeID) })
 	d.pending = slices.DeleteFunc(d.pending, func(record *membership.Record) bool {
-		return !d.context.Peers.IsDialing(record.NodeID) || d.context.Peers.GetDialDuration(record.NodeID) > slowDialTimeout
+		isSlow := peers.GetDialDuration(record.NodeID) > slowDialTimeout
+		if isSlow {
+			d.slow = append(d.slow, record)
+		}
+		return isSlow || !peers.IsDialing(record.NodeID)
 	})
 }
 
@@ -41,7 +53,8 @@ func (d *dialer) isDialable(record *membership.Record) bool {
 
 // dial connects to record unless too many dials are in progress.
 func (d *dialer) dial(record *membership.Record) {
-	if len(d.pending) >= maxDialCount || !d.isDialable(record) {
+	limit := max(1, maxDialCount-int(d.context.Peers.GetLateness()/latenessPerDial)) - len(d.slow)/slowDialWeight
+	if len(d.pending) >= limit || !d.isDialable(record) {
 		return
 	}
 	if d.context.Peers.HasFailedDial(record.NodeID) {

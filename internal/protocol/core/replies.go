@@ -1,0 +1,99 @@
+package core
+
+import (
+	"math"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// normalLateness is how much longer than a round trip a reply takes in a
+	// busy but healthy network.
+	normalLateness = 40 * time.Millisecond
+	// maxExtension bounds what lateness adds to a timeout.
+	maxExtension = 2 * time.Second
+	// Each reply moves the estimate of the median lateness toward its own by a
+	// fraction of the estimate, so a minority of slow peers cannot raise it.
+	minLatenessStep   = 5 * time.Millisecond
+	latenessStepRatio = 8
+	// While minStallCount or more replies, and more than have arrived, are
+	// outstanding, their timeouts are extended in steps of stallStep.
+	minStallCount = 8
+	stallStep     = 50 * time.Millisecond
+)
+
+// expectation is a reply that a peer owes.
+type expectation struct {
+	timer     *Timer
+	isOpen    bool
+	startedAt time.Duration
+}
+
+type replyStatistics struct {
+	lateness time.Duration
+	// peak is the highest recent lateness, reached at peakAt. It halves each interval.
+	peak, peakAt time.Duration
+	// pendingCount is the number of timers running, and receivedCount that of all replies.
+	pendingCount, receivedCount int
+}
+
+// GetLateness returns how much later than normal the recent replies were. It is
+// 0 unless this node or its peers are overloaded. Timeouts grow with it, because
+// retries add to an overload.
+func (t *PeerTable) GetLateness() time.Duration { return max(0, t.getPeakLateness()-normalLateness) }
+
+func (t *PeerTable) getPeakLateness() time.Duration {
+	intervalCount := float64(t.context.Now-t.replies.peakAt) / float64(t.context.Config.Interval)
+	return time.Duration(float64(t.replies.peak) * math.Exp2(-intervalCount))
+}
+
+// ExpectReply marks peer suspect unless a message from it arrives within
+// timeout, or later if other peers are late too. An earlier expectation stays in force.
+func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
+	if peer.expectation.timer.IsPending() || t.byID[peer.ID] != peer {
+		return
+	}
+	context, replies := t.context, &t.replies
+	startedAt, receivedCount := context.Now, replies.receivedCount
+	// A full-custody node's peers are few enough to fail together.
+	canStall := context.Custody.GetCount(context.NewestRound) < round.ColumnCount
+	var check func()
+	check = func() {
+		extension := context.Now - startedAt - timeout
+		isStalled := canStall && replies.pendingCount >= minStallCount && replies.pendingCount > replies.receivedCount-receivedCount
+		if extension < maxExtension && (isStalled || extension < 2*t.GetLateness()) {
+			peer.expectation.timer = context.After(stallStep, check)
+			return
+		}
+		replies.pendingCount--
+		peer.IsSuspect = true
+	}
+	replies.pendingCount++
+	peer.expectation = expectation{timer: context.After(timeout, check), isOpen: true, startedAt: startedAt}
+}
+
+func (t *PeerTable) recordReply(peer *Peer) {
+	if !peer.expectation.isOpen {
+		return
+	}
+	replies, now := &t.replies, t.context.Now
+	step := max(minLatenessStep, replies.lateness/latenessStepRatio)
+	if now-peer.expectation.startedAt-peer.RoundTrip < replies.lateness {
+		step = -step
+	}
+	replies.lateness = min(max(0, replies.lateness+step), maxExtension/2)
+	if replies.lateness > t.getPeakLateness() {
+		replies.peak, replies.peakAt = replies.lateness, now
+	}
+	replies.receivedCount++
+	t.endExpectation(peer)
+}
+
+func (t *PeerTable) endExpectation(peer *Peer) {
+	if peer.expectation.timer.IsPending() {
+		peer.expectation.timer.Stop()
+		t.replies.pendingCount--
+	}
+	peer.expectation.isOpen = false
+}
