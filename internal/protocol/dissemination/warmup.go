@@ -17,12 +17,15 @@ const (
 
 // warmUpConnection sends padding until a subscriber's congestion window can hold
 // what a round sends it in one round trip, so that slow start precedes the round.
-// Slow start widens the window by the bytes acknowledged, and idle time does not
-// narrow it, so each connection needs this once.
+// Slow start widens the window by about half the bytes sent, and idle time does
+// not narrow it, so each connection needs this once.
 func (o *Overlay) warmUpConnection(subscriber *Subscriber) {
 	roundBytes := len(subscriber.trees) * o.capacity.columnBytes / o.laneCount
 	pathBytes := int(float64(o.context.Config.UplinkBitsPerSecond) / 8 * subscriber.Peer.RoundTrip.Seconds())
-	targetBytes := min(roundBytes, pathBytes, maxWarmUpBytes)
+	if roundBytes <= initialWindowBytes {
+		return
+	}
+	targetBytes := min(2*roundBytes, 2*pathBytes, maxWarmUpBytes)
 	// A connection that has carried rounds has left slow start, after which its
 	// window grows by one packet per round trip. A new one gets there sooner.
 	if subscriber.Peer.Record.IsFullCustody() && subscriber.Peer.ConnectedAt < o.context.NewestRoundSeenAt &&
