@@ -36,3 +36,12 @@ assume. Checking one of these histories took 0.25 to 0.36 s, apart from loading 
 
 The lab's clients read only advertised columns, one at a time and in binary form. JSON replies, round ranges, columns that a
 node need not serve, and a last pass over withheld rounds were added to the probes.
+
+## A violation on a slow link
+
+    colonnade-lab run scenarios/combined-faults.toml --scale 24
+
+This run (`kzg`, host CPU peak 100%) violated promise 3. A member with 24 groups on a 1.04 Mbit/s link restarted with an old
+disk. Of the eight peer reads sent to it in the next 11 s, two timed out after 10 s and three lost or never got their
+connection. Its HTTP reads had no violation. Peer reads were still taking up to 6.4 s afterwards, during a backfill of 30 s.
+The cause is not established; reconnection and backfill together may saturate the link. Two runs at scale 8 had no violation.
