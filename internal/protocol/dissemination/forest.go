@@ -80,14 +80,14 @@ func (f forest) maintainFullCustodyParent(tree Tree) {
 }
 
 func (f forest) maintainMemberParent(tree Tree, state *parentState) {
-	if state.reviewAt != 0 && state.reviewAt <= f.context.Now && f.context.Now-f.context.NewestRoundSeenAt < f.context.Config.Interval/3 {
+	isRelay := f.isRelay(f.context.Config.NodeID, tree)
+	if f.needsNewSearch(tree, state, isRelay) {
 		f.clearParent(tree)
 		state.rejectionCount = 0
 	}
 	if state.parent != nil {
 		return
 	}
-	isRelay := f.isRelay(f.context.Config.NodeID, tree)
 	var record *membership.Record
 	if !isRelay && state.rejectionCount < maxRejectionCount {
 		record = f.chooseRelay(tree)
@@ -113,6 +113,24 @@ func (f forest) maintainMemberParent(tree Tree, state *parentState) {
 		age := min(fallbackRounds*f.context.Config.Interval, f.context.Now-peer.ConnectedAt+2*time.Second)
 		state.reviewAt = f.context.Now + age
 	}
+}
+
+// needsNewSearch reports whether to give up a fallback parent, or the parent of
+// a relay whose hub has changed with the directory. It leaves the search most of
+// the idle time.
+func (f forest) needsNewSearch(tree Tree, state *parentState, isRelay bool) bool {
+	context := f.context
+	if elapsed := context.Now - context.NewestRoundSeenAt; context.NewestRoundSeenAt > 0 &&
+		elapsed > context.Config.Interval/3 && elapsed < 2*context.Config.Interval {
+		return false
+	}
+	if fullCustody := context.Directory.ListFullCustody(); isRelay && len(fullCustody) > 0 {
+		if hub := getHub(fullCustody, tree, 0).NodeID; hub != state.hub {
+			state.hub = hub
+			return state.parent != nil && state.parent.ID != hub
+		}
+	}
+	return state.reviewAt != 0 && state.reviewAt <= context.Now
 }
 
 // isEligible reports whether record is worth subscribing at, or dialing for it.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -39,6 +40,8 @@ type parentState struct {
 	parent         *core.Peer
 	rejectionCount int
 	strikeCount    int
+	// hub is the tree's preferred hub when it was last looked up.
+	hub identity.NodeID
 	// reviewAt, if not 0, is when a fallback parent is given up for a new search.
 	reviewAt time.Duration
 }
