@@ -36,7 +36,8 @@ type request struct {
 func (s *Server) newRequest(reader *reader, message *wire.ColumnsRequest) *request {
 	start := cursor{round: round.ID{Number: message.FirstRound}, remaining: round.DecodeColumnSet(message.Columns)}
 	copy(start.round.Hash[:], message.HeaderHash)
-	created := &request{message: message, cursor: start, class: upload.ClassBulk, isThrottled: len(reader.requests) >= MaxRequestsPerPeer}
+	isThrottled := len(reader.requests) >= MaxRequestsPerPeer || reader.columnCount > MaxColumnsPerPeer
+	created := &request{message: message, cursor: start, class: upload.ClassBulk, isThrottled: isThrottled}
 	// A full-custody node that gathers a new round rebuilds it for everyone, so
 	// it does not wait behind the members that lack the round.
 	record := s.context.Directory.GetRecord(reader.id)
@@ -44,6 +45,16 @@ func (s *Server) newRequest(reader *reader, message *wire.ColumnsRequest) *reque
 		created.class = upload.ClassRebuild
 	}
 	return created
+}
+
+// countColumns returns the number of ColumnResults that answer message.
+func countColumns(message *wire.ColumnsRequest) int {
+	return int(message.RoundCount) * round.DecodeColumnSet(message.Columns).Len()
+}
+
+func (r *reader) removeRequest(removed *request) {
+	r.requests = slices.DeleteFunc(r.requests, func(other *request) bool { return other == removed })
+	r.columnCount -= countColumns(removed.message)
 }
 
 func (r *request) cancelItems() {
@@ -109,7 +120,10 @@ func (s *Server) prepareColumnsRead(reader *reader, request *request) (core.Job,
 				reported = repair.Number
 				s.context.Notify(*repair)
 			}
-			if !request.isCanceled {
+			if request.isCanceled {
+				delay += resultDelay
+				reader.canceledBytes += len(result.Column.Chunk().Data)
+			} else {
 				delay += s.sendColumn(reader, request, result)
 			}
 		}
@@ -154,7 +168,7 @@ func (s *Server) enqueueReply(reader *reader, owner *request, item *upload.Item,
 		owner.items = owner.items[1:]
 		owner.unsentBytes -= itemBytes
 		if len(owner.items) == 0 && owner.cursor.remaining.IsEmpty() {
-			reader.requests = slices.DeleteFunc(reader.requests, func(other *request) bool { return other == owner })
+			reader.removeRequest(owner)
 		}
 	})
 }

@@ -7,6 +7,7 @@
 package serving
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,8 +21,10 @@ import (
 
 const (
 	// MaxRequestsPerPeer is the number of unfinished requests that one peer may
-	// have. Further ColumnsRequests are throttled, and twice as many disconnect it.
+	// have, and MaxColumnsPerPeer the sum of their rounds times their columns.
+	// Further ColumnsRequests are throttled, and twice either limit bans the peer.
 	MaxRequestsPerPeer = 256
+	MaxColumnsPerPeer  = 2 * wire.MaxRoundsPerRequest * round.ColumnCount
 	// readBatchBytes ends a read job. It is also the unsent data below which a
 	// peer's next read starts.
 	readBatchBytes = 64 << 10
@@ -61,6 +64,10 @@ type reader struct {
 	headerRequests []*wire.HeadersRequest
 	requests       []*request
 	unsentBytes    int
+	// columnCount is the sum of countColumns over requests.
+	columnCount int
+	// canceledBytes were read for canceled requests. They delay the next read.
+	canceledBytes int
 	// isScheduled is set while the reader is in group.ready or has a read job
 	// or its delay.
 	isScheduled bool
@@ -148,6 +155,7 @@ func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 	case *wire.ColumnsRequest:
 		if reader := s.admitRequest(peer); reader != nil {
+			reader.columnCount += countColumns(message)
 			reader.requests = append(reader.requests, s.newRequest(reader, message))
 			s.scheduleReader(reader)
 		}
@@ -160,7 +168,9 @@ func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 
 func (r *reader) countRequests() int { return len(r.requests) + len(r.headerRequests) }
 
-// admitRequest returns the peer's reader, or nil after disconnecting the peer.
+// admitRequest returns the peer's reader, or nil after banning the peer. A
+// request finishes here before the peer can know it, so a peer that keeps to the
+// limits is never counted above them, however slow it or this node is.
 func (s *Server) admitRequest(peer identity.NodeID) *reader {
 	admitted := s.readers[peer]
 	if admitted == nil {
@@ -173,16 +183,12 @@ func (s *Server) admitRequest(peer identity.NodeID) *reader {
 			admitted.group = &s.groups[1]
 		}
 	}
-	if admitted.countRequests() >= 2*MaxRequestsPerPeer {
-		s.disconnectReader(peer, "too many unfinished requests")
+	if admitted.countRequests() >= 2*MaxRequestsPerPeer || admitted.columnCount >= 2*MaxColumnsPerPeer {
+		s.context.Peers.Ban(peer, fmt.Sprintf("%d unfinished requests for %d columns are twice the limit", admitted.countRequests(), admitted.columnCount))
+		s.removeReader(peer)
 		return nil
 	}
 	return admitted
-}
-
-func (s *Server) disconnectReader(peer identity.NodeID, reason string) {
-	s.context.Peers.Disconnect(peer, reason)
-	s.removeReader(peer)
 }
 
 func (s *Server) removeReader(peer identity.NodeID) {
@@ -209,7 +215,8 @@ func (s *Server) cancelRequest(reader *reader, requestID uint64) {
 		return
 	}
 	canceled := reader.requests[index]
-	reader.requests = slices.Delete(reader.requests, index, index+1)
+	reader.removeRequest(canceled)
+	reader.canceledBytes += canceled.unsentBytes
 	canceled.cancelItems()
 	s.releaseBytes(reader, canceled.unsentBytes)
 }
@@ -261,6 +268,8 @@ func (s *Server) startRead(reader *reader) {
 }
 
 func (s *Server) delayReader(reader *reader, delay time.Duration) {
+	delay += time.Duration(reader.canceledBytes) * unusedByteDelay
+	reader.canceledBytes = 0
 	s.delayedCount++
 	s.context.After(time.Duration(s.delayedCount)*delay, func() {
 		s.delayedCount--
@@ -316,7 +325,8 @@ func (s *Server) disconnectStalledReaders() {
 			timeout = contendedStallTimeout
 		}
 		if s.context.Now-reader.progressAt > timeout {
-			s.disconnectReader(peer.ID, "peer does not read its replies")
+			s.context.Peers.Disconnect(peer.ID, "peer does not read its replies")
+			s.removeReader(peer.ID)
 		}
 	}
 	if s.groups[0].unsentBytes+s.groups[1].unsentBytes > 0 {

@@ -242,7 +242,7 @@ func TestRefusalFloodIsPacedAndDoesNotDelayReads(t *testing.T) {
 	clients := network.ConnectClients(server, 9)
 	for _, client := range clients[1:] {
 		for range 50 {
-			client.RequestColumns(1000, wire.MaxRoundsPerRequest, round.AllColumns())
+			client.RequestColumns(1000, 2, round.AllColumns())
 		}
 	}
 	network.Run(4 * time.Second)
@@ -253,4 +253,27 @@ func TestRefusalFloodIsPacedAndDoesNotDelayReads(t *testing.T) {
 	require.InDelta(t, 4*10_000, resultCount, 15_000)
 	clients[0].RequestColumns(1, 1, getCustody(server))
 	clients[0].WaitForResults(8, time.Second)
+}
+
+func TestRequestedColumnsAreLimitedAndTwiceTheLimitBans(t *testing.T) {
+	const requestColumnCount = wire.MaxRoundsPerRequest * round.ColumnCount
+	network := archivetest.NewNetwork(t, 1, 0)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, 3)
+	for index, columnCount := range []int{serving.MaxColumnsPerPeer, 2 * serving.MaxColumnsPerPeer, 3 * serving.MaxColumnsPerPeer} {
+		for range columnCount / requestColumnCount {
+			clients[index].RequestColumns(1000, wire.MaxRoundsPerRequest, round.AllColumns())
+		}
+	}
+	isThrottled := func(result *wire.ColumnResult) bool { return result.Status == throttled }
+	clients[1].WaitForResults(2*serving.MaxColumnsPerPeer, time.Minute)
+	require.Equal(t, serving.MaxColumnsPerPeer, slices.IndexFunc(clients[1].Results, isThrottled))
+	// Finished requests no longer count.
+	clients[0].RequestColumns(1000, wire.MaxRoundsPerRequest, round.AllColumns())
+	clients[0].WaitForResults(serving.MaxColumnsPerPeer+requestColumnCount, time.Minute)
+	require.False(t, slices.ContainsFunc(clients[0].Results, isThrottled))
+	for index, client := range clients {
+		require.Equal(t, index == 2, server.Machine.Peers.IsBanned(client.Node.ID), "client %d", index)
+	}
 }

@@ -3,6 +3,7 @@
 package upload
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -120,7 +121,12 @@ func (s *Scheduler) Enqueue(item *Item) {
 		item.backlogBytes = &s.backlogBytes
 		s.backlogBytes += len(item.Chunk.Chunk().Data)
 	}
-	queue.items[item.Class] = append(queue.items[item.Class], item)
+	items := queue.items[item.Class]
+	if len(items) == cap(items) {
+		// A stalled peer's queue is never read, so its canceled items are freed here.
+		items = slices.DeleteFunc(items, func(queued *Item) bool { return queued.isDone })
+	}
+	queue.items[item.Class] = append(items, item)
 	s.schedulePeer(queue, item.Class)
 }
 

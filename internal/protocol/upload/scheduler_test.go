@@ -102,3 +102,17 @@ func TestStalledPeerDoesNotBlockOthers(t *testing.T) {
 	h.Step(h.Clock, core.PeerDisconnected{Peer: h.stalledPeer})
 	require.Zero(t, h.scheduler.GetBacklog())
 }
+
+func TestCanceledItemsOfAStalledPeerAreFreed(t *testing.T) {
+	h := newHarness(t)
+	h.stalledPeer = identity.NodeID{1}
+	for range maxUnsentChunks + 1 {
+		h.enqueue(1, ClassBulk, 0)
+	}
+	h.runUntilIdle()
+	for range 1000 {
+		h.enqueue(1, ClassBulk, 0).Cancel()
+		h.runUntilIdle()
+	}
+	require.Less(t, len(h.scheduler.peers[h.stalledPeer].items[ClassBulk]), 10)
+}
