@@ -36,8 +36,9 @@ const (
 type shapedNetwork struct {
 	file   *network.File
 	random *rand.Rand
-	// links has the publisher, then the full-custody nodes, then the members.
+	// links and columns have the publisher, then the full-custody nodes, then the members.
 	links     []*link.Conn
+	columns   []round.ColumnSet
 	data      []byte
 	reference round.Reference
 }
@@ -72,7 +73,8 @@ func startShapedNetwork(b *testing.B) *shapedNetwork {
 	n.file, err = network.Load(nodes.NetworkFile)
 	require.NoError(b, err)
 	for _, described := range nodes.Nodes {
-		devnettest.WaitForAcceptance(b, described, publication.Round+1)
+		verdict := devnettest.WaitForAcceptance(b, described, publication.Round+1)
+		n.columns = append(n.columns, round.NewColumnSet(verdict.CustodyColumns...))
 	}
 	return n
 }
@@ -173,6 +175,27 @@ func (n *shapedNetwork) silence(links []*link.Conn) {
 	}
 }
 
+// silenceCustodians silences members as long as every column keeps half of its custodians.
+func (n *shapedNetwork) silenceCustodians() (silentCount int) {
+	var balances [round.ColumnCount]int // Live minus silent custodians.
+	for _, columns := range n.columns[1+fullCount:] {
+		for column := range columns.All() {
+			balances[column]++
+		}
+	}
+	for index := 1 + fullCount; index < len(n.links); index++ {
+		if slices.ContainsFunc(n.columns[index].List(), func(column int) bool { return balances[column] < 2 }) {
+			continue
+		}
+		for column := range n.columns[index].All() {
+			balances[column] -= 2
+		}
+		n.silence(n.links[index : index+1])
+		silentCount++
+	}
+	return silentCount
+}
+
 // BenchmarkShapedReads takes several minutes with -benchtime 5x.
 func BenchmarkShapedReads(b *testing.B) {
 	n := startShapedNetwork(b)
@@ -188,7 +211,11 @@ func BenchmarkShapedReads(b *testing.B) {
 	b.Run("column/4-other-readers", n.measureColumnRead(4))
 	n.silence(n.links[:1+fullCount])
 	b.Run("round/cold/members-only", n.measureFetch(homeMbit, wholeRound, false))
+	b.Logf("%d of %d members are silent", n.silenceCustodians(), memberCount)
+	b.Run("round/cold/half-of-custodians", n.measureFetch(homeMbit, wholeRound, false))
+	b.Run("100KB/cold/half-of-custodians", n.measureFetch(homeMbit, small, false))
 	n.silence(n.links[:1+fullCount+memberCount/2])
-	b.Run("round/cold/half-of-members", n.measureFetch(homeMbit, wholeRound, false))
-	b.Run("100KB/cold/half-of-members", n.measureFetch(homeMbit, small, false))
+	// Some columns now have no custodian, so these reads decode.
+	b.Run("round/cold/lost-columns", n.measureFetch(homeMbit, wholeRound, false))
+	b.Run("100KB/cold/lost-columns", n.measureFetch(homeMbit, small, false))
 }

@@ -1,8 +1,10 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -118,6 +120,33 @@ func (r *Reader) verifyReply(header *round.Header, rows round.RowRange, reply Co
 	return verified, nil
 }
 
+// listColumnSources returns the known custodians: those of the directory or,
+// until it is downloaded, those of the hints.
+func (r *Reader) listColumnSources(number round.Number, column int) []*membership.Record {
+	return ListCustodians(cmp.Or(r.getCachedDirectory(), r.hints.directory.Load()), number, column)
+}
+
+// dialCustodians starts the connections that reading columns will use, so that
+// handshakes do not occupy the request window. It returns the columns, with those
+// of connected custodians first.
+func (r *Reader) dialCustodians(number round.Number, columns round.ColumnSet, columnBytes int) []int {
+	var connected, dialing []int
+	for column := range columns.All() {
+		candidates := slices.DeleteFunc(r.listColumnSources(number, column), hasNoAddress)
+		if len(candidates) > 0 {
+			// The exchange sends nothing. While it is open, it counts toward its peer's load.
+			e := r.pool.openExchange(candidates, 0, columnBytes)
+			defer e.close()
+			if e.isReused {
+				connected = append(connected, column)
+				continue
+			}
+		}
+		dialing = append(dialing, column)
+	}
+	return append(connected, dialing...)
+}
+
 // readColumn asks custodians for rows of a column until one supplies them or ctx
 // ends. It calls onFailure after each failed or stalled attempt; isScarce is set
 // once several or all custodians have failed. From then on it also asks the
@@ -126,9 +155,8 @@ func (r *Reader) readColumn(ctx context.Context, header *round.Header, column in
 	isScarce := false
 	return runHedged(ctx, r.pool, hedgedRequest[commitment.VerifiedChunk]{
 		listPeers: func() []*membership.Record {
-			directory := r.getCachedDirectory()
-			peers := ListCustodians(directory, header.Number, column)
-			if isScarce {
+			peers := r.listColumnSources(header.Number, column)
+			if directory := r.getCachedDirectory(); isScarce && directory != nil {
 				peers = append(peers, dissemination.ListCoverMembers(directory, column)...)
 			}
 			return peers
@@ -138,6 +166,8 @@ func (r *Reader) readColumn(ctx context.Context, header *round.Header, column in
 			onFailure(isScarce)
 			if isExhausted {
 				r.startDirectoryDownload(failingDirectoryLifetime)
+			} else if isScarce {
+				r.startDirectoryDownload(directoryLifetime)
 			}
 			return false
 		},

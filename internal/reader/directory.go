@@ -17,8 +17,8 @@ const (
 	directoryLifetime = 10 * time.Minute
 	// failingDirectoryLifetime replaces it while reads find no custodian.
 	failingDirectoryLifetime = 3 * time.Second
-	// extraBootstrapDials selects a live and near source: a first read spends five
-	// round trips with it.
+	// extraBootstrapDials selects a live and near source: a first read spends
+	// four round trips with it.
 	extraBootstrapDials = 2
 )
 

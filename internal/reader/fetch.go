@@ -38,11 +38,18 @@ func (r *Reader) Fetch(ctx context.Context, reference round.Reference, output io
 	if header.ID != reference.Round {
 		return fmt.Errorf("%w: round %d of this network has another header hash", ErrUnknown, header.Number)
 	}
+	rounds := &chain{reader: r, tip: header}
+	rounds.resolveFork = func(ctx context.Context) (branch, error) { return r.findBranch(ctx, header, reference) }
+	return r.fetchChain(ctx, rounds, reference, output)
+}
+
+// fetchChain is Fetch along rounds, whose tip is the first round of reference.
+func (r *Reader) fetchChain(ctx context.Context, rounds *chain, reference round.Reference, output io.Writer) error {
 	group, ctx := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(windowRows)
 	pending := make(chan pendingSegment, windowSegments-1)
 	group.Go(func() error {
-		return r.visitSegments(ctx, header, reference, func(target segment) error {
+		return r.visitSegments(ctx, rounds, reference, func(target segment) error {
 			next := pendingSegment{rowCount: int64(target.GetRows().Count), payload: make(chan []byte, 1)}
 			if err := window.Acquire(ctx, next.rowCount); err != nil {
 				return context.Cause(ctx)
@@ -66,10 +73,9 @@ func (r *Reader) Fetch(ctx context.Context, reference round.Reference, output io
 	return group.Wait()
 }
 
-// visitSegments calls visit for each segment of reference, whose first round is header.
-func (r *Reader) visitSegments(ctx context.Context, header *round.Header, reference round.Reference, visit func(segment) error) error {
-	rounds := chain{reader: r, tip: header}
-	if reference.Length > 0 && reference.Offset >= header.PayloadBytes() {
+// visitSegments calls visit for each segment of reference, whose first round is the tip of rounds.
+func (r *Reader) visitSegments(ctx context.Context, rounds *chain, reference round.Reference, visit func(segment) error) error {
+	if header := rounds.tip; reference.Length > 0 && reference.Offset >= header.PayloadBytes() {
 		return fmt.Errorf("%w: offset %d is outside the %d payload bytes of round %d", ErrUnknown, reference.Offset, header.PayloadBytes(), header.Number)
 	}
 	fullRoundBytes := int64(r.options.Network.MaxRows * round.RowPayloadBytes)

@@ -85,7 +85,8 @@ type survey struct {
 	// quorum ends the survey once that many nodes that are not catching up have answered.
 	quorum int
 	// isSufficient, if not nil, ends the survey earlier.
-	isSufficient func([]*round.Header) bool
+	isSufficient   func([]*round.Header) bool
+	extraDialCount int
 
 	mutex       sync.Mutex
 	headers     []*round.Header
@@ -119,13 +120,16 @@ func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, err
 	s.respondents = map[identity.NodeID]bool{}
 	startedAt := time.Now()
 	_, err := runHedged(ctx, r.pool, hedgedRequest[struct{}]{
-		listPeers: r.listKnownNodes,
+		listPeers: r.listKnownNodes, extraDialCount: s.extraDialCount,
 		onFailure: func(_ int, isExhausted bool) bool {
 			if isExhausted {
 				r.startDirectoryDownload(failingDirectoryLifetime)
 			}
 			_, respondentCount := s.getResult()
-			nodeCount := max(len(r.getCachedDirectory().ListRecords()), len(r.options.Network.Bootstrap))
+			nodeCount := len(r.options.Network.Bootstrap)
+			if directory := r.getCachedDirectory(); directory != nil {
+				nodeCount = max(nodeCount, len(directory.ListRecords()))
+			}
 			return isExhausted && respondentCount > 0 && (respondentCount >= nodeCount || time.Since(startedAt) > silentNodeDelay)
 		},
 		request: request[struct{}]{run: func(ctx context.Context, e *exchange) (struct{}, error) {
@@ -176,15 +180,21 @@ func (r *Reader) findHeaders(ctx context.Context, first round.Number, count int,
 	if first == 0 || (&wire.HeadersRequest{FirstRound: first}).Validate() != nil {
 		return nil, fmt.Errorf("%w: round number %d is out of range", ErrUnknown, first)
 	}
+	isFirst := func(header *round.Header) bool { return header.Number == first }
+	hasMatch := func(headers []*round.Header) bool {
+		return slices.ContainsFunc(headers, func(header *round.Header) bool { return isFirst(header) && isMatch(header) })
+	}
+	if r.canUseHints() {
+		headers, err := r.surveyBootstrapNodes(ctx, &survey{first: first, count: count, quorum: 1, isSufficient: hasMatch})
+		if err != nil || hasMatch(headers) {
+			return headers, err
+		}
+	}
 	if _, err := r.GetDirectory(ctx); err != nil {
 		return nil, err
 	}
 	ctx, cancel := r.withTimeout(ctx, fmt.Sprintf("no node supplied the header of round %d", first))
 	defer cancel()
-	isFirst := func(header *round.Header) bool { return header.Number == first }
-	hasMatch := func(headers []*round.Header) bool {
-		return slices.ContainsFunc(headers, func(header *round.Header) bool { return isFirst(header) && isMatch(header) })
-	}
 	for startedAt := time.Now(); ; {
 		mayBePropagating := time.Since(startedAt) < propagationDelay
 		headers, err := r.runSurvey(ctx, &survey{first: first, count: count, quorum: absenceQuorum, isSufficient: hasMatch})
@@ -223,39 +233,4 @@ func (r *Reader) explainAbsence(ctx context.Context, number round.Number, mayBeP
 	default:
 		return nil
 	}
-}
-
-// chain follows parent hashes forward from a header.
-type chain struct {
-	reader *Reader
-	tip    *round.Header
-	// ahead holds prefetched headers of later rounds.
-	ahead []*round.Header
-}
-
-// advance moves tip to its child, and prefetches expectedCount rounds if needed.
-// Among equivocating children it prefers the one that the chain continues from.
-func (c *chain) advance(ctx context.Context, expectedCount int64) (err error) {
-	child := selectChild(c.ahead, c.tip)
-	if child == nil {
-		count := int(min(expectedCount+1, wire.MaxRoundsPerRequest))
-		parentHash := c.tip.Hash
-		isChild := func(header *round.Header) bool { return header.ParentHash == parentHash }
-		if c.ahead, err = c.reader.findHeaders(ctx, c.tip.Number+1, count, isChild); err != nil {
-			return err
-		}
-		child = selectChild(c.ahead, c.tip)
-	}
-	c.tip = child
-	return nil
-}
-
-func selectChild(headers []*round.Header, parent *round.Header) (child *round.Header) {
-	for _, header := range headers {
-		hasChild := func(other *round.Header) bool { return other.ParentHash == header.Hash }
-		if header.Number == parent.Number+1 && header.ParentHash == parent.Hash && (child == nil || slices.ContainsFunc(headers, hasChild)) {
-			child = header
-		}
-	}
-	return child
 }

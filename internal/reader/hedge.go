@@ -106,9 +106,11 @@ func runHedged[T any](ctx context.Context, p *pool, request hedgedRequest[T]) (r
 
 func (h *hedger[T]) listCandidates() []*membership.Record {
 	return slices.DeleteFunc(slices.Clone(h.listPeers()), func(record *membership.Record) bool {
-		return h.tried[record.NodeID] || len(record.Addresses) == 0
+		return h.tried[record.NodeID] || hasNoAddress(record)
 	})
 }
+
+func hasNoAddress(record *membership.Record) bool { return len(record.Addresses) == 0 }
 
 func (h *hedger[T]) forgetFinishedPeers() {
 	clear(h.tried)

@@ -211,7 +211,7 @@ func (p *pool) estimateCost(record *membership.Record, replyBytes int, now time.
 		if s := known.session; s != nil && s.isConnected {
 			cost = 0
 		} else if s != nil {
-			cost = now.Sub(s.activeAt) // The longer a dial takes, the likelier it fails.
+			cost = now.Sub(s.activeAt) / 2 // The longer a dial takes, the likelier it fails.
 		}
 		cost += known.getPenalty(now)
 		replyBytes += known.pendingBytes

@@ -61,6 +61,7 @@ type Reader struct {
 	verifier  *verifier
 	window    requestWindow
 	directory directoryCache
+	hints     hintCache
 }
 
 // Open binds a socket with a temporary identity. It contacts no node.

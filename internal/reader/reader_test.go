@@ -180,6 +180,51 @@ func TestFetchFollowsTheContinuedVariant(t *testing.T) {
 	require.False(t, result.IsAvailable())
 }
 
+func TestFetchFindsTheVariantsOfItsReference(t *testing.T) {
+	n := startNetwork(t, 128)
+	prefix := commitmenttest.GeneratePayload(0, rowBytes)
+	first := n.Release(round.ID{}, prefix)
+	var versions [][]byte
+	for secondSeed := range byte(2) {
+		middle := commitmenttest.GeneratePayload(1+secondSeed, rowBytes)
+		second := n.Release(first.ID, middle)
+		for thirdSeed := range byte(2) {
+			suffix := commitmenttest.GeneratePayload(3+thirdSeed, 1000)
+			n.Release(second.ID, suffix)
+			versions = append(versions, slices.Concat(prefix, middle, suffix))
+		}
+	}
+	r := openReader(t, n, 0)
+	reference := round.Reference{Round: first.ID, Length: int64(len(versions[0]))}
+	require.ErrorIs(t, r.Fetch(t.Context(), reference, io.Discard), reader.ErrUnknown)
+	for _, data := range versions {
+		reference.Digest = sha256.Sum256(data)
+		requireFetch(t, r, reference, data)
+	}
+}
+
+func TestDirectoryIsDownloadedOnlyAfterAFailure(t *testing.T) {
+	n := startNetwork(t, 128, 8, 8)
+	reference, data := publishRandom(n, 0, 100_000)
+	r := openReader(t, n, 0)
+	requireFetch(t, r, reference, data)
+	require.Zero(t, n.RegistryRequestCount.Load())
+
+	reference.Round.Number += 5
+	require.ErrorIs(t, r.Fetch(t.Context(), reference, io.Discard), reader.ErrUnknown)
+	require.Positive(t, n.RegistryRequestCount.Load())
+}
+
+func TestFetchRecoversFromIncompleteHints(t *testing.T) {
+	n := startNetwork(t, 8, 8, 128)
+	n.File.Bootstrap = slices.DeleteFunc(n.File.Bootstrap, func(node network.BootstrapNode) bool { return node.GetNodeID() == n.Mocks[2].Record.NodeID })
+	reference, data := publishRandom(n, 0, rowBytes)
+	n.Mocks[0].SetFault(readertest.FaultOwnRecordOnly)
+	for range 4 {
+		requireFetch(t, openReader(t, n, 0), reference, data)
+	}
+}
+
 func TestUnknownReferences(t *testing.T) {
 	n := startNetwork(t, 128, 8, 8)
 	valid, _ := publishRandom(n, 0, (maxRows+1)*rowBytes)

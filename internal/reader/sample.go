@@ -47,7 +47,10 @@ func (r *Reader) Sample(ctx context.Context, number round.Number, sampleCount in
 		return SampleResult{}, fmt.Errorf("sample count is %d, expected 1 to %d", sampleCount, round.ColumnCount)
 	}
 	var result SampleResult
-	var err error
+	_, err := r.GetDirectory(ctx) // The check for equivocation must ask registered members.
+	if err != nil {
+		return result, err
+	}
 	if number == 0 {
 		result.Header, err = r.ReadNewestHeader(ctx)
 	} else {

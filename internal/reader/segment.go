@@ -70,7 +70,7 @@ func (r *Reader) readSegment(ctx context.Context, target segment) ([]byte, error
 	defer cancel()
 	s := &segmentRead{segment: target, reader: r, events: make(chan columnEvent, 2*round.ColumnCount), needed: target.GetColumns()}
 	s.deadline = time.NewTimer(r.options.Timeout)
-	for column := range s.needed.All() {
+	for _, column := range r.dialCustodians(target.header.Number, s.needed, target.GetRows().Count*round.CellBytes) {
 		s.startColumn(ctx, column)
 	}
 	if err := s.waitForColumns(ctx); err != nil {
@@ -91,7 +91,10 @@ func (s *segmentRead) startColumn(ctx context.Context, column int) {
 		}
 		s.deadline.Reset(s.reader.options.Timeout)
 		s.queuedCount.Add(-1)
-		defer time.AfterFunc(maxReservationTime, reserved.release).Stop()
+		defer time.AfterFunc(maxReservationTime, func() {
+			reserved.release()
+			s.reader.startDirectoryDownload(directoryLifetime) // The hints may list only slow nodes.
+		}).Stop()
 		reportScarce := sync.OnceFunc(func() { s.events <- columnEvent{column: column} })
 		chunk, err := s.reader.readColumn(ctx, s.header, column, s.GetRows(), func(isScarce bool) {
 			if reserved.release(); isScarce {

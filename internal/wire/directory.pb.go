@@ -347,8 +347,10 @@ type RecordsRequest struct {
 	Buckets []byte `protobuf:"bytes,2,opt,name=buckets,proto3" json:"buckets,omitempty"`
 	// Fingerprints of the records that the sender has, which the answer omits.
 	KnownFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=known_fingerprints,json=knownFingerprints,proto3" json:"known_fingerprints,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, lowers the size limit of the answer.
+	MaxAnswerBytes uint32 `protobuf:"varint,4,opt,name=max_answer_bytes,json=maxAnswerBytes,proto3" json:"max_answer_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecordsRequest) Reset() {
@@ -400,6 +402,13 @@ func (x *RecordsRequest) GetKnownFingerprints() []uint64 {
 		return x.KnownFingerprints
 	}
 	return nil
+}
+
+func (x *RecordsRequest) GetMaxAnswerBytes() uint32 {
+	if x != nil {
+		return x.MaxAnswerBytes
+	}
+	return 0
 }
 
 type RecordsPage struct {
@@ -500,12 +509,13 @@ const file_directory_proto_rawDesc = "" +
 	"\fBucketsReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"x\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\"\xa2\x01\n" +
 	"\x0eRecordsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12-\n" +
-	"\x12known_fingerprints\x18\x03 \x03(\x06R\x11knownFingerprints\"\x8c\x01\n" +
+	"\x12known_fingerprints\x18\x03 \x03(\x06R\x11knownFingerprints\x12(\n" +
+	"\x10max_answer_bytes\x18\x04 \x01(\rR\x0emaxAnswerBytes\"\x8c\x01\n" +
 	"\vRecordsPage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +

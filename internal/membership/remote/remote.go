@@ -1,5 +1,6 @@
 // Package remote exchanges the registry and the directory with one node, for a
-// client that is not a member. Everything it returns is verified.
+// client that is not a member. Everything it returns is verified, except for the
+// result of SampleRecords.
 package remote
 
 import (
@@ -8,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"runtime"
 	"slices"
 
@@ -25,6 +27,10 @@ type Connection interface {
 	Send(ctx context.Context, message wire.Control) error
 	Receive(ctx context.Context) (wire.Message, error)
 }
+
+// sampleBytes is about 190 records, or 12 custodians of each column. It fits the
+// initial congestion window of a QUIC connection.
+const sampleBytes = 30_000
 
 // RequestID is constant because each function has one request outstanding.
 const RequestID = 1
@@ -65,11 +71,7 @@ func DownloadDirectory(ctx context.Context, connection Connection, file *network
 		return nil, nil, err
 	}
 	download := directoryDownload{registry: registry, records: map[identity.NodeID]*membership.Record{}}
-	buckets := make([]byte, wire.BucketCount)
-	for index := range buckets {
-		buckets[index] = byte(index)
-	}
-	for len(buckets) > 0 {
+	for buckets := shuffleBuckets(); len(buckets) > 0; {
 		countBefore := len(download.records)
 		if buckets, err = download.requestBuckets(ctx, connection, buckets); err != nil {
 			return nil, nil, fmt.Errorf("download directory: %w", err)
@@ -106,6 +108,40 @@ func (d *directoryDownload) requestBuckets(ctx context.Context, connection Conne
 			request.KnownFingerprints = append(request.KnownFingerprints, record.GetFingerprint())
 		}
 	}
+	return requestRecords(ctx, connection, request, func(record *membership.Record) error {
+		if d.registry.HasMember(record.NodeID) && record.Supersedes(d.records[record.NodeID]) {
+			d.records[record.NodeID] = record
+		}
+		return nil
+	})
+}
+
+// SampleRecords returns a random part of the node's directory in one round trip.
+// Neither signatures nor membership are checked, so the records are good only for
+// finding data that the caller verifies, and never as evidence of its absence.
+func SampleRecords(ctx context.Context, connection Connection) (records []*membership.Record, err error) {
+	request := &wire.RecordsRequest{RequestId: RequestID, Buckets: shuffleBuckets(), MaxAnswerBytes: sampleBytes}
+	receivedBytes := 0
+	_, err = requestRecords(ctx, connection, request, func(record *membership.Record) error {
+		if receivedBytes += len(record.Encode()); receivedBytes > sampleBytes {
+			return fmt.Errorf("the records exceed the requested %d bytes", sampleBytes)
+		}
+		records = append(records, record)
+		return nil
+	})
+	return records, err
+}
+
+func shuffleBuckets() []byte {
+	buckets := make([]byte, wire.BucketCount)
+	for index, bucket := range rand.Perm(wire.BucketCount) {
+		buckets[index] = byte(bucket)
+	}
+	return buckets
+}
+
+// requestRecords calls visit for each record of one answer and returns the buckets that remain.
+func requestRecords(ctx context.Context, connection Connection, request *wire.RecordsRequest, visit func(*membership.Record) error) ([]byte, error) {
 	if err := connection.Send(ctx, request); err != nil {
 		return nil, err
 	}
@@ -116,11 +152,11 @@ func (d *directoryDownload) requestBuckets(ctx context.Context, connection Conne
 		}
 		for _, encoded := range page.Records {
 			record, err := membership.DecodeRecord(encoded)
+			if err == nil {
+				err = visit(record)
+			}
 			if err != nil {
 				return nil, err
-			}
-			if d.registry.HasMember(record.NodeID) && record.Supersedes(d.records[record.NodeID]) {
-				d.records[record.NodeID] = record
 			}
 		}
 		if page.IsLast {

@@ -210,6 +210,28 @@ func TestRequestFloodQueuesOneAnswer(t *testing.T) {
 	require.Less(t, answerCount, 50)
 }
 
+func TestRecordsAnswerHonorsTheRequestedLimit(t *testing.T) {
+	c := startCluster(t, 10, 1)
+	c.runFor(time.Minute)
+	const requestID, maxAnswerBytes = 77, 500
+	var pages []*wire.RecordsPage
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if page, ok := message.(*wire.RecordsPage); ok && page.RequestId == requestID {
+			pages = append(pages, page)
+		}
+		return message
+	}
+	request := &wire.RecordsRequest{RequestId: requestID, MaxAnswerBytes: maxAnswerBytes}
+	for bucket := range wire.BucketCount {
+		request.Buckets = append(request.Buckets, byte(bucket))
+	}
+	c.nodes[0].step(core.MessageReceived{Peer: c.nodes[1].config.NodeID, Message: request})
+	c.runFor(time.Second)
+	require.Len(t, pages, 1)
+	require.Len(t, pages[0].Records, maxAnswerBytes/len(pages[0].Records[0]))
+	require.NotEmpty(t, pages[0].RemainingBuckets)
+}
+
 func TestNoDirectoryTrafficRightAfterARelease(t *testing.T) {
 	c := startCluster(t, 10, 2)
 	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {

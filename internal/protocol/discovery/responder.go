@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -49,6 +50,7 @@ func (r *responder) buildRecordsPages(request *wire.RecordsRequest) []wire.Contr
 	pages := []wire.Control{page}
 	var isVisited [wire.BucketCount]bool
 	pageBytes, answerBytes := 0, 0
+	maxAnswerBytes := int(min(cmp.Or(request.MaxAnswerBytes, wire.MaxRecordsAnswerBytes), wire.MaxRecordsAnswerBytes))
 	for index, bucket := range request.Buckets {
 		if isVisited[bucket] {
 			continue
@@ -59,7 +61,7 @@ func (r *responder) buildRecordsPages(request *wire.RecordsRequest) []wire.Contr
 				continue
 			}
 			encoded := record.Encode()
-			if answerBytes += len(encoded); answerBytes > wire.MaxRecordsAnswerBytes {
+			if answerBytes += len(encoded); answerBytes > maxAnswerBytes {
 				page.IsLast, page.RemainingBuckets = true, request.Buckets[index:]
 				return pages
 			}

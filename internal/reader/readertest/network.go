@@ -35,6 +35,8 @@ type Network struct {
 	Records []*membership.Record
 	// ServedBytes counts the cells and proofs that the nodes sent.
 	ServedBytes atomic.Int64
+	// RegistryRequestCount counts the downloads of the whole directory.
+	RegistryRequestCount atomic.Int64
 
 	t     Owner
 	codec commitment.Codec
