@@ -53,16 +53,21 @@ func (n *Network) GetOptions(index int) node.Options {
 
 // StartNode runs a node until stop is called or the test ends.
 func (n *Network) StartNode(options node.Options) (running *daemon.Daemon, stop func()) {
+	return StartNode(n.t, options)
+}
+
+// StartNode is Network.StartNode for any data directory.
+func StartNode(t testing.TB, options node.Options) (running *daemon.Daemon, stop func()) {
 	running, err := daemon.Open(options)
-	require.NoError(n.t, err)
+	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- running.Run(ctx) }()
 	stop = sync.OnceFunc(func() {
 		cancel()
-		assert.NoError(n.t, <-result)
+		assert.NoError(t, <-result)
 	})
-	n.t.Cleanup(stop)
+	t.Cleanup(stop)
 	return running, stop
 }
 

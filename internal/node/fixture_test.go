@@ -1,0 +1,208 @@
+package node_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"flag"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/daemon"
+	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
+)
+
+const (
+	expectationsFileName = "expected.json"
+	fixtureGroupCount    = 12
+	publishedText        = "This text was published before the nodes stopped."
+	queuedText           = "This text was in the publisher's queue."
+)
+
+var newFixturePath = flag.String("write-fixture", "", "new directory for TestWriteFixture, such as testdata/version2")
+
+// fixtureExpectations is what the version that wrote a fixture reported.
+type fixtureExpectations struct {
+	NodeID            identity.NodeID `json:"node_id"`
+	AdvertisedColumns []int           `json:"advertised_columns"`
+	Reference         round.Reference `json:"reference"`
+	AcceptedAt        time.Time       `json:"accepted_at"`
+}
+
+// TestWriteFixture writes the data directories of a publisher and a member. Add a
+// fixture when a format changes, and never rewrite one. Its keys are test keys.
+func TestWriteFixture(t *testing.T) {
+	if *newFixturePath == "" {
+		t.Skip("-write-fixture is not set")
+	}
+	nodes := devnettest.CreateLayout(t, devnet.Layout{MemberCount: 1, Scheme: "kzg", Interval: 4 * time.Second, MaxRows: 1})
+	clockOffset := time.Until(time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC)) // The rounds lie in the past of any test run.
+	startNode := func(index int) (*daemon.Daemon, func()) {
+		options := nodes.GetOptions(index)
+		options.Now = func() time.Time { return time.Now().Add(clockOffset) }
+		return nodes.StartNode(options)
+	}
+	publisher, stopPublisher := startNode(0)
+	member, stopMember := startNode(1)
+	require.NoError(t, member.OfferGroupCount(t.Context(), fixtureGroupCount))
+	reference, err := publisher.Publish(t.Context(), bytes.NewReader([]byte(publishedText)))
+	require.NoError(t, err)
+	verdict := devnettest.WaitForAcceptance(t, nodes.Nodes[1], reference.Round.Number)
+	status, err := member.GetStatus(t.Context())
+	require.NoError(t, err)
+	devnettest.WaitForAcceptance(t, nodes.Nodes[1], reference.Round.Number+1)
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err = publisher.Publish(ctx, bytes.NewReader([]byte(queuedText)))
+	require.ErrorContains(t, err, "stays queued")
+	stopPublisher()
+	stopMember()
+
+	require.NoError(t, os.CopyFS(*newFixturePath, os.DirFS(filepath.Dir(nodes.NetworkFile))))
+	// The nodes must read the registry from their stores.
+	for _, name := range []string{"registry.bin", "registry.key"} {
+		require.NoError(t, os.Remove(filepath.Join(*newFixturePath, name)))
+	}
+	text, err := json.MarshalIndent(fixtureExpectations{status.NodeID, status.AdvertisedColumns, reference, time.Time(verdict.AcceptedAt)}, "", "  ")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(*newFixturePath, expectationsFileName), append(text, '\n'), 0o600))
+}
+
+// aliasedConn is a socket that its peers know by the address in a fixture, whose
+// port may belong to another program by now.
+type aliasedConn struct {
+	net.PacketConn
+	alias net.Addr
+	peers *[]*aliasedConn
+}
+
+func (c *aliasedConn) LocalAddr() net.Addr { return c.alias }
+
+func (c *aliasedConn) WriteTo(packet []byte, address net.Addr) (int, error) {
+	for _, peer := range *c.peers {
+		if peer.alias.String() == address.String() {
+			return c.PacketConn.WriteTo(packet, peer.PacketConn.LocalAddr())
+		}
+	}
+	return len(packet), nil
+}
+
+func (c *aliasedConn) ReadFrom(packet []byte) (int, net.Addr, error) {
+	byteCount, address, err := c.PacketConn.ReadFrom(packet)
+	for _, peer := range *c.peers {
+		if err == nil && peer.PacketConn.LocalAddr().String() == address.String() {
+			return byteCount, peer.alias, nil
+		}
+	}
+	return byteCount, address, err
+}
+
+// copyFixture returns a copy with private file modes, which Git does not keep.
+func copyFixture(t *testing.T, fixture string) string {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(fixture)))
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		return os.Chmod(path, 0o600)
+	}))
+	return directory
+}
+
+func TestDataDirectoriesOfEarlierVersions(t *testing.T) {
+	t.Parallel()
+	fixtures, err := filepath.Glob("testdata/version*")
+	require.NoError(t, err)
+	require.NotEmpty(t, fixtures)
+	for _, fixture := range fixtures {
+		t.Run(filepath.Base(fixture), func(t *testing.T) { checkFixture(t, copyFixture(t, fixture)) })
+	}
+}
+
+func checkFixture(t *testing.T, directory string) {
+	var expected fixtureExpectations
+	text, err := os.ReadFile(filepath.Join(directory, expectationsFileName))
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &expected))
+	var conns []*aliasedConn
+	listenAs := func(alias string) net.PacketConn {
+		address, err := net.ResolveUDPAddr("udp", alias)
+		require.NoError(t, err)
+		socket, err := transport.ListenUDP("127.0.0.1:0")
+		require.NoError(t, err)
+		conns = append(conns, &aliasedConn{socket, address, &conns})
+		return conns[len(conns)-1]
+	}
+	loadOptions := func(name string) node.Options {
+		dataDirectory := filepath.Join(directory, "nodes", name)
+		config, err := node.LoadConfig(dataDirectory)
+		require.NoError(t, err)
+		config.APIAddress = "127.0.0.1:0"
+		return node.Options{DataDirectory: dataDirectory, Config: config, PacketConn: listenAs(config.ListenAddress)}
+	}
+	memberOptions, publisherOptions, clientConn := loadOptions("member-0"), loadOptions("publisher"), listenAs("127.0.0.1:1")
+
+	member, _ := devnettest.StartNode(t, memberOptions)
+	checkIsolatedMember(t, member, expected)
+
+	// The queued text is the only payload of the first later round that has rows.
+	devnettest.StartNode(t, publisherOptions)
+	queued := round.Reference{Length: int64(len(queuedText)), Digest: sha256.Sum256([]byte(queuedText))}
+	next := expected.Reference.Round.Number + 1
+	devnettest.WaitUntil(t, "the queued text is released", func() bool {
+		header, err := member.ReadHeader(t.Context(), round.ID{Number: next})
+		if err != nil {
+			return false
+		}
+		queued.Round, next = header.ID, next+1
+		return header.RowCount() > 0
+	})
+	file, err := network.Load(filepath.Join(directory, network.FileName))
+	require.NoError(t, err)
+	client, err := reader.Open(reader.Options{Network: file, PacketConn: clientConn})
+	require.NoError(t, err)
+	defer client.Close()
+	for expectedText, reference := range map[string]round.Reference{publishedText: expected.Reference, queuedText: queued} {
+		var output bytes.Buffer
+		require.NoError(t, client.Fetch(t.Context(), reference, &output))
+		require.Equal(t, expectedText, output.String())
+	}
+}
+
+// checkIsolatedMember checks a member that has no peer to learn anything from.
+func checkIsolatedMember(t *testing.T, member *daemon.Daemon, expected fixtureExpectations) {
+	status, err := member.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected.NodeID, status.NodeID)
+	require.Equal(t, fixtureGroupCount, status.RequiredGroupCount)
+	require.Equal(t, expected.AdvertisedColumns, status.AdvertisedColumns)
+	require.Equal(t, 2, status.DirectoryRecordCount)
+	for _, problem := range status.Problems {
+		require.NotEqual(t, node.ProblemNotRegistered, problem.Code)
+	}
+	verdict := devnettest.WaitForAcceptance(t, devnet.Node{Name: "member-0", APIURL: member.API.GetURL()}, expected.Reference.Round.Number)
+	require.True(t, expected.AcceptedAt.Equal(time.Time(verdict.AcceptedAt)))
+	header, err := member.ReadHeader(t.Context(), expected.Reference.Round)
+	require.NoError(t, err)
+	for _, column := range expected.AdvertisedColumns {
+		chunk, err := member.ReadColumn(t.Context(), header.ID, column)
+		require.NoError(t, err)
+		_, err = member.Codec.Verify(header, []round.Chunk{chunk})
+		require.NoError(t, err)
+	}
+}
