@@ -93,14 +93,19 @@ func (n *hostedNode) publishRandomData(t testing.TB, seed byte, byteCount int) (
 	return data, reference
 }
 
-// getJSON reports whether the node's API answered with JSON.
-func (n *hostedNode) getJSON(path string, reply any) bool {
+// sendGet sends a GET request to the node's API.
+func (n *hostedNode) sendGet(path string) (*http.Response, error) {
 	dialInHost := func(_ context.Context, network, address string) (conn net.Conn, err error) {
 		n.host.Enter(func() { conn, err = net.Dial(network, address) })
 		return conn, err
 	}
 	client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: dialInHost}}
-	response, err := client.Get(defaultAPIURL + path)
+	return client.Get(defaultAPIURL + path)
+}
+
+// getJSON reports whether the node's API answered with JSON.
+func (n *hostedNode) getJSON(path string, reply any) bool {
+	response, err := n.sendGet(path)
 	if err != nil {
 		return false
 	}

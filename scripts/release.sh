@@ -15,8 +15,8 @@ for architecture in amd64 arm64; do
   name="colonnade-$version-linux-$architecture"
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=linux GOARCH="$architecture" \
-    go build -trimpath -ldflags '-s -w' -o "$staging_directory/$name/colonnade" ./cmd/colonnade
-  cp -R LICENSE deploy docs "$staging_directory/$name/"
+    go build -trimpath -ldflags "-s -w -X main.releaseVersion=$version" -o "$staging_directory/$name/colonnade" ./cmd/colonnade
+  cp -R LICENSE README.md deploy docs "$staging_directory/$name/"
   # Fixed order, owner and times make the archive reproducible.
   tar --create --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$(git log -1 --format=%ct)" \
     --directory "$staging_directory" "$name" | gzip --no-name >"$output_directory/$name.tar.gz"

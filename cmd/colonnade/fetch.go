@@ -2,8 +2,10 @@ package main
 
 import (
 	"io"
+	"log/slog"
 	"time"
 
+	"github.com/libp2p/go-libp2p/gologshim"
 	"github.com/spf13/cobra"
 
 	"github.com/cobalt-relay/colonnade/client"
@@ -38,6 +40,8 @@ func (f *clientFlags) openClient() (*client.Client, error) {
 	if err := f.validate(); err != nil {
 		return nil, err
 	}
+	// libp2p logs a spurious error if a client is closed right after it is opened.
+	gologshim.SetDefaultHandler(slog.DiscardHandler)
 	return client.Open(f.networkPath, client.Options{Timeout: f.timeout})
 }
 

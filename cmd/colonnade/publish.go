@@ -27,8 +27,8 @@ func newPublishCommand() *cobra.Command {
 			"The command returns once all rounds that hold the data are released.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if parsed, err := url.Parse(publisher.URL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-				return cli.NewUsageError("--api is %q, expected the publisher's URL, such as http://127.0.0.1:PORT", publisher.URL)
+			if err := validateAPIURL(publisher.URL); err != nil {
+				return err
 			}
 			if tokenPath == "" {
 				return cli.NewUsageError("--token-file is required")
@@ -44,6 +44,13 @@ func newPublishCommand() *cobra.Command {
 	command.Flags().StringVar(&publisher.URL, "api", "", "URL of the publisher's HTTP API")
 	command.Flags().StringVar(&tokenPath, "token-file", "", "file that holds the publisher's API token")
 	return command
+}
+
+func validateAPIURL(text string) error {
+	if parsed, err := url.Parse(text); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return cli.NewUsageError("--api is %q, expected a URL such as http://127.0.0.1:7595", text)
+	}
+	return nil
 }
 
 func publishFile(command *cobra.Command, publisher client.Publisher, path string) error {

@@ -32,6 +32,9 @@ func newStatusCommand() *cobra.Command {
 		Short: "Show one node's custody, backfill, recent rounds and problems",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := validateAPIURL(client.URL); err != nil {
+				return err
+			}
 			report, err := fetchStatusReport(command.Context(), client)
 			if err != nil {
 				return err

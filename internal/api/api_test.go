@@ -181,3 +181,16 @@ func TestGuardsOfIsolatedNode(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, status.AdvertisedColumns, after.AdvertisedColumns)
 }
+
+func TestQueueLimitIsConfigurable(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 0, 1)
+	options := network.GetOptions(0)
+	options.Config.MaxQueueMiB = 1
+	network.StartNode(options)
+	network.StartNode(network.GetOptions(1))
+	publisher := network.Nodes[0]
+	requireRefusal(t, "413 too_large", publisher, "POST", "/v1/data", strings.Repeat("x", 1<<20+1), append(getAuthorization(t, publisher), "Expect", "100-continue")...)
+	_, publication := network.Publish(1 << 20)
+	require.EqualValues(t, 1<<20, publication.Length)
+}

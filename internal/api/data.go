@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -20,10 +19,11 @@ type Publication struct {
 }
 
 func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
-	if request.ContentLength > publisher.DefaultMaxQueueBytes {
-		return round.Reference{}, &http.MaxBytesError{Limit: publisher.DefaultMaxQueueBytes}
+	maxBytes := s.node.Config.GetMaxQueueBytes()
+	if request.ContentLength > maxBytes {
+		return round.Reference{}, &http.MaxBytesError{Limit: maxBytes}
 	}
-	return s.node.Publish(request.Context(), limitBody(writer, request, publisher.DefaultMaxQueueBytes))
+	return s.node.Publish(request.Context(), limitBody(writer, request, maxBytes))
 }
 
 func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -18,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -28,6 +30,7 @@ const (
 	minLinkMbit  = 0.01
 	maxLinkMbit  = 1e6
 	maxCoreCount = 4096
+	maxQueueMiB  = 1 << 24
 )
 
 // Config is a node's configuration. A relative path is relative to the data
@@ -43,6 +46,7 @@ type Config struct {
 	Dissemination        core.Design `toml:"dissemination" comment:"Dissemination design: gossipsub, pull or forest. Empty: the default."`
 	CoreCount            int         `toml:"core_count" comment:"Cores for verification and rebuilding. 0: chosen by role."`
 	PublisherKeyFile     string      `toml:"publisher_key_file" comment:"Path of the publisher key. Empty: this node is not the publisher."`
+	MaxQueueMiB          int         `toml:"max_queue_mib" comment:"Size in MiB of the publisher's queue, and so of the largest submission."`
 	APIAddress           string      `toml:"api_address" comment:"HOST:PORT of the HTTP API."`
 	APIAllowedHosts      []string    `toml:"api_allowed_hosts" comment:"Host names that the API answers to, besides localhost and IP addresses."`
 	AltDAAddress         string      `toml:"alt_da_address" comment:"Loopback IP:PORT of the OP Stack alt-DA server. Empty: off."`
@@ -58,6 +62,7 @@ func DefaultConfig() Config {
 		ListenAddress: "0.0.0.0:7594",
 		UplinkMbit:    25,
 		DownlinkMbit:  25,
+		MaxQueueMiB:   publisher.DefaultMaxQueueBytes >> 20,
 		APIAddress:    "127.0.0.1:7595",
 		TokenFile:     "api-token",
 		LogLevel:      "info",
@@ -126,7 +131,6 @@ func (e *invalidValueError) Error() string {
 func (c Config) Validate() error {
 	const expectedAddresses = "IP:PORT or /ip4/IP/udp/PORT/quic-v1"
 	expectedRate := fmt.Sprintf("%g to %.0f", minLinkMbit, maxLinkMbit)
-	_, _, apiAddressError := net.SplitHostPort(c.APIAddress)
 	altDAAddress, _ := netip.ParseAddrPort(c.AltDAAddress)
 	designs := []core.Design{"", core.DesignGossipsub, core.DesignPull, core.DesignForest}
 	for _, check := range []struct {
@@ -135,13 +139,14 @@ func (c Config) Validate() error {
 	}{
 		{c.NetworkFile != "", invalidValueError{"network_file", c.NetworkFile, "a path"}},
 		{!isInvalidAddress(c.ListenAddress), invalidValueError{"listen_address", c.ListenAddress, expectedAddresses}},
-		{!slices.ContainsFunc(c.AnnounceAddresses, isInvalidAddress), invalidValueError{"announce_addresses", c.AnnounceAddresses, expectedAddresses}},
+		{!slices.ContainsFunc(c.AnnounceAddresses, isUndialableAddress), invalidValueError{"announce_addresses", c.AnnounceAddresses, expectedAddresses + ", with a specific IP and port"}},
 		{c.UplinkMbit >= minLinkMbit && c.UplinkMbit <= maxLinkMbit, invalidValueError{"uplink_mbit", c.UplinkMbit, expectedRate}},
 		{c.DownlinkMbit >= minLinkMbit && c.DownlinkMbit <= maxLinkMbit, invalidValueError{"downlink_mbit", c.DownlinkMbit, expectedRate}},
 		{c.GroupCount == 0 || c.GroupCount >= custody.MinGroupCount && c.GroupCount <= round.ColumnCount, invalidValueError{"group_count", c.GroupCount, "0, or 8 to 128"}},
 		{slices.Contains(designs, c.Dissemination), invalidValueError{"dissemination", c.Dissemination, "gossipsub, pull or forest"}},
 		{c.CoreCount >= 0 && c.CoreCount <= maxCoreCount, invalidValueError{"core_count", c.CoreCount, fmt.Sprintf("0 to %d", maxCoreCount)}},
-		{apiAddressError == nil, invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
+		{c.MaxQueueMiB >= 1 && c.MaxQueueMiB <= maxQueueMiB, invalidValueError{"max_queue_mib", c.MaxQueueMiB, fmt.Sprintf("1 to %d", maxQueueMiB)}},
+		{isHostAndPort(c.APIAddress), invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
 		{c.AltDAAddress == "" || altDAAddress.Addr().IsLoopback(), invalidValueError{"alt_da_address", c.AltDAAddress, "a loopback IP:PORT, because its client sends no token"}},
 		{c.TokenFile != "", invalidValueError{"token_file", c.TokenFile, "a path"}},
 		{new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, invalidValueError{"log_level", c.LogLevel, "debug, info, warn or error"}},
@@ -154,9 +159,24 @@ func (c Config) Validate() error {
 	return nil
 }
 
+// GetMaxQueueBytes returns MaxQueueMiB in bytes.
+func (c Config) GetMaxQueueBytes() int64 { return int64(c.MaxQueueMiB) << 20 }
+
 func isInvalidAddress(address string) bool {
-	_, _, err := net.SplitHostPort(address)
-	return err != nil && network.ValidateAddress(address) != nil
+	return !isHostAndPort(address) && network.ValidateAddress(address) != nil
+}
+
+func isUndialableAddress(address string) bool {
+	parsed, err := netip.ParseAddrPort(address)
+	return isInvalidAddress(address) || err == nil && (parsed.Addr().IsUnspecified() || parsed.Port() == 0)
+}
+
+func isHostAndPort(address string) bool {
+	_, port, err := net.SplitHostPort(address)
+	if err == nil {
+		_, err = strconv.ParseUint(port, 10, 16)
+	}
+	return err == nil
 }
 
 // ResolvePath returns the location of a path that a Config holds.

@@ -27,13 +27,17 @@ func TestConfigRoundTrip(t *testing.T) {
 
 func TestConfigErrorsNameTheLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"uplink_mbit = 5\n\nuplink = 3":        `line 3: unknown key "uplink"`,
-		"# group_count = 9\ngroup_count = 129": `line 2: group_count is "129", expected 0, or 8 to 128`,
-		"\ngroup_count = 'many'":               "line 2: ",
-		"\n\n\nlog_level = ":                   "line 4: ",
-		"uplink_mbit = nan":                    "line 1: uplink_mbit",
-		"\nlisten_address = '7594'":            "line 2: listen_address",
-		"dissemination = 'flood'":              "line 1: dissemination",
+		"uplink_mbit = 5\n\nuplink = 3":         `line 3: unknown key "uplink"`,
+		"# group_count = 9\ngroup_count = 129":  `line 2: group_count is "129", expected 0, or 8 to 128`,
+		"\ngroup_count = 'many'":                "line 2: ",
+		"\n\n\nlog_level = ":                    "line 4: ",
+		"uplink_mbit = nan":                     "line 1: uplink_mbit",
+		"\nlisten_address = '7594'":             "line 2: listen_address",
+		"listen_address = '127.0.0.1:99999'":    "line 1: listen_address",
+		"api_address = '127.0.0.1:abc'":         "line 1: api_address",
+		"announce_addresses = ['0.0.0.0:7594']": "line 1: announce_addresses",
+		"max_queue_mib = 0":                     "line 1: max_queue_mib",
+		"dissemination = 'flood'":               "line 1: dissemination",
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(directory, ConfigFileName), []byte(text), 0o600))

@@ -25,6 +25,7 @@ func (n *Node) openPublisher() (err error) {
 	n.publisher, err = publisher.Open(publisher.Options{
 		Parameters: n.Network.Parameters, PrivateKey: n.config.PublisherPrivateKey, Codec: n.Codec, Store: n.Store,
 		FS: n.FS, Directory: filepath.Join(n.DataDirectory, PublisherDirectoryName), Logger: n.Logger, Now: n.Now,
+		MaxQueueBytes: n.Config.GetMaxQueueBytes(),
 		OnRelease: func(ctx context.Context, header *round.Header, columns []commitment.VerifiedChunk) {
 			// Inject fails only on a stopping node, which releases the round again after its restart.
 			_ = n.Inject(ctx, core.RoundReleased{Header: header, Columns: columns})

@@ -17,6 +17,9 @@ func Load(path string) (*File, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
+	if len(bytes.TrimSpace(text)) == 0 {
+		return nil, fmt.Errorf("scenario %s is empty", path)
+	}
 	return Parse(path, text)
 }
 
