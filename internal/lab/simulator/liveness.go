@@ -100,7 +100,7 @@ func (s *simulation) isObtainable(release history.Release) bool {
 }
 
 func (n *nodeState) listIntactColumns(id round.ID) round.ColumnSet {
-	stored, _ := n.getStoredVariant(id)
+	stored := n.getStoredVariant(id)
 	return stored.Columns.Subtract(n.Store.ListDamaged(id))
 }
 
@@ -114,7 +114,7 @@ func (s *simulation) listDebts() (debts []debt) {
 			if !node.isHonest() || !node.isReachable() || node.isDiskFull {
 				continue
 			}
-			stored, _ := node.getStoredVariant(getRoundID(release))
+			stored := node.getStoredVariant(getRoundID(release))
 			missing := node.getPromisedColumns(release.Round).Subtract(stored.Columns)
 			isVerdictDue := release.Round+1 >= node.joinedRound && !s.isEquivocated(release.Round)
 			if !missing.IsEmpty() || isVerdictDue && !stored.IsAccepted {

@@ -210,7 +210,7 @@ func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 		}
 	case core.BatchCommitted:
 		id := notice.Batch.Header.ID
-		if stored, _ := n.getStoredVariant(id); n.getTrace(id).storedAt == 0 && stored.Columns.Contains(n.Machine.GetCustodyColumns(id.Number)) {
+		if stored := n.getStoredVariant(id); n.getTrace(id).storedAt == 0 && stored.Columns.Contains(n.Machine.GetCustodyColumns(id.Number)) {
 			n.getTrace(id).storedAt = now
 		}
 	case core.CustodyChanged:

@@ -15,13 +15,14 @@ import (
 
 // This file checks, at each step of an honest node, what must never happen.
 
-// getStoredVariant returns what the node's store lists under id.
-func (n *nodeState) getStoredVariant(id round.ID) (store.Variant, bool) {
+// getStoredVariant returns what the node's store lists under id, or the zero value.
+func (n *nodeState) getStoredVariant(id round.ID) store.Variant {
 	rounds, _ := n.Store.ListRounds(id.Number, id.Number) // The in-memory store lists without error.
 	if len(rounds) == 0 {
-		return store.Variant{}, false
+		return store.Variant{}
 	}
-	return serving.SelectVariant(rounds[0], id.Hash)
+	variant, _ := serving.SelectVariant(rounds[0], id.Hash)
+	return variant
 }
 
 // listHeldColumns returns the columns of which the node received every row, or
@@ -48,7 +49,7 @@ func (n *nodeState) checkVerdict(header *round.Header, verdict store.Verdict) {
 	if oldest, _ := n.Store.GetBounds(); number < oldest {
 		return
 	}
-	stored, _ := n.getStoredVariant(header.ID)
+	stored := n.getStoredVariant(header.ID)
 	lost := n.damaged[header.ID]
 	switch {
 	case !stored.IsAccepted:

@@ -1,0 +1,67 @@
+# The simulator
+
+## Problem
+
+A member at full round size costs about 0.3 core-seconds a round, so one 32-core machine measures
+fewer than 100 of them without distortion. The design has to work at 6,000 and 24,000. It also
+needs a way to replay a rare fault schedule.
+
+## Options
+
+| Option | Cost | Verdict |
+|---|---|---|
+| Real quic-go under `testing/synctest` | 1 to 4 minutes a round at 300 nodes (an earlier measurement, not repeated) | Too slow by two orders of magnitude. |
+| Message-level links without congestion control | Seconds | It gives lower bounds only. It cannot show queue overflow, a cold window or a probe timeout, which are the effects to tune against. |
+| Packet trains: one event per burst | Not built | It needs its own rules for a partly dropped burst and for ACK clocking, and those would need their own validation. |
+| One event per packet, with quic-go's algorithms | About 540 core-seconds for 5 rounds at 6,000 members | Chosen. |
+
+The plan was packet trains. An estimate changed that: a round is about 7 million data packets at
+6,000 members, and at a few hundred nanoseconds each they cost less than the protocol's own steps.
+The profile agrees. At 1,000 members `core.Context.Step` takes 42% of the CPU time and the garbage
+collector 10%. No function of the network model is above 3% by itself.
+
+The first test of the model was a 100 KB reply at 25 Mbit/s and a 100 ms round trip. Real quic-go
+takes 191 ms on a cold connection and 81 ms on a warm one (measured earlier as 241 and 131 ms with
+the request). The model was within 10% of both without tuning.
+
+## Parallel and deterministic
+
+Hosts affect each other only through packets, which take 10 ms or more. So all hosts run a 10 ms
+window in parallel, each from its own event queues, and exchange packets at a barrier. Ties are
+broken by the sender's index and sequence number, and each host has its own random source, so
+neither the worker count nor the order of the workers matters. A test compares whole histories for 1
+and 5 workers. It also catches a protocol component that depends on map order.
+
+- A packet carries only stream offsets. Both ends share one linked list of messages, and the barrier orders the sender's write before the receiver's read.
+- Columns are slices of one 18 MB random buffer. Real payloads would be 6,000 x 0.8 MB a round in the stores alone.
+- The first version started one worker per 200 events of the last window. An event costs about 2.5 µs, mostly in cache misses on a node's state, so idle periods ran on one core. The threshold is now 40.
+- Path MTU discovery was modeled and then removed, because the transport turns it off.
+
+## What the sweep found
+
+The first thousand seeds found these faults in the protocol:
+
+1. A node answered `unknown_round` for a round whose header was still in transit, if its clock was behind or it knew no round yet. The horizon now has a margin.
+2. Rounds that the publisher released while it was partitioned never spread. With more than 32 peers, a node asked the publisher for headers only if it had no other choice (seed 380).
+3. With that fixed, those headers spread by polling, one doubling per 3 s. In a 64-member network the last custodian had the header 15.7 s after the first, which breaks promise 5 (seed 393). A node now pushes a header that two replies lacked to six members. The same spread takes under 1 s.
+4. After a restart, a node took its newest header's age from the header's release time. If the publisher's clock was ahead, it answered `unknown_round` for the next round (seed 644).
+5. With 64 columns released, no full-custody node and half of the members down, the first two rebuilders of one stripe stalled. Each attempt waited 8 s for each again, and six members accepted after 40 s (seed 405). A rebuilder that timed out is now skipped at first. Seed 835, where a withheld round was accepted more than 37 s after it was revealed, also passes since; its cause was not traced.
+
+The flooding members showed another: one 30-byte request for 64 rounds of 128 columns caused 8,192
+replies, each with its own custody computation. One seed took 105 core-seconds. Refusals are now paced.
+
+Five reports were faults of the simulator or its checks, not of the product:
+
+- Probes read a machine whose clock was that of its last event. The node steps the machine before a read, and the simulator now does too.
+- A restarted publisher released its postponed rounds at once, before it had a connection. The real one waits until it has caught up and keeps the interval. Rounds postponed beyond the scenario's end were dropped, and are now released.
+- A request for a round that had just been pruned counted as a request before the header. A header on disk at the start now counts as verified.
+- The warm-up began 100 ms after the last node's start, not at its readiness as on real processes. A disk image from that moment is an empty disk, yet was expected to remember when the node joined (seeds 281 and 324). The first fix relaxed the check, the independent checker still objected, and the timeline was corrected instead.
+- A node that refused to start on a disk both empty and full was never started again.
+
+## Agreement with real processes
+
+The figures are in `docs/simulator.md`. No parameter was fitted to them.
+
+- A first comparison on a saturated host (96 members, `sha256`, 74 to 100% busy) gave p99 1.57 s against 0.95 s simulated. Its rounds ranged from 0.93 to 1.60 s with the load, so it says nothing about the model.
+- On a quieter host, rounds 2 to 5 agreed within a few percent, and round 1 did not: p50 0.889 s against 0.777 s (64 members, `sha256`, scale 8). With `--preload-directory` the real first round took 0.787 s. So the cause is discovery, which the simulator leaves out, and not the network model. Which part of it still acts after a 15 s warm-up is not known.
+- CPU time does not agree: 0.19 core-seconds a member and round against 0.03 simulated at scale 8 with `sha256`, and 0.29 against 0.16 at scale 1. The real figure hardly falls with the packet count, so a higher cost per packet cannot match both, and the cost was left alone.
