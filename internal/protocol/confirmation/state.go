@@ -14,7 +14,7 @@ type roundState struct {
 	header      *round.Header
 	startedAt   time.Duration
 	stripeCount int
-	// chunkBytes is the size of a chunk of a whole stripe.
+	// chunkBytes is the size of a chunk of a whole stripe, with chunkOverheadBytes.
 	chunkBytes       int
 	pinnedGroupCount int
 	custody          round.ColumnSet
