@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/keepalive"
+	"github.com/cobalt-relay/colonnade/internal/protocol/ratelimit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
@@ -61,7 +62,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Retention = retention.NewKeeper(context, initial, m.Headers)
 	m.Audit = audit.NewAuditor(context, m.Backfill)
 	m.Overlay = dissemination.NewOverlay(context, scheduler)
-	context.AddComponents(scheduler, keepalive.NewMonitor(context), m.Discovery)
+	context.AddComponents(scheduler, ratelimit.NewLimiter(context), keepalive.NewMonitor(context), m.Discovery)
 	context.AddComponents(m.Overlay, confirmation.NewConfirmer(context, m.Overlay, scheduler))
 	context.AddComponents(m.Headers, m.Serving, downloader, m.Rebuild, m.Backfill, m.Retention, m.Audit)
 	return m

@@ -64,6 +64,10 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.MessageReceived:
 		c.handleMessage(c.context.Peers.Get(event.Peer), event.Message)
+	case core.PeerDisconnected:
+		for _, state := range c.rounds {
+			state.removePeer(event.Peer)
+		}
 	case core.HeaderVerified:
 		// Peers keep only recent rounds in memory, so backfill is faster for others.
 		if c.context.Wall.Sub(event.Header.ReleasedAt) < c.context.Config.Interval {

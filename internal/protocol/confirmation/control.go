@@ -42,12 +42,20 @@ func (c *Confirmer) sendControls() {
 	for _, control := range c.outbox.controls {
 		control.state.getPeer(control.peer).outgoingSlot = 0
 		control.message.Backlog = backlog
+		// A peer that repeats entries must not make the reply exceed its bounds.
+		control.message.Have, control.message.Decline = removeDuplicates(control.message.Have), removeDuplicates(control.message.Decline)
 		c.context.Send(control.peer.ID, control.message)
 		if needsReply(control.message) {
 			c.context.Peers.ExpectReply(control.peer, control.peer.RoundTrip+replyMargin)
 		}
 	}
 	c.outbox.controls = nil
+}
+
+// removeDuplicates sorts indexes in place and returns the distinct ones.
+func removeDuplicates(indexes []uint32) []uint32 {
+	slices.Sort(indexes)
+	return slices.Compact(indexes)
 }
 
 func needsReply(message *wire.ChunkControl) bool {
@@ -60,9 +68,8 @@ func (c *Confirmer) handleControl(peer *core.Peer, message *wire.ChunkControl) {
 	})
 	if index < 0 {
 		if !c.bufferEarlyMessage(peer, message, message.Round) && needsReply(message) {
-			c.context.Send(peer.ID, &wire.ChunkControl{
-				Round: message.Round, HashPrefix: message.HashPrefix, Decline: slices.Concat(message.Reserve, message.Request),
-			})
+			declined := removeDuplicates(slices.Concat(message.Reserve, message.Request))
+			c.context.Send(peer.ID, &wire.ChunkControl{Round: message.Round, HashPrefix: message.HashPrefix, Decline: declined})
 		}
 		return
 	}

@@ -59,7 +59,9 @@ type fetchState struct {
 	slotAt time.Duration
 
 	// watched holds the peers asked to announce the chunk, and announcers those that did.
-	watched, announcers    []*core.Peer
+	watched, announcers []*core.Peer
+	// decliners holds the announcers that declined. They may not announce again.
+	decliners              []*core.Peer
 	watchedAt, nextWatchAt time.Duration
 	announcedAt            time.Duration
 }
@@ -101,7 +103,8 @@ func (c *Confirmer) handleOffers(state *roundState, peer *core.Peer, message *wi
 	for _, index := range message.Have {
 		chunk := state.findChunk(index)
 		// An announcement that was not asked for would reveal a sample by the request.
-		if chunk == nil || chunk.isVerified() || !slices.Contains(chunk.fetch.watched, peer) || slices.Contains(chunk.fetch.announcers, peer) {
+		if chunk == nil || chunk.isVerified() || !slices.Contains(chunk.fetch.watched, peer) ||
+			slices.Contains(chunk.fetch.announcers, peer) || slices.Contains(chunk.fetch.decliners, peer) {
 			continue
 		}
 		if chunk.fetch.announcers = append(chunk.fetch.announcers, peer); len(chunk.fetch.announcers) == 1 {
@@ -123,7 +126,9 @@ func (c *Confirmer) handleDecline(state *roundState, chunk *chunkState, peer *co
 	wasReservation := fetch.source == peer && fetch.kind == sourceReservation
 	state.removeSource(fetch, peer)
 	state.getPeer(peer).hasDeclined = true
-	fetch.announcers = slices.DeleteFunc(fetch.announcers, func(announcer *core.Peer) bool { return announcer == peer })
+	if index := slices.Index(fetch.announcers, peer); index >= 0 {
+		fetch.announcers, fetch.decliners = slices.Delete(fetch.announcers, index, index+1), append(fetch.decliners, peer)
+	}
 	if fetch.parent == peer {
 		fetch.parent = nil
 	}

@@ -17,6 +17,9 @@ const (
 	earlyTimeout         = 2 * time.Second
 	maxEarlyBytes        = 8 << 20
 	maxEarlyBytesPerPeer = 256 << 10
+	// reservedEarlyBytes of each peer are exempt from maxEarlyBytes, so that a few
+	// peers cannot displace the reservations of the others.
+	reservedEarlyBytes = 2 << 10
 	// earlyEntryBytes is the memory charged for a buffered message beyond its size.
 	earlyEntryBytes = 512
 	// queryDelay is how long a node waits for a pushed header before it asks one
@@ -116,7 +119,8 @@ func (c *Confirmer) bufferEarlyMessage(peer *core.Peer, message wire.Message, nu
 	}
 	early := &c.early
 	size := wire.GetFrameBytes(message) + earlyEntryBytes
-	if early.totalBytes+size > maxEarlyBytes || early.peerBytes[peer]+size > maxEarlyBytesPerPeer {
+	peerBytes := early.peerBytes[peer] + size
+	if peerBytes > maxEarlyBytesPerPeer || peerBytes > reservedEarlyBytes && early.totalBytes+size > maxEarlyBytes {
 		return true
 	}
 	if early.peerBytes == nil {
@@ -166,7 +170,7 @@ func (e *earlyMessages) takeEntries(isSelected func(earlyMessage) bool) []earlyM
 
 func (c *Confirmer) replayEarlyMessages(number round.Number) {
 	for _, entry := range c.early.takeEntries(func(entry earlyMessage) bool { return entry.number == number }) {
-		if c.context.Peers.Get(entry.peer.ID) == entry.peer {
+		if c.context.Peers.IsOpen(entry.peer) {
 			c.handleMessage(entry.peer, entry.message)
 		}
 	}

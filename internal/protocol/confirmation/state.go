@@ -2,9 +2,12 @@ package confirmation
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -61,9 +64,13 @@ type chunkState struct {
 	verified       commitment.VerifiedChunk
 	// hasArrived is set while a copy awaits verification, and once it is verified.
 	hasArrived bool
-	fetch      fetchState
-	deliveries []*delivery
-	watchers   []*core.Peer
+	// senders holds the peers whose copy was taken, and spareCopies the copies
+	// that arrived while another awaited verification.
+	senders     []*core.Peer
+	spareCopies []arrival
+	fetch       fetchState
+	deliveries  []*delivery
+	watchers    []*core.Peer
 }
 
 // peerState is what one round knows about one peer.
@@ -88,6 +95,18 @@ func (s *roundState) getPeer(peer *core.Peer) *peerState {
 		s.peers[peer] = state
 	}
 	return state
+}
+
+// removePeer forgets a disconnected peer. The newest rounds stay in memory for
+// as long as the publisher is down, and a peer may reconnect any number of times.
+func (s *roundState) removePeer(id identity.NodeID) {
+	peerCount := len(s.peers)
+	maps.DeleteFunc(s.peers, func(peer *core.Peer, _ *peerState) bool { return peer.ID == id })
+	if len(s.peers) < peerCount {
+		for chunk := range s.listChunks {
+			chunk.watchers = slices.DeleteFunc(chunk.watchers, func(watcher *core.Peer) bool { return watcher.ID == id })
+		}
+	}
 }
 
 func (s *roundState) getRequiredColumns() round.ColumnSet { return s.custody.Union(s.samples) }

@@ -48,29 +48,59 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 		c.bufferEarlyMessage(peer, message, chunk.Round.Number)
 		return
 	}
-	stripe := chunk.Rows.First / c.context.Config.StripeRows
-	if stripe >= len(state.columns[chunk.Column]) || chunk.Rows != c.context.Config.GetStripeRows(stripe, state.header.RowCount()) {
+	config := c.context.Config
+	stripe := chunk.Rows.First / config.StripeRows
+	if stripe >= state.stripeCount || chunk.Rows != config.GetStripeRows(stripe, state.header.RowCount()) {
+		return
+	}
+	// This precedes any use of the column, so that a ban reveals no sample.
+	if len(chunk.Data) != config.GetChunkBytes(chunk.Rows.Count) {
+		c.banSender(peer, chunk)
+		return
+	}
+	if state.columns[chunk.Column] == nil {
 		return
 	}
 	target := &state.columns[chunk.Column][stripe]
-	isKept := state.getKeptColumns().Has(chunk.Column)
+	isExpected := slices.Contains(target.fetch.tried, peer) && !slices.Contains(target.senders, peer)
+	if !isExpected && (target.hasArrived || !state.getKeptColumns().Has(chunk.Column)) {
+		// It does not count as progress, or its sender could postpone repairs.
+		return
+	}
+	target.senders = append(target.senders, peer)
 	state.lastArrivalAt = c.context.Now
 	if target.fetch.kind != sourceRequest {
 		c.downlinkLoad, c.downlinkLoadAt = c.getDownlinkLoad()+c.getDownloadTime(state, 1), c.context.Now
 	}
-	if target.hasArrived || !isKept && !slices.Contains(target.fetch.tried, peer) {
-		return
+	received := arrival{state: state, target: target, chunk: chunk, sender: peer}
+	switch {
+	case !target.hasArrived:
+		c.rateSources(state, target, peer)
+		c.markArrived(state, target)
+		if isExpected { // An unverified copy that nobody asked for must not cancel the planned one.
+			c.cancelSources(state, target, peer)
+		}
+		c.queueArrival(received)
+	case !target.isVerified():
+		state.removeSource(&target.fetch, peer)
+		target.spareCopies = append(target.spareCopies, received)
 	}
-	c.rateSources(state, target, peer)
-	c.markArrived(state, target, peer)
-	dueAt := c.context.Now + sampleBatchDelay
+}
+
+func (c *Confirmer) banSender(sender *core.Peer, chunk round.Chunk) {
+	c.context.Peers.Ban(sender.ID, fmt.Sprintf("column %d of round %d does not match the commitment", chunk.Column, chunk.Round.Number))
+}
+
+func (c *Confirmer) queueArrival(received arrival) {
+	target := received.target
+	received.dueAt = c.context.Now + sampleBatchDelay
 	switch {
 	case slices.ContainsFunc(target.deliveries, func(d *delivery) bool { return d.isSubscribed }), len(target.watchers) > 0:
-		dueAt = 0
-	case isKept:
-		dueAt = c.context.Now + keptBatchDelay
+		received.dueAt = 0
+	case received.state.getKeptColumns().Has(target.column):
+		received.dueAt = c.context.Now + keptBatchDelay
 	}
-	c.verifier.queue = append(c.verifier.queue, arrival{state, target, chunk, peer, dueAt})
+	c.verifier.queue = append(c.verifier.queue, received)
 	c.startVerification()
 }
 
@@ -89,14 +119,13 @@ func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *co
 	}
 }
 
-func (c *Confirmer) markArrived(state *roundState, chunk *chunkState, sender *core.Peer) {
+func (c *Confirmer) markArrived(state *roundState, chunk *chunkState) {
 	chunk.hasArrived = true
 	state.awaitedCount--
 	state.lastArrivalAt = c.context.Now
 	if chunk.fetch.kind == sourceRequest {
 		c.requestReview(state)
 	}
-	c.cancelSources(state, chunk, sender)
 }
 
 // startVerification starts a batch on each free worker while one is due.
@@ -142,16 +171,19 @@ func (c *Confirmer) verifyBatch(state *roundState, batch []arrival) {
 	})
 }
 
+// rejectArrival bans the sender of a bad copy, and verifies a spare copy or
+// fetches the chunk again.
 func (c *Confirmer) rejectArrival(rejected arrival) {
 	state, target := rejected.state, rejected.target
-	c.context.Peers.Ban(rejected.sender.ID, fmt.Sprintf("column %d of round %d does not match the commitment", target.column, state.header.Number))
-	if !target.isVerified() {
+	c.banSender(rejected.sender, rejected.chunk)
+	switch {
+	case target.isVerified():
+	case len(target.spareCopies) > 0:
+		c.verifier.queue = append(c.verifier.queue, target.spareCopies[0])
+		target.spareCopies = target.spareCopies[1:]
+	default:
 		target.hasArrived = false
 		state.awaitedCount++
-		// A source whose copy was dropped as a duplicate will not send it again.
-		target.fetch.announcers = slices.DeleteFunc(target.fetch.announcers, func(peer *core.Peer) bool {
-			return slices.Contains(target.fetch.tried, peer)
-		})
 		target.fetch.nextWatchAt = 0
 		c.requestReview(state)
 	}
@@ -176,11 +208,12 @@ func (c *Confirmer) addChunks(state *roundState, chunks []commitment.VerifiedChu
 
 func (c *Confirmer) addChunk(state *roundState, target *chunkState, verified commitment.VerifiedChunk) {
 	if !target.hasArrived {
-		c.markArrived(state, target, nil)
+		c.markArrived(state, target)
 	}
-	target.verified = verified
+	c.cancelSources(state, target, nil)
+	target.verified, target.spareCopies = verified, nil
 	c.forwardChunk(state, target)
-	target.fetch = fetchState{}
+	target.fetch = fetchState{tried: target.fetch.tried}
 	c.countStripeChunk(state, target.stripe)
 	if !slices.ContainsFunc(state.columns[target.column], func(chunk chunkState) bool { return !chunk.isVerified() }) {
 		state.complete.Add(target.column)

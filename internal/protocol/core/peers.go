@@ -13,7 +13,9 @@ const (
 	defaultRoundTrip   = 100 * time.Millisecond
 	initialDialBackoff = 2 * time.Second
 	maxDialBackoff     = time.Minute
-	banDuration        = time.Hour
+	// maxRefusalShift is enough doublings to reach maxDialBackoff.
+	maxRefusalShift = 7
+	banDuration     = time.Hour
 	// maxBanCount bounds the ban list, which non-members can add to.
 	maxBanCount = 8192
 )
@@ -38,6 +40,8 @@ type Peer struct {
 	// IsPinned is set by PeerPinned. A pinned connection is never closed for being idle.
 	IsPinned  bool
 	isClosing bool
+	// refusalCount continues dialState.refusalCount until the peer sends a message.
+	refusalCount int
 }
 
 type dialState struct {
@@ -45,6 +49,8 @@ type dialState struct {
 	startedAt time.Duration
 	backoff   time.Duration
 	retryAt   time.Duration
+	// refusalCount is the number of consecutive connections that ended without a message.
+	refusalCount int
 }
 
 // PeerTable tracks connections, dial backoff and bans. It is updated before
@@ -68,6 +74,9 @@ func newPeerTable(context *Context) *PeerTable {
 
 // Get returns a connected peer, or nil.
 func (t *PeerTable) Get(id identity.NodeID) *Peer { return t.byID[id] }
+
+// IsOpen reports whether peer is a current connection that is not being closed.
+func (t *PeerTable) IsOpen(peer *Peer) bool { return t.byID[peer.ID] == peer && !peer.isClosing }
 
 // List returns the connected peers, oldest first. The caller must not modify
 // the slice or keep it beyond the current event.
@@ -163,7 +172,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		if peer == nil || peer.isClosing {
 			return false
 		}
-		peer.HeardAt, peer.IsSuspect = now, false
+		peer.HeardAt, peer.IsSuspect, peer.refusalCount = now, false, 0
 		t.recordReply(peer)
 		switch event.Message.(type) {
 		case *wire.Ping, *wire.Pong:
@@ -182,8 +191,9 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		delete(t.byID, event.Peer)
 		t.ordered = slices.DeleteFunc(t.ordered, func(other *Peer) bool { return other == peer })
 		if peer.Record != nil {
-			// A short backoff stops a dial loop against a peer that closes at once.
-			t.dials[event.Peer] = &dialState{retryAt: now + initialDialBackoff/2}
+			// The backoff stops a dial loop against a peer that closes at once, as after a ban.
+			backoff := min(initialDialBackoff/4<<min(max(1, peer.refusalCount), maxRefusalShift), maxDialBackoff)
+			t.dials[event.Peer] = &dialState{retryAt: now + backoff, refusalCount: peer.refusalCount}
 		}
 	case PeerPinned:
 		if peer := t.byID[event.Peer]; peer != nil {
@@ -203,6 +213,10 @@ func (t *PeerTable) handleEvent(event Event) bool {
 }
 
 func (t *PeerTable) addPeer(event PeerConnected) bool {
+	refusalCount := 1
+	if dial := t.dials[event.Peer]; dial != nil {
+		refusalCount += dial.refusalCount
+	}
 	delete(t.dials, event.Peer)
 	if t.IsBanned(event.Peer) {
 		t.Disconnect(event.Peer, "peer is banned")
@@ -219,7 +233,7 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 	}
 	peer := &Peer{
 		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer),
-		RoundTrip: event.RoundTrip, ConnectedAt: now, HeardAt: now, UsedAt: now,
+		RoundTrip: event.RoundTrip, ConnectedAt: now, HeardAt: now, UsedAt: now, refusalCount: refusalCount,
 	}
 	if peer.RoundTrip <= 0 {
 		peer.RoundTrip = defaultRoundTrip

@@ -1,6 +1,7 @@
 package dissemination
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -14,7 +15,8 @@ const (
 	// estimateRecordCount bounds the records that an estimate reads.
 	estimateRecordCount = 128
 	// maxCountedUplinkRatio caps a member's uplink in the estimate at a multiple
-	// of this node's, so that a few inflated records cannot distort it.
+	// of this node's, and a full-custody node's at a multiple of their median, so
+	// that a few inflated records cannot distort it.
 	maxCountedUplinkRatio = 8
 
 	// fullHeadStart is how much earlier than a member a full-custody node can
@@ -103,9 +105,15 @@ func (c *Capacity) measureMembers(directory *membership.Directory, ownRate float
 // nodes, scaled by the share that responds among those that this node tried.
 func (c Capacity) measureFullCustody(context *core.Context) (count, rate float64) {
 	var liveCount, failedCount float64
-	for _, record := range context.Directory.ListFullCustody() {
+	records := context.Directory.ListFullCustody()
+	uplinks := make([]int64, len(records))
+	for index, record := range records {
+		uplinks[index] = record.UplinkBitsPerSecond
+	}
+	slices.Sort(uplinks)
+	for _, record := range records {
 		count++
-		rate += c.getRate(record.UplinkBitsPerSecond)
+		rate += c.getRate(min(record.UplinkBitsPerSecond, maxCountedUplinkRatio*uplinks[(len(uplinks)-1)/2]))
 		if isLost(context.Peers, record.NodeID) {
 			failedCount++
 		} else if context.Peers.Get(record.NodeID) != nil || record.NodeID == context.Config.NodeID {

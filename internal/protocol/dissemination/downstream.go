@@ -31,12 +31,13 @@ type Subscriber struct {
 	WantsHeaders     bool
 	AnnouncedColumns round.ColumnSet
 	trees            []Tree
-	paddedBytes      int
 }
 
 type downstream struct {
 	subscribers []*Subscriber
 	children    map[Tree][]Child
+	// paddedBytes is the padding sent on each connection. It outlasts subscriptions.
+	paddedBytes map[identity.NodeID]int
 	leafCount   int
 	relayCount  int
 }
@@ -54,14 +55,14 @@ func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
 	previous := o.removeSubscriber(peer.ID)
 	subscriber := &Subscriber{
 		Peer: peer, WantsHeaders: message.WantsHeaders, AnnouncedColumns: round.DecodeColumnSet(message.AnnouncedColumns),
-		paddedBytes: previous.paddedBytes,
 	}
 	reply := &wire.SubscribeReply{}
 	downlink := max(1, int64(message.DownlinkBitsPerSecond))
+	var isSeen [wire.TreeCount]bool
 	for index, value := range slices.Concat(message.RelayTrees, message.LeafTrees) {
 		tree, child := Tree(value), Child{Peer: peer, IsRelay: index < len(message.RelayTrees), DownlinkBitsPerSecond: downlink}
 		switch {
-		case slices.Contains(subscriber.trees, tree):
+		case isSeen[tree]:
 		case slices.Contains(previous.trees, tree) && o.columns.Has(tree.getColumn()), o.isAdmissible(tree, child):
 			subscriber.trees = append(subscriber.trees, tree)
 			o.downstream.children[tree] = append(o.downstream.children[tree], child)
@@ -69,6 +70,7 @@ func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
 		default:
 			reply.RejectedTrees = append(reply.RejectedTrees, value)
 		}
+		isSeen[tree] = true
 	}
 	o.context.Send(peer.ID, reply)
 	// A member that is not in the directory yet keeps its header subscription;

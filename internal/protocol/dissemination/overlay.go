@@ -62,7 +62,7 @@ func NewOverlay(context *core.Context, scheduler *upload.Scheduler) *Overlay {
 		laneCount:    min(wire.MaxLaneCount, max(1, config.CountStripes(config.MaxRows))),
 		dialer:       dialer{context: context},
 		upstream:     upstream{subscriptions: map[*core.Peer]*subscription{}, parents: map[Tree]*parentState{}},
-		downstream:   downstream{children: map[Tree][]Child{}},
+		downstream:   downstream{children: map[Tree][]Child{}, paddedBytes: map[identity.NodeID]int{}},
 		avoidedUntil: map[identity.NodeID]time.Duration{},
 	}
 	switch config.Design {
@@ -88,6 +88,7 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		o.sources.isStale = true
 		o.removeSubscriber(event.Peer)
+		delete(o.downstream.paddedBytes, event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.Subscribe:

@@ -26,15 +26,16 @@ func (o *Overlay) warmUpConnection(subscriber *Subscriber) {
 		return
 	}
 	targetBytes := min(2*roundBytes, 2*pathBytes, maxWarmUpBytes)
+	padded, id := o.downstream.paddedBytes, subscriber.Peer.ID
 	// A connection that has carried rounds has left slow start, after which its
 	// window grows by one packet per round trip. A new one gets there sooner.
 	if subscriber.Peer.Record.IsFullCustody() && subscriber.Peer.ConnectedAt < o.context.NewestRoundSeenAt &&
-		subscriber.paddedBytes > 0 && targetBytes > reopenRatio*(initialWindowBytes+subscriber.paddedBytes) {
-		o.context.Peers.Disconnect(subscriber.Peer.ID, "reopening for a wider congestion window")
+		padded[id] > 0 && targetBytes > reopenRatio*(initialWindowBytes+padded[id]) {
+		o.context.Peers.Disconnect(id, "reopening for a wider congestion window")
 		return
 	}
-	for ; initialWindowBytes+subscriber.paddedBytes < targetBytes; subscriber.paddedBytes += paddingBytes {
-		o.scheduler.Enqueue(&upload.Item{Peer: subscriber.Peer.ID, Class: upload.ClassBulk, Message: &wire.Padding{Zeros: zeros[:]}})
+	for ; initialWindowBytes+padded[id] < targetBytes; padded[id] += paddingBytes {
+		o.scheduler.Enqueue(&upload.Item{Peer: id, Class: upload.ClassBulk, Message: &wire.Padding{Zeros: zeros[:]}})
 	}
 }
 

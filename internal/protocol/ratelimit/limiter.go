@@ -1,0 +1,96 @@
+// Package ratelimit bounds, for each peer, the messages that cause a reply outside
+// the upload scheduler or a signature check on the event loop. Requests for stored
+// data have their own limits in the components that serve them.
+//
+// A peer above its rate is disconnected but not banned: a pause of this node also
+// makes messages arrive in a burst.
+package ratelimit
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Costs and allowances are in bytes.
+const (
+	// packetCost is charged beyond a message's size, for the packet of its reply.
+	packetCost = 128
+	// signatureCost is charged, whatever the size, for a message with signed headers.
+	signatureCost = 1 << 10
+	// Every peer has a token bucket of baseBurst that refills at baseRate a second.
+	baseBurst = 64 << 10
+	baseRate  = 2 << 10
+	// A member's bucket adds chunkAllowance per interval for each chunk that this
+	// node may hold or fetch, and has capacity for burstIntervalCount intervals.
+	chunkAllowance     = 1 << 10
+	burstIntervalCount = 4
+	// uncustodiedColumnCount allows for samples and covered columns.
+	uncustodiedColumnCount = 2 * sampling.SampleCount
+)
+
+// bucket is the cost that a peer has incurred and the rate has not yet repaid.
+type bucket struct {
+	usedCost  float64
+	updatedAt time.Duration
+}
+
+// Limiter is the core.Component that disconnects peers above their rate.
+type Limiter struct {
+	context *core.Context
+	buckets map[identity.NodeID]bucket
+}
+
+// NewLimiter returns a limiter without peers.
+func NewLimiter(context *core.Context) *Limiter {
+	return &Limiter{context: context, buckets: map[identity.NodeID]bucket{}}
+}
+
+// HandleEvent implements core.Component.
+func (l *Limiter) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.MessageReceived:
+		if cost := getCost(event.Message); cost > 0 {
+			l.chargePeer(l.context.Peers.Get(event.Peer), cost)
+		}
+	case core.PeerDisconnected:
+		delete(l.buckets, event.Peer)
+	}
+}
+
+func getCost(message wire.Message) int {
+	switch message := message.(type) {
+	case *wire.Ping, *wire.HeaderQuery:
+		return packetCost
+	case *wire.ChunkControl:
+		// A reply repeats these entries, at about 2 bytes each.
+		return packetCost + 2*(len(message.Reserve)+len(message.Request)+len(message.Watch)+len(message.Cancel))
+	case *wire.Subscribe:
+		return packetCost + 2*(len(message.RelayTrees)+len(message.LeafTrees))
+	case *wire.DirectorySummary:
+		return 2 * packetCost
+	case *wire.HeaderPush, *wire.EquivocationEvidence:
+		return signatureCost
+	default:
+		return 0
+	}
+}
+
+func (l *Limiter) chargePeer(peer *core.Peer, cost int) {
+	config, now := l.context.Config, l.context.Now
+	burst, rate := float64(baseBurst), float64(baseRate)
+	if peer.Record != nil {
+		columnCount := l.context.Custody.GetCount(l.context.NewestRound) + uncustodiedColumnCount
+		allowance := float64(chunkAllowance * columnCount * config.CountStripes(config.MaxRows))
+		burst, rate = burst+burstIntervalCount*allowance, rate+allowance/config.Interval.Seconds()
+	}
+	previous := l.buckets[peer.ID]
+	usedCost := max(0, previous.usedCost-rate*(now-previous.updatedAt).Seconds()) + float64(cost)
+	l.buckets[peer.ID] = bucket{usedCost: usedCost, updatedAt: now}
+	if usedCost > burst {
+		l.context.Peers.Disconnect(peer.ID, "control messages exceed the rate limit")
+	}
+}
