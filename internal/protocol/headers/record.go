@@ -114,12 +114,7 @@ func (s *Syncer) spreadEvidence(conflict core.EquivocationDetected) {
 	s.recorder.reported[conflict.First.ID], s.recorder.reported[conflict.Second.ID] = true, true
 	s.recordHeader(conflict.First)
 	s.recordHeader(conflict.Second)
-	evidence := &wire.EquivocationEvidence{FirstHeader: conflict.First.Encode(), SecondHeader: conflict.Second.Encode()}
-	for _, peer := range s.context.Peers.List() {
-		if peer.Record != nil {
-			s.context.Send(peer.ID, evidence)
-		}
-	}
+	s.sendEvidence(&wire.EquivocationEvidence{FirstHeader: conflict.First.Encode(), SecondHeader: conflict.Second.Encode()})
 }
 
 func (s *Syncer) handleEvidence(peer identity.NodeID, evidence *wire.EquivocationEvidence) {

@@ -47,6 +47,7 @@ type Syncer struct {
 	catchUp             *catchUp
 	startedAt, polledAt time.Duration
 	recorder            recorder
+	evidenceQueue       []queuedEvidence
 	// missCounts counts the requests for each header that has not arrived.
 	missCounts map[round.Number]int
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -70,6 +71,9 @@ func getCost(message wire.Message) int {
 		return packetCost + 2*(len(message.Reserve)+len(message.Request)+len(message.Watch)+len(message.Cancel))
 	case *wire.Subscribe:
 		return packetCost + 2*(len(message.RelayTrees)+len(message.LeafTrees))
+	case *wire.StripeRequest:
+		// A refusal is one result of about 16 bytes for each column.
+		return packetCost + 16*round.DecodeColumnSet(message.Columns).Len()
 	case *wire.DirectorySummary:
 		return 2 * packetCost
 	case *wire.HeaderPush, *wire.EquivocationEvidence:
