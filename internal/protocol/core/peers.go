@@ -1,6 +1,7 @@
 package core
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -81,6 +82,28 @@ func (t *PeerTable) IsOpen(peer *Peer) bool { return t.byID[peer.ID] == peer && 
 // List returns the connected peers, oldest first. The caller must not modify
 // the slice or keep it beyond the current event.
 func (t *PeerTable) List() []*Peer { return t.ordered }
+
+// IterateKnown yields, once each and in no particular order, every peer that is
+// connected, banned, being dialed or in dial backoff.
+func (t *PeerTable) IterateKnown() iter.Seq[identity.NodeID] {
+	return func(yield func(identity.NodeID) bool) {
+		for id := range t.byID {
+			if !yield(id) {
+				return
+			}
+		}
+		for id := range t.dials {
+			if t.byID[id] == nil && !yield(id) {
+				return
+			}
+		}
+		for id := range t.bannedUntil {
+			if t.byID[id] == nil && t.dials[id] == nil && !yield(id) {
+				return
+			}
+		}
+	}
+}
 
 // IsReachable reports whether id is another node that is connected and not
 // suspect, or else neither banned nor in dial backoff.

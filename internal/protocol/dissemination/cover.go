@@ -83,18 +83,28 @@ func (o *Overlay) GetCoveredColumns() round.ColumnSet {
 // GetThinColumns returns the columns whose custodians this node cannot reach.
 func (o *Overlay) GetThinColumns() round.ColumnSet { return o.cover.thinColumns }
 
-func (o *Overlay) updateThinColumn(column, liveCount int) {
+// countLostCustodians returns the number of lost custodians of each column. It
+// walks the peer table, since the directory grows with the network.
+func (o *Overlay) countLostCustodians() (counts [round.ColumnCount]int) {
+	for id := range o.context.Peers.IterateKnown() {
+		if !isLost(o.context.Peers, id) {
+			continue
+		}
+		if record := o.context.Directory.GetRecord(id); record != nil && !record.IsPublisher && !record.IsFullCustody() {
+			for column := range record.Columns.All() {
+				counts[column]++
+			}
+		}
+	}
+	return counts
+}
+
+func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 	o.cover.thinColumns.Remove(column)
 	if liveCount >= thinLiveCount {
 		return
 	}
 	custodians := o.context.Directory.ListCustodians(column)
-	lostCount := 0
-	for _, record := range custodians {
-		if isLost(o.context.Peers, record.NodeID) {
-			lostCount++
-		}
-	}
 	if lostCount == 0 || lostCount < min(thinLostCount, (len(custodians)+1)/2) {
 		return
 	}

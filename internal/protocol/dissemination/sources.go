@@ -85,13 +85,14 @@ func (o *Overlay) GetPublisher() *core.Peer { return o.getSources().publisher }
 func (o *Overlay) maintainCoverage() {
 	o.maintainFullCustody()
 	var deficient round.ColumnSet
+	lostCounts := o.countLostCustodians()
 	for column, custodians := range o.getSources().custodians {
 		target := sourceTarget
 		if o.columns.Has(column) {
 			target = o.design.getNeighborTarget()
 		}
 		liveCount := o.holdPeers(custodians, target)
-		o.updateThinColumn(column, liveCount)
+		o.updateThinColumn(column, liveCount, lostCounts[column])
 		if liveCount+o.countPendingDials(column) < target {
 			deficient.Add(column)
 		}
