@@ -39,6 +39,8 @@ type Context struct {
 	Peers  *PeerTable
 	// Directory is replaced by each DirectoryChanged event before components see it.
 	Directory *membership.Directory
+	// MemberCount is the size of the registry, or 0 if that is not known.
+	MemberCount int
 	// Custody is this node's advertisement. Its writer raises CustodyChanged.
 	Custody custody.History
 	// IsCustodyProvisional is set by Custody's writer while peers may still know
@@ -68,6 +70,7 @@ func NewContext(config *Config, initial InitialState) *Context {
 		Random:       rand.New(rand.NewChaCha8(config.Seed)),
 		Directory:    initial.Directory,
 		Custody:      initial.Custody,
+		MemberCount:  len(initial.Registry.ListMembers()),
 		NewestRound:  initial.NewestRound,
 		ActiveRounds: map[round.ID]bool{},
 		Equivocated:  map[round.Number]bool{},

@@ -144,6 +144,7 @@ func (r *replica) propagateRecords() {
 func (r *replica) setRegistry(registry *membership.Registry, update []byte) {
 	r.previousHead, r.lastUpdate = r.registry.GetHead(), update
 	r.registry, r.wholeUpdate = registry, nil
+	r.context.MemberCount = len(registry.ListMembers())
 	if r.removeNonMembers(registry) {
 		r.propagateRecords()
 	}

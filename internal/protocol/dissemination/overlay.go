@@ -24,6 +24,11 @@ const (
 	maintenancePeriod = 700 * time.Millisecond
 	// reactionDelay coalesces the maintenance that connections and rejections trigger.
 	reactionDelay = 50 * time.Millisecond
+	// The overlay waits until the directory has filledDirectoryShare of the
+	// members, or has not grown by directoryGrowthRatio for directoryStallTimeout.
+	filledDirectoryShare  = 0.95
+	directoryGrowthRatio  = 1.02
+	directoryStallTimeout = 10 * time.Second
 )
 
 // design is the part of the overlay that differs between dissemination designs.
@@ -51,19 +56,23 @@ type Overlay struct {
 	cover         coverState
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
+	// The directory last grew by directoryGrowthRatio to grownRecordCount.
+	grownRecordCount int
+	fillingUntil     time.Duration
 }
 
 // NewOverlay returns the overlay of the configured design.
 func NewOverlay(context *core.Context, scheduler *upload.Scheduler) *Overlay {
 	config := context.Config
 	o := &Overlay{
-		context:      context,
-		scheduler:    scheduler,
-		laneCount:    min(wire.MaxLaneCount, max(1, config.CountStripes(config.MaxRows))),
-		dialer:       dialer{context: context},
-		upstream:     upstream{subscriptions: map[*core.Peer]*subscription{}, parents: map[Tree]*parentState{}},
-		downstream:   downstream{children: map[Tree][]Child{}, paddedBytes: map[identity.NodeID]int{}},
-		avoidedUntil: map[identity.NodeID]time.Duration{},
+		context:          context,
+		scheduler:        scheduler,
+		laneCount:        min(wire.MaxLaneCount, max(1, config.CountStripes(config.MaxRows))),
+		dialer:           dialer{context: context},
+		upstream:         upstream{subscriptions: map[*core.Peer]*subscription{}, parents: map[Tree]*parentState{}},
+		downstream:       downstream{children: map[Tree][]Child{}, paddedBytes: map[identity.NodeID]int{}},
+		grownRecordCount: len(context.Directory.ListRecords()),
+		avoidedUntil:     map[identity.NodeID]time.Duration{},
 	}
 	switch config.Design {
 	case core.DesignForest:
@@ -119,6 +128,9 @@ func (o *Overlay) maintain() {
 	}
 	o.columns = o.context.GetCustodyColumns(o.context.NewestRound + 1)
 	o.capacity = estimateCapacity(o.context, o.laneCount)
+	if o.isDirectoryFilling() {
+		return
+	}
 	o.dialer.removeFinished()
 	o.dropFailedSubscriptions()
 	o.design.maintain()
@@ -131,6 +143,17 @@ func (o *Overlay) maintain() {
 			o.warmUpConnection(subscriber)
 		}
 	}
+}
+
+// isDirectoryFilling reports whether many records are missing and still
+// arriving. The members whose records spread first would otherwise become
+// everyone's peers, and fill the full-custody nodes' connections.
+func (o *Overlay) isDirectoryFilling() bool {
+	recordCount, memberCount := len(o.context.Directory.ListRecords()), o.context.MemberCount
+	if float64(recordCount) > directoryGrowthRatio*float64(o.grownRecordCount) {
+		o.grownRecordCount, o.fillingUntil = recordCount, o.context.Now+directoryStallTimeout
+	}
+	return memberCount > round.ColumnCount && float64(recordCount) < filledDirectoryShare*float64(memberCount) && o.context.Now < o.fillingUntil
 }
 
 // GetCapacity returns the current estimate of the network's upload capacity.
