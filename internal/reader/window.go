@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// minWindowBytes is 8 columns of a full round, a quarter of a second at 25 Mbit/s.
-	minWindowBytes = 800_000
+	// minWindowBytes is 6 columns of a full round, a fifth of a second at 25 Mbit/s.
+	minWindowBytes = 600_000
 	// windowPeriod sets the window to the bytes that arrived in that time, so the
 	// window grows until a read takes that long.
-	windowPeriod = 300 * time.Millisecond
+	windowPeriod = 220 * time.Millisecond
 	// maxReservationTime keeps peers that send slowly from occupying the window.
 	maxReservationTime = 4 * time.Second
 )
