@@ -163,7 +163,9 @@ func (m *loadMonitor) getPeak(start, end history.Time) (peak float64) {
 		return min(index, len(m.samples)-1)
 	}
 	for at := start; at.Add(history.LoadWindow) <= end && len(m.samples) > 0; at = at.Add(loadSamplePeriod) {
-		first, last := m.samples[findSample(at.Add(-loadSamplePeriod/2))], m.samples[findSample(at.Add(history.LoadWindow-loadSamplePeriod/2))]
+		// A saturated host can starve the monitor for a whole window, which then widens.
+		lastIndex := findSample(at.Add(history.LoadWindow - loadSamplePeriod/2))
+		first, last := m.samples[max(0, min(findSample(at.Add(-loadSamplePeriod/2)), lastIndex-1))], m.samples[lastIndex]
 		if last.totalTicks > first.totalTicks {
 			peak = max(peak, float64(last.busyTicks-first.busyTicks)/float64(last.totalTicks-first.totalTicks))
 		}

@@ -45,6 +45,9 @@ func TestPeakLoadIsTheBusiestWindow(t *testing.T) {
 	start := monitor.samples[0].at
 	require.InDelta(t, 0.52, monitor.getPeak(start, start.Add(history.LoadWindow)), 1e-9)
 	require.InDelta(t, 0.8, monitor.getPeak(start, sample.at), 1e-9)
+
+	monitor.samples = append(monitor.samples, loadSample{sample.at.Add(5 * time.Second), sample.busyTicks + 500, sample.totalTicks + 500})
+	require.InDelta(t, 1, monitor.getPeak(sample.at.Add(time.Second), sample.at.Add(2*time.Second)), 1e-9)
 }
 
 func TestClockOffsetOnOneMachineIsWithinTheRoundTrip(t *testing.T) {
