@@ -38,7 +38,7 @@ A member allocates 18 to 30 MB a round, almost all while it confirms. Its live h
 | 3 | 24 MiB reserve through `GOGC`, idle collection | 1.0 | 0 in 36 | 64 to 71 MB |
 
 - A collection that allocation triggers falls into the confirmation, because that is when a member allocates. A higher `GOGC` only makes it rarer, and 400 breaks the memory target.
-- The traffic is periodic, so the node forces a collection half an interval after each new round, and needs only enough headroom for one round.
+- The traffic is periodic, so the node forces a collection half an interval after each new round, and needs only enough headroom for one round. It skips that collection while the next round fits; see [member-cpu.md](member-cpu.md).
 - The first attempt got the headroom from an untouched ballast slice. One of six members then peaked at 85 MB with the same heap trace as one at 61 MB. The likely cause is that the runtime zeroed the slice because it reused freed pages; this was not confirmed.
 - Chosen: after each collection, set `GOGC` so that the heap may grow by its live size plus 24 MiB. It costs about 13 MB of resident memory.
 - CPU per round did not differ beyond the noise: 0.41 to 0.54 core-seconds with `GOGC=100` and 0.45 to 0.49 with the chosen setting in run 3.

@@ -56,3 +56,5 @@ processes (48 rows, `sha256`, saturated host), core-seconds per member and round
 | 4 ms | 0.238 | 0.290 | 0.295 |
 
 In one process, 4 ms saved 4% to 11%. That does not justify distorting the delay, so it was removed.
+The runtime still woke for every datagram then. With a socket outside its poller, 2 ms returned as part of the product; see
+[member-cpu.md](member-cpu.md).
