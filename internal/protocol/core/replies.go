@@ -21,6 +21,9 @@ const (
 	// outstanding, their timeouts are extended in steps of stallStep.
 	minStallCount = 8
 	stallStep     = 50 * time.Millisecond
+	// A round is healthy once minPunctualCount of its expected replies, and two
+	// thirds of them, have arrived within normalLateness.
+	minPunctualCount = 12
 )
 
 // expectation is a reply that a peer owes.
@@ -36,6 +39,11 @@ type replyStatistics struct {
 	peak, peakAt time.Duration
 	// pendingCount is the number of timers running, and receivedCount that of all replies.
 	pendingCount, receivedCount int
+	// expectedCount replies were expected since the round that began at roundSeenAt,
+	// and punctualCount of them arrived within normalLateness.
+	roundSeenAt                  time.Duration
+	expectedCount, punctualCount int
+	isRoundHealthy               bool
 }
 
 // GetLateness returns how much later than normal the recent replies were. It is
@@ -69,6 +77,11 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 		replies.pendingCount--
 		peer.IsSuspect = true
 	}
+	if replies.roundSeenAt != context.NewestRoundSeenAt {
+		replies.roundSeenAt, replies.expectedCount, replies.punctualCount = context.NewestRoundSeenAt, 0, 0
+		replies.isRoundHealthy = false
+	}
+	replies.expectedCount++
 	replies.pendingCount++
 	peer.expectation = expectation{timer: context.After(timeout, check), isOpen: true, startedAt: startedAt}
 }
@@ -79,7 +92,11 @@ func (t *PeerTable) recordReply(peer *Peer) {
 	}
 	replies, now := &t.replies, t.context.Now
 	step := max(minLatenessStep, replies.lateness/latenessStepRatio)
-	if now-peer.expectation.startedAt-peer.RoundTrip < replies.lateness {
+	lateness := now - peer.expectation.startedAt - peer.RoundTrip
+	if lateness < normalLateness && peer.expectation.startedAt >= replies.roundSeenAt && !t.context.IsBetweenRounds() {
+		replies.countPunctualReply()
+	}
+	if lateness < replies.lateness {
 		step = -step
 	}
 	replies.lateness = min(max(0, replies.lateness+step), maxExtension/2)
@@ -88,6 +105,15 @@ func (t *PeerTable) recordReply(peer *Peer) {
 	}
 	replies.receivedCount++
 	t.endExpectation(peer)
+}
+
+// countPunctualReply discards the lateness of an earlier round once this one is
+// healthy, so that one overloaded round does not delay the next one's repairs.
+func (r *replyStatistics) countPunctualReply() {
+	r.punctualCount++
+	if !r.isRoundHealthy && r.punctualCount >= minPunctualCount && 3*r.punctualCount >= 2*r.expectedCount {
+		r.isRoundHealthy, r.lateness, r.peak = true, 0, 0
+	}
 }
 
 func (t *PeerTable) endExpectation(peer *Peer) {

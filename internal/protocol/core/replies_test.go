@@ -55,3 +55,27 @@ func TestTimeoutsFollowTheMajorityOfReplies(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyAHealthyRoundDiscardsTheLatenessOfAnEarlierOne(t *testing.T) {
+	const peerCount, interval, lateDelay = 48, 12 * time.Second, 900 * time.Millisecond
+	for punctualCount, isDiscarded := range map[int]bool{peerCount * 4 / 5: true, peerCount / 2: false} {
+		context := NewContext(&Config{Parameters: round.Parameters{Interval: interval}}, InitialState{Directory: membership.NewDirectory(nil)})
+		runRound := func(number round.Number, replyCount int, delay time.Duration) {
+			start := time.Duration(number) * interval
+			for index := range byte(peerCount) {
+				context.Step(Clock{Now: start}, PeerDisconnected{Peer: identity.NodeID{index}})
+				context.Step(Clock{Now: start}, PeerConnected{Peer: identity.NodeID{index}})
+			}
+			context.ObserveHeader(&round.Header{ID: round.ID{Number: number}})
+			for _, peer := range context.Peers.List() {
+				context.Peers.ExpectReply(peer, lateDelay)
+			}
+			for _, peer := range context.Peers.List()[:replyCount] {
+				context.Step(Clock{Now: start + delay}, MessageReceived{Peer: peer.ID, Message: &wire.Pong{}})
+			}
+		}
+		runRound(1, peerCount, lateDelay)
+		runRound(2, punctualCount, defaultRoundTrip)
+		require.Equal(t, isDiscarded, context.Peers.GetLateness() == 0, "%d punctual replies", punctualCount)
+	}
+}
