@@ -147,6 +147,7 @@ func newHarness(t testing.TB, f *fixture, ownIndex int, design core.Design) *har
 	initial.Directory = membership.NewDirectory(records)
 	h.machine = protocol.NewMachine(config, initial)
 	h.step(core.Started{})
+	require.Equal(t, records[ownIndex].Columns, h.machine.GetCustodyColumns(1))
 	return h
 }
 
@@ -157,6 +158,9 @@ func (h *harness) step(event core.Event) {
 		case core.Send:
 			h.checkMessage(action.Message)
 			h.sent = append(h.sent, action)
+			if action.ReportsSent {
+				h.events = append(h.events, core.ChunkSent{Peer: action.Peer})
+			}
 		case core.SendChunk:
 			h.checkChunk(action)
 			h.events = append(h.events, core.ChunkSent{Peer: action.Peer})

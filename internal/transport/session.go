@@ -28,8 +28,9 @@ const (
 var errSendQueueFull = fmt.Errorf("peer does not read: unsent messages exceed %d bytes", maxSendQueueBytes)
 
 type queuedMessage struct {
-	message    wire.Message
-	frameBytes int
+	message     wire.Message
+	frameBytes  int
+	reportsSent bool
 }
 
 // session exchanges frames with one peer. It is open while it is state.current.
@@ -102,7 +103,7 @@ func (s *session) deliverMessage(message wire.Message, frameBytes int) bool {
 	return s.isOpenLocked() && t.context.Err() == nil
 }
 
-func (s *session) enqueueMessage(message wire.Message) {
+func (s *session) enqueueMessage(message wire.Message, reportsSent bool) {
 	frameBytes := wire.GetFrameBytes(message)
 	s.transport.mutex.Lock()
 	defer s.transport.mutex.Unlock()
@@ -113,7 +114,7 @@ func (s *session) enqueueMessage(message wire.Message) {
 		s.closeLocked(network.ConnResourceLimitExceeded, errSendQueueFull)
 		return
 	}
-	s.sendQueue = append(s.sendQueue, queuedMessage{message, frameBytes})
+	s.sendQueue = append(s.sendQueue, queuedMessage{message, frameBytes, reportsSent})
 	if !s.isWriting {
 		s.isWriting = true
 		s.transport.startGoroutineLocked(s.writeMessages)
@@ -138,7 +139,7 @@ func (s *session) takeBatch(written []queuedMessage) []queuedMessage {
 	for _, queued := range written {
 		s.sendQueueBytes -= queued.frameBytes + messageOverheadBytes
 		t.traffic.countSent(wire.GetTypeName(queued.message), queued.frameBytes)
-		if _, isChunk := queued.message.(*wire.Chunk); isChunk && s.isOpenLocked() {
+		if queued.reportsSent && s.isOpenLocked() {
 			t.pushEventLocked(s.state, queuedEvent{event: core.ChunkSent{Peer: s.state.id}})
 		}
 	}

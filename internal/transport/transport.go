@@ -143,11 +143,11 @@ func (t *Transport) Perform(action core.Action) bool {
 	switch action := action.(type) {
 	case core.Send:
 		if session := t.getReportedSession(action.Peer); session != nil {
-			session.enqueueMessage(action.Message)
+			session.enqueueMessage(action.Message, action.ReportsSent)
 		}
 	case core.SendChunk:
 		if session := t.getReportedSession(action.Peer); session != nil {
-			session.enqueueMessage(wire.NewChunk(action.Chunk, action.RequestID))
+			session.enqueueMessage(wire.NewChunk(action.Chunk, action.RequestID), true)
 		}
 	case core.Dial:
 		t.startDial(action)

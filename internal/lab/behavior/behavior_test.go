@@ -25,12 +25,20 @@ type output struct {
 }
 
 // runRound releases one round in a network whose node at index is wrapped.
-func runRound(t *testing.T, index int, duration time.Duration, wrap func(*engine.Engine, *protocol.Machine) protocol.Stepper) (*engine.Engine, *output) {
+// changes apply to every node first.
+func runRound(t *testing.T, index int, duration time.Duration, wrap func(*engine.Engine, *protocol.Machine) protocol.Stepper,
+	changes ...func(*engine.Node),
+) (*engine.Engine, *output) {
 	options := engine.NewOptions(1)
 	options.Design = core.DesignForest
 	network, err := engine.NewNetwork(options, 32, 2)
 	require.NoError(t, err)
 	sent := &output{recipients: map[identity.NodeID]bool{}, messageCounts: map[string]int{}}
+	for _, change := range changes {
+		for _, node := range network.Nodes {
+			change(node)
+		}
+	}
 	node := network.Nodes[index]
 	node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return wrap(network, machine) }
 	node.Observe = func(step engine.Step) {
@@ -58,7 +66,7 @@ func runRound(t *testing.T, index int, duration time.Duration, wrap func(*engine
 
 func TestMemberBehaviors(t *testing.T) {
 	outputs := map[scenario.Behavior]*output{}
-	for _, name := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorCorrupt, scenario.BehaviorStall, scenario.BehaviorSilent, scenario.BehaviorFlood} {
+	for _, name := range []scenario.Behavior{scenario.BehaviorHonest, scenario.BehaviorCorrupt, scenario.BehaviorStall, scenario.BehaviorSilent} {
 		_, outputs[name] = runRound(t, 10, 2*time.Second, func(_ *engine.Engine, machine *protocol.Machine) protocol.Stepper {
 			return behavior.WrapMember(machine, name)
 		})
@@ -72,7 +80,41 @@ func TestMemberBehaviors(t *testing.T) {
 	require.Positive(t, stall.messageCounts["ChunkControl"])
 	require.Empty(t, silent.recipients)
 	require.Zero(t, silent.messageCounts["ChunkControl"])
-	require.Greater(t, outputs[scenario.BehaviorFlood].messageCounts["ColumnsRequest"], 1000+honest.messageCounts["ColumnsRequest"])
+}
+
+// requestDropper is a member that ignores read requests, and so never bans a flooder.
+type requestDropper struct{ *protocol.Machine }
+
+func (d requestDropper) Step(clock core.Clock, event core.Event) []core.Action {
+	if received, ok := event.(core.MessageReceived); ok {
+		switch message := received.Message.(type) {
+		case *wire.ColumnsRequest:
+			event = core.TimerExpired{}
+		case *wire.HeadersRequest:
+			if message.RoundCount == wire.MaxRoundsPerRequest {
+				event = core.TimerExpired{}
+			}
+		}
+	}
+	return d.Machine.Step(clock, event)
+}
+
+func TestFlooderSendsRequestsUntilItIsBanned(t *testing.T) {
+	const flooderIndex = 10
+	wrapFlooder := func(_ *engine.Engine, machine *protocol.Machine) protocol.Stepper {
+		return behavior.WrapMember(machine, scenario.BehaviorFlood)
+	}
+	_, honest := runRound(t, flooderIndex, 2*time.Second, func(_ *engine.Engine, machine *protocol.Machine) protocol.Stepper { return machine })
+	_, flood := runRound(t, flooderIndex, 2*time.Second, wrapFlooder, func(node *engine.Node) {
+		node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return requestDropper{machine} }
+	})
+	require.Greater(t, flood.messageCounts["ColumnsRequest"], 1000+honest.messageCounts["ColumnsRequest"])
+
+	network, _ := runRound(t, flooderIndex, 2*time.Second, wrapFlooder)
+	for _, node := range network.Nodes {
+		require.Nil(t, node.Machine.Peers.Get(network.Nodes[flooderIndex].ID))
+	}
+	require.True(t, network.Nodes[1].Machine.Peers.IsBanned(network.Nodes[flooderIndex].ID))
 }
 
 func runRestrictedRound(t *testing.T, planned scenario.Round) (*engine.Engine, *output) {

@@ -15,6 +15,8 @@ type Action interface{ isAction() }
 type Send struct {
 	Peer    identity.NodeID
 	Message wire.Control
+	// ReportsSent makes the driver answer with ChunkSent, as for a SendChunk.
+	ReportsSent bool
 }
 
 // SendChunk queues a chunk, in order with Send. The driver answers with

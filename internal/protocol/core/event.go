@@ -50,7 +50,8 @@ type MessageReceived struct {
 }
 
 // ChunkSent reports that the transport's congestion controller let the chunk
-// of the oldest unreported SendChunk action to Peer leave the node.
+// of the oldest unreported SendChunk action to Peer leave the node, or the
+// message of a Send with ReportsSent.
 type ChunkSent struct{ Peer identity.NodeID }
 
 // AddressesChanged carries the multiaddresses at which peers can reach this node.

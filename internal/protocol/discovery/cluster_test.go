@@ -290,6 +290,9 @@ func (n *testNode) performAction(action core.Action) {
 	switch action := action.(type) {
 	case core.Send:
 		n.sendMessage(c.byID[action.Peer], action.Message)
+		if action.ReportsSent {
+			n.scheduleWhileUp(0, func() { n.step(core.ChunkSent{Peer: action.Peer}) })
+		}
 	case core.Dial:
 		n.dialCount++
 		n.scheduleWhileUp(4*oneWayDelay, func() {

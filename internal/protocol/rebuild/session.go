@@ -160,7 +160,8 @@ func (r *Rebuilder) gatherStripe(current *session) {
 		return
 	}
 	priority := download.PriorityPrompt
-	if current.id.Number+2 > r.context.NewestRound {
+	// An earlier round, such as a withheld one, must leave the downlink to the newest.
+	if current.id.Number >= r.context.NewestRound {
 		priority = download.PriorityUrgent
 	}
 	r.downloader.Start(&download.Fetch{

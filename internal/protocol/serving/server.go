@@ -73,8 +73,6 @@ type reader struct {
 	isScheduled bool
 	isClosed    bool
 	progressAt  time.Duration
-	// isBlocked is set from handing a chunk to the transport until ChunkSent.
-	isBlocked bool
 	// awaited holds the columns that were refused to a member as backfilling.
 	awaited map[round.Number]round.ColumnSet
 }
@@ -137,7 +135,7 @@ func (s *Server) HandleEvent(event core.Event) {
 		s.handleMessage(event.Peer, event.Message)
 	case core.ChunkSent:
 		if reader := s.readers[event.Peer]; reader != nil {
-			reader.isBlocked, reader.progressAt = false, s.context.Now
+			reader.progressAt = s.context.Now
 		}
 	case core.PeerDisconnected:
 		s.removeReader(event.Peer)
@@ -292,7 +290,6 @@ func (s *Server) enqueueItem(reader *reader, item *upload.Item, itemBytes int, o
 		}
 		reader.progressAt = s.context.Now
 		if item.Message == nil {
-			reader.isBlocked = true
 			s.servedBytes += int64(len(item.Chunk.Chunk().Data))
 		}
 		onSent()
@@ -321,7 +318,7 @@ func (s *Server) disconnectStalledReaders() {
 			continue
 		}
 		timeout := stallTimeout
-		if reader.isBlocked && isContended[reader.group] {
+		if s.scheduler.IsBlocked(peer.ID) && isContended[reader.group] {
 			timeout = contendedStallTimeout
 		}
 		if s.context.Now-reader.progressAt > timeout {

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -276,4 +277,32 @@ func TestRequestedColumnsAreLimitedAndTwiceTheLimitBans(t *testing.T) {
 	for index, client := range clients {
 		require.Equal(t, index == 2, server.Machine.Peers.IsBanned(client.Node.ID), "client %d", index)
 	}
+}
+
+func TestHeaderRepliesWaitForAStalledReaderWithoutBlockingOthers(t *testing.T) {
+	network := archivetest.NewNetwork(t, 1, 1)
+	network.PreloadAll(wire.MaxRoundsPerRequest, 48)
+	server := network.FullNodes[0]
+	clients := network.ConnectClients(server, 101)
+	replyCount := 0
+	server.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			if send, ok := action.(core.Send); ok && send.Peer == clients[1].Node.ID {
+				replyCount++
+			}
+		}
+	}
+	for _, client := range clients[1:] {
+		for requestID := range uint64(100) {
+			client.Send(&wire.HeadersRequest{RequestId: requestID + 1, FirstRound: 1, RoundCount: wire.MaxRoundsPerRequest})
+		}
+	}
+	network.Run(time.Millisecond)
+	for _, client := range clients[1:] {
+		client.Node.Host.SetPaused(true)
+	}
+	network.Run(2 * time.Second)
+	require.Equal(t, served, clients[0].ReadColumn(1, 0))
+	require.Positive(t, replyCount)
+	require.Less(t, replyCount, 8)
 }

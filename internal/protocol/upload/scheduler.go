@@ -39,6 +39,10 @@ const (
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
+	// Each chunkEquivalentBytes of messages count as one such chunk. A message is
+	// charged messageOverheadBytes beyond its size, for its memory.
+	chunkEquivalentBytes = 64 << 10
+	messageOverheadBytes = 256
 	// bulkShareInterval guarantees ClassBulk one of this many items.
 	bulkShareInterval = 32
 )
@@ -73,6 +77,8 @@ type peerQueue struct {
 	items       [classCount][]*Item
 	isScheduled [classCount]bool
 	unsentCount int
+	// uncountedBytes is the charge for the messages since the last one in unsentCount.
+	uncountedBytes int
 }
 
 // Scheduler sends items by class, round-robin among the peers of a class, and
@@ -105,6 +111,11 @@ func (s *Scheduler) GetBacklog() time.Duration {
 
 // IsIdle reports whether the uplink has capacity that no queued item can use.
 func (s *Scheduler) IsIdle() bool { return s.linkFreeAt-s.context.Now < burstDuration/2 }
+
+// IsBlocked reports whether peer's items wait for its connection, not for the uplink.
+func (s *Scheduler) IsBlocked(peer identity.NodeID) bool {
+	return s.peers[peer] != nil && s.peers[peer].unsentCount >= maxUnsentChunks
+}
 
 // Enqueue queues item, or drops it if it is canceled or its peer is not connected.
 func (s *Scheduler) Enqueue(item *Item) {
@@ -173,7 +184,7 @@ func (s *Scheduler) sendItems() {
 		messageBytes := len(item.Chunk.Chunk().Data)
 		if item.Message != nil {
 			messageBytes = wire.GetFrameBytes(item.Message)
-			s.context.Send(item.Peer, item.Message)
+			s.context.Emit(core.Send{Peer: item.Peer, Message: item.Message, ReportsSent: queue.countMessage(messageBytes)})
 		} else {
 			queue.unsentCount++
 			s.context.Emit(core.SendChunk{Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID})
@@ -185,6 +196,16 @@ func (s *Scheduler) sendItems() {
 	}
 	s.timer.Stop()
 	s.timer = s.context.After(s.linkFreeAt-now-burstDuration/2, s.sendItems)
+}
+
+// countMessage charges a message and reports whether it adds to unsentCount.
+func (q *peerQueue) countMessage(messageBytes int) bool {
+	if q.uncountedBytes += messageBytes + messageOverheadBytes; q.uncountedBytes < chunkEquivalentBytes {
+		return false
+	}
+	q.uncountedBytes = 0
+	q.unsentCount++
+	return true
 }
 
 func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {

@@ -63,7 +63,7 @@ func (p *process) handleTimer() {
 func (p *process) performAction(action core.Action) {
 	switch action := action.(type) {
 	case core.Send:
-		p.sendMessage(action.Peer, action.Message, false)
+		p.sendMessage(action.Peer, action.Message, action.ReportsSent)
 	case core.SendChunk:
 		p.sendMessage(action.Peer, wire.NewChunk(action.Chunk, action.RequestID), true)
 	case core.Dial:
