@@ -21,6 +21,10 @@ const (
 	maxBanCount = 8192
 )
 
+// MaxRoundTrip bounds Peer.RoundTrip. Timeouts grow with it, and a peer can
+// inflate it by delaying its replies.
+const MaxRoundTrip = 2 * time.Second
+
 // Peer is a connected peer.
 type Peer struct {
 	ID identity.NodeID
@@ -256,7 +260,7 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 	}
 	peer := &Peer{
 		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer),
-		RoundTrip: event.RoundTrip, ConnectedAt: now, HeardAt: now, UsedAt: now, refusalCount: refusalCount,
+		RoundTrip: min(event.RoundTrip, MaxRoundTrip), ConnectedAt: now, HeardAt: now, UsedAt: now, refusalCount: refusalCount,
 	}
 	if peer.RoundTrip <= 0 {
 		peer.RoundTrip = defaultRoundTrip
