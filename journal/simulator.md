@@ -50,6 +50,10 @@ The first thousand seeds found these faults in the protocol:
 The flooding members showed another: one 30-byte request for 64 rounds of 128 columns caused 8,192
 replies, each with its own custody computation. One seed took 105 core-seconds. Refusals are now paced.
 
+The first run with 24,000 members was stopped after 30 core-minutes. At start-up, 90% of the time
+went into one function that walked every custodian of every column in each maintenance pass. It now
+counts from the peer table and gives identical results.
+
 Five reports were faults of the simulator or its checks, not of the product:
 
 - Probes read a machine whose clock was that of its last event. The node steps the machine before a read, and the simulator now does too.
