@@ -163,3 +163,19 @@ func TestRedialsBackOffWhileAPeerClosesEachConnection(t *testing.T) {
 	}
 	require.InDelta(t, 8, connectionCount, 2)
 }
+
+func TestSearchForAnotherParentOutlastsSilentPeers(t *testing.T) {
+	h, hostile, _ := startMember(t)
+	for _, built := range []*commitmenttest.Round{&h.rounds[roundCount], &h.rounds[equivocatedRound]} {
+		h.receive(hostile, &wire.HeaderPush{Header: h.revealHeader(built)})
+		h.run(time.Second, func(send core.Send) []wire.Message {
+			if _, isHeadersRequest := send.Message.(*wire.HeadersRequest); isHeadersRequest {
+				return nil
+			}
+			return h.answerHonestly(send)
+		})
+	}
+	require.False(t, h.machine.Equivocated[equivocatedRound])
+	h.run(interval/2, h.answerHonestly)
+	require.True(t, h.machine.Equivocated[equivocatedRound])
+}

@@ -80,10 +80,8 @@ func (s *Syncer) recordBatch() {
 		for _, conflict := range job.conflicts {
 			s.reportEquivocation(conflict)
 		}
-		for _, number := range job.missingParents {
-			for _, peer := range s.chooseMembers(parentFetchCount, nil) {
-				s.sendRequest(peer, number, 1, func(*wire.HeadersReply) {})
-			}
+		for _, child := range job.orphans {
+			s.startParentSearch(child)
 		}
 		var batches []store.Batch
 		for _, header := range job.unstored {
@@ -137,9 +135,8 @@ type compareJob struct {
 
 	unstored  []*round.Header
 	conflicts []core.EquivocationDetected
-	// missingParents lists rounds whose known variants do not include the one
-	// that the next header names.
-	missingParents []round.Number
+	// orphans name a parent that is not among the known variants of its round.
+	orphans []*round.Header
 }
 
 func (*compareJob) GetQueue() core.Queue { return core.QueueBackground }
@@ -163,11 +160,11 @@ func (j *compareJob) Run(resources core.Resources) {
 		variants[header.Number] = append(known, header)
 		j.unstored = append(j.unstored, header)
 	}
-	for _, header := range j.unstored {
+	// Stored headers are checked too: confirmation may have stored both of a pair.
+	for _, header := range j.headers {
 		for _, child := range append([]*round.Header{header}, getVariants(header.Number+1)...) {
-			parents := getVariants(child.Number - 1)
-			if len(parents) > 0 && !hasVariant(parents, child.ParentHash) && !slices.Contains(j.missingParents, child.Number-1) {
-				j.missingParents = append(j.missingParents, child.Number-1)
+			if isOrphan(child, getVariants(child.Number-1)) {
+				j.orphans = append(j.orphans, child)
 			}
 		}
 	}

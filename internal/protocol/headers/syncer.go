@@ -47,7 +47,9 @@ type Syncer struct {
 	catchUp             *catchUp
 	startedAt, polledAt time.Duration
 	recorder            recorder
-	evidenceQueue       []queuedEvidence
+	// parentSearches holds the headers whose parent is being searched for.
+	parentSearches map[round.ID]bool
+	evidenceQueue  []queuedEvidence
 	// missCounts counts the requests for each header that has not arrived.
 	missCounts map[round.Number]int
 }
@@ -55,7 +57,7 @@ type Syncer struct {
 // NewSyncer returns a syncer that has not caught up.
 func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
 	return &Syncer{
-		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{},
+		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{}, parentSearches: map[round.ID]bool{},
 		catchUp:  &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}},
 		recorder: recorder{known: map[round.ID]bool{}, reported: map[round.ID]bool{}},
 	}

@@ -21,10 +21,11 @@ import (
 
 const (
 	// MaxRequestsPerPeer is the number of unfinished requests that one peer may
-	// have, and MaxColumnsPerPeer the sum of their rounds times their columns.
-	// Further ColumnsRequests are throttled, and twice either limit bans the peer.
+	// have. Further ColumnsRequests are throttled, and twice as many ban the peer.
 	MaxRequestsPerPeer = 256
-	MaxColumnsPerPeer  = 2 * wire.MaxRoundsPerRequest * round.ColumnCount
+	// MaxColumnsPerPeer is the same limit for the sum of those requests' rounds
+	// times their columns.
+	MaxColumnsPerPeer = 2 * wire.MaxRoundsPerRequest * round.ColumnCount
 	// readBatchBytes ends a read job. It is also the unsent data below which a
 	// peer's next read starts.
 	readBatchBytes = 64 << 10
