@@ -23,7 +23,7 @@ type Limits struct {
 func GetMemberLimits() Limits { return Limits{MemberConnections: 384, ClientConnections: 128} }
 
 // GetFullCustodyLimits returns the limits for a full-custody node or the publisher.
-func GetFullCustodyLimits() Limits { return Limits{MemberConnections: 2048, ClientConnections: 1024} }
+func GetFullCustodyLimits() Limits { return Limits{MemberConnections: 4096, ClientConnections: 1024} }
 
 // Options configure a Transport.
 type Options struct {

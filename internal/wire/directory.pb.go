@@ -40,8 +40,10 @@ type DirectorySummary struct {
 	SenderRecord []byte `protobuf:"bytes,5,opt,name=sender_record,json=senderRecord,proto3" json:"sender_record,omitempty"`
 	// The sender's copy of the receiver's record.
 	ReceiverRecord []byte `protobuf:"bytes,6,opt,name=receiver_record,json=receiverRecord,proto3" json:"receiver_record,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of records behind digest.
+	RecordCount   uint32 `protobuf:"varint,7,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectorySummary) Reset() {
@@ -114,6 +116,13 @@ func (x *DirectorySummary) GetReceiverRecord() []byte {
 		return x.ReceiverRecord
 	}
 	return nil
+}
+
+func (x *DirectorySummary) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
 }
 
 // RegistryRequest asks for the newest registry. The answer is RegistryPage messages.
@@ -485,14 +494,15 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xdd\x01\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\x80\x02\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
 	"\rexpects_reply\x18\x03 \x01(\bR\fexpectsReply\x12\x19\n" +
 	"\bis_first\x18\x04 \x01(\bR\aisFirst\x12#\n" +
 	"\rsender_record\x18\x05 \x01(\fR\fsenderRecord\x12'\n" +
-	"\x0freceiver_record\x18\x06 \x01(\fR\x0ereceiverRecord\"M\n" +
+	"\x0freceiver_record\x18\x06 \x01(\fR\x0ereceiverRecord\x12!\n" +
+	"\frecord_count\x18\a \x01(\rR\vrecordCount\"M\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +

@@ -132,7 +132,7 @@ func (t *PeerTable) GetDialDuration(id identity.NodeID) time.Duration {
 	return t.context.Now - t.dials[id].startedAt
 }
 
-// Hold keeps peer's connection open and monitored for about a minute.
+// Hold keeps peer's connection open and monitored for a little over one interval.
 func (t *PeerTable) Hold(peer *Peer) { peer.HeldAt = t.context.Now }
 
 // HasFailedDial reports whether the last finished dial to id failed, with no

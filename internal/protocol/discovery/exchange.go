@@ -27,8 +27,10 @@ type link struct {
 	peer identity.NodeID
 	// head and digest are from the peer's last summary. head is verified if it
 	// is newer than the own registry.
-	head   membership.RegistryHead
-	digest uint64
+	head        membership.RegistryHead
+	digest      uint64
+	recordCount int
+	summaryAt   time.Duration
 	// pulledDigest is the peer's digest at the last finished pull. It is kept per
 	// peer, so that one peer's empty answer cannot hide another's records.
 	pulledDigest uint64
@@ -127,6 +129,7 @@ func (e *exchange) getLink(peer identity.NodeID) *link {
 func (e *exchange) sendSummary(l *link, expectsReply bool) {
 	summary := &wire.DirectorySummary{
 		RegistryHead: e.replica.registry.GetHead().Encode(), Digest: e.replica.getDigest(), ExpectsReply: expectsReply,
+		RecordCount: uint32(e.replica.recordCount),
 	}
 	if !l.hasSentFirst {
 		l.hasSentFirst, summary.IsFirst = true, true
@@ -150,7 +153,7 @@ func (e *exchange) handleSummary(l *link, summary *wire.DirectorySummary) error 
 	if err != nil {
 		return err
 	}
-	l.head, l.digest = head, summary.Digest
+	l.head, l.digest, l.recordCount, l.summaryAt = head, summary.Digest, int(summary.RecordCount), e.context.Now
 	// The reply goes first, so that it shows the peer's record as it was stored.
 	if summary.ExpectsReply || !l.hasSentFirst {
 		e.sendSummary(l, false)

@@ -18,6 +18,16 @@ const (
 	stallTimeout  = 3 * time.Second
 	pullTimeout   = 30 * time.Second
 	sourceBackoff = 20 * time.Second
+	// A node with fewer than seedRecordCount records asks for only seedAnswerBytes,
+	// and waits seedStallTimeout for them. They lead it to other peers, while its
+	// bootstrap node may be serving hundreds of such nodes.
+	seedRecordCount  = 16
+	seedAnswerBytes  = 4 << 10
+	seedStallTimeout = 15 * time.Second
+	// A peer that lacks more than 1/behindRatio of the records is left to catch up first.
+	behindRatio = 100
+	// maxSummaryAge is the age beyond which a summary is renewed before a pull.
+	maxSummaryAge = 2 * time.Second
 	// coveredDigestCount is the length of puller.coveredDigests.
 	coveredDigestCount = 64
 )
@@ -37,6 +47,7 @@ type pull struct {
 	// unrequested holds the differing buckets that no request has covered yet.
 	unrequested []byte
 	hasBuckets  bool
+	isSeed      bool
 	records     [][]byte
 	recordBytes int
 }
@@ -64,7 +75,7 @@ func (p *puller) hasNewerRegistry(l *link) bool {
 
 func (p *puller) hasUnknownRecords(l *link) bool {
 	return l.digest != 0 && l.digest != l.pulledDigest && l.digest != p.replica.getDigest() && !slices.Contains(p.coveredDigests, l.digest) &&
-		p.replica.registry != nil && p.isTrusted(l.peer)
+		p.replica.registry != nil && p.isTrusted(l.peer) && l.recordCount >= p.replica.recordCount-p.replica.recordCount/behindRatio-seedRecordCount
 }
 
 // selectSource returns a random peer among those with the most urgent difference.
@@ -102,9 +113,16 @@ func (p *puller) startPull() time.Duration {
 	if source == nil {
 		return 0
 	}
+	if !p.hasNewerRegistry(source) && p.context.Now-source.summaryAt > maxSummaryAge {
+		source.digest = 0
+		p.sendSummary(source, true)
+		p.start.requestRun()
+		return minPullInterval / 10
+	}
 	p.active = &pull{
 		source: source, requestID: p.context.AllocateID(), deadline: p.context.Now + pullTimeout,
 		isRegistry: p.hasNewerRegistry(source), digest: source.digest,
+		isSeed: p.replica.recordCount < seedRecordCount && source.recordCount > 4*seedRecordCount,
 	}
 	if p.active.isRegistry {
 		p.context.Send(source.peer, &wire.RegistryRequest{RequestId: p.active.requestID, BaseHead: p.replica.registry.GetHead().Encode()})
@@ -117,7 +135,11 @@ func (p *puller) startPull() time.Duration {
 
 func (p *puller) awaitMessage() {
 	p.active.timer.Stop()
-	p.active.timer = p.context.After(max(0, min(stallTimeout, p.active.deadline-p.context.Now)), p.abortPull)
+	timeout := stallTimeout
+	if p.active.isSeed {
+		timeout = seedStallTimeout
+	}
+	p.active.timer = p.context.After(max(0, min(timeout, p.active.deadline-p.context.Now)), p.abortPull)
 }
 
 func (p *puller) abortPull() {
@@ -177,6 +199,9 @@ func (p *puller) handleBuckets(peer identity.NodeID, reply *wire.BucketsReply) {
 			p.active.unrequested = append(p.active.unrequested, byte(bucket))
 		}
 	}
+	// A random order gives each new node other first records, and so other neighbors.
+	unrequested := p.active.unrequested
+	p.context.Random.Shuffle(len(unrequested), func(i, j int) { unrequested[i], unrequested[j] = unrequested[j], unrequested[i] })
 	p.active.hasBuckets = true
 	p.requestRecords()
 }
@@ -191,6 +216,9 @@ func (p *puller) requestRecords() {
 	}
 	active.requestID = p.context.AllocateID()
 	request := &wire.RecordsRequest{RequestId: active.requestID}
+	if active.isSeed {
+		request.MaxAnswerBytes = seedAnswerBytes
+	}
 	for ; len(active.unrequested) > 0; active.unrequested = active.unrequested[1:] {
 		bucket := active.unrequested[0]
 		records := p.replica.buckets[bucket]
@@ -240,6 +268,11 @@ func (p *puller) verifyRecords() {
 		}
 		if job.err != nil || p.links[active.source.peer] != active.source {
 			p.abortPull()
+			return
+		}
+		if active.isSeed && len(job.records) > 0 {
+			active.source.skippedUntil = p.context.Now + stallTimeout
+			p.finishPull()
 			return
 		}
 		p.requestRecords()

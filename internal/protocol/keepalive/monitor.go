@@ -19,6 +19,8 @@ const (
 	// deadTimeout is how long a ping may stay unanswered on a silent connection.
 	deadTimeout = 6 * time.Second
 	idleTimeout = time.Minute
+	// holdTimeout is how long, beyond one interval, a call of Hold lasts.
+	holdTimeout = 5 * time.Second
 )
 
 type probeState struct {
@@ -80,7 +82,7 @@ func (m *Monitor) checkPeers() {
 
 func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	now := m.context.Now
-	isHeld := peer.IsPinned || (peer.HeldAt > 0 && now-peer.HeldAt < idleTimeout)
+	isHeld := peer.IsPinned || (peer.HeldAt > 0 && now-peer.HeldAt < holdTimeout+m.context.Config.Interval)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
 		if now-probe.sentAt > deadTimeout {
