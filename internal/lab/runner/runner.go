@@ -168,7 +168,9 @@ func (r *run) launchNodes(ctx context.Context) error {
 // waitForDiscovery waits until every local node has the records of all nodes that
 // run from the start and their connection count has settled, or until deadline.
 func (r *run) waitForDiscovery(ctx context.Context, deadline history.Time) {
-	expectedCount := len(slices.DeleteFunc(slices.Clone(r.plan.Nodes), func(n scenario.Node) bool { return n.IsAbsent }))
+	// A flooder may be banned by every peer before it has exchanged records.
+	isExempt := func(n scenario.Node) bool { return n.IsAbsent || n.Behavior == scenario.BehaviorFlood }
+	expectedCount := len(slices.DeleteFunc(slices.Clone(r.plan.Nodes), isExempt))
 	for previousPeerCount, pollCount := 0, 1; history.Now() < deadline; pollCount++ {
 		for _, node := range r.nodes {
 			node.sendCommand(worker.Command{IsSample: true})
@@ -179,7 +181,7 @@ func (r *run) waitForDiscovery(ctx context.Context, deadline history.Time) {
 		waitingCount, peerCount := 0, 0
 		for _, node := range r.nodes {
 			sample := node.getLastSample()
-			if peerCount += sample.Usage.PeerCount; !node.IsAbsent && sample.RecordCount < expectedCount {
+			if peerCount += sample.Usage.PeerCount; !isExempt(*node.Node) && sample.RecordCount < expectedCount {
 				waitingCount++
 			}
 		}
