@@ -54,13 +54,20 @@ The first run with 24,000 members was stopped after 30 core-minutes. At start-up
 went into one function that walked every custodian of every column in each maintenance pass. It now
 counts from the peer table and gives identical results.
 
-Five reports were faults of the simulator or its checks, not of the product:
+Six kinds of report were faults of the simulator or its checks, not of the product:
 
 - Probes read a machine whose clock was that of its last event. The node steps the machine before a read, and the simulator now does too.
 - A restarted publisher released its postponed rounds at once, before it had a connection. The real one waits until it has caught up and keeps the interval. Rounds postponed beyond the scenario's end were dropped, and are now released.
 - A request for a round that had just been pruned counted as a request before the header. A header on disk at the start now counts as verified.
 - The warm-up began 100 ms after the last node's start, not at its readiness as on real processes. A disk image from that moment is an empty disk, yet was expected to remember when the node joined (seeds 281 and 324). The first fix relaxed the check, the independent checker still objected, and the timeline was corrected instead.
 - A node that refused to start on a disk both empty and full was never started again.
+- A node killed between a verdict's write and its notice had no acceptance in the history (seeds 303, 309 and 992). It is now recorded at the restart.
+
+Seeds 1 to 1,000 at commit 7a41f31 took 2.6 core-hours and left those three and one real miss. In
+seed 998, with no full-custody node, 40% of the members dead, a partition, and the publisher losing
+power 112 ms after a release, a custodian stored its columns 12.27 s after the first acceptance,
+against a limit of 12 s. It does not reproduce on later commits, whose timing differs, but nothing
+was changed to fix it.
 
 ## Agreement with real processes
 

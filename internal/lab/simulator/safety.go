@@ -6,6 +6,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -116,14 +117,20 @@ func (n *nodeState) checkDisclosure(number round.Number, columns round.ColumnSet
 	}
 }
 
-// recordStoredColumns notes the headers that a starting node has verified, and
-// the columns that it need not download again.
+// recordStoredColumns notes the headers that a starting node has verified, the
+// verdicts that become visible, and the columns that it need not download again.
 func (n *nodeState) recordStoredColumns() {
 	n.storedAtStart = map[round.Number]round.ColumnSet{}
 	rounds, _ := n.Store.ListRounds(n.Store.GetBounds()) // The in-memory store lists without error.
 	for _, stored := range rounds {
 		id := round.ID{Number: stored.Number, Hash: stored.Variants[0].Hash}
 		n.verifiedRounds[stored.Number] = true
+		if stored.Variants[0].IsAccepted && stored.Number > n.simulation.plan.PreloadedRounds && n.getTrace(id).acceptedAt == 0 {
+			// The process ended between the verdict's write and its notice.
+			header, _ := n.Store.ReadHeader(id) // Both are listed, so both are readable.
+			verdict, _ := n.Store.ReadVerdict(id)
+			n.observeNotice(n.Host.Now(), core.RoundAccepted{Header: header, Verdict: verdict})
+		}
 		if !n.simulation.isEquivocated(stored.Number) {
 			n.storedAtStart[stored.Number] = stored.Variants[0].Columns.Subtract(n.damaged[id])
 		}
