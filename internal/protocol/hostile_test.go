@@ -38,13 +38,18 @@ func TestRepeatedChunksDoNotPostponeRepair(t *testing.T) {
 	h, hostile, built := startMember(t)
 	h.receive(hostile, &wire.HeaderPush{Header: h.revealHeader(built)})
 	repeated := h.revealChunk(built, h.machine.GetCustodyColumns(1).List()[0], 0, 0)
-	// No parent pushes, so every custody chunk must be repaired.
+	// No parent pushes and no reservation is kept, so every chunk must be repaired.
 	for range 50 {
 		h.receive(hostile, repeated)
 		for _, id := range h.ids {
 			h.receive(id, &wire.Pong{})
 		}
-		h.run(30*time.Millisecond, h.answerHonestly)
+		h.run(30*time.Millisecond, func(send core.Send) []wire.Message {
+			if control, ok := send.Message.(*wire.ChunkControl); ok {
+				control.Reserve = nil
+			}
+			return h.answerHonestly(send)
+		})
 	}
 	require.True(t, h.hasAccepted(built))
 }
