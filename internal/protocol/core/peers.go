@@ -68,6 +68,8 @@ type PeerTable struct {
 	dials       map[identity.NodeID]*dialState
 	bannedUntil map[identity.NodeID]time.Duration
 	replies     replyStatistics
+	// handshakesEndAt is when the handshakes so far have had their share of the link.
+	handshakesEndAt time.Duration
 }
 
 func newPeerTable(context *Context) *PeerTable {
@@ -162,6 +164,7 @@ func (t *PeerTable) Connect(record *membership.Record) {
 		t.dials[id] = &dialState{}
 	}
 	t.dials[id].isPending, t.dials[id].startedAt = true, t.context.Now
+	t.chargeHandshake()
 	t.context.Emit(Dial{Peer: id, PublicKey: record.PublicKey, Addresses: record.Addresses})
 }
 
@@ -243,6 +246,9 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 	refusalCount := 1
 	if dial := t.dials[event.Peer]; dial != nil {
 		refusalCount += dial.refusalCount
+	}
+	if !t.IsDialing(event.Peer) {
+		t.chargeHandshake()
 	}
 	delete(t.dials, event.Peer)
 	if t.IsBanned(event.Peer) {

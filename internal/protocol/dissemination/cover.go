@@ -118,7 +118,12 @@ func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 // connected ones do not respond. isRelay is set if other nodes get the column
 // from this one, which justifies more load on full-custody nodes.
 func (o *Overlay) ExpandSources(column int, isRelay bool) {
-	directory, connect := o.context.Directory, o.context.Peers.Connect
+	directory := o.context.Directory
+	connect := func(record *membership.Record) {
+		if o.context.Peers.HasDialCapacity() {
+			o.context.Peers.Connect(record)
+		}
+	}
 	o.cover.thinColumns.Add(column)
 	o.dialer.dialRandom(directory.ListCustodians(column), expansionDialCount, connect)
 	o.dialer.dialRandom(ListCoverMembers(directory, column), expansionDialCount, connect)
@@ -127,6 +132,6 @@ func (o *Overlay) ExpandSources(column int, isRelay bool) {
 	}
 	o.dialer.dialRandom(directory.ListFullCustody(), expansionDialCount, connect)
 	if publisher := directory.GetPublisher(); publisher != nil && isRelay {
-		connect(publisher)
+		o.context.Peers.Connect(publisher)
 	}
 }

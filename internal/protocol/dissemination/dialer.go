@@ -51,10 +51,11 @@ func (d *dialer) isDialable(record *membership.Record) bool {
 		(!peers.HasFailedDial(id) || d.context.Now >= d.nextRedialAt)
 }
 
-// dial connects to record unless too many dials are in progress.
+// dial connects to record unless too many dials are in progress, or the link has
+// no capacity for a handshake.
 func (d *dialer) dial(record *membership.Record) {
 	limit := max(1, maxDialCount-int(d.context.Peers.GetLateness()/latenessPerDial)) - len(d.slow)/slowDialWeight
-	if len(d.pending) >= limit || !d.isDialable(record) {
+	if len(d.pending) >= limit || !d.context.Peers.HasDialCapacity() || !d.isDialable(record) {
 		return
 	}
 	if d.context.Peers.HasFailedDial(record.NodeID) {

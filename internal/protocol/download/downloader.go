@@ -108,7 +108,10 @@ func (d *Downloader) HandleEvent(event core.Event) {
 		case *wire.Chunk:
 			if request := d.getRequest(event.Peer, message.RequestId); request != nil {
 				d.handleChunk(request, message)
-			} else if message.RequestId == 0 {
+				break
+			}
+			d.pacer.chargeOtherBytes(len(message.Data))
+			if message.RequestId == 0 {
 				d.pacer.observeArrival(message.Round)
 			}
 		case *wire.ColumnResult:
@@ -119,7 +122,10 @@ func (d *Downloader) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		d.failPeer(event.Peer)
 		d.scheduleRequests(0)
-	case core.PeerConnected, core.DialFailed:
+	case core.PeerConnected:
+		d.pacer.chargeOtherBytes(core.HandshakeBytes)
+		d.scheduleRequests(0)
+	case core.DialFailed:
 		d.scheduleRequests(0)
 	case core.DirectoryChanged:
 		d.sources.isIndexStale = true

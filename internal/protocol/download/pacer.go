@@ -16,6 +16,10 @@ const (
 	burstDuration = 40 * time.Millisecond
 	// maxDrainTime is the time allowed for the last replies before a release.
 	maxDrainTime = 150 * time.Millisecond
+	// Other traffic delays requests by at most yieldRatio times their own link
+	// time, and maxYieldTime at once, so a flood cannot stop the downloads.
+	yieldRatio   = 4
+	maxYieldTime = time.Second
 )
 
 // pacer spaces requests so that their replies fit the downlink between rounds.
@@ -26,6 +30,8 @@ type pacer struct {
 	activatedAt time.Duration
 	// arrivedAt is when dissemination last delivered a chunk of activeRound.
 	arrivedAt time.Duration
+	// yieldTime is the link time that other traffic may still be charged.
+	yieldTime time.Duration
 }
 
 func (p *pacer) observeActivation(id round.ID) {
@@ -68,7 +74,16 @@ func (p *pacer) getDelay(priority Priority, replyBytes int) time.Duration {
 }
 
 func (p *pacer) chargeBytes(replyBytes int) {
-	p.linkFreeAt = max(p.linkFreeAt, p.context.Now) + p.getTransferTime(replyBytes)
+	duration := p.getTransferTime(replyBytes)
+	p.linkFreeAt = max(p.linkFreeAt, p.context.Now) + duration
+	p.yieldTime = min(p.yieldTime+yieldRatio*duration, maxYieldTime)
+}
+
+// chargeOtherBytes accounts for traffic that no open request was charged for.
+func (p *pacer) chargeOtherBytes(linkBytes int) {
+	duration := min(p.getTransferTime(linkBytes), p.yieldTime)
+	p.linkFreeAt = max(p.linkFreeAt, p.context.Now) + duration
+	p.yieldTime -= duration
 }
 
 // refundBytes returns the link time of a reply that will not come.

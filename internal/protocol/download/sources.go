@@ -120,6 +120,15 @@ func (s *sourceTable) isThin(t *transfer) bool {
 	})
 }
 
+// hasUnconnectedSource reports whether the transfer may try a custodian that was
+// never dialed in vain. Call it only if no source is connected.
+func (s *sourceTable) hasUnconnectedSource(t *transfer) bool {
+	peers := s.context.Peers
+	return slices.ContainsFunc(s.context.Directory.ListCustodians(t.column), func(record *membership.Record) bool {
+		return t.mayTry(record) && peers.IsReachable(record.NodeID) && !peers.HasFailedDial(record.NodeID)
+	})
+}
+
 func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
 	if t.fetch.Rebuilder != nil {
 		return s.chooseFixedSource(t, t.fetch.Rebuilder)
@@ -137,6 +146,9 @@ func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
 			s.dialCustodian(t)
 		}
 		return nil, sourceBusy
+	case s.mayWaitForDial(t) && !s.context.Peers.HasSpareDialCapacity() && s.hasUnconnectedSource(t):
+		// The wait for link capacity does not count toward dialTimeout.
+		return nil, sourceDialing
 	case s.mayWaitForDial(t) && s.dialCustodian(t):
 		return nil, s.waitForDial(t)
 	case t.coverDirectory == nil && s.isThin(t):
@@ -223,7 +235,7 @@ func (s *sourceTable) findLeastLoaded(t *transfer) (best *core.Peer, connectedCo
 func (s *sourceTable) dialCustodian(t *transfer) bool {
 	peers, now := s.context.Peers, s.context.Now
 	s.dials = slices.DeleteFunc(s.dials, func(d dial) bool { return !peers.IsDialing(d.record.NodeID) || now-d.startedAt >= promptDialTime })
-	if len(s.dials) >= maxPromptDials || slices.ContainsFunc(s.dials, func(d dial) bool { return t.mayTry(d.record) }) {
+	if len(s.dials) >= maxPromptDials || !peers.HasSpareDialCapacity() || slices.ContainsFunc(s.dials, func(d dial) bool { return t.mayTry(d.record) }) {
 		return true
 	}
 	isAnyDialing := false
