@@ -37,7 +37,7 @@ func (s *Server) newRequest(reader *reader, message *wire.ColumnsRequest) *reque
 	start := cursor{round: round.ID{Number: message.FirstRound}, remaining: round.DecodeColumnSet(message.Columns)}
 	copy(start.round.Hash[:], message.HeaderHash)
 	isThrottled := len(reader.requests) >= MaxRequestsPerPeer || reader.columnCount > MaxColumnsPerPeer
-	created := &request{message: message, cursor: start, class: upload.ClassBulk, isThrottled: isThrottled}
+	created := &request{message: message, cursor: start, class: reader.group.class, isThrottled: isThrottled}
 	// A full-custody node that gathers a new round rebuilds it for everyone, so
 	// it does not wait behind the members that lack the round.
 	record := s.context.Directory.GetRecord(reader.id)

@@ -70,7 +70,7 @@ func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func() time.Durat
 		for _, repair := range job.repairs {
 			s.context.Notify(repair)
 		}
-		s.enqueueItem(reader, &upload.Item{Class: upload.ClassBulk, Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
+		s.enqueueItem(reader, &upload.Item{Class: reader.group.class, Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
 		return resultDelay
 	}
 }

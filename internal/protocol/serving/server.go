@@ -54,6 +54,7 @@ type Status struct {
 
 // group is the peers that share a budget.
 type group struct {
+	class       upload.Class
 	ready       []*reader
 	unsentBytes int
 }
@@ -98,6 +99,7 @@ type Server struct {
 func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *headers.Syncer) *Server {
 	return &Server{
 		context: context, scheduler: scheduler, syncer: syncer,
+		groups:  [2]group{{class: upload.ClassBulk}, {class: upload.ClassClient}},
 		readers: map[identity.NodeID]*reader{}, awaitingReaders: map[round.Number][]*reader{},
 	}
 }

@@ -15,7 +15,7 @@ import (
 // Class is a priority class. Lower values go first.
 type Class int
 
-// The classes, in order of priority. Small control messages bypass the scheduler.
+// The classes, in order of priority; the last two take turns. Small control messages bypass the scheduler.
 const (
 	// ClassRelay is a chunk that its receiver forwards.
 	ClassRelay Class = iota
@@ -25,7 +25,9 @@ const (
 	ClassSample
 	// ClassRebuild is a rebuilt chunk, or one requested from the publisher.
 	ClassRebuild
-	// ClassBulk is reads, backfill and directory transfers. It has a guaranteed share.
+	// ClassClient is a reply to a peer that is not a member. It has a guaranteed share.
+	ClassClient
+	// ClassBulk is backfill and directory transfers. It has a guaranteed share.
 	ClassBulk
 	classCount
 )
@@ -43,8 +45,11 @@ const (
 	// charged messageOverheadBytes beyond its size, for its memory.
 	chunkEquivalentBytes = 64 << 10
 	messageOverheadBytes = 256
-	// bulkShareInterval guarantees ClassBulk one of this many items.
-	bulkShareInterval = 32
+	// While they wait, ClassClient and ClassBulk are each owed one byte for this
+	// many of a live round, and of ClassRebuild. A round's burst is short, but a
+	// rebuilder can fill the uplink for longer than a read's timeout.
+	liveBytesPerCredit    = 31
+	rebuildBytesPerCredit = 4
 )
 
 // Item is one message that waits for the uplink: Chunk, or else Message.
@@ -58,7 +63,8 @@ type Item struct {
 	// is not called for an item that is canceled or whose peer disconnects.
 	OnSent func()
 
-	isDone bool
+	isDone       bool
+	messageBytes int
 	// backlogBytes is the scheduler's counter that includes this item, or nil.
 	backlogBytes *int
 }
@@ -89,14 +95,17 @@ type Scheduler struct {
 	rotation   [classCount][]*peerQueue
 	linkFreeAt time.Duration
 	timer      *core.Timer
-	sentCount  int
+	// credits holds the bytes that each guaranteed class is owed.
+	credits [classCount]int
+	// guaranteed lists those classes, the one that sent least recently first.
+	guaranteed [2]Class
 	// backlogBytes counts the queued chunks of the classes above ClassRebuild.
 	backlogBytes int
 }
 
 // NewScheduler returns an empty scheduler.
 func NewScheduler(context *core.Context) *Scheduler {
-	return &Scheduler{context: context, peers: map[identity.NodeID]*peerQueue{}}
+	return &Scheduler{context: context, peers: map[identity.NodeID]*peerQueue{}, guaranteed: [2]Class{ClassClient, ClassBulk}}
 }
 
 // GetTransferTime returns how long messageBytes occupy a link of the given rate.
@@ -127,6 +136,9 @@ func (s *Scheduler) Enqueue(item *Item) {
 	if queue == nil {
 		queue = &peerQueue{}
 		s.peers[item.Peer] = queue
+	}
+	if item.messageBytes = len(item.Chunk.Chunk().Data); item.Message != nil {
+		item.messageBytes = wire.GetFrameBytes(item.Message)
 	}
 	if item.Class < ClassRebuild {
 		item.backlogBytes = &s.backlogBytes
@@ -181,15 +193,14 @@ func (s *Scheduler) sendItems() {
 		if item == nil {
 			return
 		}
-		messageBytes := len(item.Chunk.Chunk().Data)
 		if item.Message != nil {
-			messageBytes = wire.GetFrameBytes(item.Message)
-			s.context.Emit(core.Send{Peer: item.Peer, Message: item.Message, ReportsSent: queue.countMessage(messageBytes)})
+			s.context.Emit(core.Send{Peer: item.Peer, Message: item.Message, ReportsSent: queue.countMessage(item.messageBytes)})
 		} else {
 			queue.unsentCount++
 			s.context.Emit(core.SendChunk{Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID})
 		}
-		s.linkFreeAt = max(s.linkFreeAt, now) + GetTransferTime(messageBytes, s.context.Config.UplinkBitsPerSecond)
+		s.updateCredits(item.Class, item.messageBytes)
+		s.linkFreeAt = max(s.linkFreeAt, now) + GetTransferTime(item.messageBytes, s.context.Config.UplinkBitsPerSecond)
 		if item.OnSent != nil {
 			item.OnSent()
 		}
@@ -208,13 +219,36 @@ func (q *peerQueue) countMessage(messageBytes int) bool {
 	return true
 }
 
+// updateCredits charges a sent message to its class, and credits the guaranteed
+// classes that wait. Shares are in bytes, so a refusal costs almost nothing.
+func (s *Scheduler) updateCredits(sentClass Class, messageBytes int) {
+	bytesPerCredit := liveBytesPerCredit
+	if sentClass == ClassRebuild {
+		bytesPerCredit = rebuildBytesPerCredit
+	}
+	if sentClass == s.guaranteed[0] {
+		slices.Reverse(s.guaranteed[:])
+	}
+	for _, class := range s.guaranteed {
+		switch {
+		case class == sentClass:
+			s.credits[class] = max(0, s.credits[class]-messageBytes)
+		case sentClass < ClassClient && len(s.rotation[class]) > 0:
+			s.credits[class] += (messageBytes + bytesPerCredit - 1) / bytesPerCredit
+		}
+	}
+}
+
 func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
-	if s.sentCount++; s.sentCount%bulkShareInterval == 0 {
-		if queue, item := s.takeFromClass(ClassBulk); item != nil {
+	for _, class := range s.guaranteed {
+		if waiting := s.rotation[class]; len(waiting) == 0 || s.credits[class] < waiting[0].items[class][0].messageBytes {
+			continue
+		}
+		if queue, item := s.takeFromClass(class); item != nil {
 			return queue, item
 		}
 	}
-	for class := range classCount {
+	for _, class := range [...]Class{ClassRelay, ClassLeaf, ClassSample, ClassRebuild, s.guaranteed[0], s.guaranteed[1]} {
 		if queue, item := s.takeFromClass(class); item != nil {
 			return queue, item
 		}

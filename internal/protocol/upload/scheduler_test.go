@@ -87,7 +87,35 @@ func TestItemsArePacedAndBulkIsNotStarved(t *testing.T) {
 	require.Equal(t, GetTransferTime(itemCount*len(h.chunk.Chunk().Data), uplinkBitsPerSecond), backlog)
 	h.runUntilIdle()
 	require.InDelta(t, backlog, h.Now, float64(50*time.Millisecond))
-	require.Contains(t, h.sent[:bulkShareInterval], uint64(2))
+	require.Contains(t, h.sent[:liveBytesPerCredit+1], uint64(2))
+}
+
+func TestClientsAndBulkShareTheUplinkWithARebuilder(t *testing.T) {
+	const itemCount = 60
+	h := newHarness(t)
+	for range itemCount {
+		h.enqueue(1, ClassRebuild, 1)
+		h.enqueue(2, ClassClient, 2)
+		h.enqueue(3, ClassBulk, 3)
+	}
+	h.runUntilIdle()
+	counts := map[uint64]int{}
+	for _, label := range h.sent[:itemCount] {
+		counts[label]++
+	}
+	require.GreaterOrEqual(t, counts[1], itemCount/2, "chunks of the rebuilder")
+	require.GreaterOrEqual(t, counts[2], itemCount/8, "chunks for the client")
+	require.GreaterOrEqual(t, counts[3], itemCount/8, "chunks for the member")
+}
+
+func TestClientsAndBulkShareAnOtherwiseIdleUplink(t *testing.T) {
+	h := newHarness(t)
+	for range 3 {
+		h.enqueue(1, ClassClient, 1)
+		h.enqueue(2, ClassBulk, 2)
+	}
+	h.runUntilIdle()
+	require.Equal(t, []uint64{1, 2, 1, 2, 1, 2}, h.sent)
 }
 
 func TestStalledPeerDoesNotBlockOthers(t *testing.T) {
