@@ -91,7 +91,9 @@ func (o *Overlay) isAdmissible(tree Tree, child Child) bool {
 	case o.isFullCustody() && record.IsFullCustody():
 		return true
 	case o.context.Config.IsPublisher:
-		return fanout < maxPublisherFanout
+		// A dead root must not keep its successor out until its connection closes.
+		responsive := slices.DeleteFunc(slices.Clone(o.downstream.children[tree]), func(other Child) bool { return other.Peer.IsSuspect })
+		return len(responsive) < maxPublisherFanout && fanout < 2*maxPublisherFanout
 	case o.isFullCustody():
 		return o.downstream.leafCount+o.downstream.relayCount < budget
 	case child.IsRelay:
