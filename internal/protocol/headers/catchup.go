@@ -25,7 +25,7 @@ type catchUpRule struct {
 }
 
 // A publisher that catches up too early signs a second header for a round, so
-// its rule is the stricter one.
+// its rule is the stricter one, and it also needs witnesses.
 var (
 	memberRule    = catchUpRule{quorum: 3, settleTime: 500 * time.Millisecond, timeout: 3 * time.Second}
 	publisherRule = catchUpRule{quorum: 16, settleTime: 1500 * time.Millisecond, timeout: 10 * time.Second}
@@ -54,6 +54,7 @@ func (s *Syncer) getCatchUpRule() catchUpRule {
 func (s *Syncer) continueCatchUp() {
 	if s.finishCatchUpIfReady(); s.catchUp != nil {
 		s.pollNewMembers()
+		s.pollWitnesses()
 		s.dialMembers(s.getCatchUpRule().quorum)
 		s.context.After(catchUpPeriod, s.continueCatchUp)
 	}
@@ -68,17 +69,24 @@ func (s *Syncer) dialMembers(count int) {
 	}
 	records := s.context.Directory.ListRecords()
 	for range min(count, len(records)) {
-		s.context.Peers.Connect(records[s.context.Random.IntN(len(records))])
+		if s.context.Peers.HasDialCapacity() {
+			s.context.Peers.Connect(records[s.context.Random.IntN(len(records))])
+		}
 	}
 }
 
 // pollNewMembers asks members that have not replied, up to twice the quorum.
 func (s *Syncer) pollNewMembers() {
 	limit := 2*s.getCatchUpRule().quorum - len(s.catchUp.isPeerCaughtUp) - len(s.requests)
-	for _, peer := range s.chooseMembers(limit, func(id identity.NodeID) bool {
+	s.pollMembers(limit, func(id identity.NodeID) bool {
 		_, hasReplied := s.catchUp.isPeerCaughtUp[id]
 		return hasReplied
-	}) {
+	})
+}
+
+// pollMembers asks up to count members for their newest header, for the catch-up.
+func (s *Syncer) pollMembers(count int, isExcluded func(identity.NodeID) bool) {
+	for _, peer := range s.chooseMembers(count, isExcluded) {
 		s.sendRequest(peer, 0, 1, func(reply *wire.HeadersReply) { s.countReply(peer, reply) })
 	}
 }
@@ -108,7 +116,8 @@ func (s *Syncer) finishCatchUpIfReady() {
 		}
 	}
 	rule, elapsed := s.getCatchUpRule(), s.context.Now-state.firstReplyAt
-	if caughtUpCount >= rule.quorum || len(state.isPeerCaughtUp) >= rule.quorum && elapsed >= rule.settleTime || elapsed >= rule.timeout {
+	isRuleMet := caughtUpCount >= rule.quorum || len(state.isPeerCaughtUp) >= rule.quorum && elapsed >= rule.settleTime || elapsed >= rule.timeout
+	if isRuleMet && s.hasEnoughWitnesses() {
 		s.catchUp = nil
 		s.context.Notify(CaughtUp{NewestHeader: s.newestHeader})
 	}

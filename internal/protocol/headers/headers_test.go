@@ -35,6 +35,52 @@ func TestPublisherWithOldDiskLearnsTheNewestHeaderWhenAllRestart(t *testing.T) {
 	require.Equal(t, network.GetNewestID(), (*notices)[0].NewestHeader.ID)
 }
 
+// newSplitNetwork returns a network whose publisher has an old disk and reaches
+// only reachableCount of 100 members, which lack the newest rounds too.
+func newSplitNetwork(t *testing.T, reachableCount int) *archivetest.Network {
+	t.Helper()
+	network := archivetest.NewNetwork(t, 100, 0)
+	network.PreloadAll(3, 1)
+	require.NoError(t, network.Preload(2, 1, network.Members[reachableCount:]))
+	for _, member := range network.Members[reachableCount:] {
+		member.Host.SetPartition(1)
+	}
+	return network
+}
+
+func TestPublisherWithOldDiskWaitsWhileItReachesOnlyAStaleMinority(t *testing.T) {
+	network := newSplitNetwork(t, 20)
+	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	network.Run(time.Minute)
+	require.Empty(t, *notices)
+
+	for _, member := range network.Members {
+		member.Host.SetPartition(0)
+	}
+	require.True(t, network.RunUntil(2*time.Minute, func() bool { return len(*notices) > 0 }))
+	require.Equal(t, network.GetNewestID(), (*notices)[0].NewestHeader.ID)
+}
+
+func TestPublisherStartsAlthoughMostMembersStayDown(t *testing.T) {
+	network := newSplitNetwork(t, 4)
+	archivetest.KillAll(network.Members[4:]...)
+	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	require.True(t, network.RunUntil(30*archivetest.Interval, func() bool { return len(*notices) > 0 }))
+}
+
+func TestPublisherThatRestartsWithinAnIntervalNeedsNoWitnesses(t *testing.T) {
+	network := archivetest.NewNetwork(t, 60, 0)
+	network.Run(5 * time.Second)
+	_, err := network.Release(1)
+	require.NoError(t, err)
+	network.Run(time.Second)
+	archivetest.KillAll(network.Members[20:]...)
+	network.Publisher.Kill()
+	network.Publisher.Start()
+	network.Run(10 * time.Second)
+	require.True(t, network.Publisher.Machine.Headers.GetStatus().IsCaughtUp)
+}
+
 func TestIsolatedNodeCatchesUpOnlyWhenPeersAppear(t *testing.T) {
 	network := archivetest.NewNetwork(t, 4, 1)
 	network.PreloadAll(3, 1)
@@ -60,6 +106,21 @@ func TestMissedRoundIsBelowTheHorizonAndFoundByPolling(t *testing.T) {
 
 	member.Host.SetPartition(0)
 	require.True(t, network.RunUntil(30*time.Second, func() bool { return member.HasAccepted(network.GetNewestID()) }))
+}
+
+func TestHeadersAreNotStoredWhileCustodyIsProvisional(t *testing.T) {
+	network := archivetest.NewNetwork(t, 4, 1)
+	member := network.Members[3]
+	require.NoError(t, network.Preload(2, 1, network.Nodes[:len(network.Nodes)-1]))
+	network.Run(time.Millisecond)
+	member.Machine.IsCustodyProvisional = true
+	network.Run(5 * time.Second)
+	require.EqualValues(t, 2, member.Machine.NewestRound)
+	_, newest := member.Store.GetBounds()
+	require.Zero(t, newest)
+
+	member.Machine.IsCustodyProvisional = false
+	network.WaitForCustody(time.Minute, member)
 }
 
 func buildSecondVariant(t *testing.T, network *archivetest.Network, number round.Number) engine.Round {

@@ -39,8 +39,10 @@ type Status struct {
 type Syncer struct {
 	context      *core.Context
 	newestHeader *round.Header
-	floorRound   round.Number
-	requests     []*request
+	// newestReleasedAt is the earliest release time among the variants of newestHeader.
+	newestReleasedAt time.Time
+	floorRound       round.Number
+	requests         []*request
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
 	// catchUp is nil once the node has caught up.
@@ -92,7 +94,7 @@ func (s *Syncer) getHorizonRound() round.Number {
 		elapsed += c.Config.Interval
 	}
 	if s.newestHeader != nil {
-		elapsed = max(elapsed, c.Wall.Sub(s.newestHeader.ReleasedAt))
+		elapsed = max(elapsed, c.Wall.Sub(s.newestReleasedAt))
 	}
 	// The margin covers the newest header's time in transit if the wall clock is
 	// behind.
@@ -133,8 +135,12 @@ func (s *Syncer) HandleEvent(event core.Event) {
 }
 
 func (s *Syncer) updateNewestHeader(header *round.Header) {
-	if header != nil && (s.newestHeader == nil || header.Number > s.newestHeader.Number) {
-		s.newestHeader = header
+	switch {
+	case header == nil:
+	case s.newestHeader == nil || header.Number > s.newestHeader.Number:
+		s.newestHeader, s.newestReleasedAt = header, header.ReleasedAt
+	case header.Number == s.newestHeader.Number && header.ReleasedAt.Before(s.newestReleasedAt):
+		s.newestReleasedAt = header.ReleasedAt
 	}
 }
 
