@@ -72,7 +72,7 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	if state.custody.Len() == len(state.columns) {
 		// Any one full-custody node may be the only one that has rebuilt the chunk.
 		c.addWatches(state, chunk, fullCustody, len(fullCustody))
-	} else {
+	} else if isRepeat || len(members) < minSourceCount || !c.hasScarceFullCustody(fullCustody) {
 		c.addWatches(state, chunk, fullCustody, watchFullCount)
 	}
 	c.addWatches(state, chunk, members, watchMemberCount)
@@ -87,6 +87,12 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 		fetch.nextWatchAt = now + slowReviewPeriod + lateness
 		c.expandSources(state, chunk.column, isKept)
 	}
+}
+
+// hasScarceFullCustody reports whether most full-custody nodes are gone, so that
+// the others are asked only for what members do not offer.
+func (c *Confirmer) hasScarceFullCustody(responsive []*core.Peer) bool {
+	return c.overlay.GetCapacity().HasLostFullCustody || 2*len(responsive) < c.overlay.CountFullCustody()
 }
 
 func (c *Confirmer) addWatches(state *roundState, chunk *chunkState, candidates []*core.Peer, limit int) {

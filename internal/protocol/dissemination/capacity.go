@@ -38,6 +38,8 @@ type Capacity struct {
 	Horizon time.Duration
 	// FullSampleShare is the share of samples that full-custody nodes serve.
 	FullSampleShare float64
+	// HasLostFullCustody is set if most full-custody nodes do not respond.
+	HasLostFullCustody bool
 	// UploadBudget is the amount that this node commits to send.
 	UploadBudget float64
 
@@ -49,12 +51,12 @@ type Capacity struct {
 }
 
 // getRate returns the columns per second that an uplink carries.
-func (c Capacity) getRate(bitsPerSecond int64) float64 {
+func (c *Capacity) getRate(bitsPerSecond int64) float64 {
 	return float64(bitsPerSecond) / (8 * upload.WireOverhead * float64(c.columnBytes))
 }
 
 // GetSampleWeight returns a member's relative capacity for samples of one column.
-func (c Capacity) GetSampleWeight(record *membership.Record) float64 {
+func (c *Capacity) GetSampleWeight(record *membership.Record) float64 {
 	return min(c.getRate(record.UplinkBitsPerSecond), maxCountedUplinkRatio*c.meanRate) / float64(record.Columns.Len())
 }
 
@@ -103,7 +105,7 @@ func (c *Capacity) measureMembers(directory *membership.Directory, ownRate float
 
 // measureFullCustody returns the number and total rate of the full-custody
 // nodes, scaled by the share that responds among those that this node tried.
-func (c Capacity) measureFullCustody(context *core.Context) (count, rate float64) {
+func (c *Capacity) measureFullCustody(context *core.Context) (count, rate float64) {
 	var liveCount, failedCount float64
 	records := context.Directory.ListFullCustody()
 	uplinks := make([]int64, len(records))
@@ -124,5 +126,6 @@ func (c Capacity) measureFullCustody(context *core.Context) (count, rate float64
 		return count, rate
 	}
 	liveShare := liveCount / (liveCount + failedCount)
+	c.HasLostFullCustody = failedCount > liveCount
 	return count * liveShare, rate * liveShare
 }

@@ -116,7 +116,7 @@ func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 
 // ExpandSources dials further holders of a column during a round, because the
 // connected ones do not respond. isRelay is set if other nodes get the column
-// from this one, which justifies more load on full-custody nodes.
+// from this one, which justifies load on full-custody nodes and the publisher.
 func (o *Overlay) ExpandSources(column int, isRelay bool) {
 	directory := o.context.Directory
 	connect := func(record *membership.Record) {
@@ -127,11 +127,11 @@ func (o *Overlay) ExpandSources(column int, isRelay bool) {
 	o.cover.thinColumns.Add(column)
 	o.dialer.dialRandom(directory.ListCustodians(column), expansionDialCount, connect)
 	o.dialer.dialRandom(ListCoverMembers(directory, column), expansionDialCount, connect)
-	if len(o.ListFullCustody()) > 0 {
+	if !isRelay || len(o.ListFullCustody()) > 0 {
 		return
 	}
 	o.dialer.dialRandom(directory.ListFullCustody(), expansionDialCount, connect)
-	if publisher := directory.GetPublisher(); publisher != nil && isRelay {
+	if publisher := directory.GetPublisher(); publisher != nil {
 		o.context.Peers.Connect(publisher)
 	}
 }

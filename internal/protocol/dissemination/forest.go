@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// hubChoiceCount is the number of hubs of a tree that a member tries.
+	// hubChoiceCount is the number of live hubs of a tree that a member tries.
 	hubChoiceCount = 2
 	// maxRejectionCount is the number of relays that a leaf tries before a hub.
 	maxRejectionCount = 6
@@ -174,7 +174,10 @@ func (f forest) chooseHub(tree Tree) *membership.Record {
 		if f.isEligible(hub) {
 			return hub
 		}
-		f.dialer.dial(hub) // A hub that is back is found by the next search.
+		if isLost(f.context.Peers, hub.NodeID) {
+			f.dialer.dial(hub) // A hub that is back is found by the next search.
+			break
+		}
 	}
 	for _, peer := range f.getSources().full {
 		if f.isEligible(peer.Record) {

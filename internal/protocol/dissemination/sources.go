@@ -77,6 +77,9 @@ func (o *Overlay) ListCustodians(column int) []*core.Peer {
 // caller owns the slice.
 func (o *Overlay) ListFullCustody() []*core.Peer { return listResponsive(o.getSources().full) }
 
+// CountFullCustody returns the number of connected full-custody nodes, responsive or not.
+func (o *Overlay) CountFullCustody() int { return len(o.getSources().full) }
+
 // GetPublisher returns the publisher if it is connected, or nil.
 func (o *Overlay) GetPublisher() *core.Peer { return o.getSources().publisher }
 
@@ -165,7 +168,15 @@ func (o *Overlay) maintainFullCustody() {
 			missingCount--
 		}
 	}
-	o.dialer.dialRandom(directory.ListFullCustody(), missingCount, o.dialer.dial)
+	// A member does not replace the ones that it lost, or all members would crowd
+	// on the last few. It only tries those again.
+	candidates := directory.ListFullCustody()
+	if lost := slices.DeleteFunc(slices.Clone(candidates), func(record *membership.Record) bool {
+		return !isLost(o.context.Peers, record.NodeID)
+	}); !o.isFullCustody() && len(lost) >= fullTarget {
+		candidates = lost
+	}
+	o.dialer.dialRandom(candidates, missingCount, o.dialer.dial)
 	// Without a full-custody node, only the publisher has the columns that no
 	// member of a small network advertises.
 	needsPublisher := o.isFullCustody() || len(directory.ListRecords()) <= round.ColumnCount && len(o.ListFullCustody()) == 0
