@@ -16,6 +16,10 @@ import (
 // scarceFailureCount is the number of failed attempts after which a column counts as scarce.
 const scarceFailureCount = 4
 
+// plannedLoadDivisor discounts a peer's planned columns, of which the request
+// window admits only a few at a time. It saves a third of the connections.
+const plannedLoadDivisor = 4
+
 // ColumnReply is one peer's answer for one column.
 type ColumnReply struct {
 	Status wire.ColumnStatus
@@ -135,7 +139,7 @@ func (r *Reader) dialCustodians(number round.Number, columns round.ColumnSet, co
 		candidates := slices.DeleteFunc(r.listColumnSources(number, column), hasNoAddress)
 		if len(candidates) > 0 {
 			// The exchange sends nothing. While it is open, it counts toward its peer's load.
-			e := r.pool.openExchange(candidates, 0, columnBytes)
+			e := r.pool.openExchange(candidates, 0, columnBytes/plannedLoadDivisor)
 			defer e.close()
 			if e.isReused {
 				connected = append(connected, column)

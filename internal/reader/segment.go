@@ -20,6 +20,10 @@ const (
 	// after stragglerFactor*t + stragglerSlack, even if their peers still send.
 	stragglerFactor = 3
 	stragglerSlack  = time.Second
+	// decodingDelay is how long a scarce column of a partial row may still take.
+	// Decoding multiplies the size of such a read, and a dial to a live custodian
+	// is often under way when those to the others have stalled.
+	decodingDelay = 600 * time.Millisecond
 )
 
 // segment is a part of one round's payload that covers the same data columns in
@@ -95,7 +99,9 @@ func (s *segmentRead) startColumn(ctx context.Context, column int) {
 			reserved.release()
 			s.reader.startDirectoryDownload(directoryLifetime) // The hints may list only slow nodes.
 		}).Stop()
-		reportScarce := sync.OnceFunc(func() { s.events <- columnEvent{column: column} })
+		reportScarce := sync.OnceFunc(func() {
+			time.AfterFunc(s.getDecodingDelay(column), func() { s.events <- columnEvent{column: column} })
+		})
 		chunk, err := s.reader.readColumn(ctx, s.header, column, s.GetRows(), func(isScarce bool) {
 			if reserved.release(); isScarce {
 				reportScarce()
@@ -106,6 +112,13 @@ func (s *segmentRead) startColumn(ctx context.Context, column int) {
 			s.events <- columnEvent{column, chunk}
 		}
 	}()
+}
+
+func (s *segmentRead) getDecodingDelay(column int) time.Duration {
+	if s.needed.Has(column) && s.needed.Len() < round.DataColumnCount {
+		return decodingDelay
+	}
+	return 0
 }
 
 // startSubstitutes keeps round.DataColumnCount columns received or expected.
@@ -129,6 +142,9 @@ func (s *segmentRead) waitForColumns(ctx context.Context) error {
 	for !s.received.Contains(s.needed) && s.received.Len() < round.DataColumnCount {
 		select {
 		case event := <-s.events:
+			if s.received.Has(event.column) {
+				break // It arrived during decodingDelay.
+			}
 			if event.chunk.IsZero() {
 				s.scarce.Add(event.column)
 				s.startSubstitutes(ctx)
