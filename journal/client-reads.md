@@ -52,7 +52,7 @@ before the next, down to a quarter. With half of the members silent, 100 KB went
 1.65 s (both changes and the window together; they were not measured separately). The cost is two
 more handshakes, and decoding starts sooner: 2.4 chunk bytes per byte instead of 1.4 in that case.
 
-## Result
+## First result
 
 Means of five, with the slowest run:
 
@@ -72,7 +72,70 @@ One whole column from one member, 100 reads: p99 0.25 s alone, 0.33 s beside fou
 from it without pause (0.33 s with one read of 0.59 s in an earlier run).
 
 A new client misses 80% on one round: its start-up alone is more than the 0.27 s that the target
-leaves. At 6,000 members the directory adds about 1.5 MB to that. Caching it on disk is the next step.
+leaves. At 6,000 members the directory adds about 1.5 MB to that.
+
+## Starting without the directory
+
+A disk cache would help only the second run of the CLI. The reader needs a few custodians per column,
+not all, and it verifies what they send. So it now asks for the header and 30 KB of unverified records
+in the same round trip, and keeps the signed directory for failures and for claims of absence. It also
+dials all custodians of a segment at once, because the window had been paying for handshakes. Together
+they took a cold round from 2.83 s to about 2.66 s and, at 100 Mbit/s, from 1.61 s to 1.24 s; they were
+not measured separately. The saving at 6,000 members follows from the record size and was not measured.
+
+Sweeps on a saturated host, each figure a mean of three fetches of a round at 25 Mbit/s:
+
+| Window | Other change | Cold | Warm |
+|---|---|---|---|
+| 0.8 MB, 300 ms | | 2.63, 2.65, 2.67, 2.69, 2.73 | 2.53, 2.55, 2.55 |
+| 0.8 MB, 300 ms | 8 bootstrap dials instead of 3 | 2.64, 2.65 | |
+| 1.1 MB, 300 ms | 8 bootstrap dials | 2.62, 2.68 | |
+| 0.6 MB, 220 ms | | 2.60, 2.68, 2.76 | 2.43, 2.45, 2.47 |
+| **0.6 MB, 220 ms** | **planned load divided by 4** | 2.56, 2.64, 2.73 | 2.42, 2.50, 2.61 |
+
+More bootstrap dials gained nothing. Dividing the planned load was expected to gain time through
+warmer connections, and only cut them from 30 to 20. The narrow window costs about 0.15 s at 100 Mbit/s.
+
+## Small reads with dead custodians
+
+The earlier 2.4 bytes per byte were blamed on columns without a live custodian, but it was still 2.2
+when every column kept half of its custodians. Decoding started once the dials to a column's custodians
+had stalled, which can be before a live one answers. Chunk bytes per byte for 100 KB, by the wait before
+decoding a partial row, in three networks:
+
+| Wait | Bytes per byte | Seconds |
+|---|---|---|
+| 0 | 1.37, 2.55, 2.61 | 1.38, 1.41, 1.41 |
+| 300 ms | 1.10, 1.25, 1.47 | 1.40, 1.59, 1.78 |
+| **600 ms** | 1.10, 1.10, 1.25 | 1.45, 1.52, 1.68 |
+| 1 s | 1.10, 1.10, 1.10 | 1.41, 1.62, 1.89 |
+
+The final run below still had 1.64, so the target of 1.5 does not always hold with half of the custodians
+silent. A read of a column that is really lost takes the 600 ms longer.
+
+## Result
+
+Means of five. The host was 91% busy before and 56% after, so small differences mean nothing; a run
+of an intermediate version beside the old one gave 2.60 s for the cold round.
+
+| Read | Before | After (slowest) | Payload share | Chunk bytes per byte |
+|---|---|---|---|---|
+| Round, cold | 2.83 s | 2.58 s (2.71) | 76% | 1.06 |
+| Round, warm | 2.44 s | 2.43 s (2.50) | 80% | 1.06 |
+| Two rounds, cold | 5.21 s | 4.85 s (5.13) | 80% | 1.06 |
+| Round, cold, 5 Mbit/s | 11.6 s | 11.7 s (12.4) | 84% | 1.09 |
+| Round, cold, 100 Mbit/s | 1.52 s | 1.29 s (1.39) | 38% | 1.06 |
+| Round, cold, half of the custodians | 3.35 s | 3.08 s (3.44) | 63% | 1.06 |
+| 100 KB, cold | 0.60 s | 0.45 s (0.67) | | 1.09 |
+| 100 KB, half of the custodians | 1.62 s | 1.73 s (2.18) | | 1.64, from 2.17 |
+| 100 KB, lost columns | 1.58 s | 2.05 s (2.84) | | 1.94 |
+
+A cold round still misses 80%: 4.5 round trips pass before the first cell, and the target leaves 0.27 s
+for them and for the tail. At 100 Mbit/s the transfer itself is 0.54 s, so start-up alone limits it to about 65%.
+
+`go test ./e2e -run '^$' -bench ReadInterfaces -benchtime 5x` runs 50 processes of the product on `tbf` links
+without delay. A round reaches 82% of the downlink through the CLI, 87% through HTTP and 85% through a new Go client.
+100 KB costs 1.41, 1.18 and 1.42 times its size on the link, with handshakes and packet headers.
 
 ## Other choices
 
@@ -82,3 +145,6 @@ leaves. At 6,000 members the directory adds about 1.5 MB to that. Caching it on 
   small read would otherwise pay the fixed cost of a KZG batch for each of its 51 cells.
 - "Unknown" stalls a rollup, so no single node's claim produces it while others answer, and expiry
   is derived from the newest signed header, not from a node's stated range.
+- A reference names only its first header. If a later round has two variants, only the digest tells
+  them apart, so the reader tries the branches before it writes past the fork. It cannot do so if the
+  node that it asked for headers knows only the other variant; that read fails as unknown.
