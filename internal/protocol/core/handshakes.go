@@ -1,6 +1,10 @@
 package core
 
-import "time"
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+)
 
 const (
 	// HandshakeBytes is the traffic of opening a connection, in each direction:
@@ -13,6 +17,9 @@ const (
 	handshakeBurst = 200 * time.Millisecond
 	// maxHandshakeDebt bounds how long inbound connections can delay dials.
 	maxHandshakeDebt = time.Second
+	// typicalPeerCount is the number of a member's connections in a large network.
+	typicalPeerCount = 150
+	maxRedialJitter  = 20 * time.Second
 )
 
 // HasDialCapacity reports whether the link has capacity for another handshake.
@@ -27,11 +34,32 @@ func (t *PeerTable) HasSpareDialCapacity() bool {
 	return t.handshakesEndAt-t.context.Now <= handshakeBurst/2
 }
 
+// getHandshakeTime returns the time per handshake at handshakePercent of a link,
+// or 0 if the rate is not known.
+func getHandshakeTime(bitsPerSecond int64) time.Duration {
+	if bitsPerSecond <= 0 {
+		return 0
+	}
+	return HandshakeBytes * 8 * time.Second * 100 / handshakePercent / time.Duration(bitsPerSecond)
+}
+
 // chargeHandshake accounts for one outbound or inbound handshake.
 func (t *PeerTable) chargeHandshake() {
 	config, now := t.context.Config, t.context.Now
-	if bitsPerSecond := min(config.UplinkBitsPerSecond, config.DownlinkBitsPerSecond) * handshakePercent / 100; bitsPerSecond > 0 {
-		duration := HandshakeBytes * 8 * time.Second / time.Duration(bitsPerSecond)
-		t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxHandshakeDebt)
+	duration := getHandshakeTime(min(config.UplinkBitsPerSecond, config.DownlinkBitsPerSecond))
+	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxHandshakeDebt)
+}
+
+// getRedialJitter returns this node's offset in the time that the link of id
+// needs for the handshakes of all its peers. They notice its restart together,
+// and it cannot pace their first packets.
+func (t *PeerTable) getRedialJitter(id identity.NodeID) time.Duration {
+	directory := t.context.Directory
+	record := directory.GetRecord(id)
+	if record == nil {
+		return 0
 	}
+	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
+	window := min(time.Duration(peerCount)*getHandshakeTime(record.UplinkBitsPerSecond), maxRedialJitter)
+	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
 }

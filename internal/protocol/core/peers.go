@@ -146,7 +146,7 @@ func (t *PeerTable) HasFailedDial(id identity.NodeID) bool {
 // ResetDialBackoff forgets the failed dials to id, as after its addresses changed.
 func (t *PeerTable) ResetDialBackoff(id identity.NodeID) {
 	if dial := t.dials[id]; dial != nil {
-		dial.backoff, dial.retryAt = 0, 0
+		dial.backoff, dial.retryAt = 0, t.context.Now+t.getRedialJitter(id)
 	}
 }
 
@@ -223,7 +223,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		if peer.Record != nil {
 			// The backoff stops a dial loop against a peer that closes at once, as after a ban.
 			backoff := min(initialDialBackoff/4<<min(max(1, peer.refusalCount), maxRefusalShift), maxDialBackoff)
-			t.dials[event.Peer] = &dialState{retryAt: now + backoff, refusalCount: peer.refusalCount}
+			t.dials[event.Peer] = &dialState{retryAt: now + backoff + t.getRedialJitter(event.Peer), refusalCount: peer.refusalCount}
 		}
 	case PeerPinned:
 		if peer := t.byID[event.Peer]; peer != nil {
@@ -232,7 +232,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 	case DialFailed:
 		if dial := t.dials[event.Peer]; dial != nil {
 			dial.backoff = min(max(2*dial.backoff, initialDialBackoff), maxDialBackoff)
-			dial.isPending, dial.retryAt = false, now+dial.backoff
+			dial.isPending, dial.retryAt = false, now+dial.backoff+t.getRedialJitter(event.Peer)
 		}
 	case DirectoryChanged:
 		for _, peer := range t.ordered {

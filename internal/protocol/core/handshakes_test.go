@@ -1,0 +1,54 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+)
+
+func newDirectory(memberCount int, bitsPerSecond int64) *membership.Directory {
+	records := make([]*membership.Record, memberCount)
+	for index := range records {
+		records[index] = &membership.Record{NodeID: identity.NodeID{31: byte(4 * index)}, UplinkBitsPerSecond: bitsPerSecond}
+	}
+	return membership.NewDirectory(records)
+}
+
+func TestDialCapacityFollowsTheSlowerDirection(t *testing.T) {
+	for bitsPerSecond, expectedCount := range map[int64]int{1e6: 3, 25e6: 53} {
+		directory := newDirectory(64, bitsPerSecond)
+		context := NewContext(&Config{UplinkBitsPerSecond: bitsPerSecond, DownlinkBitsPerSecond: 1e9}, InitialState{Directory: directory})
+		dialCount := 0
+		for ; context.Peers.HasDialCapacity(); dialCount++ {
+			context.Peers.Connect(directory.ListRecords()[1+dialCount])
+		}
+		require.Equal(t, expectedCount, dialCount)
+		context.Step(Clock{Now: handshakeBurst / 2}, TimerExpired{})
+		require.True(t, context.Peers.HasDialCapacity())
+		require.False(t, context.Peers.HasSpareDialCapacity())
+	}
+}
+
+func TestPeersSpreadTheirRedialsToFitTheTargetsLink(t *testing.T) {
+	// countRedials returns how many of 63 peers may dial a member, elapsed after it closed their connections.
+	countRedials := func(bitsPerSecond int64, elapsed time.Duration) (count int) {
+		directory := newDirectory(64, bitsPerSecond)
+		target := directory.ListRecords()[0].NodeID
+		for _, record := range directory.ListRecords()[1:] {
+			context := NewContext(&Config{NodeID: record.NodeID}, InitialState{Directory: directory})
+			context.Step(Clock{}, PeerConnected{Peer: target})
+			context.Step(Clock{}, PeerDisconnected{Peer: target})
+			if context.Step(Clock{Now: elapsed}, TimerExpired{}); context.Peers.IsReachable(target) {
+				count++
+			}
+		}
+		return count
+	}
+	require.Equal(t, 10, countRedials(1e6, 2*time.Second))
+	require.Equal(t, 63, countRedials(1e6, 8*time.Second))
+	require.Equal(t, 63, countRedials(25e6, 1250*time.Millisecond))
+}
