@@ -136,15 +136,16 @@ func (c *PeerClient) handleMessage(peer identity.NodeID, message wire.Message) {
 
 // ReadColumn reads a whole column of roundCount rounds from first on, in one
 // request, and returns a record per round. A zero first.Hash selects no variant.
-// If a connection from an earlier read breaks, it dials once more, because the
-// node may have restarted or closed it as idle.
+// If the connection or the dial of an earlier read fails, it dials once more,
+// because the cause may have ended before this read began. The earlier read
+// reports a failed dial.
 func (c *PeerClient) ReadColumn(ctx context.Context, peer Peer, first round.ID, roundCount, column int) (records []history.Read) {
 	ctx, cancel := context.WithTimeout(ctx, history.RequestTimeout)
 	defer cancel()
 	at := history.Now()
-	read, wasConnected := c.startRead(peer, first, roundCount, column)
+	read, isInherited := c.startRead(peer, first, roundCount, column)
 	err := c.waitForRead(ctx, read)
-	if wasConnected && errors.Is(err, errUnreachable) {
+	if isInherited && errors.Is(err, errUnreachable) {
 		read, _ = c.startRead(peer, first, roundCount, column)
 		err = c.waitForRead(ctx, read)
 	}
@@ -167,7 +168,8 @@ func (c *PeerClient) ReadColumn(ctx context.Context, peer Peer, first round.ID, 
 	return records
 }
 
-func (c *PeerClient) startRead(peer Peer, id round.ID, roundCount, column int) (read *pendingRead, isConnected bool) {
+// startRead also reports whether the read uses the connection or dial of an earlier one.
+func (c *PeerClient) startRead(peer Peer, id round.ID, roundCount, column int) (read *pendingRead, isInherited bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastRequestID++
@@ -185,7 +187,7 @@ func (c *PeerClient) startRead(peer Peer, id round.ID, roundCount, column int) (
 		c.isConnected[peer.Peer] = false
 		c.transport.Perform(peer.Dial)
 	}
-	return read, isConnected
+	return read, isKnown
 }
 
 func (c *PeerClient) waitForRead(ctx context.Context, read *pendingRead) error {
