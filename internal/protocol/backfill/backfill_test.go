@@ -65,6 +65,17 @@ func TestRoundBeforeJoiningIsSampledOnlyOnRequest(t *testing.T) {
 	require.Equal(t, own, archivetest.ListStoredColumns(joiner, header.ID), "samples are not stored")
 }
 
+func TestVerdictRequestBeforeTheFirstHeaderIsRemembered(t *testing.T) {
+	network := archivetest.NewNetwork(t, 16, 1)
+	network.PreloadAll(10, 2)
+	joiner := network.StartMember(8)
+	joiner.Inject(backfill.VerdictRequested{Number: 3})
+	network.WaitForCustody(time.Minute, joiner)
+	network.Run(5 * time.Second)
+	require.True(t, joiner.HasAccepted(network.Headers[2].ID))
+	require.False(t, joiner.HasAccepted(network.Headers[3].ID))
+}
+
 func TestRestartFetchesAndAcceptsOnlyTheMissedRounds(t *testing.T) {
 	network := archivetest.NewNetwork(t, 16, 1)
 	network.PreloadAll(100, 4)

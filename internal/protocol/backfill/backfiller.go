@@ -114,6 +114,10 @@ func (b *Backfiller) isRetained(number round.Number) bool {
 }
 
 func (b *Backfiller) requestVerdict(number round.Number) {
+	if b.joined.number == 0 || b.joined.number == undecidedRound {
+		b.joined.deferRequest(number)
+		return
+	}
 	if b.isRetained(number) && number < b.joined.number {
 		if page, bit := b.getPage(number), getBit(number); page.requested&bit == 0 {
 			page.requested |= bit

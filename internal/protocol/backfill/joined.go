@@ -3,6 +3,7 @@ package backfill
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -14,6 +15,8 @@ const (
 	// 64-bit integer.
 	joinedRoundKey = "joined-round"
 	undecidedRound = round.Number(math.MaxUint64)
+	// maxDeferredRequests bounds joinedRound.deferred. A later request still works.
+	maxDeferredRequests = 4096
 )
 
 // joinedRound is the first round that gets a verdict without being asked for.
@@ -25,6 +28,22 @@ type joinedRound struct {
 	// firstMissed is the round after the newest one stored at the start, or
 	// undecidedRound if the store was empty.
 	firstMissed round.Number
+	// deferred holds the rounds whose verdict was requested before number was decided.
+	deferred []round.Number
+}
+
+func (j *joinedRound) deferRequest(number round.Number) {
+	if len(j.deferred) < maxDeferredRequests && !slices.Contains(j.deferred, number) {
+		j.deferred = append(j.deferred, number)
+	}
+}
+
+func (b *Backfiller) replayDeferredRequests() {
+	deferred := b.joined.deferred
+	b.joined.deferred = nil
+	for _, number := range deferred {
+		b.requestVerdict(number)
+	}
 }
 
 // stateJob reads the joined round if number is 0, and otherwise writes it.
@@ -57,6 +76,7 @@ func (b *Backfiller) readJoinedRound() {
 			b.joined.number = undecidedRound
 		}
 		b.surveyAllRounds()
+		b.replayDeferredRequests()
 		if b.syncer.GetStatus().IsCaughtUp {
 			b.decideJoinedRound()
 		}
@@ -73,6 +93,7 @@ func (b *Backfiller) decideJoinedRound() {
 	elapsedRounds := uint64((b.context.Now - b.joined.startedAt) / b.context.Config.Interval)
 	b.joined.number = min(b.joined.firstMissed, max(1, newest-min(newest, elapsedRounds)))
 	b.surveyRounds(b.joined.number, newest)
+	b.replayDeferredRequests()
 	b.writeJoinedRound()
 }
 

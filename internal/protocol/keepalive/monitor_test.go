@@ -13,6 +13,20 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
+func findPingAndDisconnect(actions []core.Action) (ping *wire.Ping, reason string) {
+	for _, action := range actions {
+		switch action := action.(type) {
+		case core.Disconnect:
+			reason = action.Reason
+		case core.Send:
+			if message, ok := action.Message.(*wire.Ping); ok {
+				ping = message
+			}
+		}
+	}
+	return ping, reason
+}
+
 func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 	const roundTrip = 30 * time.Millisecond
 	for name, test := range map[string]struct {
@@ -41,18 +55,10 @@ func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 				if test.isPinging {
 					event = core.MessageReceived{Peer: id, Message: &wire.Ping{}}
 				}
-				var pong *wire.Pong
-				for _, action := range context.Step(core.Clock{Now: now}, event) {
-					if disconnect, ok := action.(core.Disconnect); ok {
-						reason = disconnect.Reason
-					} else if send, ok := action.(core.Send); ok && test.isAlive {
-						if ping, ok := send.Message.(*wire.Ping); ok {
-							pong = &wire.Pong{Nonce: ping.Nonce}
-						}
-					}
-				}
-				if pong != nil {
-					context.Step(core.Clock{Now: now + roundTrip}, core.MessageReceived{Peer: id, Message: pong})
+				var ping *wire.Ping
+				ping, reason = findPingAndDisconnect(context.Step(core.Clock{Now: now}, event))
+				if ping != nil && test.isAlive {
+					context.Step(core.Clock{Now: now + roundTrip}, core.MessageReceived{Peer: id, Message: &wire.Pong{Nonce: ping.Nonce}})
 					require.Equal(t, roundTrip, context.Peers.Get(id).RoundTrip)
 				}
 				if test.isHeld {
