@@ -107,3 +107,30 @@ Larger verification batches (40 and 100 ms of delay, 24 chunks) saved 0.002 core
 
 The publisher queued both halves of a round at once, in two priority classes. When one hub's connection was slow, the second half to the other hub overtook it, so a column could
 be complete before every stripe was recoverable. The second half now waits for the first, or for a timeout if a hub is dead.
+
+## On real processes
+
+The simulator does not model a host that is short of CPU, so these were found on virtual machines with 8 cores each (see [scale.md](scale.md)).
+
+### Fixed timeouts made overload permanent
+
+With 1,000 members on 128 cores (scale 8, `sha256`), the work of a round needed about 2 s of the hosts' CPU, but p50 was 10 s, with 5.8 bytes per useful byte and 45 violations.
+Replies came later than the fixed timeout, so live peers became suspects; members then watched, pulled and dialed, which made replies later still.
+
+| Change, one run each | p99 per round | Violations |
+|---|---|---|
+| Fixed timeouts | 37.3, 24.0, 11.3 | 45 |
+| Timeouts wait while most replies are outstanding, and grow with the mean lateness; requests back off; dials in a round are bounded (one host's 62 members) | 4.66, 4.91, 1.67 | not checked |
+| The median in place of the mean, remembered across rounds, and fewer dials when it is high (500 members on 72 cores) | 1.87, 1.21, 1.12 | 0 |
+
+The mean was dropped because one paused peer's late reply would have lengthened every timeout.
+
+### The first round was always slower
+
+Three causes, found one after the other; their gains were not measured apart.
+
+- quic-go widens its window only while half of it is in use, so the warm-up padding had to be doubled.
+- A fallback parent was reviewed only in the 4 s after a round, so never before the first one.
+- A relay kept its hub when a further full-custody node joined the directory and changed the assignment.
+
+With 384 members at scale 8, the first round's p50 was then 0.88 s against 0.84 s for later ones. Before, with 128 members, it was 0.98 against 0.81 s.
