@@ -40,7 +40,8 @@ func (w *worker) sendSample(ctx context.Context) {
 	w.emit(Event{Sample: sample})
 }
 
-// measureBackfills reports each period during which the node lacks columns.
+// measureBackfills reports each period during which the node lacks columns,
+// including those shorter than backfillPollPeriod.
 func (w *worker) measureBackfills(ctx context.Context) {
 	// start is the last poll at which nothing was missing, or the process's start.
 	start := history.Backfill{At: history.Now()}
@@ -49,14 +50,16 @@ func (w *worker) measureBackfills(ctx context.Context) {
 		if w.daemon.Inspect(ctx, func(machine *protocol.Machine) { status = machine.Backfill.GetStatus() }) != nil {
 			return
 		}
-		current := history.Backfill{At: history.Now(), FetchedBytes: status.ReceivedBytes, LinkBytes: int64(w.conn.GetCounters().Downlink.Bytes)}
+		current := history.Backfill{
+			At: history.Now(), MissingBytes: status.TotalCompletedBytes,
+			FetchedBytes: status.ReceivedBytes, LinkBytes: int64(w.conn.GetCounters().Downlink.Bytes),
+		}
 		if status.MissingColumnCount > 0 {
-			start.MissingBytes = status.MissingBytes + status.CompletedBytes
 			continue
 		}
-		if start.MissingBytes > 0 {
+		if current.MissingBytes > start.MissingBytes {
 			w.emit(Event{Backfill: &history.Backfill{
-				At: start.At, End: current.At, MissingBytes: start.MissingBytes,
+				At: start.At, End: current.At, MissingBytes: current.MissingBytes - start.MissingBytes,
 				FetchedBytes: current.FetchedBytes - start.FetchedBytes, LinkBytes: current.LinkBytes - start.LinkBytes,
 			}})
 		}

@@ -19,8 +19,9 @@ type Status struct {
 	MissingColumnCount int
 	// MissingBytes is their size, estimated for rounds whose header is missing.
 	MissingBytes int64
-	// CompletedBytes is what has been stored since nothing was last missing.
-	CompletedBytes int64
+	// CompletedBytes is what has been stored since nothing was last missing,
+	// and TotalCompletedBytes since the start.
+	CompletedBytes, TotalCompletedBytes int64
 	// RemainingTime estimates when nothing will be missing.
 	RemainingTime time.Duration
 	// ReceivedBytes counts the chunk data downloaded since the start, samples included.
@@ -40,13 +41,16 @@ type Status struct {
 type progress struct {
 	startedAt      time.Duration
 	completedBytes int64
+	// earlierBytes is what the earlier stretches stored.
+	earlierBytes int64
 }
 
 // GetStatus returns the work that is left.
 func (b *Backfiller) GetStatus() Status {
 	status := Status{
 		CompletedBytes: b.progress.completedBytes, ReceivedBytes: b.downloader.GetReceivedBytes(),
-		FailingRoundCount: b.budget.failingCount, IsScanning: b.joined.number == 0, StoreError: b.writer.err,
+		TotalCompletedBytes: b.progress.earlierBytes + b.progress.completedBytes,
+		FailingRoundCount:   b.budget.failingCount, IsScanning: b.joined.number == 0, StoreError: b.writer.err,
 	}
 	if !b.syncer.GetStatus().IsCaughtUp && len(b.context.Directory.ListRecords()) > 1 {
 		status.IsScanning = true
@@ -73,7 +77,7 @@ func (b *Backfiller) GetStatus() Status {
 
 func (b *Backfiller) updateProgress() {
 	if b.GetStatus().MissingColumnCount == 0 {
-		b.progress = progress{startedAt: b.context.Now}
+		b.progress = progress{startedAt: b.context.Now, earlierBytes: b.progress.earlierBytes + b.progress.completedBytes}
 	}
 }
 
