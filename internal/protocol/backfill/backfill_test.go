@@ -12,11 +12,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -24,7 +24,7 @@ import (
 const cellBytes = round.CellBytes + 48
 
 func TestJoinerFetchesEachMissingColumnOnceNewestFirst(t *testing.T) {
-	network := archivetest.NewNetwork(t, 48, 1)
+	network := protocoltest.NewNetwork(t, 48, 1)
 	network.PreloadAll(300, 8)
 	network.Run(3 * time.Second)
 	joiner := network.StartMember(8)
@@ -33,8 +33,8 @@ func TestJoinerFetchesEachMissingColumnOnceNewestFirst(t *testing.T) {
 	status := joiner.Machine.Backfill.GetStatus()
 	require.Positive(t, status.MissingColumnCount)
 	require.Positive(t, status.RemainingTime)
-	require.Equal(t, 8, archivetest.ListStoredColumns(joiner, network.Headers[290].ID).Len())
-	require.Zero(t, archivetest.ListStoredColumns(joiner, network.Headers[10].ID).Len())
+	require.Equal(t, 8, protocoltest.ListStoredColumns(joiner, network.Headers[290].ID).Len())
+	require.Zero(t, protocoltest.ListStoredColumns(joiner, network.Headers[10].ID).Len())
 
 	network.WaitForCustody(time.Minute, joiner)
 	network.Run(time.Second)
@@ -46,7 +46,7 @@ func TestJoinerFetchesEachMissingColumnOnceNewestFirst(t *testing.T) {
 }
 
 func TestRoundBeforeJoiningIsSampledOnlyOnRequest(t *testing.T) {
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.PreloadAll(10, 2)
 	joiner := network.StartMember(8)
 	network.WaitForCustody(time.Minute, joiner)
@@ -62,11 +62,11 @@ func TestRoundBeforeJoiningIsSampledOnlyOnRequest(t *testing.T) {
 	own := custody.GetColumns(joiner.ID, 8)
 	require.Equal(t, own, verdict.CustodyColumns)
 	require.Equal(t, sampling.DrawColumns(joiner.Key, header.Hash, own), verdict.SampledColumns)
-	require.Equal(t, own, archivetest.ListStoredColumns(joiner, header.ID), "samples are not stored")
+	require.Equal(t, own, protocoltest.ListStoredColumns(joiner, header.ID), "samples are not stored")
 }
 
 func TestVerdictRequestBeforeTheFirstHeaderIsRemembered(t *testing.T) {
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.PreloadAll(10, 2)
 	joiner := network.StartMember(8)
 	joiner.Inject(backfill.VerdictRequested{Number: 3})
@@ -77,7 +77,7 @@ func TestVerdictRequestBeforeTheFirstHeaderIsRemembered(t *testing.T) {
 }
 
 func TestRestartFetchesAndAcceptsOnlyTheMissedRounds(t *testing.T) {
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.PreloadAll(100, 4)
 	network.Run(5 * time.Second)
 	member := network.Members[0]
@@ -97,7 +97,7 @@ func TestRestartFetchesAndAcceptsOnlyTheMissedRounds(t *testing.T) {
 }
 
 func TestCountRaisedAcrossARestartIsBackfilled(t *testing.T) {
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.PreloadAll(100, 2)
 	network.Run(5 * time.Second)
 	member := network.Members[0]
@@ -111,7 +111,7 @@ func TestCountRaisedAcrossARestartIsBackfilled(t *testing.T) {
 }
 
 func TestRestartDuringBackfillWithoutPeersResumes(t *testing.T) {
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.PreloadAll(200, 8)
 	joiner := network.StartMember(8)
 	network.Run(5 * time.Second)
@@ -129,7 +129,7 @@ func TestRestartDuringBackfillWithoutPeersResumes(t *testing.T) {
 }
 
 func TestRiseToFullCustodyIsNotStarvedByItsOwnLimits(t *testing.T) {
-	network := archivetest.NewNetwork(t, 4, 1)
+	network := protocoltest.NewNetwork(t, 4, 1)
 	network.PreloadAll(100, 1)
 	network.Run(3 * time.Second)
 	member := network.Members[0]
@@ -143,9 +143,9 @@ func TestRiseToFullCustodyIsNotStarvedByItsOwnLimits(t *testing.T) {
 
 // withholdColumns returns a network whose round 2 of 3 exists in 63 columns, with
 // one of the first member's columns among the withheld.
-func withholdColumns(t *testing.T) (*archivetest.Network, engine.Round) {
+func withholdColumns(t *testing.T) (*protocoltest.Network, engine.Round) {
 	t.Helper()
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.PreloadAll(1, 2)
 	withheld := network.AppendRound(2)
 	network.PreloadAll(1, 2)
@@ -159,7 +159,7 @@ func withholdColumns(t *testing.T) (*archivetest.Network, engine.Round) {
 func TestWithheldRoundIsUnavailableUntilTheDataAppears(t *testing.T) {
 	network, withheld := withholdColumns(t)
 	member := network.Members[0]
-	notices := archivetest.CollectNotices[core.RoundUnavailable](member)
+	notices := protocoltest.CollectNotices[core.RoundUnavailable](member)
 	network.Run(3 * time.Second)
 	member.Inject(backfill.VerdictRequested{Number: 2})
 	// Added columns must not stand in for the missing one.
@@ -170,7 +170,7 @@ func TestWithheldRoundIsUnavailableUntilTheDataAppears(t *testing.T) {
 	require.Len(t, *notices, 1)
 	require.True(t, member.Machine.Backfill.IsUnavailable(2))
 	require.False(t, member.HasAccepted(withheld.Header.ID))
-	require.Equal(t, 40, archivetest.ListStoredColumns(member, network.Headers[0].ID).Len(), "older rounds are not blocked")
+	require.Equal(t, 40, protocoltest.ListStoredColumns(member, network.Headers[0].ID).Len(), "older rounds are not blocked")
 	for _, node := range network.Nodes[1:] {
 		for _, other := range network.Nodes {
 			require.False(t, node.Machine.Peers.IsBanned(other.ID), "a refusal is no reason for a ban")
@@ -179,42 +179,42 @@ func TestWithheldRoundIsUnavailableUntilTheDataAppears(t *testing.T) {
 
 	network.StoreColumns(withheld, round.AllColumns(), network.Publisher)
 	network.Publisher.Start()
-	require.True(t, network.RunUntil(2*archivetest.Interval, func() bool { return member.HasAccepted(withheld.Header.ID) }))
+	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return member.HasAccepted(withheld.Header.ID) }))
 	network.Run(time.Second)
 	require.False(t, member.Machine.Backfill.IsUnavailable(2))
 }
 
 func TestManyUnobtainableRoundsDoNotBlockOlderOnes(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 1)
+	network := protocoltest.NewNetwork(t, 1, 1)
 	network.PreloadAll(5, 1)
 	for range 700 {
 		network.StoreColumns(network.AppendRound(1), round.ColumnSet{}, network.Nodes...)
 	}
 	joiner := network.StartMember(8)
-	require.True(t, network.RunUntil(2*time.Minute, func() bool { return archivetest.ListStoredColumns(joiner, network.Headers[0].ID).Len() == 8 }))
+	require.True(t, network.RunUntil(2*time.Minute, func() bool { return protocoltest.ListStoredColumns(joiner, network.Headers[0].ID).Len() == 8 }))
 	network.Run(time.Second)
 	// The two newest rounds are not counted until the confirmation component hands them over.
 	require.GreaterOrEqual(t, joiner.Machine.Backfill.GetStatus().MissingColumnCount, 698*8)
 	require.Less(t, joiner.Machine.Backfill.GetStatus().FailingRoundCount, 300)
-	network.Run(archivetest.Interval)
+	network.Run(protocoltest.Interval)
 	status := joiner.Machine.Backfill.GetStatus()
 	require.Equal(t, 700*8, status.MissingColumnCount)
 	require.Less(t, status.FailingRoundCount, 300)
 }
 
 func TestFullDiskGivesNoAcceptanceAndResumes(t *testing.T) {
-	network := archivetest.NewNetwork(t, 16, 1)
+	network := protocoltest.NewNetwork(t, 16, 1)
 	network.Run(5 * time.Second)
 	member := network.Members[0]
 	errDiskFull := errors.New("no space left on device")
 	member.Store.SetWriteError(errDiskFull)
-	notices := archivetest.CollectNotices[core.RoundAccepted](member)
+	notices := protocoltest.CollectNotices[core.RoundAccepted](member)
 	network.RunRounds(4, 2)
 	require.Empty(t, *notices)
 	require.ErrorIs(t, member.Machine.Backfill.GetStatus().StoreError, errDiskFull)
 
 	member.Store.SetWriteError(nil)
-	network.Run(2 * archivetest.Interval)
+	network.Run(2 * protocoltest.Interval)
 	for _, header := range network.Headers {
 		require.True(t, member.HasAccepted(header.ID), "round %d", header.Number)
 	}
@@ -222,7 +222,7 @@ func TestFullDiskGivesNoAcceptanceAndResumes(t *testing.T) {
 }
 
 func TestBackfillCompletesAmongHostileAndDeadSources(t *testing.T) {
-	network := archivetest.NewNetwork(t, 64, 1)
+	network := protocoltest.NewNetwork(t, 64, 1)
 	network.PreloadAll(60, 8)
 	behaviors := []scenario.Behavior{scenario.BehaviorCorrupt, scenario.BehaviorStall, scenario.BehaviorSilent}
 	for index, node := range network.Members[:18] {
@@ -233,7 +233,7 @@ func TestBackfillCompletesAmongHostileAndDeadSources(t *testing.T) {
 	network.Run(3 * time.Second)
 	joiner := network.StartMember(16)
 	network.Run(2 * time.Second)
-	archivetest.KillAll(network.Members[18:36]...)
+	protocoltest.KillAll(network.Members[18:36]...)
 	network.WaitForCustody(time.Minute, joiner)
 
 	for _, header := range network.Headers {
@@ -251,7 +251,7 @@ func TestBackfillCompletesAmongHostileAndDeadSources(t *testing.T) {
 // TestBackfillUsesTheSpareDownlink asserts on virtual time, which does not depend
 // on the host.
 func TestBackfillUsesTheSpareDownlink(t *testing.T) {
-	network := archivetest.NewNetwork(t, 48, 2)
+	network := protocoltest.NewNetwork(t, 48, 2)
 	network.PreloadAll(400, 48)
 	network.Run(5 * time.Second)
 	network.RunRounds(1, 48)
@@ -262,7 +262,7 @@ func TestBackfillUsesTheSpareDownlink(t *testing.T) {
 	network.RunRounds(3, 48)
 
 	const payloadBytesPerSecond, liveBytes = 25e6 / 8 / 1.08, 24 * 48 * cellBytes
-	share := float64(member.Machine.Backfill.GetStatus().CompletedBytes-before) / 3 / (payloadBytesPerSecond*archivetest.Interval.Seconds() - liveBytes)
+	share := float64(member.Machine.Backfill.GetStatus().CompletedBytes-before) / 3 / (payloadBytesPerSecond*protocoltest.Interval.Seconds() - liveBytes)
 	t.Logf("backfill took %.1f%% of the spare downlink", 100*share)
 	require.Greater(t, share, 0.85)
 	for _, header := range network.Headers[401:] {
@@ -273,7 +273,7 @@ func TestBackfillUsesTheSpareDownlink(t *testing.T) {
 }
 
 func TestCoverMembersStandInForDeadCustodians(t *testing.T) {
-	network := archivetest.NewNetwork(t, 64, 0)
+	network := protocoltest.NewNetwork(t, 64, 0)
 	network.PreloadAll(1, 2)
 	built := network.AppendRound(2)
 	network.PreloadAll(10, 2)
@@ -289,11 +289,11 @@ func TestCoverMembersStandInForDeadCustodians(t *testing.T) {
 			require.NoError(t, node.Store.Commit(built.GetBatch(round.NewColumnSet(column))))
 		}
 	}
-	require.True(t, network.RunUntil(2*archivetest.Interval, func() bool { return archivetest.ListStoredColumns(member, built.Header.ID).Has(column) }))
+	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return protocoltest.ListStoredColumns(member, built.Header.ID).Has(column) }))
 }
 
 func TestDownlinkSettingFarTooHighDegradesGently(t *testing.T) {
-	network := archivetest.NewNetwork(t, 48, 2)
+	network := protocoltest.NewNetwork(t, 48, 2)
 	network.PreloadAll(400, 48)
 	member := network.Members[0]
 	member.Kill()
@@ -310,8 +310,8 @@ func TestDownlinkSettingFarTooHighDegradesGently(t *testing.T) {
 		verdict, err := member.Store.ReadVerdict(header.ID)
 		require.NoError(t, err)
 		t.Logf("round %d was accepted after %v", header.Number, verdict.AcceptedAt.Sub(header.ReleasedAt))
-		require.Less(t, verdict.AcceptedAt.Sub(header.ReleasedAt), archivetest.Interval/2)
+		require.Less(t, verdict.AcceptedAt.Sub(header.ReleasedAt), protocoltest.Interval/2)
 	}
-	require.Greater(t, status.CompletedBytes, int64(0.6*25e6/8*5*archivetest.Interval.Seconds()))
+	require.Greater(t, status.CompletedBytes, int64(0.6*25e6/8*5*protocoltest.Interval.Seconds()))
 	require.Less(t, float64(status.ReceivedBytes), 1.1*float64(status.CompletedBytes))
 }

@@ -10,8 +10,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -22,7 +22,7 @@ type promiseLedger map[round.Number]int
 // checkAnswers verifies that every column ever advertised for a retained round
 // is still advertised, and is served or refused as backfilling. It returns the
 // number of refusals.
-func (l promiseLedger) checkAnswers(t *testing.T, network *archivetest.Network, node *engine.Node) (refusalCount int) {
+func (l promiseLedger) checkAnswers(t *testing.T, network *protocoltest.Network, node *engine.Node) (refusalCount int) {
 	t.Helper()
 	view, newest := node.Machine.Serving.GetView(), network.GetNewestID().Number
 	for number := newest - min(newest, network.GetParameters().RetentionRounds) + 1; number <= newest; number++ {
@@ -45,14 +45,14 @@ func (l promiseLedger) checkAnswers(t *testing.T, network *archivetest.Network, 
 func TestAnySequenceOfRisesFallsAndCrashesKeepsCustody(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			network := archivetest.NewNetwork(t, 8, 1, func(o *engine.Options) { o.Seed, o.Parameters.RetentionRounds = seed, 5 })
+			network := protocoltest.NewNetwork(t, 8, 1, func(o *engine.Options) { o.Seed, o.Parameters.RetentionRounds = seed, 5 })
 			network.Run(5 * time.Second)
 			member, ledger, random := network.Members[0], promiseLedger{}, rand.New(rand.NewPCG(seed, 0))
 			for range 30 {
 				header, err := network.Release(1)
 				require.NoError(t, err)
 				for range 4 {
-					network.Run(archivetest.Interval / 4)
+					network.Run(protocoltest.Interval / 4)
 					if member.IsRunning() {
 						ledger.checkAnswers(t, network, member)
 					}
@@ -76,7 +76,7 @@ func TestAnySequenceOfRisesFallsAndCrashesKeepsCustody(t *testing.T) {
 			if !member.IsRunning() {
 				member.Start()
 			}
-			network.Run(3 * archivetest.Interval)
+			network.Run(3 * protocoltest.Interval)
 			require.Zero(t, ledger.checkAnswers(t, network, member))
 		})
 	}

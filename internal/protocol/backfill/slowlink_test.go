@@ -7,13 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func TestStartOnASlowLinkLeavesCapacityForClients(t *testing.T) {
-	network := archivetest.NewNetwork(t, 64, 2, func(options *engine.Options) { options.Parameters.MaxRows, options.Parameters.StripeRows = 2, 1 })
+	network := protocoltest.NewNetwork(t, 64, 2, func(options *engine.Options) { options.Parameters.MaxRows, options.Parameters.StripeRows = 2, 1 })
 	network.PreloadAll(10, 2)
 	network.Run(5 * time.Second)
 	options := engine.NewNodeOptions(24)
@@ -29,6 +29,6 @@ func TestStartOnASlowLinkLeavesCapacityForClients(t *testing.T) {
 		require.Less(t, network.Now()-startedAt, 2*time.Second, "virtual time to connect and read")
 		network.Run(500 * time.Millisecond)
 	}
-	network.WaitForCustody(archivetest.Interval, member)
+	network.WaitForCustody(protocoltest.Interval, member)
 	require.Less(t, int(member.Host.Counters.Downlink.DropCount), 1500)
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -28,14 +28,14 @@ const (
 	confirmationTime = 3500 * time.Millisecond
 )
 
-func newNetwork(t *testing.T, design core.Design, fullCount int) *archivetest.Network {
-	return archivetest.NewNetwork(t, memberCount, fullCount, func(options *engine.Options) {
+func newNetwork(t *testing.T, design core.Design, fullCount int) *protocoltest.Network {
+	return protocoltest.NewNetwork(t, memberCount, fullCount, func(options *engine.Options) {
 		options.Design = design
 		options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1
 	})
 }
 
-func releaseRound(t *testing.T, network *archivetest.Network, rowCount int) *round.Header {
+func releaseRound(t *testing.T, network *protocoltest.Network, rowCount int) *round.Header {
 	header, err := network.Release(rowCount)
 	require.NoError(t, err)
 	network.Run(confirmationTime)
@@ -49,7 +49,7 @@ func requireAccepted(t *testing.T, header *round.Header, nodes []*engine.Node) {
 		require.NoError(t, err, "node %d, round %d", node.Index, header.Number)
 		require.Equal(t, node.Record.Columns, verdict.CustodyColumns)
 		require.Equal(t, sampling.DrawColumns(node.Machine.Config.PrivateKey, header.Hash, verdict.CustodyColumns), verdict.SampledColumns)
-		require.True(t, archivetest.ListStoredColumns(node, header.ID).Contains(verdict.CustodyColumns))
+		require.True(t, protocoltest.ListStoredColumns(node, header.ID).Contains(verdict.CustodyColumns))
 	}
 }
 
@@ -73,7 +73,7 @@ func TestEveryNodeAcceptsRoundsOfAnySize(t *testing.T) {
 			network.Run(warmUpTime)
 			for _, rows := range []int{rowCount, 0, 1} {
 				requireAccepted(t, releaseRound(t, network, rows), network.Nodes)
-				network.Run(archivetest.Interval - confirmationTime)
+				network.Run(protocoltest.Interval - confirmationTime)
 			}
 		}
 	}
@@ -102,20 +102,20 @@ func TestForestDeliversEachNeededChunkOnceAndStoresNoSample(t *testing.T) {
 		}
 		require.Equal(t, expected, count, "column %d", column)
 	}
-	require.Equal(t, verdict.CustodyColumns, archivetest.ListStoredColumns(member, header.ID))
+	require.Equal(t, verdict.CustodyColumns, protocoltest.ListStoredColumns(member, header.ID))
 	require.Zero(t, rebuildCount, "nothing was missing")
 }
 
 func TestSurvivorsAcceptWhenNodesDieAtTheRelease(t *testing.T) {
-	for name, listVictims := range map[string]func(*archivetest.Network) []*engine.Node{
-		"a third of the members": func(n *archivetest.Network) []*engine.Node { return n.Members[:memberCount/3] },
-		"every hub":              func(n *archivetest.Network) []*engine.Node { return n.FullNodes },
+	for name, listVictims := range map[string]func(*protocoltest.Network) []*engine.Node{
+		"a third of the members": func(n *protocoltest.Network) []*engine.Node { return n.Members[:memberCount/3] },
+		"every hub":              func(n *protocoltest.Network) []*engine.Node { return n.FullNodes },
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := newNetwork(t, core.DesignForest, 2)
 			network.Run(warmUpTime)
 			victims := listVictims(network)
-			archivetest.KillAll(victims...)
+			protocoltest.KillAll(victims...)
 			survivors := slices.DeleteFunc(slices.Clone(network.Nodes), func(node *engine.Node) bool { return !node.IsRunning() })
 			requireAccepted(t, releaseRound(t, network, rowCount), survivors)
 		})
@@ -160,7 +160,7 @@ func TestStallingParentLosesItsPosition(t *testing.T) {
 	require.Zero(t, countChildren())
 }
 
-func releaseColumns(t *testing.T, network *archivetest.Network, columnCount int) (*round.Header, round.ColumnSet) {
+func releaseColumns(t *testing.T, network *protocoltest.Network, columnCount int) (*round.Header, round.ColumnSet) {
 	var released round.ColumnSet
 	for column := range columnCount {
 		released.Add(2 * column)
@@ -178,12 +178,12 @@ func releaseColumns(t *testing.T, network *archivetest.Network, columnCount int)
 func TestRoundWith63ColumnsBecomesUnavailable(t *testing.T) {
 	network := newNetwork(t, core.DesignForest, 2)
 	header, released := releaseColumns(t, network, round.DataColumnCount-1)
-	notices := archivetest.CollectNotices[core.RoundUnavailable](network.Members[0])
-	network.Run(archivetest.Interval)
+	notices := protocoltest.CollectNotices[core.RoundUnavailable](network.Members[0])
+	network.Run(protocoltest.Interval)
 	require.NotEmpty(t, *notices)
 	for _, node := range network.Members {
 		require.False(t, node.HasAccepted(header.ID))
-		stored := archivetest.ListStoredColumns(node, header.ID)
+		stored := protocoltest.ListStoredColumns(node, header.ID)
 		require.Equal(t, node.Record.Columns.Intersect(released), stored.Intersect(node.Record.Columns))
 	}
 }
@@ -204,11 +204,11 @@ func TestEquivocatedRoundIsStoredTwiceAndNotAccepted(t *testing.T) {
 		require.NoError(t, network.ReleaseRound(built))
 		ids = append(ids, built.Header.ID)
 	}
-	network.Run(2 * archivetest.Interval)
+	network.Run(2 * protocoltest.Interval)
 	for _, node := range network.Members {
 		for _, id := range ids {
 			require.False(t, node.HasAccepted(id))
-			require.True(t, archivetest.ListStoredColumns(node, id).Contains(node.Record.Columns))
+			require.True(t, protocoltest.ListStoredColumns(node, id).Contains(node.Record.Columns))
 		}
 	}
 }
@@ -218,7 +218,7 @@ func TestFailedWriteGivesNoAcceptanceUntilTheDiskRecovers(t *testing.T) {
 	network.Run(warmUpTime)
 	member := network.Members[3]
 	member.Store.SetWriteError(errors.New("no space left on device"))
-	notices := archivetest.CollectNotices[core.RoundAccepted](member)
+	notices := protocoltest.CollectNotices[core.RoundAccepted](member)
 	header := releaseRound(t, network, rowCount)
 	require.Empty(t, *notices)
 	member.Store.SetWriteError(nil)
@@ -240,7 +240,7 @@ func TestColumnWithoutLiveCustodiansIsCovered(t *testing.T) {
 	network.RunRounds(1, rowCount)
 	header := releaseRound(t, network, rowCount)
 	requireAccepted(t, header, survivors)
-	holders := slices.DeleteFunc(survivors, func(node *engine.Node) bool { return !archivetest.ListStoredColumns(node, header.ID).Has(column) })
+	holders := slices.DeleteFunc(survivors, func(node *engine.Node) bool { return !protocoltest.ListStoredColumns(node, header.ID).Has(column) })
 	require.GreaterOrEqual(t, len(holders), 2)
 	for _, node := range holders {
 		require.False(t, node.Machine.GetCustodyColumns(header.Number).Has(column), "a cover is not advertised")

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -18,8 +18,8 @@ const (
 	settleTime  = 15 * time.Second
 )
 
-func startNetwork(t *testing.T, design core.Design, fullCount int) *archivetest.Network {
-	network := archivetest.NewNetwork(t, 128, fullCount, func(options *engine.Options) {
+func startNetwork(t *testing.T, design core.Design, fullCount int) *protocoltest.Network {
+	network := protocoltest.NewNetwork(t, 128, fullCount, func(options *engine.Options) {
 		options.Design = design
 		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
 	})
@@ -29,7 +29,7 @@ func startNetwork(t *testing.T, design core.Design, fullCount int) *archivetest.
 
 // requireRootedTrees checks that each running node reaches the publisher through
 // running parents, in each tree of each of its columns.
-func requireRootedTrees(t *testing.T, network *archivetest.Network) {
+func requireRootedTrees(t *testing.T, network *protocoltest.Network) {
 	t.Helper()
 	for _, node := range network.Nodes {
 		if !node.IsRunning() {
@@ -57,8 +57,8 @@ func TestEveryTreeIsRootedAtThePublisher(t *testing.T) {
 
 func TestTreesAreRepairedAfterMembersAndHubsDie(t *testing.T) {
 	network := startNetwork(t, core.DesignForest, 3)
-	archivetest.KillAll(network.Members[:25]...)
-	archivetest.KillAll(network.FullNodes[:2]...)
+	protocoltest.KillAll(network.Members[:25]...)
+	protocoltest.KillAll(network.FullNodes[:2]...)
 	network.RunRounds(2, stripeCount)
 	requireRootedTrees(t, network)
 }

@@ -7,17 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func TestNewNetworkCatchesUp(t *testing.T) {
-	network := archivetest.NewNetwork(t, 6, 1)
-	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	network := protocoltest.NewNetwork(t, 6, 1)
+	notices := protocoltest.CollectNotices[headers.CaughtUp](network.Publisher)
 	network.Run(5 * time.Second)
 	require.Equal(t, []headers.CaughtUp{{}}, *notices)
 	for _, node := range network.Nodes {
@@ -26,10 +26,10 @@ func TestNewNetworkCatchesUp(t *testing.T) {
 }
 
 func TestPublisherWithOldDiskLearnsTheNewestHeaderWhenAllRestart(t *testing.T) {
-	network := archivetest.NewNetwork(t, 8, 1)
+	network := protocoltest.NewNetwork(t, 8, 1)
 	network.PreloadAll(3, 1)
 	require.NoError(t, network.Preload(2, 1, network.Members[5:]))
-	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	notices := protocoltest.CollectNotices[headers.CaughtUp](network.Publisher)
 	network.Run(15 * time.Second)
 	require.Len(t, *notices, 1)
 	require.Equal(t, network.GetNewestID(), (*notices)[0].NewestHeader.ID)
@@ -37,9 +37,9 @@ func TestPublisherWithOldDiskLearnsTheNewestHeaderWhenAllRestart(t *testing.T) {
 
 // newSplitNetwork returns a network whose publisher has an old disk and reaches
 // only reachableCount of 100 members, which lack the newest rounds too.
-func newSplitNetwork(t *testing.T, reachableCount int) *archivetest.Network {
+func newSplitNetwork(t *testing.T, reachableCount int) *protocoltest.Network {
 	t.Helper()
-	network := archivetest.NewNetwork(t, 100, 0)
+	network := protocoltest.NewNetwork(t, 100, 0)
 	network.PreloadAll(3, 1)
 	require.NoError(t, network.Preload(2, 1, network.Members[reachableCount:]))
 	for _, member := range network.Members[reachableCount:] {
@@ -50,7 +50,7 @@ func newSplitNetwork(t *testing.T, reachableCount int) *archivetest.Network {
 
 func TestPublisherWithOldDiskWaitsWhileItReachesOnlyAStaleMinority(t *testing.T) {
 	network := newSplitNetwork(t, 20)
-	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
+	notices := protocoltest.CollectNotices[headers.CaughtUp](network.Publisher)
 	network.Run(time.Minute)
 	require.Empty(t, *notices)
 
@@ -63,18 +63,18 @@ func TestPublisherWithOldDiskWaitsWhileItReachesOnlyAStaleMinority(t *testing.T)
 
 func TestPublisherStartsAlthoughMostMembersStayDown(t *testing.T) {
 	network := newSplitNetwork(t, 4)
-	archivetest.KillAll(network.Members[4:]...)
-	notices := archivetest.CollectNotices[headers.CaughtUp](network.Publisher)
-	require.True(t, network.RunUntil(30*archivetest.Interval, func() bool { return len(*notices) > 0 }))
+	protocoltest.KillAll(network.Members[4:]...)
+	notices := protocoltest.CollectNotices[headers.CaughtUp](network.Publisher)
+	require.True(t, network.RunUntil(30*protocoltest.Interval, func() bool { return len(*notices) > 0 }))
 }
 
 func TestPublisherThatRestartsWithinAnIntervalNeedsNoWitnesses(t *testing.T) {
-	network := archivetest.NewNetwork(t, 60, 0)
+	network := protocoltest.NewNetwork(t, 60, 0)
 	network.Run(5 * time.Second)
 	_, err := network.Release(1)
 	require.NoError(t, err)
 	network.Run(time.Second)
-	archivetest.KillAll(network.Members[20:]...)
+	protocoltest.KillAll(network.Members[20:]...)
 	network.Publisher.Kill()
 	network.Publisher.Start()
 	network.Run(10 * time.Second)
@@ -82,7 +82,7 @@ func TestPublisherThatRestartsWithinAnIntervalNeedsNoWitnesses(t *testing.T) {
 }
 
 func TestIsolatedNodeCatchesUpOnlyWhenPeersAppear(t *testing.T) {
-	network := archivetest.NewNetwork(t, 4, 1)
+	network := protocoltest.NewNetwork(t, 4, 1)
 	network.PreloadAll(3, 1)
 	network.Publisher.Store = storetest.NewMemory()
 	network.Publisher.Host.SetPartition(1)
@@ -95,7 +95,7 @@ func TestIsolatedNodeCatchesUpOnlyWhenPeersAppear(t *testing.T) {
 }
 
 func TestMissedRoundIsBelowTheHorizonAndFoundByPolling(t *testing.T) {
-	network := archivetest.NewNetwork(t, 6, 1)
+	network := protocoltest.NewNetwork(t, 6, 1)
 	network.Run(5 * time.Second)
 	network.RunRounds(1, 1)
 	member := network.Members[0]
@@ -109,7 +109,7 @@ func TestMissedRoundIsBelowTheHorizonAndFoundByPolling(t *testing.T) {
 }
 
 func TestHeadersAreNotStoredWhileCustodyIsProvisional(t *testing.T) {
-	network := archivetest.NewNetwork(t, 4, 1)
+	network := protocoltest.NewNetwork(t, 4, 1)
 	member := network.Members[3]
 	require.NoError(t, network.Preload(2, 1, network.Nodes[:len(network.Nodes)-1]))
 	network.Run(time.Millisecond)
@@ -123,7 +123,7 @@ func TestHeadersAreNotStoredWhileCustodyIsProvisional(t *testing.T) {
 	network.WaitForCustody(time.Minute, member)
 }
 
-func buildSecondVariant(t *testing.T, network *archivetest.Network, number round.Number) engine.Round {
+func buildSecondVariant(t *testing.T, network *protocoltest.Network, number round.Number) engine.Round {
 	t.Helper()
 	built, err := network.BuildRound(network.Headers[number-2].ID, 2, engine.StartTime)
 	require.NoError(t, err)
@@ -131,12 +131,12 @@ func buildSecondVariant(t *testing.T, network *archivetest.Network, number round
 }
 
 func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing.T) {
-	network := archivetest.NewNetwork(t, 8, 1)
+	network := protocoltest.NewNetwork(t, 8, 1)
 	network.PreloadAll(10, 2)
 	second := buildSecondVariant(t, network, 3)
 	network.StoreColumns(second, round.AllColumns(), network.Publisher)
 	member := network.Members[7]
-	notices := archivetest.CollectNotices[core.EquivocationDetected](member)
+	notices := protocoltest.CollectNotices[core.EquivocationDetected](member)
 	network.Run(3 * time.Second)
 
 	client := network.ConnectClients(network.Members[0], 1)[0]
@@ -146,7 +146,7 @@ func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing
 	require.Len(t, *notices, 1)
 	for _, node := range network.Members {
 		require.True(t, node.Machine.Equivocated[3])
-		require.Equal(t, node.Machine.GetCustodyColumns(3), archivetest.ListStoredColumns(node, second.Header.ID))
+		require.Equal(t, node.Machine.GetCustodyColumns(3), protocoltest.ListStoredColumns(node, second.Header.ID))
 		require.False(t, node.HasAccepted(second.Header.ID))
 	}
 	member.Kill()
@@ -156,7 +156,7 @@ func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing
 }
 
 func TestParentHashRevealsAnotherVariant(t *testing.T) {
-	network := archivetest.NewNetwork(t, 4, 1)
+	network := protocoltest.NewNetwork(t, 4, 1)
 	member := network.Members[0]
 	network.PreloadAll(2, 2)
 	require.NoError(t, network.Preload(4, 2, network.Nodes[:2]))
@@ -166,7 +166,7 @@ func TestParentHashRevealsAnotherVariant(t *testing.T) {
 }
 
 func TestForgedEvidenceBansTheSender(t *testing.T) {
-	network := archivetest.NewNetwork(t, 2, 0)
+	network := protocoltest.NewNetwork(t, 2, 0)
 	network.PreloadAll(3, 2)
 	forged := append([]byte(nil), buildSecondVariant(t, network, 2).Header.Encode()...)
 	forged[len(forged)-1] ^= 1

@@ -13,8 +13,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -22,9 +22,9 @@ const liveMemberCount = 64
 
 // startLiveNetwork returns a network after one healthy round. Only the even
 // columns of round 2 will leave the publisher, to recipients or else to anyone.
-func startLiveNetwork(t *testing.T, design core.Design, memberCount, fullCount int, hasOneRecipient bool) *archivetest.Network {
+func startLiveNetwork(t *testing.T, design core.Design, memberCount, fullCount int, hasOneRecipient bool) *protocoltest.Network {
 	t.Helper()
-	network := archivetest.NewNetwork(t, memberCount, fullCount, func(o *engine.Options) { o.Design = design })
+	network := protocoltest.NewNetwork(t, memberCount, fullCount, func(o *engine.Options) { o.Design = design })
 	restriction := behavior.Restriction{Round: scenario.Round{
 		Number: 2, Behavior: scenario.ReleaseWithhold, Columns: listEvenColumns(), ColumnLimit: round.DataColumnCount,
 	}}
@@ -39,7 +39,7 @@ func startLiveNetwork(t *testing.T, design core.Design, memberCount, fullCount i
 	return network
 }
 
-func waitForAcceptance(t *testing.T, network *archivetest.Network, timeout time.Duration) {
+func waitForAcceptance(t *testing.T, network *protocoltest.Network, timeout time.Duration) {
 	t.Helper()
 	require.True(t, network.RunUntil(timeout, func() bool {
 		return !slices.ContainsFunc(network.Members, func(node *engine.Node) bool { return !node.HasAccepted(network.GetNewestID()) })
@@ -54,8 +54,8 @@ func TestNewRoundIsCompletedFromHalfItsColumns(t *testing.T) {
 				_, err := network.Release(rowCount)
 				require.NoError(t, err)
 				releasedAt := network.Now()
-				t.Log("on the custodians after", network.WaitForCustody(2*archivetest.Interval, network.Members...))
-				waitForAcceptance(t, network, archivetest.Interval)
+				t.Log("on the custodians after", network.WaitForCustody(2*protocoltest.Interval, network.Members...))
+				waitForAcceptance(t, network, protocoltest.Interval)
 				t.Log("accepted after", network.Now()-releasedAt)
 
 				stripeCount, largestBytes := 0, int64(0)
@@ -74,7 +74,7 @@ func TestNewRoundIsCompletedFromHalfItsColumns(t *testing.T) {
 func TestCustodiansCompleteARoundWhosePublisherDiesAtTheFirstAcceptance(t *testing.T) {
 	for _, fullCount := range []int{0, 1} {
 		t.Run(fmt.Sprintf("%d full-custody nodes", fullCount), func(t *testing.T) {
-			network := archivetest.NewNetwork(t, liveMemberCount, fullCount)
+			network := protocoltest.NewNetwork(t, liveMemberCount, fullCount)
 			network.Publisher.Kill()
 			network.Publisher.Link.UplinkBitsPerSecond = 25e6
 			network.Publisher.Host.Link = network.Publisher.Link
@@ -83,11 +83,11 @@ func TestCustodiansCompleteARoundWhosePublisherDiesAtTheFirstAcceptance(t *testi
 			network.Run(20 * time.Second)
 			header, err := network.Release(rowCount)
 			require.NoError(t, err)
-			require.True(t, network.RunUntil(archivetest.Interval, func() bool {
+			require.True(t, network.RunUntil(protocoltest.Interval, func() bool {
 				return slices.ContainsFunc(network.Nodes[1:], func(node *engine.Node) bool { return node.HasAccepted(header.ID) })
 			}))
 			network.Publisher.Kill()
-			t.Log("on the custodians after", network.WaitForCustody(archivetest.Interval, network.Members...))
+			t.Log("on the custodians after", network.WaitForCustody(protocoltest.Interval, network.Members...))
 		})
 	}
 }

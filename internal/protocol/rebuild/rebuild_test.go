@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -29,9 +29,9 @@ func listEvenColumns() round.ColumnSet {
 
 // newNetworkWithOldRound returns a network without publisher in which round 2 of
 // 12 is stored nowhere yet.
-func newNetworkWithOldRound(t *testing.T, memberCount, fullCount int) (*archivetest.Network, engine.Round) {
+func newNetworkWithOldRound(t *testing.T, memberCount, fullCount int) (*protocoltest.Network, engine.Round) {
 	t.Helper()
-	network := archivetest.NewNetwork(t, memberCount, fullCount)
+	network := protocoltest.NewNetwork(t, memberCount, fullCount)
 	network.PreloadAll(1, 1)
 	built := network.AppendRound(rowCount)
 	network.PreloadAll(10, 1)
@@ -44,7 +44,7 @@ func TestFullCustodyNodeRebuildsOnceAndTheCustodiansGetTheResult(t *testing.T) {
 	full := network.FullNodes[0]
 	network.StoreColumns(built, round.ColumnSet{}, network.Members...)
 	network.StoreColumns(built, listEvenColumns(), full)
-	t.Log("complete after", network.WaitForCustody(2*archivetest.Interval, network.Nodes[1:]...))
+	t.Log("complete after", network.WaitForCustody(2*protocoltest.Interval, network.Nodes[1:]...))
 	network.Run(time.Minute)
 	require.Equal(t, 1, full.Machine.Rebuild.GetStatus().RebuiltRoundCount)
 	require.Zero(t, full.Machine.Backfill.GetStatus().ReceivedBytes)
@@ -59,22 +59,22 @@ func TestFullCustodyNodeGathersTheLastColumnWhenItAppears(t *testing.T) {
 	released.Remove(0)
 	network.StoreColumns(built, released, network.Members...)
 	network.Run(3 * time.Minute)
-	require.Equal(t, released, archivetest.ListStoredColumns(full, built.Header.ID))
+	require.Equal(t, released, protocoltest.ListStoredColumns(full, built.Header.ID))
 	require.Zero(t, full.Machine.Rebuild.GetStatus().RebuiltRoundCount)
 
 	holder := network.GetNode(network.Directory.ListCustodians(0)[0].NodeID)
 	holder.Kill()
 	network.StoreColumns(built, round.NewColumnSet(0), holder)
 	holder.Start()
-	gatherTime := network.WaitForCustody(archivetest.Interval, full)
-	t.Log("gathered and rebuilt after", gatherTime, "and delivered after a further", network.WaitForCustody(archivetest.Interval, network.Members...))
+	gatherTime := network.WaitForCustody(protocoltest.Interval, full)
+	t.Log("gathered and rebuilt after", gatherTime, "and delivered after a further", network.WaitForCustody(protocoltest.Interval, network.Members...))
 }
 
 func TestNothingIsRebuiltWhenTheColumnsCanBeDownloaded(t *testing.T) {
 	network, built := newNetworkWithOldRound(t, 32, 1)
 	network.StoreColumns(built, round.AllColumns(), network.Members...)
 	network.StoreColumns(built, listEvenColumns(), network.FullNodes...)
-	network.WaitForCustody(archivetest.Interval, network.FullNodes...)
+	network.WaitForCustody(protocoltest.Interval, network.FullNodes...)
 	network.Run(time.Minute)
 	for _, node := range network.Nodes[1:] {
 		require.Zero(t, node.Machine.Rebuild.GetStatus())
@@ -86,10 +86,10 @@ func TestMembersRebuildOneStripeEach(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			network, built := newNetworkWithOldRound(t, 128, 1)
 			network.StoreColumns(built, listEvenColumns(), network.Members...)
-			archivetest.KillAll(network.FullNodes...)
-			archivetest.KillAll(network.Members[:deadCount]...)
+			protocoltest.KillAll(network.FullNodes...)
+			protocoltest.KillAll(network.Members[:deadCount]...)
 			live := network.Members[deadCount:]
-			t.Log("complete after", network.WaitForCustody(2*archivetest.Interval, live...))
+			t.Log("complete after", network.WaitForCustody(2*protocoltest.Interval, live...))
 			stripeCount := 0
 			for _, member := range live {
 				rebuiltCount := member.Machine.Rebuild.GetStatus().RebuiltStripeCount

@@ -7,15 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const windowRounds = 10
 
-func newNetwork(t *testing.T) *archivetest.Network {
+func newNetwork(t *testing.T) *protocoltest.Network {
 	t.Helper()
-	return archivetest.NewNetwork(t, 4, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = windowRounds })
+	return protocoltest.NewNetwork(t, 4, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = windowRounds })
 }
 
 func getOldestRound(node *engine.Node) round.Number {
@@ -29,7 +29,7 @@ func TestPruningNeedsBothTheClockAndNewerRounds(t *testing.T) {
 	correct, fast, slow := network.Members[0], network.Members[1], network.Members[2]
 	fast.ClockOffset, slow.ClockOffset = 1000*time.Hour, -1000*time.Hour
 	// No further round is released, so all 15 leave the window by the clock.
-	network.Run(20 * archivetest.Interval)
+	network.Run(20 * protocoltest.Interval)
 	require.EqualValues(t, 6, getOldestRound(correct))
 	require.EqualValues(t, 6, getOldestRound(fast))
 	require.EqualValues(t, 1, getOldestRound(slow))
@@ -43,12 +43,12 @@ func TestFastPublisherDoesNotHastenPruning(t *testing.T) {
 		require.NoError(t, err)
 		network.Run(time.Second)
 	}
-	network.Run(5 * archivetest.Interval)
+	network.Run(5 * protocoltest.Interval)
 	for _, node := range network.Nodes {
 		require.EqualValues(t, 1, getOldestRound(node))
 	}
-	network.WaitForCustody(archivetest.Interval, network.Nodes...)
-	network.Run(windowRounds * archivetest.Interval)
+	network.WaitForCustody(protocoltest.Interval, network.Nodes...)
+	network.Run(windowRounds * protocoltest.Interval)
 	require.EqualValues(t, 2*windowRounds+1, getOldestRound(network.Members[0]))
 }
 
@@ -57,7 +57,7 @@ func TestLongDowntimePrunesEverythingOldAndBackfillsOnlyTheWindow(t *testing.T) 
 	network.PreloadAll(5, 1)
 	member := network.Members[0]
 	member.Kill()
-	network.Run(700 * archivetest.Interval)
+	network.Run(700 * protocoltest.Interval)
 	var others []*engine.Node
 	for _, node := range network.Nodes {
 		if node != member {
@@ -69,11 +69,11 @@ func TestLongDowntimePrunesEverythingOldAndBackfillsOnlyTheWindow(t *testing.T) 
 	for _, node := range others {
 		node.Start()
 	}
-	network.Run(2 * archivetest.Interval)
+	network.Run(2 * protocoltest.Interval)
 
 	joiner := network.StartMember(8)
 	member.Start()
-	network.Run(4 * archivetest.Interval)
+	network.Run(4 * protocoltest.Interval)
 	for _, node := range []*engine.Node{member, joiner} {
 		require.EqualValues(t, 705-windowRounds+1, getOldestRound(node))
 		require.True(t, network.HasCustody(node))
@@ -88,7 +88,7 @@ func TestScrubFindsAndRepairsDamageUnasked(t *testing.T) {
 	member, id := network.Members[0], network.Headers[4].ID
 	column := member.Machine.GetCustodyColumns(id.Number).List()[0]
 	member.Store.DamageColumn(id, column)
-	network.Run(windowRounds / 2 * archivetest.Interval)
+	network.Run(windowRounds / 2 * protocoltest.Interval)
 
 	require.Equal(t, 1, member.Machine.Retention.GetStatus().DamageCount)
 	stored, err := member.Store.ReadColumn(id, column)

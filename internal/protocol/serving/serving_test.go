@@ -9,8 +9,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/protocol/archivetest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -31,7 +31,7 @@ func getCustody(node *engine.Node) round.ColumnSet {
 }
 
 func TestReadColumnClassifies(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	node := network.Members[0]
 	own, others := getCustody(node).List(), round.AllColumns().Subtract(getCustody(node)).List()
 	network.AppendRound(2) // Round 1 is pruned.
@@ -79,7 +79,7 @@ func TestReadColumnClassifies(t *testing.T) {
 }
 
 func TestRangeRequestForSeveralColumnsFinishes(t *testing.T) {
-	network := archivetest.NewNetwork(t, 4, 1)
+	network := protocoltest.NewNetwork(t, 4, 1)
 	network.PreloadAll(5, 20)
 	network.Run(3 * time.Second)
 	server := network.Members[0]
@@ -109,7 +109,7 @@ func TestRangeRequestForSeveralColumnsFinishes(t *testing.T) {
 }
 
 func TestRowRangeIsSplitAtStripeBoundaries(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	network.PreloadAll(1, 20)
 	client := network.ConnectClients(network.Publisher, 1)[0]
 	client.Send(&wire.ColumnsRequest{RequestId: 1, FirstRound: 1, RoundCount: 1, Columns: round.NewColumnSet(7).Encode(), FirstRow: 6, RowCount: 30})
@@ -123,7 +123,7 @@ func TestRowRangeIsSplitAtStripeBoundaries(t *testing.T) {
 }
 
 func TestManyReadersShareBoundedMemoryAndNoneIsRefused(t *testing.T) {
-	network := archivetest.NewNetwork(t, 2, 1)
+	network := protocoltest.NewNetwork(t, 2, 1)
 	network.PreloadAll(8, 48)
 	server := network.Members[0]
 	clients := network.ConnectClients(server, 25)
@@ -153,7 +153,7 @@ func TestManyReadersShareBoundedMemoryAndNoneIsRefused(t *testing.T) {
 }
 
 func TestStalledReadersDoNotBlockOthers(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 1, func(o *engine.Options) { o.Parameters.MaxRows = 256 })
+	network := protocoltest.NewNetwork(t, 1, 1, func(o *engine.Options) { o.Parameters.MaxRows = 256 })
 	network.PreloadAll(2, 256)
 	server := network.FullNodes[0]
 	clients := network.ConnectClients(server, 41)
@@ -170,7 +170,7 @@ func TestStalledReadersDoNotBlockOthers(t *testing.T) {
 }
 
 func TestOnlyRequestsAboveTheLimitAreThrottled(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	network.PreloadAll(1, 48)
 	server := network.Members[0]
 	clients := network.ConnectClients(server, 3)
@@ -190,7 +190,7 @@ func TestOnlyRequestsAboveTheLimitAreThrottled(t *testing.T) {
 }
 
 func TestCancelReleasesTheQueue(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	network.PreloadAll(16, 48)
 	server := network.Members[0]
 	client := network.ConnectClients(server, 1)[0]
@@ -204,7 +204,7 @@ func TestCancelReleasesTheQueue(t *testing.T) {
 }
 
 func TestDamagedColumnIsRefusedAndRepaired(t *testing.T) {
-	network := archivetest.NewNetwork(t, 4, 1)
+	network := protocoltest.NewNetwork(t, 4, 1)
 	network.PreloadAll(200, 2)
 	network.Run(3 * time.Second)
 	server := network.Members[0]
@@ -219,7 +219,7 @@ func TestDamagedColumnIsRefusedAndRepaired(t *testing.T) {
 }
 
 func TestHeadersRequest(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	network.PreloadAll(5, 1)
 	network.Run(5 * time.Second)
 	network.StoreColumns(network.AppendRound(1), round.AllColumns(), network.Publisher) // Stored, not released.
@@ -236,7 +236,7 @@ func TestHeadersRequest(t *testing.T) {
 }
 
 func TestRefusalFloodIsPacedAndDoesNotDelayReads(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	network.PreloadAll(1, 8)
 	network.Run(5 * time.Second)
 	server := network.Members[0]
@@ -258,7 +258,7 @@ func TestRefusalFloodIsPacedAndDoesNotDelayReads(t *testing.T) {
 
 func TestRequestedColumnsAreLimitedAndTwiceTheLimitBans(t *testing.T) {
 	const requestColumnCount = wire.MaxRoundsPerRequest * round.ColumnCount
-	network := archivetest.NewNetwork(t, 1, 0)
+	network := protocoltest.NewNetwork(t, 1, 0)
 	network.Run(5 * time.Second)
 	server := network.Members[0]
 	clients := network.ConnectClients(server, 3)
@@ -280,7 +280,7 @@ func TestRequestedColumnsAreLimitedAndTwiceTheLimitBans(t *testing.T) {
 }
 
 func TestHeaderRepliesWaitForAStalledReaderWithoutBlockingOthers(t *testing.T) {
-	network := archivetest.NewNetwork(t, 1, 1)
+	network := protocoltest.NewNetwork(t, 1, 1)
 	network.PreloadAll(wire.MaxRoundsPerRequest, 48)
 	server := network.FullNodes[0]
 	clients := network.ConnectClients(server, 101)

@@ -1,4 +1,4 @@
-package archivetest
+package protocoltest
 
 import (
 	"time"

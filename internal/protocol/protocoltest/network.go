@@ -1,6 +1,6 @@
-// Package archivetest sets up simulated networks for the tests of the components
-// that handle stored rounds.
-package archivetest
+// Package protocoltest sets up simulated networks for the tests of the
+// protocol's components.
+package protocoltest
 
 import (
 	"testing"
