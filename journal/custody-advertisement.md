@@ -37,7 +37,7 @@ loopback that took 41 ms (one run, from the log).
 ## Known limits
 
 - A wiped node that reaches no member for 3 s reports its lower count in `/v1/node`, flagged
-  `is_custody_provisional`. Column requests still get `backfilling`.
+  `is_custody_provisional`. Column requests still get `backfilling`. See [slow-links.md](slow-links.md) for why this stays.
 - A rise that reached no peer before the disk was lost cannot be recovered.
 - An offer made through the API is lost with the disk. The count then falls after one window.
 

@@ -44,4 +44,4 @@ node need not serve, and a last pass over withheld rounds were added to the prob
 This run (`kzg`, host CPU peak 100%) violated promise 3. A member with 24 groups on a 1.04 Mbit/s link restarted with an old
 disk. Of the eight peer reads sent to it in the next 11 s, two timed out after 10 s and three lost or never got their
 connection. Its HTTP reads had no violation. Peer reads were still taking up to 6.4 s afterwards, during a backfill of 30 s.
-The cause is not established; reconnection and backfill together may saturate the link. Two runs at scale 8 had no violation.
+The causes and the fix are in [slow-links.md](slow-links.md). Two runs at scale 8 had no violation.
