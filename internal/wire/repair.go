@@ -7,15 +7,25 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
+// MaxEquivocatedRounds bounds the rounds in an EquivocatedRounds message.
+const MaxEquivocatedRounds = 64
+
 func init() {
 	register[EquivocationEvidence](9)
 	register[ColumnsAvailable](10)
 	register[StripeRequest](11)
+	register[EquivocatedRounds](12)
 }
 
 func (*EquivocationEvidence) isControl() {}
 func (*ColumnsAvailable) isControl()     {}
 func (*StripeRequest) isControl()        {}
+func (*EquivocatedRounds) isControl()    {}
+
+// Validate implements Message.
+func (m *EquivocatedRounds) Validate() error {
+	return checkRange("round count", len(m.Rounds), 1, MaxEquivocatedRounds)
+}
 
 // Validate implements Message.
 func (*EquivocationEvidence) Validate() error { return nil }

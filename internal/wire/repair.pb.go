@@ -210,6 +210,52 @@ func (x *StripeRequest) GetColumns() []byte {
 	return nil
 }
 
+// EquivocatedRounds names rounds of which the sender has several headers. A
+// receiver that missed the evidence asks for them.
+type EquivocatedRounds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rounds        []uint64               `protobuf:"varint,1,rep,packed,name=rounds,proto3" json:"rounds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EquivocatedRounds) Reset() {
+	*x = EquivocatedRounds{}
+	mi := &file_repair_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EquivocatedRounds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EquivocatedRounds) ProtoMessage() {}
+
+func (x *EquivocatedRounds) ProtoReflect() protoreflect.Message {
+	mi := &file_repair_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EquivocatedRounds.ProtoReflect.Descriptor instead.
+func (*EquivocatedRounds) Descriptor() ([]byte, []int) {
+	return file_repair_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *EquivocatedRounds) GetRounds() []uint64 {
+	if x != nil {
+		return x.Rounds
+	}
+	return nil
+}
+
 var File_repair_proto protoreflect.FileDescriptor
 
 const file_repair_proto_rawDesc = "" +
@@ -228,7 +274,9 @@ const file_repair_proto_rawDesc = "" +
 	"\vheader_hash\x18\x03 \x01(\fR\n" +
 	"headerHash\x12\x16\n" +
 	"\x06stripe\x18\x04 \x01(\rR\x06stripe\x12\x18\n" +
-	"\acolumns\x18\x05 \x01(\fR\acolumnsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\acolumns\x18\x05 \x01(\fR\acolumns\"+\n" +
+	"\x11EquivocatedRounds\x12\x16\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06roundsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_repair_proto_rawDescOnce sync.Once
@@ -242,11 +290,12 @@ func file_repair_proto_rawDescGZIP() []byte {
 	return file_repair_proto_rawDescData
 }
 
-var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_repair_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_repair_proto_goTypes = []any{
 	(*EquivocationEvidence)(nil), // 0: colonnade.v1.EquivocationEvidence
 	(*ColumnsAvailable)(nil),     // 1: colonnade.v1.ColumnsAvailable
 	(*StripeRequest)(nil),        // 2: colonnade.v1.StripeRequest
+	(*EquivocatedRounds)(nil),    // 3: colonnade.v1.EquivocatedRounds
 }
 var file_repair_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -267,7 +316,7 @@ func file_repair_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_repair_proto_rawDesc), len(file_repair_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

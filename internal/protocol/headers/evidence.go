@@ -1,6 +1,9 @@
 package headers
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -14,6 +17,9 @@ const (
 	evidenceLinkRatio = 32
 	// maxQueuedEvidence bounds the messages that wait for that share.
 	maxQueuedEvidence = 8192
+	// maxEvidenceRequests bounds the requests in progress when one more is sent
+	// for missed evidence.
+	maxEvidenceRequests = 8
 )
 
 type queuedEvidence struct {
@@ -52,4 +58,38 @@ func (s *Syncer) scheduleEvidence() {
 		s.evidenceQueue = s.evidenceQueue[1:]
 		s.scheduleEvidence()
 	})
+}
+
+// announceEquivocatedRounds tells a random member which retained rounds have
+// several headers, in case it was down or cut off when the evidence spread. If
+// they do not fit in a message, it names the newest and a random choice of the rest.
+func (s *Syncer) announceEquivocatedRounds() {
+	if len(s.context.Equivocated) == 0 {
+		return
+	}
+	numbers := slices.Sorted(maps.Keys(s.context.Equivocated))
+	first, _ := slices.BinarySearch(numbers, s.GetFloorRound())
+	if numbers = numbers[first:]; len(numbers) == 0 {
+		return
+	}
+	slices.Reverse(numbers)
+	if len(numbers) > wire.MaxEquivocatedRounds {
+		older := numbers[wire.MaxEquivocatedRounds/2:]
+		s.context.Random.Shuffle(len(older), func(i, j int) { older[i], older[j] = older[j], older[i] })
+		numbers = numbers[:wire.MaxEquivocatedRounds]
+	}
+	for _, peer := range s.chooseMembers(1, nil) {
+		s.context.Send(peer, &wire.EquivocatedRounds{Rounds: numbers})
+	}
+}
+
+func (s *Syncer) handleEquivocatedRounds(peer identity.NodeID, message *wire.EquivocatedRounds) {
+	if s.context.Directory.GetRecord(peer) == nil {
+		return
+	}
+	for _, number := range message.Rounds {
+		if !s.context.Equivocated[number] && number >= s.GetFloorRound() && number <= s.context.NewestRound && len(s.requests) < maxEvidenceRequests {
+			s.sendRequest(peer, number, 1, func(*wire.HeadersReply) {})
+		}
+	}
 }

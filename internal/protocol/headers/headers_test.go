@@ -155,6 +155,24 @@ func TestEquivocationOfAStoredRoundSpreadsAndBothVariantsAreCompleted(t *testing
 	require.True(t, member.Machine.Equivocated[3])
 }
 
+func TestMemberThatMissedTheEvidenceLearnsIt(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	network.PreloadAll(10, 2)
+	second := buildSecondVariant(t, network, 3)
+	network.StoreColumns(second, round.AllColumns(), network.Publisher)
+	member := network.Members[7]
+	member.Kill()
+	network.Run(3 * time.Second)
+	client := network.ConnectClients(network.Members[0], 1)[0]
+	client.Send(&wire.EquivocationEvidence{FirstHeader: network.Headers[2].Encode(), SecondHeader: second.Header.Encode()})
+	network.Run(20 * time.Second)
+
+	member.Start()
+	network.Run(20 * time.Second)
+	require.True(t, member.Machine.Equivocated[3])
+	require.Equal(t, member.Machine.GetCustodyColumns(3), protocoltest.ListStoredColumns(member, second.Header.ID))
+}
+
 func TestParentHashRevealsAnotherVariant(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 4, 1)
 	member := network.Members[0]

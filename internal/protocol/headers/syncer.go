@@ -130,6 +130,8 @@ func (s *Syncer) HandleEvent(event core.Event) {
 			s.handleReply(event.Peer, message)
 		case *wire.EquivocationEvidence:
 			s.handleEvidence(event.Peer, message)
+		case *wire.EquivocatedRounds:
+			s.handleEquivocatedRounds(event.Peer, message)
 		}
 	}
 }
@@ -154,7 +156,10 @@ func (s *Syncer) start() {
 		s.catchUp.isStoreRead = true
 		s.continueCatchUp()
 	})
-	s.context.Every(max(s.context.Config.Interval/8, 50*time.Millisecond), s.pollAfterSilence)
+	s.context.Every(max(s.context.Config.Interval/8, 50*time.Millisecond), func() {
+		s.pollAfterSilence()
+		s.announceEquivocatedRounds()
+	})
 }
 
 // newestHeaderJob reads the newest stored header. If that is unreadable, header
