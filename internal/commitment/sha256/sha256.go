@@ -40,6 +40,7 @@ type Scheme struct{ encoder reedsolomon.Encoder }
 func New() (*Scheme, error) {
 	// The inversion cache is unbounded, and peers choose the erasure patterns.
 	encoder, err := reedsolomon.New(round.DataColumnCount, round.ColumnCount-round.DataColumnCount,
+		reedsolomon.WithWorkAllocator(newWorkspaces()),
 		reedsolomon.WithLeopardGF(true), reedsolomon.WithInversionCache(false))
 	if err != nil {
 		return nil, fmt.Errorf("create Reed-Solomon encoder: %w", err)
