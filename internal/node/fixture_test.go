@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/daemon"
@@ -21,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/transport"
@@ -192,6 +194,7 @@ func checkIsolatedMember(t *testing.T, member *daemon.Daemon, expected fixtureEx
 	require.Equal(t, fixtureGroupCount, status.RequiredGroupCount)
 	require.Equal(t, expected.AdvertisedColumns, status.AdvertisedColumns)
 	require.Equal(t, 2, status.DirectoryRecordCount)
+	require.NoError(t, member.Inspect(t.Context(), func(machine *protocol.Machine) { assert.NotNil(t, machine.Discovery.GetRegistry()) }))
 	for _, problem := range status.Problems {
 		require.NotEqual(t, node.ProblemNotRegistered, problem.Code)
 	}

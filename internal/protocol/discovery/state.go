@@ -106,10 +106,13 @@ func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, err
 		return nil, err
 	}
 	supplied, err := config.Network.ReadRegistry()
-	if err != nil || supplied.GetHead().Supersedes(stored.GetHead()) {
-		return supplied, err
+	if err != nil || !supplied.GetHead().Supersedes(stored.GetHead()) {
+		return stored, err
 	}
-	return stored, nil
+	// The file may be gone at the next start. While it exists it stands in for a
+	// failed write, so a full disk need not stop the node.
+	_ = s.WriteState(registryKey, supplied.EncodeUpdate(nil))
+	return supplied, nil
 }
 
 func loadDirectory(config *core.Config, s store.Store, registry *membership.Registry) (*membership.Directory, error) {
