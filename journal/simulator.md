@@ -45,7 +45,8 @@ The first thousand seeds found these faults in the protocol:
 2. Rounds that the publisher released while it was partitioned never spread. With more than 32 peers, a node asked the publisher for headers only if it had no other choice (seed 380).
 3. With that fixed, those headers spread by polling, one doubling per 3 s. In a 64-member network the last custodian had the header 15.7 s after the first, which breaks promise 5 (seed 393). A node now pushes a header that two replies lacked to six members. The same spread takes under 1 s.
 4. After a restart, a node took its newest header's age from the header's release time. If the publisher's clock was ahead, it answered `unknown_round` for the next round (seed 644).
-5. With 64 columns released, no full-custody node and half of the members down, the first two rebuilders of one stripe stalled. Each attempt waited 8 s for each again, and six members accepted after 40 s (seed 405). A rebuilder that timed out is now skipped at first. Seed 835, where a withheld round was accepted more than 37 s after it was revealed, also passes since; its cause was not traced.
+5. With 64 columns released, no full-custody node and half of the members down, the first two rebuilders of one stripe stalled. Each attempt waited 8 s for each again, and six members accepted after 40 s (seed 405). A rebuilder that timed out is now skipped at first.
+6. Seed 835 seemed fixed by that change, but failed again later: a withheld round was accepted 56 s after it was revealed. Members were waiting for one rebuilder after another and did not download meanwhile. Downloads now resume after 8 s, and the round is accepted 3 s after it is revealed.
 
 The flooding members showed another: one 30-byte request for 64 rounds of 128 columns caused 8,192
 replies, each with its own custody computation. One seed took 105 core-seconds. Refusals are now paced.

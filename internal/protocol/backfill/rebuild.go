@@ -74,7 +74,7 @@ func (b *Backfiller) requestStripes(t *task, isFullCustodyResponsive bool) bool 
 	}
 	timeout := max(b.context.Config.Interval*2/3, minFullCustodyTimeout)
 	if t.stored.Union(t.writing).Len() >= round.DataColumnCount || b.context.Custody.GetCount(t.header.Number) == round.ColumnCount ||
-		isFullCustodyResponsive && b.context.Now-t.startedAt < timeout || b.budget.stripeRebuildCount >= maxStripeRebuilds {
+		t.isRequestingStripes || isFullCustodyResponsive && b.context.Now-t.startedAt < timeout || b.budget.stripeRebuildCount >= maxStripeRebuilds {
 		return false
 	}
 	missing := b.getMissingColumns(t).Intersect(b.getAdvertisedColumns(t.header.Number))
@@ -88,16 +88,25 @@ func (b *Backfiller) requestStripes(t *task, isFullCustodyResponsive bool) bool 
 	if b.isRecent(t.header.Number) {
 		priority = download.PriorityUrgent
 	}
-	t.isRebuilding = true
+	t.isRebuilding, t.isRequestingStripes = true, true
 	b.budget.stripeRebuildCount++
+	// Each unresponsive rebuilder costs a timeout. Downloads resume meanwhile,
+	// because the columns may have appeared.
+	resumeTimer := b.context.After(timeout, func() {
+		t.isRebuilding = false
+		b.failAttempt(t)
+	})
 	b.rebuilder.RequestStripes(&rebuild.StripeRebuild{
 		Header: t.header, Columns: requested, Attempt: attempt, Priority: priority,
 		OnFinished: func(columns [][]commitment.VerifiedChunk) {
-			t.isRebuilding, t.mustAnnounce = false, len(columns) > 0
+			wasWaiting := resumeTimer.IsPending()
+			resumeTimer.Stop()
+			t.isRebuilding, t.isRequestingStripes = t.isRebuilding && !wasWaiting, false
+			t.mustAnnounce = t.mustAnnounce || len(columns) > 0
 			b.budget.stripeRebuildCount--
 			if b.takeColumns(t, columns...); b.getMissingColumns(t).IsEmpty() {
 				b.advanceTask(t)
-			} else {
+			} else if wasWaiting {
 				b.failAttempt(t)
 			}
 		},

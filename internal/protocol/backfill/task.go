@@ -39,6 +39,8 @@ type task struct {
 	fetch        *download.Fetch
 	isRebuilding bool
 	retryTimer   *core.Timer
+	// isRequestingStripes is set while members are asked to rebuild the round.
+	isRequestingStripes bool
 	// announcer is the peer that announced a missing column since the last fetch began.
 	announcer identity.NodeID
 
