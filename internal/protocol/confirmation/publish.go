@@ -115,15 +115,15 @@ func (c *Confirmer) seedHalf(state *roundState, order []int, half int, onSent fu
 }
 
 // listSeedReceivers returns a chunk's tree children, or else a random
-// full-custody node and custodians. A member comes before a hub: it subscribes
-// here only if hubs are scarce, and its subtree is deeper.
+// full-custody node and custodians. A hub comes first, since it can rebuild,
+// unless most hubs are lost: then a member root has the larger subtree.
 func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	children := slices.DeleteFunc(slices.Clone(c.overlay.ListChildren(chunk.column, chunk.stripe)), func(child dissemination.Child) bool {
 		return child.Peer.IsSuspect || child.Peer.Record == nil
 	})
 	var receivers []*core.Peer
 	for _, child := range children {
-		if !child.Peer.Record.IsFullCustody() {
+		if child.Peer.Record.IsFullCustody() != c.overlay.GetCapacity().HasLostFullCustody {
 			receivers = slices.Insert(receivers, 0, child.Peer)
 		} else {
 			receivers = append(receivers, child.Peer)
