@@ -97,7 +97,10 @@ slow start at a tenth of that, and Reno adds one packet per round trip.
 | Reopen a connection whose window must double, and twice the cover members | 1.94, 1.61, 1.68 |
 | First two rows' changes and the last together (kept) | 2.05, 1.18, 1.18 |
 
-The round after the failure still misses 1.5 s: with 22% of the members and 36 hubs dead, finding new parents through dial timeouts takes longer than one idle period.
+The round after the failure still missed 1.5 s. Keeping members from dialing the remaining hubs ([scale.md](scale.md)) later took it to 1.29 s.
+
+Giving the member root the first copy had a cost that only `home-publisher` showed: hubs had fewer than 64 chunks of a stripe after the first half, could not rebuild, and the p99 rose
+to 4.3 to 5.3 s (300 members). The root now comes first only when most hubs are lost, which gives 3.5 s.
 
 ### What did not help
 

@@ -1,0 +1,59 @@
+# Running at full size
+
+Real processes on virtual machines with 8 cores (AMD EPYC, shared hosts), one `colonnade-lab host` each. Traffic between machines went through
+tunnels that use the machines' own cores and add 1 to 4 ms. Current figures are in docs/performance.md.
+
+The tag `baseline` is 23347ea, the first commit at which a devnet met all its acceptance checks, with `gossipsub`. The tag `baseline-lab` is 2f0cb4a. Packages were
+written in parallel, so both already contain `pull` and `forest`, unused by default.
+
+## Getting the lab to work across machines
+
+- The first run, 48 members on 6 machines with an MTU of 1,500, accepted almost nothing. The guess was a slow network, but a UDP echo test carried 500 Mbit/s without loss.
+  The emulator sends a burst as one datagram, and QUIC sets the don't-fragment option, so every burst was refused. It now allows fragmentation. Later runs used an MTU of 60,000 between
+  machines, to save CPU; the emulated links keep theirs at 1,500.
+- With hubs on machines shared with members, 128 members at full size had a p99 of 1.32 s and those machines were 97% busy. With a machine each (`--dedicated`), 80 members had 1.10 and 0.92 s in two runs.
+- Overloaded machines made the protocol collapse; see [dissemination.md](dissemination.md#fixed-timeouts-made-overload-permanent).
+
+## 6,000 members
+
+6,041 processes on 211 machines (1,588 cores), scale 8, `sha256`. The publisher and each full-custody node had a machine, 25 of them with 4 cores. The busiest machine was over 85% busy in
+nearly every round, so these latencies are distorted.
+
+### The cold start did not finish
+
+| `reference` | Cold start | p99 per round | Slowest | Queue drops | Violations |
+|---|---|---|---|---|---|
+| First run | Not within 65 s | 2.26, 1.97, 1.93, 1.86 | 11.9 s | 647,000 | 0 |
+| The overlay waits for 95% of the directory | Not within 65 s | 1.92, 1.86, 1.76, 1.71 | 45.8 s | 845,000 | 5 |
+| The changes below | 46 s | 1.60, 1.24, 1.19, 1.21 | 2.1 s | 36,000 | 0 |
+
+The first guess was that hot spots were the whole problem: members chose peers from the first records that they saw. Waiting took the mean from 209 peers to 145, but exposed the real cause,
+since a member without a directory now had no peers at all. Five members accepted the first round only after 36 s, which breaks promise 1; `mass-failure` on that commit had five such violations too.
+
+- A member bootstrap node has 3 Mbit/s at this scale and served up to 384 joiners 256 KiB each, in turn. Every answer timed out, and a partial answer was discarded. A joiner now asks for 4 KiB from
+  random buckets, and gets the rest from the peers that those records name.
+- A node pulled once from every peer whose summary showed an unknown digest, however old the summary, with up to 48 KB of fingerprints. It now renews the summary first, and skips peers that are behind.
+- One full-custody node that joined late changed every tree's hub. The old connections stayed open for two minutes, and filled the limit of 2,048. Holds now expire after 17 s, and the limit is 4,096.
+
+These three, and the handshake budget of [slow-links.md](slow-links.md), were measured only together.
+
+### Four full-custody nodes for 4,642 members
+
+In `thin-columns` the rounds after the failure stayed at 4.1 to 4.3 s, where the simulator had predicted 1.2 s. A surviving node used 114 core-seconds and received 8 MB of control messages in 6 rounds: every member
+had connected to the survivors and asked them about every late chunk. Members now do not replace lost full-custody nodes, and ask the survivors only for what members do not offer. That change was checked in the simulator only,
+at 1,500 members (round after the failure 1.61 s before, 1.39 s after), because no machine time was left for another run at this size.
+
+### A forgotten request
+
+`custody-change` had one violation. A joining member was asked for the verdict of an old round before it had any header, dropped the request, and stayed `pending` until it was asked again.
+It now keeps such requests. A test reproduces the case; the 6,000-member run was not repeated.
+
+## The simulator against these runs
+
+| Run | Processes p50 / p99 | Simulation p50 / p99 | Difference |
+|---|---|---|---|
+| 512 members, scale 1, `kzg` | 0.908 / 0.988 s | 0.731 / 0.817 s | -19% / -17% |
+| 6,000 members, scale 8, `sha256`, without the first round | 0.92 / 1.21 s | 0.81 / 0.87 s | -12% / -28% |
+
+That misses the aim of 15%. In a traced run with 80 members, the hubs had half of a round after 0.2 s and the publisher needed 0.23 s for 90% of its chunks, about twice what its link allows, so the
+tunnels and the hubs' CPU are the likely cause. The simulator's costs were not raised to match, because they would then describe these machines and not the reference network.
