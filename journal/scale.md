@@ -57,3 +57,18 @@ It now keeps such requests. A test reproduces the case; the 6,000-member run was
 
 That misses the aim of 15%. In a traced run with 80 members, the hubs had half of a round after 0.2 s and the publisher needed 0.23 s for 90% of its chunks, about twice what its link allows, so the
 tunnels and the hubs' CPU are the likely cause. The simulator's costs were not raised to match, because they would then describe these machines and not the reference network.
+
+## An hour of churn
+
+At 3f58d20, the members that never restarted had a mean of 40.3, 40.3, 40.3 and 40.4 MB, and 298, 299, 298 and 299 goroutines, in minutes 5-10, 15-20, 30-35 and 55-60. One of about 41,000 reads
+found its member unreachable, 2.6 s after a pause of 10 s ended. All of a paused member's peers redial it at once, on a 1 Mbit/s link, which matches the fault in [slow-links.md](slow-links.md), but that was
+not confirmed, and the hour was not repeated after that fix.
+
+## The sweep
+
+At b2e0884, 999 of 1,000 schedules passed; seed 835 is in [simulator.md](simulator.md). After its fix, at bab813e, all 1,000 passed. Seed 998 had missed promise 5's 12 s by 0.27 s at an earlier commit,
+and passes now without a change aimed at it.
+
+## 1,000 processes on one machine
+
+Six attempts on a machine with other load failed ([lab.md](lab.md)). On an idle one, at 8c19f5e, `reference` passed at the first attempt at scales 48 and 24, and so did `restart-churn` with 500 members, which had had 12 read timeouts before.
