@@ -1,0 +1,94 @@
+# Final promise check
+
+## Method
+
+The author of this check wrote none of the product. The promises were listed from the specification, the README and `docs/`, and
+the scenarios in `scenarios/holdout/` were written with new seeds before any of the node's code was read. The last two in the table
+were added after the first results. No scenario was changed after its first run.
+
+    colonnade-lab run scenarios/holdout/NAME.toml --history NAME.jsonl
+    colonnade-lab check NAME.jsonl
+
+All runs used real processes on one shared 32-core host, with 25 Mbit/s members at scale 8 (6 rows), `forest`, and a 12 s interval.
+Two scripts, which are not in the repository, added to the checker: queries over each history, and an HTTP client that recorded
+event streams and about 1,000 to 1,500 sets of API requests in each run except `missed-equivocation`.
+
+| Scenario | Members, scheme | Commit | Reads | Recoveries, all correct | Host CPU peak | Violations |
+|---|---|---|---|---|---|---|
+| `partitions-and-publisher` | 64, `sha256` | 8c19f5e | 49,687 | 35 | 88% | **9** |
+| | | d5a4898 | 49,684 | 35 | 95% | 0 |
+| | | 48941fd | 49,678 | 35 | 84% | 0 |
+| `kzg-full-node-loss` | 48, `kzg` | 8c19f5e | 34,353 | 35 | 94% | 0 |
+| | | 48941fd | 34,341 | 35 | 83% | 0 |
+| `repeated-disk-faults` | 56, `sha256` | 8c19f5e | 43,782 | 32 | 74% | 0 |
+| | | 2f1ce01 | 43,780 | 32 | 73% | 0 |
+| `missed-equivocation` | 32, `sha256` | e3516c4 | 10,345 | 2 | 55% | **6** |
+| | | d5a4898 | 10,345 | 2 | 49% | 0 |
+| `old-disks-short-window` | 64, `sha256` | d5a4898 | 37,885 | 30 | 62% | 0 |
+| | | 2f1ce01 | 37,868 | 30 | 72% | 0 |
+
+## The violation
+
+Fourteen members were partitioned between the two headers of a round. After the partition they accepted the first variant, and
+answered `unknown_round` for their advertised columns of the second for up to 16 s, which breaks promise 3. It ended only because
+a member with a wiped disk found the pair again. In `missed-equivocation`, which has no such member, four partitioned and two
+restarted members still did so when the run ended, 42 s after their return.
+
+Evidence was sent once, to the members connected at that time. The chain continued from the first variant, so no search for a parent began.
+Since b2e0884, nodes announce equivocated rounds periodically. In both scenarios, unchanged, the last `unknown_round` for the missed variant then came within 1 s of the return.
+
+## Promises
+
+"Held" refers to the last run of each scenario.
+
+| Promise | Evidence | Result |
+|---|---|---|
+| 1: accepts only with custody and 8 samples | Checker. Nobody accepted the `kzg` round with 63 columns. | Held |
+| 1: the verdict survives power loss; a full disk gives no acceptance | Checker, and a query for `accepted` followed by another status | Held |
+| 1: the draw is fixed | Checker and query. After a rise in custody and an old disk, a sample that had become a custody column was replaced by another. All 8 original samples were still required. | Held, with that exception |
+| 1: `unavailable` is not final, and `pending` ends | Checker; rounds revealed after 20 and 26 s were accepted | Held |
+| 2: served columns match, and variants are not mixed | Every successful read against an independent encoding, also after bit flips | Held |
+| 3: the set survives and is held for a window | Checker, across wiped and old disks, new addresses and a lower configured count | Held |
+| 3: the column or `backfilling` | Checker. Every timeout or failed connection overlapped a stop, pause or partition of that node. | Broken, fixed in b2e0884 |
+| 3: `backfilling` ends; a restart repeats no download | Checker. At the end no node lacked a column, except in the run with a round that was never recoverable. | Held |
+| 4: rebuilding within two rounds | Checker. With 64 columns sent to one full-custody node, the undisturbed members accepted within 3 s. | Held |
+| 5: recovery by a new client | Also without the publisher, the full-custody nodes, and as many members as leave half of each column's custodians | Held |
+| 5: a wrong clock prunes nothing early | Windows of 6 and 10 rounds; members off by up to 2,000 h and the publisher by 900 h | Held |
+| Only proven misbehavior is banned | Only `corrupt` members were banned, never `stall` or honest ones | Held |
+| API: 400, 401, 403, `Retry-After`, `/healthz`, equal headers, parent hashes | HTTP client | Held |
+| API: `missing_column_count` 0 means complete | HTTP client, two columns of the newest round | Held |
+| A round is `unavailable` after one interval of trying | At 8c19f5e, 13 nodes stayed `pending` on the unrecoverable round for over 24 s, one for 94 s. At 48941fd the longest was 18 s. | Approximately true |
+| A node that has seen two headers accepts neither | At 8c19f5e, three nodes reported `accepted` up to 47 ms after their own equivocation report, probably from a write in progress. Not seen in later runs, and not changed. | Not exact |
+
+A node that was unreachable still answers `unknown_round` for a variant that it has not heard of. The checker allows that for one round after its return.
+
+## Promises that none of these histories checked
+
+- That a sample was really verified, is unpredictable, is not replaced before the verdict, and is not disclosed before the header.
+- Chunks between nodes, except through the absence of bans; reads of single rows; swapped files; a failed fsync other than by a full disk.
+- That backfill ends without requests, since the probes keep asking.
+- Throttling, connection limits, reserved capacity for members, and memory bounds.
+- Rebuilding of an old round, and the exact time of the 64th column.
+- The real 18 days, a single live bootstrap node, and the sampling probabilities beyond "no acceptance".
+- The publisher's queue, `POST /v1/data`, a publisher with an old disk, and the `publish`, `fetch` and `sample` commands. `sample` got no
+  answer from a lab network, presumably because it is not behind the link emulator.
+- NAT traversal, `pull`, `gossipsub`, audits, metrics, alt-DA, the scrub, every speed figure, and more than 64 members or a scale other than 8.
+
+The lab silently drops an event whose targets another event occupies. So `old_disk` in `repeated-disk-faults`, and the power loss and
+address change of partitioned members in `partitions-and-publisher`, never happened. `old-disks-short-window` covers the first.
+
+## Review of tests that were changed after a failure
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| The lab's peer client redials after an inherited dial (aaa86eb) | Yes: a dial from before a heal failed a later read. | Yes. The 10 s include the retry, and the read that began a dial reports its failure. |
+| `TestFlooderSendsRequestsUntilItIsBanned` | Yes: members now ban the flooder before 1,000 requests. | Yes. The threshold is the same, and it also asserts the ban. |
+| `TestRefusalFloodIsPacedAndDoesNotDelayReads` | Yes: its load is now above the documented limit (1,792 results). | Yes for pacing: it fails without the delay, and with a delay per peer only. It no longer sends 64-round requests; two of those per client also pass. |
+| Simulated probes step the clock | Yes: the node's event loop does the same before a read. | Yes |
+| Stored headers count as verified | Yes: pruning made a verified header look unverified. | Yes |
+| Postponed releases | Yes: rounds were dropped. | Yes; more rounds are checked. |
+| Later warm-up | Yes: real runs wait for readiness too. | Yes, and it removed an exemption. Disk images from before the first catch-up no longer occur. |
+| Retried starts | Yes, for a disk that is both empty and full. | **Not quite.** `retryFailedStarts` excuses every `ENOSPC` and resets the joined round without checking that the disk is empty. The product fails that way only without a stored advertisement, so nothing is hidden now, but a regression would be. |
+| Verdicts found at a restart | Yes: a durable verdict was missing from the history. | Yes; it passes the same verdict check. |
+| `waitForDiscovery` exempts flooders | Yes: a banned flooder may never get the directory. | Slightly weaker: it compares counts, so a flooder's record can replace an honest one. It only gates the start and the cold-start figure. |
+| `keepalive/monitor_test.go` | It was a refactoring. | Equivalent |
