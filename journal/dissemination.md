@@ -102,6 +102,15 @@ The round after the failure still missed 1.5 s. Keeping members from dialing the
 Giving the member root the first copy had a cost that only `home-publisher` showed: hubs had fewer than 64 chunks of a stripe after the first half, could not rebuild, and the p99 rose
 to 4.3 to 5.3 s (300 members). The root now comes first only when most hubs are lost, which gives 3.5 s.
 
+### How much of a hub goes to trees
+
+The share was lowered from 0.55 to 0.45 for `thin-columns`, but then hubs rejected relays in healthy networks too. With the final design:
+
+| Share | `reference`, 512 members, rounds 2 to 8 | `reference`, 6,000 | `thin-columns`, 6,000, rounds 3 and 4 |
+|---|---|---|---|
+| 0.45 | 0.81 to 0.84 | 0.823 | 2.11, 1.29 |
+| 0.55 (kept) | 0.76 to 0.78 | 0.811 | 2.21, 1.35 |
+
 ### What did not help
 
 Larger verification batches (40 and 100 ms of delay, 24 chunks) saved 0.002 core-seconds and no time. A chunk with waiting children is verified at once whatever the setting.
