@@ -88,7 +88,7 @@ address change of partitioned members in `partitions-and-publisher`, never happe
 | Stored headers count as verified | Yes: pruning made a verified header look unverified. | Yes |
 | Postponed releases | Yes: rounds were dropped. | Yes; more rounds are checked. |
 | Later warm-up | Yes: real runs wait for readiness too. | Yes, and it removed an exemption. Disk images from before the first catch-up no longer occur. |
-| Retried starts | Yes, for a disk that is both empty and full. | **Not quite.** `retryFailedStarts` excuses every `ENOSPC` and resets the joined round without checking that the disk is empty. The product fails that way only without a stored advertisement, so nothing is hidden now, but a regression would be. |
+| Retried starts | Yes, for a disk that is both empty and full. | **Not quite.** `retryFailedStarts` excuses every `ENOSPC` and resets the joined round without checking that the disk is empty. The product fails that way only without a stored advertisement, so nothing is hidden now, but a regression would be. It has since been changed to require an empty store. |
 | Verdicts found at a restart | Yes: a durable verdict was missing from the history. | Yes; it passes the same verdict check. |
 | `waitForDiscovery` exempts flooders | Yes: a banned flooder may never get the directory. | Slightly weaker: it compares counts, so a flooder's record can replace an honest one. It only gates the start and the cold-start figure. |
 | `keepalive/monitor_test.go` | It was a refactoring. | Equivalent |

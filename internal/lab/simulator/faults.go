@@ -60,7 +60,7 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 func (s *simulation) retryFailedStarts() {
 	for _, node := range s.nodes {
 		if node.isUp && !node.IsRunning() && node.StartError != nil {
-			if !errors.Is(node.StartError, syscall.ENOSPC) {
+			if _, newest := node.Store.GetBounds(); newest > 0 || !errors.Is(node.StartError, syscall.ENOSPC) {
 				node.addViolation(0, 0, "did not start: %v", node.StartError)
 			}
 			node.lastFaultAt, node.joinedRound = s.engine.Now(), 0
