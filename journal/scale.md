@@ -14,6 +14,16 @@ written in parallel, so both already contain `pull` and `forest`, unused by defa
 - With hubs on machines shared with members, 128 members at full size had a p99 of 1.32 s and those machines were 97% busy. With a machine each (`--dedicated`), 80 members had 1.10 and 0.92 s in two runs.
 - Overloaded machines made the protocol collapse; see [dissemination.md](dissemination.md#fixed-timeouts-made-overload-permanent).
 
+## The baseline without distortion
+
+One machine could not run `baseline-lab` undistorted ([lab.md](lab.md#the-baseline)), so it ran on 13: 256 members, scale 8, `sha256`, the busiest machine at most 81% busy. The histories were checked with the later checker.
+
+| Scenario | p50 | p99 | Bytes per useful byte | Violations |
+|---|---|---|---|---|
+| `reference`, three runs | 3.12, 3.07, 3.15 s | 4.70, 4.69, 4.73 s | 6.39, 6.19, 6.42 | 0 |
+| `mass-failure` | 2.97 s | 4.28 s | 5.94 | 0 |
+| `home-publisher` | never | never | 1.50 | 719, the listed ones of promise 1: 747 of 768 waits did not end |
+
 ## 6,000 members
 
 6,041 processes on 211 machines (1,588 cores), scale 8, `sha256`. The publisher and each full-custody node had a machine, 25 of them with 4 cores. The busiest machine was over 85% busy in
