@@ -104,12 +104,15 @@ to 4.3 to 5.3 s (300 members). The root now comes first only when most hubs are 
 
 ### How much of a hub goes to trees
 
-The share was lowered from 0.55 to 0.45 for `thin-columns`, but then hubs rejected relays in healthy networks too. With the final design:
+The share was lowered from 0.55 to 0.45 for `thin-columns`, but then hubs reject some relays in healthy networks too. With the final design:
 
 | Share | `reference`, 512 members, rounds 2 to 8 | `reference`, 6,000 | `thin-columns`, 6,000, rounds 3 and 4 |
 |---|---|---|---|
-| 0.45 | 0.81 to 0.84 | 0.823 | 2.11, 1.29 |
-| 0.55 (kept) | 0.76 to 0.78 | 0.811 | 2.21, 1.35 |
+| 0.45 (kept) | 0.81 to 0.84 | 0.823 | 2.11, 1.29 |
+| 0.55 | 0.76 to 0.78 | 0.811 | 2.21, 1.35 |
+
+With 0.55, `TestStartOnASlowLinkLeavesCapacityForClients` failed, so it was reverted. That such a change can fail the test shows how little margin serving has on a slow link;
+0.55 is worth taking once that is fixed.
 
 ### What did not help
 

@@ -24,7 +24,7 @@ const (
 	fullHeadStart = 0.25
 	// hubTreeShare is the share of a full-custody node's uploads that trees may
 	// take. A relay that gets its chunk later than that would delay its leaves.
-	hubTreeShare = 0.55
+	hubTreeShare = 0.45
 	// leafSlack is how far a member's leaf subscriptions may exceed its fair share.
 	leafSlack = 1.15
 	// uploadSlack is how far all of a node's uploads may exceed its fair share.
