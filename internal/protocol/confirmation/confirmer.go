@@ -140,6 +140,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	state := &roundState{
 		header:           header,
 		startedAt:        c.context.Now,
+		deadlineAt:       c.context.Now + max(minDeadline, config.Interval),
 		stripeCount:      config.CountStripes(header.RowCount()),
 		pinnedGroupCount: c.context.Custody.GetCount(header.Number),
 		custody:          c.context.GetCustodyColumns(header.Number),
@@ -154,7 +155,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	c.context.ActiveRounds[header.ID] = true
 	c.context.Notify(core.RoundActivated{Header: header})
 	c.context.ObserveHeader(header)
-	c.context.After(max(minDeadline, config.Interval), func() { c.handOver(state) })
+	c.context.After(state.deadlineAt-state.startedAt, func() { c.handOver(state) })
 	c.rounds = append(slices.DeleteFunc(c.rounds, c.evictIfOld), state)
 	return state
 }

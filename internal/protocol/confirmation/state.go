@@ -16,6 +16,7 @@ import (
 type roundState struct {
 	header      *round.Header
 	startedAt   time.Duration
+	deadlineAt  time.Duration
 	stripeCount int
 	// chunkBytes is the size of a chunk of a whole stripe, with chunkOverheadBytes.
 	chunkBytes       int

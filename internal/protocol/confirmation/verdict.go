@@ -62,7 +62,7 @@ func (c *Confirmer) commitColumns(state *roundState, columns round.ColumnSet, ha
 }
 
 func (c *Confirmer) isPastDeadline(state *roundState) bool {
-	return c.context.Now-state.startedAt >= max(minDeadline, c.context.Config.Interval)
+	return c.context.Now >= state.deadlineAt
 }
 
 // handOver leaves a round to backfill. The round stays in memory for peers.

@@ -44,10 +44,9 @@ type Capacity struct {
 	UploadBudget float64
 
 	// treeBudget is the part of UploadBudget that subscriptions may take.
-	treeBudget   float64
-	columnBytes  int
-	meanRate     float64
-	meanTreeLoad float64
+	treeBudget  float64
+	columnBytes int
+	meanRate    float64
 }
 
 // getRate returns the columns per second that an uplink carries.
@@ -70,12 +69,12 @@ func estimateCapacity(context *core.Context, laneCount int) Capacity {
 	demand := memberCount*(meanColumnCount+sampling.SampleCount) + fullCount*round.ColumnCount
 	horizon := demand / (memberCount*c.meanRate + fullRate*(1+fullHeadStart))
 	c.Horizon = time.Duration(min(horizon, config.Interval.Seconds()) * float64(time.Second))
-	c.meanTreeLoad = meanColumnCount * float64(laneCount-1) / float64(laneCount)
+	meanTreeLoad := meanColumnCount * float64(laneCount-1) / float64(laneCount)
 	if fullCount > 0 {
-		c.FullSampleShare = min(1, max(0, 1-(horizon*c.meanRate-c.meanTreeLoad)/sampling.SampleCount))
+		c.FullSampleShare = min(1, max(0, 1-(horizon*c.meanRate-meanTreeLoad)/sampling.SampleCount))
 	}
 	c.UploadBudget = horizon * ownRate * uploadSlack
-	c.treeBudget = min(c.UploadBudget, c.meanTreeLoad*leafSlack*ownRate/c.meanRate)
+	c.treeBudget = min(c.UploadBudget, meanTreeLoad*leafSlack*ownRate/c.meanRate)
 	if context.Custody.GetCount(context.NewestRound+1) == round.ColumnCount {
 		c.UploadBudget *= 1 + fullHeadStart
 		c.treeBudget = c.UploadBudget * hubTreeShare
@@ -113,8 +112,8 @@ func (c *Capacity) measureFullCustody(context *core.Context) (count, rate float6
 		uplinks[index] = record.UplinkBitsPerSecond
 	}
 	slices.Sort(uplinks)
+	count = float64(len(records))
 	for _, record := range records {
-		count++
 		rate += c.getRate(min(record.UplinkBitsPerSecond, maxCountedUplinkRatio*uplinks[(len(uplinks)-1)/2]))
 		if isLost(context.Peers, record.NodeID) {
 			failedCount++
