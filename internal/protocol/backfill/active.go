@@ -42,6 +42,7 @@ func (b *Backfiller) trackActiveRound(header *round.Header) {
 	active := &activeRound{header: header, groupCount: b.context.Custody.GetCount(header.Number), arrivedAt: b.context.Now}
 	active.timer = b.context.After(max(b.context.Config.Interval/3, minOverdueTime), func() { b.assistIfStalled(active) })
 	b.active = append(b.active, active)
+	b.startDeadline(header)
 	if activated := b.findTask(header.ID); activated != nil {
 		b.dropTask(activated)
 	}

@@ -43,6 +43,8 @@ type Backfiller struct {
 	active        []*activeRound
 	writer        writer
 	progress      progress
+	// deadlines holds the running timers of the rounds that await a verdict.
+	deadlines map[round.Number]*core.Timer
 	// columnsByCount caches this node's custody columns for each count.
 	columnsByCount [round.ColumnCount + 1]round.ColumnSet
 }
@@ -51,7 +53,7 @@ type Backfiller struct {
 func NewBackfiller(context *core.Context, syncer *headers.Syncer, downloader *download.Downloader, rebuilder *rebuild.Rebuilder) *Backfiller {
 	return &Backfiller{
 		context: context, syncer: syncer, downloader: downloader, rebuilder: rebuilder,
-		inventory: inventory{pages: map[uint64]*page{}}, tasks: map[round.Number][]*task{},
+		inventory: inventory{pages: map[uint64]*page{}}, tasks: map[round.Number][]*task{}, deadlines: map[round.Number]*core.Timer{},
 	}
 }
 
@@ -73,8 +75,6 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		b.trackActiveRound(event.Header)
 	case core.RoundHandedOver:
 		b.releaseActiveRound(event.Header)
-	case core.RoundUnavailable:
-		b.getPage(event.Header.Number).unavailable |= getBit(event.Header.Number)
 	case core.BatchCommitted:
 		b.applyBatch(event.Batch)
 	case core.CommitFailed:

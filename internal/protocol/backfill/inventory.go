@@ -196,6 +196,7 @@ func (b *Backfiller) summarizeRound(page *page, stored store.Round) {
 	for _, variant := range stored.Variants {
 		if variant.IsAccepted {
 			page.requested, page.unavailable = page.requested&^bit, page.unavailable&^bit
+			b.stopDeadline(stored.Number)
 		}
 		if active != nil && active.header.Hash == variant.Hash {
 			continue

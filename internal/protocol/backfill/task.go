@@ -50,6 +50,9 @@ type task struct {
 	failureCount       int
 	stripeAttemptCount int
 	hasFailedColumn    bool
+	// isPastDeadline is set if the round's deadline passed while the task was only
+	// queued. Its first failure then makes the round unavailable.
+	isPastDeadline bool
 	// mustAnnounce is set while rebuilt columns are being written.
 	mustAnnounce bool
 	// isInvalid is set if the stored columns do not rebuild to the commitments.
@@ -145,6 +148,9 @@ func (b *Backfiller) advanceTask(t *task) {
 	if t.isDropped || t.isRebuilding || t.isWritingVerdict {
 		return
 	}
+	if b.needsVerdict(t) && !t.isPastDeadline {
+		b.startDeadline(t.header)
+	}
 	missing := b.getMissingColumns(t)
 	if missing.IsEmpty() {
 		b.stopWaiting(t)
@@ -212,15 +218,13 @@ func (b *Backfiller) failAttempt(t *task) {
 	b.releaseBudget(t)
 	t.failureCount++
 	b.budget.failingCount++
-	number, interval := t.header.Number, b.context.Config.Interval
-	page, bit := b.getPage(number), getBit(number)
+	number := t.header.Number
 	isDeferred := b.budget.failingCount > maxFailingTasks && !b.isRecent(number)
-	if b.needsVerdict(t) && page.unavailable&bit == 0 && (isDeferred || b.context.Now-t.startedAt >= interval) {
-		page.unavailable |= bit
-		b.context.Notify(core.RoundUnavailable{Header: t.header})
+	if b.needsVerdict(t) && (isDeferred || t.isPastDeadline) {
+		b.markUnavailable(t.header)
 	}
 	if isDeferred {
-		page.deferred |= bit
+		b.getPage(number).deferred |= getBit(number)
 		b.dropTask(t)
 		return
 	}

@@ -123,6 +123,9 @@ func (b *Backfiller) applyBatch(batch store.Batch) {
 	if !columns.IsEmpty() || batch.Verdict != nil {
 		b.writer.err, b.writer.suspension = nil, 0
 	}
+	if batch.Verdict != nil {
+		b.stopDeadline(id.Number)
+	}
 	if _, isLoading := b.budget.loading[id.Number]; isLoading {
 		b.budget.loading[id.Number] = true
 	}

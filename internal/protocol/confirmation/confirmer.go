@@ -25,9 +25,6 @@ import (
 )
 
 const (
-	// minDeadline is the shortest time from a header to the verdict unavailable.
-	// The deadline is one round interval if that is longer.
-	minDeadline = 5 * time.Second
 	// A finished round stays in memory until retainedRoundCount newer rounds
 	// exist, and an unfinished one until maxRoundCount do.
 	retainedRoundCount = 2
@@ -140,7 +137,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	state := &roundState{
 		header:           header,
 		startedAt:        c.context.Now,
-		deadlineAt:       c.context.Now + max(minDeadline, config.Interval),
+		deadlineAt:       c.context.Now + config.GetVerdictTimeout(),
 		stripeCount:      config.CountStripes(header.RowCount()),
 		pinnedGroupCount: c.context.Custody.GetCount(header.Number),
 		custody:          c.context.GetCustodyColumns(header.Number),

@@ -72,9 +72,6 @@ func (c *Confirmer) handOver(state *roundState) {
 	}
 	state.isHandedOver = true
 	c.commitProgress(state)
-	if !state.isAccepted && c.isPastDeadline(state) {
-		c.context.Notify(core.RoundUnavailable{Header: state.header})
-	}
 	// An empty job behind the last commit delays the notice until the store shows
 	// every column, so that backfill does not fetch one again.
 	c.context.StartJob(commitBarrier{}, func() {

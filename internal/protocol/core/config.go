@@ -2,6 +2,7 @@ package core
 
 import (
 	"crypto/ed25519"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -51,6 +52,12 @@ type Config struct {
 
 // GetChunkBytes returns the size of a chunk's data.
 func (c *Config) GetChunkBytes(rowCount int) int { return rowCount * (round.CellBytes + c.ProofBytes) }
+
+// minVerdictTimeout keeps a short interval from making healthy rounds unavailable.
+const minVerdictTimeout = 5 * time.Second
+
+// GetVerdictTimeout returns how long a node tries a round before it is unavailable.
+func (c *Config) GetVerdictTimeout() time.Duration { return max(minVerdictTimeout, c.Interval) }
 
 // InitialState is what the driver reads from the store before it starts a machine.
 type InitialState struct {
