@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -30,7 +31,7 @@ type equivocationEvent struct {
 
 func isStreamed(notice core.Event) bool {
 	switch notice.(type) {
-	case core.RoundAccepted, core.RoundUnavailable, core.CustodyChanged, core.EquivocationDetected:
+	case core.RoundAccepted, core.RoundUnavailable, core.CustodyChanged, headers.EquivocationRecorded:
 		return true
 	default:
 		return false
@@ -80,7 +81,7 @@ func (s *Server) writeEvent(ctx context.Context, writer io.Writer, notice core.E
 		})
 	case core.RoundUnavailable:
 		name, data = "verdict", newRound(node.RoundState{ID: notice.Header.ID, Status: node.VerdictUnavailable, ReleasedAt: notice.Header.ReleasedAt})
-	case core.EquivocationDetected:
+	case headers.EquivocationRecorded:
 		name, data = "equivocation", equivocationEvent{notice.First.Number, []Header{newHeader(notice.First), newHeader(notice.Second)}}
 	case core.CustodyChanged:
 		status, err := s.node.GetStatus(ctx)

@@ -72,7 +72,7 @@ func (n *Node) handleNotice(notice core.Event) {
 	case core.RoundUnavailable:
 		n.instruments.unavailableRounds.Inc()
 		n.Logger.Warn("round unavailable", "round", notice.Header.Number, "header_hash", notice.Header.Hash)
-	case core.EquivocationDetected:
+	case headers.EquivocationRecorded:
 		n.instruments.equivocations.Inc()
 		n.Logger.Error("publisher signed two headers", "round", notice.First.Number, "first_hash", notice.First.Hash, "second_hash", notice.Second.Hash)
 	case core.CommitFailed:

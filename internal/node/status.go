@@ -108,7 +108,7 @@ func (n *Node) readMachine(machine *protocol.Machine) (Status, symptoms) {
 	return status, symptoms{
 		interval: n.config.Interval, sinceNewestRound: machine.Now - machine.NewestRoundSeenAt,
 		hasRegistry: membership.RegistryVersion > 0, isRegistered: membership.IsInRegistry,
-		clockOffset: estimateClockOffset(n.observed.headerDelays), equivocationCount: len(machine.Equivocated),
+		clockOffset: estimateClockOffset(n.observed.headerDelays), equivocationCount: machine.Headers.CountEquivocatedRounds(),
 		storeError: cmp.Or(n.observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError),
 		spaceError: membership.SpaceError,
 	}

@@ -29,6 +29,7 @@ func (c *checker) checkAcceptance() {
 			c.checkPreconditions(node, released, acceptance.At, c.getPinnedColumns(node, released))
 		}
 	}
+	c.checkEquivocationOrder()
 	draws := map[round.Number][]round.ColumnSet{}
 	for _, node := range c.nodes {
 		if !node.isHonest() {
@@ -48,6 +49,28 @@ func (c *checker) checkAcceptance() {
 	}
 	for _, released := range c.roundList {
 		c.checkDrawIndependence(released, draws[released.Round])
+	}
+}
+
+// checkEquivocationOrder verifies that no node accepts a round after it has
+// reported two headers for it, unless its disk has lost them.
+func (c *checker) checkEquivocationOrder() {
+	type nodeRound struct {
+		node   int
+		number round.Number
+	}
+	reportTimes := map[nodeRound][]history.Time{}
+	for _, report := range c.Equivocations {
+		key := nodeRound{report.Node, report.Round}
+		reportTimes[key] = append(reportTimes[key], report.At)
+	}
+	for _, acceptance := range c.Acceptances {
+		node := c.nodes[acceptance.Node]
+		for _, reportedAt := range reportTimes[nodeRound{acceptance.Node, acceptance.Round}] {
+			if node.isHonest() && reportedAt < acceptance.At && node.findLastDamage(acceptance.At) < reportedAt {
+				c.addViolation(promiseAcceptance, node, acceptance.Round, acceptance.At, "accepted %v after it reported equivocation", acceptance.At.Sub(reportedAt))
+			}
+		}
 	}
 }
 

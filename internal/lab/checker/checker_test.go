@@ -69,6 +69,21 @@ func TestRunRules(t *testing.T) {
 func TestAcceptanceRules(t *testing.T) {
 	runHistoryCases(t, promiseAcceptance, []historyCase{
 		{"unknown status", "status is \"ok\"", func(f *fixture) { f.addOpenVerdict("ok", 30) }},
+		{"acceptance before an equivocation report", "", func(f *fixture) { f.reportEquivocation(27) }},
+		{"acceptance after an equivocation report", "after it reported equivocation", func(f *fixture) {
+			f.reportEquivocation(27)
+			f.moveAcceptance(memberIndex, 27.001)
+		}},
+		{"equivocation forgotten at a power loss", "after it reported equivocation", func(f *fixture) {
+			f.reportEquivocation(27)
+			f.restartMember(28, scenario.ActionPowerLoss)
+			f.moveAcceptance(memberIndex, 30)
+		}},
+		{"equivocation lost with the disk", "", func(f *fixture) {
+			f.reportEquivocation(27)
+			f.restartMember(28, scenario.ActionKill, scenario.ActionWipeDisk)
+			f.moveAcceptance(memberIndex, 30)
+		}},
 		{"unreleased round", "never released", func(f *fixture) { f.addAcceptance(memberIndex, 9, 110) }},
 		{"unreleased header", "never released", func(f *fixture) { f.addVerdict(memberIndex, 2, 30).HeaderHash = round.Hash{99} }},
 		{"another node's custody", "custody columns", func(f *fixture) { f.addVerdict(memberIndex, 2, 30).CustodyColumns = f.getColumns(3, 8).List() }},

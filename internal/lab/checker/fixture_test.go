@@ -192,6 +192,12 @@ func (f *fixture) withholdRound(columns round.ColumnSet) {
 	}
 }
 
+// reportEquivocation makes the member report two headers for round 2.
+func (f *fixture) reportEquivocation(second float64) {
+	f.equivocateRound()
+	f.Equivocations = append(f.Equivocations, history.Equivocation{At: convertSecond(second), Node: memberIndex, Round: 2})
+}
+
 // equivocateRound adds a second variant of round 2.
 func (f *fixture) equivocateRound() {
 	f.Releases[1].Behavior = scenario.ReleaseEquivocate

@@ -12,44 +12,46 @@ import (
 // History is a whole history in memory. After Sort, Nodes[i].Index is i and
 // every list of records with a time is in the order of At.
 type History struct {
-	Run         Run
-	Nodes       []Node
-	Releases    []Release
-	Disclosures []Disclosure
-	Faults      []Fault
-	Processes   []Process
-	Statuses    []Status
-	Verdicts    []Verdict
-	Reads       []Read
-	Recoveries  []Recovery
-	Acceptances []Acceptance
-	Bans        []Ban
-	Traffic     []Traffic
-	Usage       []Usage
-	Backfills   []Backfill
-	HostLoads   []HostLoad
-	Hosts       []Host
+	Run           Run
+	Nodes         []Node
+	Releases      []Release
+	Disclosures   []Disclosure
+	Faults        []Fault
+	Processes     []Process
+	Statuses      []Status
+	Verdicts      []Verdict
+	Reads         []Read
+	Recoveries    []Recovery
+	Acceptances   []Acceptance
+	Equivocations []Equivocation
+	Bans          []Ban
+	Traffic       []Traffic
+	Usage         []Usage
+	Backfills     []Backfill
+	HostLoads     []HostLoad
+	Hosts         []Host
 }
 
 // Record is one line of a history file. Exactly one field is set.
 type Record struct {
-	Run        *Run        `json:"run,omitempty"`
-	Node       *Node       `json:"node,omitempty"`
-	Release    *Release    `json:"release,omitempty"`
-	Disclosure *Disclosure `json:"disclosure,omitempty"`
-	Fault      *Fault      `json:"fault,omitempty"`
-	Process    *Process    `json:"process,omitempty"`
-	Status     *Status     `json:"status,omitempty"`
-	Verdict    *Verdict    `json:"verdict,omitempty"`
-	Read       *Read       `json:"read,omitempty"`
-	Recovery   *Recovery   `json:"recovery,omitempty"`
-	Acceptance *Acceptance `json:"acceptance,omitempty"`
-	Ban        *Ban        `json:"ban,omitempty"`
-	Traffic    *Traffic    `json:"traffic,omitempty"`
-	Usage      *Usage      `json:"usage,omitempty"`
-	Backfill   *Backfill   `json:"backfill,omitempty"`
-	HostLoad   *HostLoad   `json:"host_load,omitempty"`
-	Host       *Host       `json:"host,omitempty"`
+	Run          *Run          `json:"run,omitempty"`
+	Node         *Node         `json:"node,omitempty"`
+	Release      *Release      `json:"release,omitempty"`
+	Disclosure   *Disclosure   `json:"disclosure,omitempty"`
+	Fault        *Fault        `json:"fault,omitempty"`
+	Process      *Process      `json:"process,omitempty"`
+	Status       *Status       `json:"status,omitempty"`
+	Verdict      *Verdict      `json:"verdict,omitempty"`
+	Read         *Read         `json:"read,omitempty"`
+	Recovery     *Recovery     `json:"recovery,omitempty"`
+	Acceptance   *Acceptance   `json:"acceptance,omitempty"`
+	Equivocation *Equivocation `json:"equivocation,omitempty"`
+	Ban          *Ban          `json:"ban,omitempty"`
+	Traffic      *Traffic      `json:"traffic,omitempty"`
+	Usage        *Usage        `json:"usage,omitempty"`
+	Backfill     *Backfill     `json:"backfill,omitempty"`
+	HostLoad     *HostLoad     `json:"host_load,omitempty"`
+	Host         *Host         `json:"host,omitempty"`
 }
 
 // list connects a list of a History to its field of a Record.
@@ -115,6 +117,7 @@ func (h *History) getLists() []list {
 		newList(&h.Reads, func(r *Record) **Read { return &r.Read }, func(v *Read) (Time, int) { return v.At, v.Node }),
 		newList(&h.Recoveries, func(r *Record) **Recovery { return &r.Recovery }, func(v *Recovery) (Time, int) { return v.At, 0 }),
 		newList(&h.Acceptances, func(r *Record) **Acceptance { return &r.Acceptance }, func(v *Acceptance) (Time, int) { return v.At, v.Node }),
+		newList(&h.Equivocations, func(r *Record) **Equivocation { return &r.Equivocation }, func(v *Equivocation) (Time, int) { return v.At, v.Node }),
 		newList(&h.Bans, func(r *Record) **Ban { return &r.Ban }, func(v *Ban) (Time, int) {
 			if v.Peer >= len(h.Nodes) {
 				return v.At, v.Peer

@@ -13,6 +13,13 @@ type Acceptance struct {
 	Round round.Number `json:"round"`
 }
 
+// Equivocation is the moment at which a node reported two headers for Round.
+type Equivocation struct {
+	At    Time         `json:"at"`
+	Node  int          `json:"node"`
+	Round round.Number `json:"round"`
+}
+
 // Ban says that Node banned the node Peer, or a client if Peer is -1.
 type Ban struct {
 	At     Time   `json:"at"`

@@ -168,6 +168,8 @@ func (n *node) handleEvent(source *process, event worker.Event) {
 		write(history.Record{Acceptance: &history.Acceptance{At: event.At, Node: n.Index, Round: event.Accepted}})
 		n.run.addAcceptance(n, event.Accepted, event.At)
 		offer(n.acceptedRounds, event.Accepted)
+	case event.Equivocated != 0:
+		write(history.Record{Equivocation: &history.Equivocation{At: event.At, Node: n.Index, Round: event.Equivocated}})
 	case event.Released != nil:
 		offer(n.releases, event)
 	case event.Disclosure != nil:

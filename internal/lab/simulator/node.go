@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -47,11 +48,12 @@ type nodeState struct {
 	storedAtStart        map[round.Number]round.ColumnSet
 	verifiedRounds       map[round.Number]bool
 
-	received    []messageCount
-	traces      map[round.ID]*roundTrace
-	acceptances []history.Acceptance
-	disclosures []history.Disclosure
-	bans        []history.Ban
+	received      []messageCount
+	traces        map[round.ID]*roundTrace
+	acceptances   []history.Acceptance
+	equivocations []history.Equivocation
+	disclosures   []history.Disclosure
+	bans          []history.Ban
 	violationLog
 }
 
@@ -215,6 +217,8 @@ func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 		}
 	case core.CustodyChanged:
 		n.checkAdvertisement()
+	case headers.EquivocationRecorded:
+		n.equivocations = append(n.equivocations, history.Equivocation{At: convertTime(now), Node: n.Index, Round: notice.First.Number})
 	case core.RoundAccepted:
 		n.checkVerdict(notice.Header, notice.Verdict)
 		n.acceptances = append(n.acceptances, history.Acceptance{At: convertTime(now), Node: n.Index, Round: notice.Header.Number})

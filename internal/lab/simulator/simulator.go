@@ -266,6 +266,7 @@ func (s *simulation) buildResult() (*Result, error) {
 	var violations []history.Violation
 	for _, node := range s.nodes {
 		s.history.Acceptances = append(s.history.Acceptances, node.acceptances...)
+		s.history.Equivocations = append(s.history.Equivocations, node.equivocations...)
 		s.history.Disclosures = append(s.history.Disclosures, node.disclosures...)
 		s.history.Bans = append(s.history.Bans, node.bans...)
 		violations = append(violations, node.violations...)

@@ -94,14 +94,15 @@ type ReleaseCommand struct {
 type Event struct {
 	At history.Time
 	// APIURL reports that the node is running.
-	APIURL     string              `json:",omitempty"`
-	IsApplied  bool                `json:",omitempty"`
-	Accepted   round.Number        `json:",omitempty"`
-	Released   *round.ID           `json:",omitempty"`
-	Disclosure *history.Disclosure `json:",omitempty"`
-	Backfill   *history.Backfill   `json:",omitempty"`
-	Ban        *Ban                `json:",omitempty"`
-	Sample     *Sample             `json:",omitempty"`
+	APIURL      string              `json:",omitempty"`
+	IsApplied   bool                `json:",omitempty"`
+	Accepted    round.Number        `json:",omitempty"`
+	Equivocated round.Number        `json:",omitempty"`
+	Released    *round.ID           `json:",omitempty"`
+	Disclosure  *history.Disclosure `json:",omitempty"`
+	Backfill    *history.Backfill   `json:",omitempty"`
+	Ban         *Ban                `json:",omitempty"`
+	Sample      *Sample             `json:",omitempty"`
 }
 
 // Ban reports that the node banned a peer.

@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
@@ -196,8 +197,11 @@ func (o observer) Step(clock core.Clock, event core.Event) []core.Action {
 	for _, action := range actions {
 		switch action := action.(type) {
 		case core.Notice:
-			if accepted, ok := action.Event.(core.RoundAccepted); ok {
-				o.worker.emit(Event{Accepted: accepted.Header.Number})
+			switch notice := action.Event.(type) {
+			case core.RoundAccepted:
+				o.worker.emit(Event{Accepted: notice.Header.Number})
+			case headers.EquivocationRecorded:
+				o.worker.emit(Event{Equivocated: notice.First.Number})
 			}
 		case core.Disconnect:
 			if action.IsBan {

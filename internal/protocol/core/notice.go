@@ -42,7 +42,8 @@ type RoundUnavailable struct{ Header *round.Header }
 
 // EquivocationDetected reports two signed headers with one round number. The
 // number is in Context.Equivocated from then on. It is raised once per variant
-// after the first.
+// after the first. No verdict is begun afterwards, but one may be being written,
+// so a driver reports headers.EquivocationRecorded instead.
 type EquivocationDetected struct{ First, Second *round.Header }
 
 // ChunksObtained offers verified chunks of one stripe, such as rebuilt ones, to

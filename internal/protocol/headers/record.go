@@ -92,7 +92,7 @@ func (s *Syncer) recordBatch() {
 		var batches []store.Batch
 		for _, header := range job.unstored {
 			if !s.context.ActiveRounds[header.ID] {
-				batches = append(batches, store.Batch{Header: header, PinnedGroupCount: s.context.Custody.GetCount(header.Number)})
+				batches = append(batches, s.newHeaderBatch(header))
 			}
 		}
 		if len(batches) == 0 {
@@ -101,6 +101,10 @@ func (s *Syncer) recordBatch() {
 		}
 		s.context.Commit(core.QueueBackground, batches, finishBatch)
 	})
+}
+
+func (s *Syncer) newHeaderBatch(header *round.Header) store.Batch {
+	return store.Batch{Header: header, PinnedGroupCount: s.context.Custody.GetCount(header.Number)}
 }
 
 func (s *Syncer) reportEquivocation(conflict core.EquivocationDetected) {

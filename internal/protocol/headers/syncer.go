@@ -52,6 +52,8 @@ type Syncer struct {
 	// parentSearches holds the headers whose parent is being searched for.
 	parentSearches map[round.ID]bool
 	evidenceQueue  []queuedEvidence
+	// unreported holds the conflicts that await EquivocationRecorded.
+	unreported []core.EquivocationDetected
 	// missCounts counts the requests for each header that has not arrived.
 	missCounts map[round.Number]int
 }
@@ -124,6 +126,7 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		s.enqueueHeader(event.Header)
 	case core.EquivocationDetected:
 		s.spreadEvidence(event)
+		s.enqueueReport(event)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.HeadersReply:

@@ -1,0 +1,64 @@
+package headers
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// maxUnreportedConflicts bounds the conflicts that wait for a failing store.
+const maxUnreportedConflicts = 1024
+
+// EquivocationRecorded is the notice that a driver reports to its users. It
+// follows core.EquivocationDetected once both headers are durable and every
+// verdict that was being written has been announced. The store then refuses any
+// verdict for the round, so no core.RoundAccepted follows, even after a restart.
+type EquivocationRecorded struct{ First, Second *round.Header }
+
+// CountEquivocatedRounds returns the number of retained rounds with several
+// headers, without those that still await EquivocationRecorded.
+func (s *Syncer) CountEquivocatedRounds() int {
+	count := 0
+	for number := range s.context.Equivocated {
+		if !slices.ContainsFunc(s.unreported, func(conflict core.EquivocationDetected) bool { return conflict.First.Number == number }) {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *Syncer) enqueueReport(conflict core.EquivocationDetected) {
+	if len(s.unreported) >= maxUnreportedConflicts {
+		return
+	}
+	if s.unreported = append(s.unreported, conflict); len(s.unreported) == 1 {
+		s.commitConflicts()
+	}
+}
+
+// commitConflicts passes through both queues that write verdicts, each of which
+// runs its jobs in order: the recorder's core.QueueBackground, then
+// core.QueueCommit. The second commit writes nothing unless an earlier one failed.
+func (s *Syncer) commitConflicts() {
+	conflicts := slices.Clone(s.unreported)
+	s.waitUntilRecorded(func() {
+		var batches []store.Batch
+		for _, conflict := range conflicts {
+			batches = append(batches, s.newHeaderBatch(conflict.First), s.newHeaderBatch(conflict.Second))
+		}
+		s.context.Commit(core.QueueCommit, batches, func(err error) {
+			if err != nil {
+				s.context.After(s.context.Config.Interval/4, s.commitConflicts)
+				return
+			}
+			for _, conflict := range conflicts {
+				s.context.Notify(EquivocationRecorded(conflict))
+			}
+			if s.unreported = slices.Delete(s.unreported, 0, len(conflicts)); len(s.unreported) > 0 {
+				s.commitConflicts()
+			}
+		})
+	})
+}
