@@ -29,9 +29,6 @@ const (
 	// exist, and an unfinished one until maxRoundCount do.
 	retainedRoundCount = 2
 	maxRoundCount      = 8
-	// chunkOverheadBytes is the link traffic per chunk that does not grow with its
-	// size: its last packet's headers and its share of the control messages.
-	chunkOverheadBytes = 250
 )
 
 // Confirmer is the core.Component that confirms new rounds.
@@ -143,7 +140,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 		custody:          c.context.GetCustodyColumns(header.Number),
 		peers:            map[*core.Peer]*peerState{},
 	}
-	state.chunkBytes = config.GetChunkBytes(min(config.StripeRows, header.RowCount())) + chunkOverheadBytes
+	state.chunkBytes = config.GetChunkBytes(min(config.StripeRows, header.RowCount())) + upload.ChunkOverheadBytes
 	state.stripes = make([]stripeState, state.stripeCount)
 	state.samples = sampling.DrawColumns(config.PrivateKey, header.Hash, state.custody)
 	for column := range state.getRequiredColumns().All() {

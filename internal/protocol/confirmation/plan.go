@@ -22,7 +22,7 @@ const (
 	// Sample chunks are scheduled to arrive back to back at the downlink's rate,
 	// after the custody chunks, so that they do not overflow the router's queue.
 	// The last is due at lastSampleShare of the whole round's download time.
-	lastSampleShare = 1.04
+	lastSampleShare = 1.08
 )
 
 // planFetches gives each chunk its planned source.

@@ -18,7 +18,7 @@ type roundState struct {
 	startedAt   time.Duration
 	deadlineAt  time.Duration
 	stripeCount int
-	// chunkBytes is the size of a chunk of a whole stripe, with chunkOverheadBytes.
+	// chunkBytes is the size of a chunk of a whole stripe, with upload.ChunkOverheadBytes.
 	chunkBytes       int
 	pinnedGroupCount int
 	custody          round.ColumnSet

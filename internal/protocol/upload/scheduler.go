@@ -36,6 +36,9 @@ const (
 	// WireOverhead is the ratio of bytes on the link, acknowledgments included,
 	// to message bytes.
 	WireOverhead = 1.08
+	// ChunkOverheadBytes is the link traffic per live chunk that does not grow with
+	// its size: its last packet's headers and its share of the control messages.
+	ChunkOverheadBytes = 250
 	// burstDuration is how far the scheduler runs ahead of the link.
 	burstDuration = 10 * time.Millisecond
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
@@ -73,10 +76,18 @@ type Item struct {
 func (i *Item) Cancel() bool {
 	wasQueued := !i.isDone
 	if wasQueued && i.backlogBytes != nil {
-		*i.backlogBytes -= len(i.Chunk.Chunk().Data)
+		*i.backlogBytes -= i.getLinkBytes()
 	}
 	i.isDone = true
 	return wasQueued
+}
+
+// getLinkBytes returns what a queued item is charged against the uplink.
+func (i *Item) getLinkBytes() int {
+	if i.Class < ClassRebuild {
+		return i.messageBytes + ChunkOverheadBytes
+	}
+	return i.messageBytes
 }
 
 type peerQueue struct {
@@ -142,7 +153,7 @@ func (s *Scheduler) Enqueue(item *Item) {
 	}
 	if item.Class < ClassRebuild {
 		item.backlogBytes = &s.backlogBytes
-		s.backlogBytes += len(item.Chunk.Chunk().Data)
+		s.backlogBytes += item.getLinkBytes()
 	}
 	items := queue.items[item.Class]
 	if len(items) == cap(items) {
@@ -200,7 +211,7 @@ func (s *Scheduler) sendItems() {
 			s.context.Emit(core.SendChunk{Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID})
 		}
 		s.updateCredits(item.Class, item.messageBytes)
-		s.linkFreeAt = max(s.linkFreeAt, now) + GetTransferTime(item.messageBytes, s.context.Config.UplinkBitsPerSecond)
+		s.linkFreeAt = max(s.linkFreeAt, now) + GetTransferTime(item.getLinkBytes(), s.context.Config.UplinkBitsPerSecond)
 		if item.OnSent != nil {
 			item.OnSent()
 		}
