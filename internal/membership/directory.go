@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -11,8 +12,10 @@ import (
 // member. Callers must not modify the slices that it returns, which are all
 // ordered by node ID.
 type Directory struct {
-	records     []*Record
-	byNodeID    map[identity.NodeID]*Record
+	records []*Record
+	// prefixes[i] is the first 8 bytes of the node ID of records[i]. It is far
+	// cheaper than a map to build and to keep.
+	prefixes    []uint64
 	custodians  [round.ColumnCount][]*Record
 	fullCustody []*Record
 	publisher   *Record
@@ -20,10 +23,16 @@ type Directory struct {
 
 // NewDirectory indexes records, which must have distinct node IDs.
 func NewDirectory(records []*Record) *Directory {
-	d := &Directory{records: slices.Clone(records), byNodeID: make(map[identity.NodeID]*Record, len(records))}
+	d := &Directory{records: slices.Clone(records), prefixes: make([]uint64, len(records))}
 	slices.SortFunc(d.records, func(a, b *Record) int { return a.NodeID.Compare(b.NodeID) })
+	var custodianCounts [round.ColumnCount]int
 	for _, record := range d.records {
-		d.byNodeID[record.NodeID] = record
+		for column := range record.Columns.All() {
+			custodianCounts[column]++
+		}
+	}
+	for index, record := range d.records {
+		d.prefixes[index] = binary.BigEndian.Uint64(record.NodeID[:])
 		switch {
 		case record.IsPublisher:
 			d.publisher = record
@@ -31,6 +40,9 @@ func NewDirectory(records []*Record) *Directory {
 			d.fullCustody = append(d.fullCustody, record)
 		default:
 			for column := range record.Columns.All() {
+				if d.custodians[column] == nil {
+					d.custodians[column] = make([]*Record, 0, custodianCounts[column])
+				}
 				d.custodians[column] = append(d.custodians[column], record)
 			}
 		}
@@ -39,7 +51,16 @@ func NewDirectory(records []*Record) *Directory {
 }
 
 // GetRecord returns a member's record, or nil.
-func (d *Directory) GetRecord(id identity.NodeID) *Record { return d.byNodeID[id] }
+func (d *Directory) GetRecord(id identity.NodeID) *Record {
+	prefix := binary.BigEndian.Uint64(id[:])
+	index, _ := slices.BinarySearch(d.prefixes, prefix)
+	for ; index < len(d.prefixes) && d.prefixes[index] == prefix; index++ {
+		if d.records[index].NodeID == id {
+			return d.records[index]
+		}
+	}
+	return nil
+}
 
 // ListRecords returns every record.
 func (d *Directory) ListRecords() []*Record { return d.records }
