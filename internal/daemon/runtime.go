@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"math"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +19,10 @@ const (
 	// heapReserveBytes is added to the collector's allocation budget, so that a
 	// member's whole round fits between two collections. See journal/event-loop.md.
 	heapReserveBytes = 24 << 20
+	// memberHeapBytes is the size of heap and stacks at which a member stays under
+	// 100 MB resident. Near it, the budget shrinks to 1/minGrowthRatio of the live heap.
+	memberHeapBytes = 60 << 20
+	minGrowthRatio  = 4
 	// minLiveHeapBytes bounds GOGC, which also scales the runtime's minimum heap size.
 	minLiveHeapBytes = 8 << 20
 )
@@ -29,17 +34,30 @@ func (d *Daemon) TuneRuntime() {
 		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
 	}
 	if d.isCollectionScheduled = os.Getenv("GOGC") == ""; d.isCollectionScheduled {
-		maintainHeapReserve(struct{}{})
+		var limitBytes uint64 = math.MaxUint64
+		if d.IsMemberSized {
+			limitBytes = memberHeapBytes
+		}
+		maintainHeapReserve(limitBytes)
 	}
 }
 
-// maintainHeapReserve lets the heap grow by its live size plus heapReserveBytes
-// before the next collection, and runs again after that collection.
-func maintainHeapReserve(struct{}) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+// maintainHeapReserve sets the allocation budget until the next collection, and
+// runs again after that collection.
+func maintainHeapReserve(limitBytes uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(int(100 + 100*heapReserveBytes/max(samples[0].Value.Uint64(), minLiveHeapBytes)))
-	runtime.AddCleanup(new(*byte), maintainHeapReserve, struct{}{})
+	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), limitBytes))
+	runtime.AddCleanup(new(*byte), maintainHeapReserve, limitBytes)
+}
+
+// computeGCPercent lets the heap grow by liveBytes plus heapReserveBytes, or less
+// if heap and stacks would exceed limitBytes. Unlike GOMEMLIMIT, it never makes
+// the collector run continuously when liveBytes is above the limit.
+func computeGCPercent(liveBytes, stackBytes, limitBytes uint64) int {
+	liveBytes = max(liveBytes, minLiveHeapBytes)
+	budgetBytes := min(liveBytes+heapReserveBytes, limitBytes-min(limitBytes, liveBytes+stackBytes))
+	return int(max(100*budgetBytes/liveBytes, 100/minGrowthRatio))
 }
 
 // collectBetweenRounds runs the garbage collector half an interval after a new

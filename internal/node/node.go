@@ -52,6 +52,9 @@ type Node struct {
 	Metrics   *prometheus.Registry
 	// CoreCount is the number of cores that jobs use.
 	CoreCount int
+	// IsMemberSized is set if the node started with too few columns to rebuild a
+	// round. It then limits its use of cores and memory.
+	IsMemberSized bool
 
 	config *core.Config
 	// machine and observed belong to the event loop.
@@ -149,7 +152,7 @@ func (n *Node) createMachine() error {
 	n.registry.Store(initial.Registry)
 	n.directory.Store(initial.Directory)
 	n.CoreCount = runtime.GOMAXPROCS(0)
-	if initial.Custody.GetCurrentCount() < round.DataColumnCount {
+	if n.IsMemberSized = initial.Custody.GetCurrentCount() < round.DataColumnCount; n.IsMemberSized {
 		n.CoreCount = min(n.CoreCount, memberCoreCount)
 	}
 	n.CoreCount = cmp.Or(n.Config.CoreCount, n.CoreCount)
