@@ -60,6 +60,9 @@ func (*BucketsRequest) Validate() error { return nil }
 
 // Validate implements Message.
 func (m *BucketsReply) Validate() error {
+	if m.IsDeclined {
+		return checkRange("digest count", len(m.Digests), 0, 0)
+	}
 	return checkRange("digest count", len(m.Digests), BucketCount, BucketCount)
 }
 

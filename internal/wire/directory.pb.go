@@ -252,8 +252,10 @@ func (x *RegistryPage) GetIsDifference() bool {
 // BucketsRequest asks for a BucketsReply. A record's bucket is the first byte of
 // its node ID.
 type BucketsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Set if the requester has other sources, and accepts is_declined.
+	MayDecline    bool `protobuf:"varint,2,opt,name=may_decline,json=mayDecline,proto3" json:"may_decline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,11 +297,20 @@ func (x *BucketsRequest) GetRequestId() uint64 {
 	return 0
 }
 
+func (x *BucketsRequest) GetMayDecline() bool {
+	if x != nil {
+		return x.MayDecline
+	}
+	return false
+}
+
 type BucketsReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// One digest per bucket: a hash of its records' fingerprints, or 0 if it is empty.
-	Digests       []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	Digests []uint64 `protobuf:"fixed64,2,rep,packed,name=digests,proto3" json:"digests,omitempty"`
+	// Set, without digests, if other directory transfers occupy the sender's uplink.
+	IsDeclined    bool `protobuf:"varint,3,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +357,13 @@ func (x *BucketsReply) GetDigests() []uint64 {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *BucketsReply) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
 }
 
 // RecordsRequest asks for the records of some buckets. The answer is RecordsPage messages.
@@ -512,14 +530,18 @@ const file_directory_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLast\x12#\n" +
-	"\ris_difference\x18\x04 \x01(\bR\fisDifference\"/\n" +
+	"\ris_difference\x18\x04 \x01(\bR\fisDifference\"P\n" +
 	"\x0eBucketsRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\"G\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
+	"\vmay_decline\x18\x02 \x01(\bR\n" +
+	"mayDecline\"h\n" +
 	"\fBucketsReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
-	"\adigests\x18\x02 \x03(\x06R\adigests\"\xa2\x01\n" +
+	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x1f\n" +
+	"\vis_declined\x18\x03 \x01(\bR\n" +
+	"isDeclined\"\xa2\x01\n" +
 	"\x0eRecordsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +

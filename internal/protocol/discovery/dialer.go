@@ -22,6 +22,8 @@ const (
 	joinDialCount = 3
 	// drawsPerDial bounds the random draws for one usable record.
 	drawsPerDial = 16
+	// Above minMembersPerBootstrap members per bootstrap node, those are not neighbors.
+	minMembersPerBootstrap = 8
 )
 
 type neighbor struct {
@@ -69,9 +71,11 @@ func (d *dialer) runMaintenance() {
 		}
 	} else {
 		// A bootstrap node without a record may be part of a group that formed
-		// separately at the network's first start.
+		// separately at the network's first start. While records arrive, its own may follow.
 		unknown := slices.DeleteFunc(slices.Clone(d.bootstrap), func(record *membership.Record) bool { return d.replica.getRecord(record.NodeID) != nil })
-		d.dialRandom(unknown, 1)
+		if d.puller.active == nil && !d.puller.isGrowing() {
+			d.dialRandom(unknown, 1)
+		}
 		d.pollPeer()
 		d.puller.start.requestRun()
 	}
@@ -138,8 +142,10 @@ func (d *dialer) selectNeighbors() {
 		return n.expiresAt <= d.context.Now || len(records) > 4*n.directorySize || d.replica.getRecord(n.peer) == nil ||
 			!d.isConnectedOrDialing(n.peer) || !d.context.Peers.IsReachable(n.peer)
 	})
+	// A joiner's first records are those of bootstrap nodes, which are the busiest.
+	isLargeNetwork := d.context.MemberCount > minMembersPerBootstrap*len(d.bootstrap)
 	for len(d.neighbors) < neighborCount {
-		record := d.drawRecord(records, d.isNeighbor)
+		record := d.drawRecord(records, func(peer identity.NodeID) bool { return d.isNeighbor(peer) || isLargeNetwork && d.isBootstrap[peer] })
 		if record == nil {
 			return
 		}

@@ -210,6 +210,13 @@ func TestRequestFloodQueuesOneAnswer(t *testing.T) {
 	require.Less(t, answerCount, 50)
 }
 
+func listBuckets() (buckets []byte) {
+	for bucket := range wire.BucketCount {
+		buckets = append(buckets, byte(bucket))
+	}
+	return buckets
+}
+
 func TestRecordsAnswerHonorsTheRequestedLimit(t *testing.T) {
 	c := startCluster(t, 10, 1)
 	c.runFor(time.Minute)
@@ -221,15 +228,85 @@ func TestRecordsAnswerHonorsTheRequestedLimit(t *testing.T) {
 		}
 		return message
 	}
-	request := &wire.RecordsRequest{RequestId: requestID, MaxAnswerBytes: maxAnswerBytes}
-	for bucket := range wire.BucketCount {
-		request.Buckets = append(request.Buckets, byte(bucket))
-	}
+	request := &wire.RecordsRequest{RequestId: requestID, MaxAnswerBytes: maxAnswerBytes, Buckets: listBuckets()}
 	c.nodes[0].step(core.MessageReceived{Peer: c.nodes[1].config.NodeID, Message: request})
 	c.runFor(time.Second)
 	require.Len(t, pages, 1)
 	require.Len(t, pages[0].Records, maxAnswerBytes/len(pages[0].Records[0]))
 	require.NotEmpty(t, pages[0].RemainingBuckets)
+}
+
+func TestOnlyAnswersToMembersMakeANodeBusy(t *testing.T) {
+	for _, isMember := range []bool{true, false} {
+		c := newPreloadedCluster(t, 1000)
+		source, first, second := c.nodes[0], c.nodes[3], c.nodes[4]
+		if !isMember {
+			c.signRegistry(first, -1)
+			source.storeRegistry(c.Registry)
+		}
+		source.config.UplinkBitsPerSecond = 1_000_000
+		var answers []wire.Message
+		c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+			answers = append(answers, message)
+			return nil
+		}
+		startNodes(source)
+		source.step(core.PeerConnected{Peer: first.config.NodeID})
+		source.step(core.PeerConnected{Peer: second.config.NodeID})
+		source.step(core.MessageReceived{Peer: first.config.NodeID, Message: &wire.RecordsRequest{Buckets: listBuckets()}})
+
+		answers = nil
+		source.step(core.MessageReceived{Peer: second.config.NodeID, Message: &wire.BucketsRequest{MayDecline: true}})
+		if !isMember {
+			require.Empty(t, answers, "the reply must wait in the upload scheduler")
+			continue
+		}
+		require.Len(t, answers, 1)
+		require.True(t, answers[0].(*wire.BucketsReply).IsDeclined)
+
+		source.step(core.MessageReceived{Peer: second.config.NodeID, Message: &wire.RecordsRequest{RequestId: 7, Buckets: listBuckets()}})
+		c.runFor(time.Second)
+		index := slices.IndexFunc(answers, func(message wire.Message) bool {
+			page, isPage := message.(*wire.RecordsPage)
+			return isPage && page.RequestId == 7
+		})
+		page := answers[index].(*wire.RecordsPage)
+		require.True(t, page.IsLast)
+		require.NotEmpty(t, page.Records)
+		require.Less(t, wire.GetFrameBytes(page), 4<<10)
+	}
+}
+
+func TestJoinEndsAlthoughEverySourceDeclinesWhenItMay(t *testing.T) {
+	const memberCount = 300
+	c := newPreloadedCluster(t, memberCount)
+	declineCount := 0
+	c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+		request, isRequest := message.(*wire.BucketsRequest)
+		if !isRequest || !request.MayDecline {
+			return message
+		}
+		declineCount++
+		for _, peer := range sender.peers {
+			reply := core.MessageReceived{Peer: peer.config.NodeID, Message: &wire.BucketsReply{RequestId: request.RequestId, IsDeclined: true}}
+			sender.scheduleWhileUp(2*oneWayDelay, func() { sender.step(reply) })
+		}
+		return nil
+	}
+	startNodes(c.nodes[:4]...)
+	duration := c.waitUntil("the whole directory", func() bool { return c.nodes[3].service.GetStatus().RecordCount == memberCount })
+	require.NotZero(t, declineCount)
+	require.Less(t, duration, 10*time.Second)
+}
+
+func TestColdStartOnSlowLinksAvoidsBusySources(t *testing.T) {
+	c := newCluster(t, 250, 4)
+	for _, n := range c.nodes {
+		n.config.UplinkBitsPerSecond = 200_000
+		n.storeRegistry(c.Registry)
+	}
+	startNodes(c.nodes...)
+	require.Less(t, c.waitForConvergence(), 30*time.Second, "virtual time")
 }
 
 func TestNoDirectoryTrafficRightAfterARelease(t *testing.T) {
@@ -245,14 +322,20 @@ func TestNoDirectoryTrafficRightAfterARelease(t *testing.T) {
 	}
 }
 
-// joinLargeNetwork starts an empty node beside three that have memberCount records.
-func joinLargeNetwork(t testing.TB, memberCount int) (*testNode, time.Duration) {
+// newPreloadedCluster returns stopped nodes, of which the first 3 have every record.
+func newPreloadedCluster(t testing.TB, memberCount int) *cluster {
 	c := newCluster(t, memberCount, 3)
 	records, err := c.SignRecords()
 	require.NoError(t, err)
 	for _, n := range c.nodes[:3] {
 		require.NoError(t, n.store.WriteState("directory", membership.EncodeSnapshot(c.File.NetworkID, records)))
 	}
+	return c
+}
+
+// joinLargeNetwork starts an empty node beside three that have memberCount records.
+func joinLargeNetwork(t testing.TB, memberCount int) (*testNode, time.Duration) {
+	c := newPreloadedCluster(t, memberCount)
 	startNodes(c.nodes[:4]...)
 	joiner := c.nodes[3]
 	return joiner, c.waitUntil("the whole directory", func() bool { return joiner.service.GetStatus().RecordCount == memberCount })

@@ -24,6 +24,10 @@ const (
 	seedRecordCount  = 16
 	seedAnswerBytes  = 4 << 10
 	seedStallTimeout = 15 * time.Second
+	// The directory counts as growing for growthTimeout after a pull added records.
+	// Meanwhile sources may decline, and are then skipped for declineBackoff.
+	growthTimeout  = 3 * time.Second
+	declineBackoff = time.Second
 	// A peer that lacks more than 1/behindRatio of the records is left to catch up first.
 	behindRatio = 100
 	// maxSummaryAge is the age beyond which a summary is renewed before a pull.
@@ -61,7 +65,10 @@ type puller struct {
 	// coveredDigests are recent digests of the own table. A peer that reports one
 	// is merely behind.
 	coveredDigests []uint64
+	growingUntil   time.Duration
 }
+
+func (p *puller) isGrowing() bool { return p.context.Now < p.growingUntil }
 
 func (p *puller) markCovered(digest uint64) {
 	if !slices.Contains(p.coveredDigests, digest) {
@@ -75,7 +82,18 @@ func (p *puller) hasNewerRegistry(l *link) bool {
 
 func (p *puller) hasUnknownRecords(l *link) bool {
 	return l.digest != 0 && l.digest != l.pulledDigest && l.digest != p.replica.getDigest() && !slices.Contains(p.coveredDigests, l.digest) &&
-		p.replica.registry != nil && p.isTrusted(l.peer) && l.recordCount >= p.replica.recordCount-p.replica.recordCount/behindRatio-seedRecordCount
+		p.replica.registry != nil && p.isTrusted(l.peer) && !p.isBehind(l)
+}
+
+// isBehind reports whether a peer has too few records to be worth a pull. The
+// more records a growing directory lacks, the likelier that peer has some of them.
+func (p *puller) isBehind(l *link) bool {
+	ownCount := p.replica.recordCount
+	tolerance := ownCount/behindRatio + seedRecordCount
+	if p.isGrowing() {
+		tolerance += min(max(0, p.context.MemberCount-ownCount), ownCount/2)
+	}
+	return l.recordCount < ownCount-tolerance
 }
 
 // selectSource returns a random peer among those with the most urgent difference.
@@ -127,7 +145,7 @@ func (p *puller) startPull() time.Duration {
 	if p.active.isRegistry {
 		p.context.Send(source.peer, &wire.RegistryRequest{RequestId: p.active.requestID, BaseHead: p.replica.registry.GetHead().Encode()})
 	} else {
-		p.context.Send(source.peer, &wire.BucketsRequest{RequestId: p.active.requestID})
+		p.context.Send(source.peer, &wire.BucketsRequest{RequestId: p.active.requestID, MayDecline: p.isGrowing()})
 	}
 	p.awaitMessage()
 	return minPullInterval
@@ -142,8 +160,11 @@ func (p *puller) awaitMessage() {
 	p.active.timer = p.context.After(max(0, min(timeout, p.active.deadline-p.context.Now)), p.abortPull)
 }
 
-func (p *puller) abortPull() {
-	p.active.source.skippedUntil = p.context.Now + sourceBackoff
+func (p *puller) abortPull() { p.skipSource(sourceBackoff) }
+
+// skipSource ends the pull, and selects other sources for duration.
+func (p *puller) skipSource(duration time.Duration) {
+	p.active.source.skippedUntil = p.context.Now + duration
 	p.finishPull()
 }
 
@@ -191,6 +212,10 @@ func (p *puller) handleRegistryPage(peer identity.NodeID, page *wire.RegistryPag
 
 func (p *puller) handleBuckets(peer identity.NodeID, reply *wire.BucketsReply) {
 	if !p.isAwaited(peer, reply.RequestId) || p.active.isRegistry || p.active.hasBuckets {
+		return
+	}
+	if reply.IsDeclined {
+		p.skipSource(declineBackoff)
 		return
 	}
 	_, digests := p.replica.getDigests()
@@ -248,11 +273,13 @@ func (p *puller) handleRecordsPage(peer identity.NodeID, page *wire.RecordsPage)
 		p.awaitMessage()
 	default:
 		active.unrequested = slices.Concat(page.RemainingBuckets, active.unrequested)
-		p.verifyRecords()
+		p.verifyRecords(len(page.RemainingBuckets) > 0 && active.recordBytes < wire.MaxRecordsAnswerBytes/2)
 	}
 }
 
-func (p *puller) verifyRecords() {
+// verifyRecords adds the records of an answer and continues the pull. isShortened
+// is set if the answer ended early, as a seed or because its source is busy.
+func (p *puller) verifyRecords(isShortened bool) {
 	active := p.active
 	active.timer.Stop()
 	job := &recordsJob{
@@ -270,9 +297,11 @@ func (p *puller) verifyRecords() {
 			p.abortPull()
 			return
 		}
-		if active.isSeed && len(job.records) > 0 {
-			active.source.skippedUntil = p.context.Now + stallTimeout
-			p.finishPull()
+		if len(job.records) > 0 {
+			p.growingUntil = p.context.Now + growthTimeout
+		}
+		if isShortened {
+			p.skipSource(stallTimeout)
 			return
 		}
 		p.requestRecords()

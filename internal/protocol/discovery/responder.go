@@ -3,11 +3,21 @@ package discovery
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// A node is busy while its answers to members need its uplink for over
+	// maxBacklog. It then declines pulls if it may, and otherwise shortens its
+	// answers to busyAnswerBytes plus busyBytesPerFingerprint for each in the request.
+	maxBacklog              = 200 * time.Millisecond
+	busyAnswerBytes         = 2 << 10
+	busyBytesPerFingerprint = 16
 )
 
 // responder answers requests of members and clients through the upload
@@ -16,12 +26,17 @@ type responder struct {
 	replica   *replica
 	scheduler *upload.Scheduler
 	isServing map[identity.NodeID]bool
+	// backlogEndsAt is when the uplink will have carried the answers to members.
+	// Those to clients do not count, so that clients cannot make members wait longer.
+	backlogEndsAt time.Duration
 }
 
 func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 	if r.isServing[peer] {
 		return
 	}
+	context, isMember := r.replica.context, r.replica.registry.HasMember(peer)
+	isBusy := isMember && r.backlogEndsAt-context.Now > maxBacklog
 	var answer []wire.Control
 	switch request := request.(type) {
 	case *wire.RegistryRequest:
@@ -29,10 +44,14 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 		update, isDifference := r.replica.getRegistryUpdate(base)
 		answer = wire.NewRegistryPages(request.RequestId, update, isDifference)
 	case *wire.BucketsRequest:
+		if isBusy && request.MayDecline {
+			context.Send(peer, &wire.BucketsReply{RequestId: request.RequestId, IsDeclined: true})
+			return
+		}
 		_, digests := r.replica.getDigests()
 		answer = []wire.Control{&wire.BucketsReply{RequestId: request.RequestId, Digests: slices.Clone(digests[:])}}
 	case *wire.RecordsRequest:
-		answer = r.buildRecordsPages(request)
+		answer = r.buildRecordsPages(request, getAnswerLimit(request, isBusy))
 	}
 	r.isServing[peer] = true
 	for index, message := range answer {
@@ -41,16 +60,27 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 			item.OnSent = func() { delete(r.isServing, peer) }
 		}
 		r.scheduler.Enqueue(item)
+		if isMember {
+			r.backlogEndsAt = max(r.backlogEndsAt, context.Now) + upload.GetTransferTime(wire.GetFrameBytes(message), context.Config.UplinkBitsPerSecond)
+		}
 	}
 }
 
-func (r *responder) buildRecordsPages(request *wire.RecordsRequest) []wire.Control {
+// getAnswerLimit returns the most record bytes that may answer request.
+func getAnswerLimit(request *wire.RecordsRequest, isBusy bool) int {
+	limit := int(min(cmp.Or(request.MaxAnswerBytes, wire.MaxRecordsAnswerBytes), wire.MaxRecordsAnswerBytes))
+	if isBusy {
+		return min(limit, busyAnswerBytes+busyBytesPerFingerprint*len(request.KnownFingerprints))
+	}
+	return limit
+}
+
+func (r *responder) buildRecordsPages(request *wire.RecordsRequest, maxAnswerBytes int) []wire.Control {
 	known := slices.Sorted(slices.Values(request.KnownFingerprints))
 	page := &wire.RecordsPage{RequestId: request.RequestId}
 	pages := []wire.Control{page}
 	var isVisited [wire.BucketCount]bool
 	pageBytes, answerBytes := 0, 0
-	maxAnswerBytes := int(min(cmp.Or(request.MaxAnswerBytes, wire.MaxRecordsAnswerBytes), wire.MaxRecordsAnswerBytes))
 	for index, bucket := range request.Buckets {
 		if isVisited[bucket] {
 			continue
