@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// maxWindowBytes bounds the data that is requested and not yet verified. On a
-	// slower link the bound is one second of the downlink.
-	maxWindowBytes = 24 << 20
 	// maxRangeTime of the downlink ends a range request. A fast source sends the
 	// reply in one burst, which must fit the router's queue.
 	maxRangeTime = 20 * time.Millisecond
@@ -33,13 +30,13 @@ type Downloader struct {
 	pacer   pacer
 	sources sourceTable
 	// fetches is ordered by priority, then by descending round.
-	fetches     []*Fetch
-	requests    map[uint64]*request
-	windowBytes int
-	verifiers   [2]verifier
-	timer       *core.Timer
-	timerAt     time.Duration
-	nextPassAt  time.Duration
+	fetches    []*Fetch
+	requests   map[uint64]*request
+	window     window
+	verifiers  [2]verifier
+	timer      *core.Timer
+	timerAt    time.Duration
+	nextPassAt time.Duration
 	// receivedBytes counts the chunk data that answered a request.
 	receivedBytes int64
 }
@@ -47,7 +44,8 @@ type Downloader struct {
 // NewDownloader returns an idle downloader.
 func NewDownloader(context *core.Context) *Downloader {
 	return &Downloader{
-		context: context, pacer: pacer{context: context}, sources: newSourceTable(context), requests: map[uint64]*request{},
+		context: context, pacer: pacer{context: context}, window: window{context: context}, sources: newSourceTable(context),
+		requests:  map[uint64]*request{},
 		verifiers: [2]verifier{{queue: core.QueueRebuild}, {queue: core.QueueBackground}},
 	}
 }
@@ -189,11 +187,6 @@ func (d *Downloader) startTransfers(index int, busyColumns *round.ColumnSet, exh
 	if mayShareSources && busyColumns.Contains(fetch.Columns) {
 		return true
 	}
-	windowLimit := min(maxWindowBytes, int(d.context.Config.DownlinkBitsPerSecond/8))
-	if fetch.Priority != PriorityBackground {
-		// Background requests that wait at slow sources must not block this one.
-		windowLimit += windowLimit / 2
-	}
 	for _, candidate := range fetch.transfers {
 		if fetch.MaxColumnCount > 0 && fetch.startedCount+fetch.obtainedCount >= fetch.MaxColumnCount {
 			break
@@ -201,7 +194,7 @@ func (d *Downloader) startTransfers(index int, busyColumns *round.ColumnSet, exh
 		if candidate.isStarted || mayShareSources && busyColumns.Has(candidate.column) {
 			continue
 		}
-		if d.windowBytes >= windowLimit {
+		if !d.window.hasCapacity(fetch.Priority) {
 			return false
 		}
 		if delay := d.pacer.getDelay(fetch.Priority, d.getTransferBytes(fetch)); delay > 0 {

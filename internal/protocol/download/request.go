@@ -44,8 +44,8 @@ func (d *Downloader) sendRequest(peer *core.Peer, transfers []*transfer) {
 		transfer.fetch.startedCount++
 		columns.Add(transfer.column)
 		transferBytes := d.getTransferBytes(transfer.fetch)
-		d.windowBytes += transferBytes
-		load.requestedBytes += transferBytes
+		d.window.unverifiedBytes += transferBytes
+		d.window.addRequestedBytes(load, transferBytes)
 		d.pacer.chargeBytes(transferBytes)
 	}
 	d.requests[sent.id] = sent
@@ -127,7 +127,7 @@ func (d *Downloader) handleResult(answered *request, message *wire.ColumnResult)
 	fetch := transfer.fetch
 	answered.transfers = slices.Delete(answered.transfers, index, index+1)
 	load.repliedAt = d.context.Now
-	load.requestedBytes -= d.getTransferBytes(fetch)
+	d.window.addRequestedBytes(load, -d.getTransferBytes(fetch))
 	if len(answered.transfers) == 0 {
 		d.removeRequest(answered)
 	}
@@ -140,13 +140,14 @@ func (d *Downloader) handleResult(answered *request, message *wire.ColumnResult)
 		(fetch.Rebuilder != nil || record != nil && record.IsFullCustody() && !record.IsPublisher) {
 		fetch.IsSourceBackfilling = true
 	}
+	// Only a result ends a reply. That of an aborted request may still be retransmitted.
+	d.pacer.refundBytes(d.context.Config.GetChunkBytes(fetch.Rows.End() - transfer.nextRow))
 	d.releaseTransfer(transfer)
 }
 
-// releaseTransfer frees the window and link time of a transfer that gave no column.
+// releaseTransfer frees the window of a transfer that gave no column.
 func (d *Downloader) releaseTransfer(released *transfer) {
-	d.windowBytes -= d.getTransferBytes(released.fetch)
-	d.pacer.refundBytes(d.context.Config.GetChunkBytes(released.fetch.Rows.End() - released.nextRow))
+	d.window.unverifiedBytes -= d.getTransferBytes(released.fetch)
 	d.retryTransfer(released)
 	d.scheduleRequests(0)
 }
@@ -165,7 +166,7 @@ func (d *Downloader) abortRequest(aborted *request) {
 	}
 	d.removeRequest(aborted)
 	for _, transfer := range aborted.transfers {
-		d.sources.getLoad(aborted.peer).requestedBytes -= d.getTransferBytes(transfer.fetch)
+		d.window.addRequestedBytes(d.sources.getLoad(aborted.peer), -d.getTransferBytes(transfer.fetch))
 		d.releaseTransfer(transfer)
 	}
 }

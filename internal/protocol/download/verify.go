@@ -79,7 +79,7 @@ func (d *Downloader) startVerification(v *verifier) {
 
 func (d *Downloader) deliverColumn(delivered *transfer, chunks []commitment.VerifiedChunk) {
 	fetch := delivered.fetch
-	d.windowBytes -= d.getTransferBytes(fetch)
+	d.window.unverifiedBytes -= d.getTransferBytes(fetch)
 	if slices.ContainsFunc(chunks, commitment.VerifiedChunk.IsZero) {
 		d.context.Peers.Ban(delivered.source, fmt.Sprintf("column %d of round %d does not match its commitments", delivered.column, fetch.Header.Number))
 		d.retryTransfer(delivered)
