@@ -102,13 +102,27 @@ func TestAnnouncersThatDeclineAreNotAskedAgain(t *testing.T) {
 	require.NotEmpty(t, isRequested)
 }
 
-func TestResubscribingDoesNotRepeatPadding(t *testing.T) {
-	h := newHarness(t, newFixture(t), fullIndex, core.DesignForest)
-	h.run(4*time.Second, h.answerHonestly)
-	subscriber, subscription := h.ids[honestIndex], &wire.Subscribe{}
+func subscribeToAllTrees(downlinkBitsPerSecond uint64) *wire.Subscribe {
+	subscription := &wire.Subscribe{DownlinkBitsPerSecond: downlinkBitsPerSecond}
 	for tree := range uint32(wire.TreeCount) {
 		subscription.LeafTrees = append(subscription.LeafTrees, tree)
 	}
+	return subscription
+}
+
+func TestSlowSubscriberGetsNoPadding(t *testing.T) {
+	h := newHarness(t, newFixture(t), fullIndex, core.DesignForest)
+	h.run(4*time.Second, h.answerHonestly)
+	h.deliver(core.PeerConnected{Peer: h.ids[honestIndex]})
+	h.receive(h.ids[honestIndex], subscribeToAllTrees(1e6))
+	h.run(time.Second, nil)
+	require.Empty(t, listSent[*wire.Padding](h))
+}
+
+func TestResubscribingDoesNotRepeatPadding(t *testing.T) {
+	h := newHarness(t, newFixture(t), fullIndex, core.DesignForest)
+	h.run(4*time.Second, h.answerHonestly)
+	subscriber, subscription := h.ids[honestIndex], subscribeToAllTrees(25e6)
 	h.deliver(core.PeerConnected{Peer: subscriber})
 	for attempt := range 3 {
 		h.receive(subscriber, &wire.Subscribe{})

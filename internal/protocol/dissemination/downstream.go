@@ -27,10 +27,11 @@ type Child struct {
 
 // Subscriber is a peer that subscribes to anything at this node.
 type Subscriber struct {
-	Peer             *core.Peer
-	WantsHeaders     bool
-	AnnouncedColumns round.ColumnSet
-	trees            []Tree
+	Peer                  *core.Peer
+	WantsHeaders          bool
+	AnnouncedColumns      round.ColumnSet
+	trees                 []Tree
+	downlinkBitsPerSecond int64
 }
 
 type downstream struct {
@@ -53,11 +54,12 @@ func (o *Overlay) ListChildren(column, stripe int) []Child {
 
 func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
 	previous := o.removeSubscriber(peer.ID)
+	downlink := max(1, int64(message.DownlinkBitsPerSecond))
 	subscriber := &Subscriber{
 		Peer: peer, WantsHeaders: message.WantsHeaders, AnnouncedColumns: round.DecodeColumnSet(message.AnnouncedColumns),
+		downlinkBitsPerSecond: downlink,
 	}
 	reply := &wire.SubscribeReply{}
-	downlink := max(1, int64(message.DownlinkBitsPerSecond))
 	var isSeen [wire.TreeCount]bool
 	for index, value := range slices.Concat(message.RelayTrees, message.LeafTrees) {
 		tree, child := Tree(value), Child{Peer: peer, IsRelay: index < len(message.RelayTrees), DownlinkBitsPerSecond: downlink}

@@ -1,6 +1,8 @@
 package dissemination
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -10,6 +12,9 @@ const (
 	initialWindowBytes = 32 * 1280
 	// maxWarmUpBytes stays below the transport's limit of unsent bytes per peer.
 	maxWarmUpBytes = 3 << 20
+	// maxWarmUpTime of the subscriber's downlink bounds the window. A wider one
+	// only overflows its router's queue.
+	maxWarmUpTime = 250 * time.Millisecond
 	// reopenRatio is the growth of a window at which its connection is reopened.
 	reopenRatio  = 2
 	paddingBytes = 16 << 10
@@ -25,7 +30,7 @@ func (o *Overlay) warmUpConnection(subscriber *Subscriber) {
 	if roundBytes <= initialWindowBytes {
 		return
 	}
-	targetBytes := min(2*roundBytes, 2*pathBytes, maxWarmUpBytes)
+	targetBytes := min(2*roundBytes, 2*pathBytes, int(float64(subscriber.downlinkBitsPerSecond)/8*maxWarmUpTime.Seconds()), maxWarmUpBytes)
 	padded, id := o.downstream.paddedBytes, subscriber.Peer.ID
 	// A connection that has carried rounds has left slow start, after which its
 	// window grows by one packet per round trip. A new one gets there sooner.
