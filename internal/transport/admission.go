@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"sync"
+	"time"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 // admission decides which inbound connections to accept.
 type admission struct {
 	handshakes, members, clients quota
+	pauses                       pauseDetector
 }
 
 func newAdmission(limits Limits) *admission {
@@ -28,6 +30,13 @@ func newAdmission(limits Limits) *admission {
 		members:    quota{name: "member connections", limit: limits.MemberConnections},
 		clients:    quota{name: "client connections", limit: limits.ClientConnections},
 	}
+}
+
+// isRetryRequired reports whether a dialer must first answer a QUIC Retry, which
+// is one small packet and leaves no state.
+func (a *admission) isRetryRequired() bool {
+	handshakeCount, _ := a.handshakes.getCounts()
+	return handshakeCount >= retryHandshakeCount || a.pauses.checkBacklog(time.Now())
 }
 
 // admitPeer takes capacity for one connection. Members are authenticated, so

@@ -62,11 +62,8 @@ func openEndpoint(options Options, admission *admission) (*endpoint, error) {
 		}
 	}
 	e := &endpoint{config: newQUICConfig(), localAddress: toAddrPort(socket.LocalAddr()), Transport: &quic.Transport{
-		Conn: socket,
-		VerifySourceAddress: func(net.Addr) bool {
-			handshakeCount, _ := admission.handshakes.getCounts()
-			return handshakeCount >= retryHandshakeCount
-		},
+		Conn:                socket,
+		VerifySourceAddress: func(net.Addr) bool { return admission.isRetryRequired() },
 		ConnContext: func(ctx context.Context, client *quic.ClientInfo) (context.Context, error) {
 			release, err := admission.handshakes.acquire(toAddrPort(client.RemoteAddr).Addr())
 			if err != nil {
@@ -138,8 +135,12 @@ func (e *endpoint) getListenAddress() multiaddr.Multiaddr {
 	return multiaddr.StringCast(FormatAddress(netip.AddrPortFrom(netip.IPv4Unspecified(), e.localAddress.Port())))
 }
 
-// Dial implements quicreuse.QUICTransport.
+// Dial implements quicreuse.QUICTransport. It offers only X25519, so that each
+// side's first flight fits one packet. Go's default adds an ML-KEM key share,
+// which protects only confidentiality, and sessions carry only public data.
 func (e *endpoint) Dial(ctx context.Context, address net.Addr, tlsConfig *tls.Config, _ *quic.Config) (*quic.Conn, error) {
+	tlsConfig = tlsConfig.Clone()
+	tlsConfig.CurvePreferences = []tls.CurveID{tls.X25519}
 	return e.Transport.Dial(context.WithValue(ctx, connectionStateKey{}, &connectionState{}), address, tlsConfig, e.config)
 }
 

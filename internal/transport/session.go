@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -41,6 +42,8 @@ type session struct {
 	peerHello  hello
 	openedAt   time.Time
 	state      *peerState
+	// remainingProbeCount is positive while a call of sendProbe is scheduled.
+	remainingProbeCount atomic.Int32
 
 	// The fields below are guarded by transport.mutex.
 	sendQueue      []queuedMessage

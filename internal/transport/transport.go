@@ -110,6 +110,7 @@ func (t *Transport) startServices() (err error) {
 	if err := t.startAddressManager(); err != nil {
 		return err
 	}
+	t.goroutines.Go(func() { t.admission.pauses.run(t.context) })
 	return t.host.Network().Listen(t.endpoint.getListenAddress())
 }
 
@@ -142,13 +143,9 @@ func (t *Transport) Close() error {
 func (t *Transport) Perform(action core.Action) bool {
 	switch action := action.(type) {
 	case core.Send:
-		if session := t.getReportedSession(action.Peer); session != nil {
-			session.enqueueMessage(action.Message, action.ReportsSent)
-		}
+		t.sendMessage(action.Peer, action.Message, action.ReportsSent)
 	case core.SendChunk:
-		if session := t.getReportedSession(action.Peer); session != nil {
-			session.enqueueMessage(wire.NewChunk(action.Chunk, action.RequestID), true)
-		}
+		t.sendMessage(action.Peer, wire.NewChunk(action.Chunk, action.RequestID), true)
 	case core.Dial:
 		t.startDial(action)
 	case core.Disconnect:
@@ -159,6 +156,13 @@ func (t *Transport) Perform(action core.Action) bool {
 		return false
 	}
 	return true
+}
+
+func (t *Transport) sendMessage(peer identity.NodeID, message wire.Message, reportsSent bool) {
+	if session := t.getReportedSession(peer); session != nil {
+		session.enqueueMessage(message, reportsSent)
+		session.startProbes()
+	}
 }
 
 // GetNodeID returns this node's ID.

@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// HandshakeBytes is the traffic of opening a connection, in each direction:
-	// TLS with an ML-KEM key share, the hello and the first directory summary.
+	// HandshakeBytes is the budget for opening a connection, in each direction:
+	// TLS, the hello, the first directory summary and one retransmitted flight.
 	HandshakeBytes = 6000
 	// handshakePercent is the share of the slower link direction that handshakes may take.
 	handshakePercent = 50
