@@ -39,13 +39,20 @@ func openTestTransport(t testing.TB, keyIndex int, options Options) *Transport {
 	return transport
 }
 
+func isProbe(event core.Event) bool {
+	received, _ := event.(core.MessageReceived)
+	padding, isPadding := received.Message.(*wire.Padding)
+	return isPadding && len(padding.Zeros) == 0
+}
+
+// waitForEvent returns the next event other than a probe, which any delay can cause.
 func waitForEvent(t testing.TB, transport *Transport) core.Event {
 	t.Helper()
 	timeout := time.After(eventTimeout)
 	for {
 		select {
 		case <-transport.Ready():
-			if event := transport.NextEvent(); event != nil {
+			if event := transport.NextEvent(); event != nil && !isProbe(event) {
 				return event
 			}
 		case <-timeout:

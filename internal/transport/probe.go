@@ -1,40 +1,61 @@
 package transport
 
 import (
+	"sync"
 	"time"
+
+	"github.com/quic-go/quic-go"
 
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
+	// A session's last message is followed by up to maxProbeCount probes, probePeriod apart.
+	probePeriod   = time.Second
+	maxProbeCount = 8
 	// maxProbeTimeout is the highest QUIC probe timeout that a session relies on.
 	maxProbeTimeout = 2 * time.Second
-	// Above it, each message is followed by up to maxProbeCount probes, probePeriod apart.
-	probePeriod   = 500 * time.Millisecond
-	maxProbeCount = 8
 )
 
-// hasInflatedTimeout reports whether QUIC would wait longer than maxProbeTimeout
-// to retransmit a packet that no other follows. The first acknowledgment after a
-// pause of either peer raises that timeout to about the length of the pause.
-func (s *session) hasInflatedTimeout() bool {
-	stats := s.connection.quic.ConnectionStats()
-	return stats.SmoothedRTT+4*stats.MeanDeviation > maxProbeTimeout
+// prober sends empty messages whose acknowledgments reveal the loss of a session's
+// last message. QUIC's own probe timeout has no useful bound: after a pause of
+// either peer it is about as long as the pause, by backoff or by a round-trip sample.
+type prober struct {
+	mutex          sync.Mutex
+	timer          *time.Timer
+	remainingCount int
+	// receivedCount is the connection's count of received packets at the last message.
+	receivedCount uint64
 }
 
-// startProbes follows a message with empty ones while the timeout is inflated.
-// Their acknowledgments reveal a loss, and correct the round-trip estimate.
-func (s *session) startProbes() {
-	if s.hasInflatedTimeout() && s.remainingProbeCount.Swap(maxProbeCount) == 0 {
-		time.AfterFunc(probePeriod, s.sendProbe)
+// scheduleProbes restarts the probes after a message.
+func (s *session) scheduleProbes() {
+	p := &s.prober
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.remainingCount, p.receivedCount = maxProbeCount, s.connection.quic.ConnectionStats().PacketsReceived
+	if p.timer == nil {
+		p.timer = time.AfterFunc(probePeriod, s.sendProbe)
+	} else {
+		p.timer.Reset(probePeriod)
 	}
 }
 
+// sendProbe sends a probe if the peer has been silent since the last message, or
+// if the round-trip estimate is inflated.
 func (s *session) sendProbe() {
-	if s.hasInflatedTimeout() {
-		s.enqueueMessage(&wire.Padding{}, false)
+	p, stats := &s.prober, s.connection.quic.ConnectionStats()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if stats.PacketsReceived > p.receivedCount && !hasInflatedRoundTrip(stats) {
+		return
 	}
-	if s.remainingProbeCount.Add(-1) > 0 {
-		time.AfterFunc(probePeriod, s.sendProbe)
+	s.enqueueMessage(&wire.Padding{}, false)
+	if p.remainingCount--; p.remainingCount > 0 {
+		p.timer.Reset(probePeriod)
 	}
+}
+
+func hasInflatedRoundTrip(stats quic.ConnectionStats) bool {
+	return stats.SmoothedRTT+4*stats.MeanDeviation > maxProbeTimeout
 }

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -42,8 +41,7 @@ type session struct {
 	peerHello  hello
 	openedAt   time.Time
 	state      *peerState
-	// remainingProbeCount is positive while a call of sendProbe is scheduled.
-	remainingProbeCount atomic.Int32
+	prober     prober
 
 	// The fields below are guarded by transport.mutex.
 	sendQueue      []queuedMessage

@@ -20,30 +20,34 @@ func TestHandshakeUsesTheSmallKeyShare(t *testing.T) {
 	require.Equal(t, tls.X25519, dialer.getReportedSession(target.nodeID).connection.quic.ConnectionState().TLS.CurveID)
 }
 
-func TestProbesFollowAMessageAfterAPause(t *testing.T) {
-	senderLink, receiverLink := listenOnLink(t, 0, link.Profile{}), listenOnLink(t, 0, link.Profile{})
-	sender, receiver := openTestTransport(t, 1, Options{PacketConn: senderLink}), openTestTransport(t, 2, Options{PacketConn: receiverLink})
+func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
+	senderLink := listenOnLink(t, 0, link.Profile{})
+	sender := openTestTransport(t, 1, Options{PacketConn: senderLink})
+	receiver := openTestTransport(t, 2, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
 	connectPair(t, sender, receiver)
-	sendPing := func() { sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}}) }
-	expectMessage := func(expected wire.Message) {
-		require.IsType(t, expected, expectEvent[core.MessageReceived](t, receiver).Message)
+	var probeCount atomic.Int32
+	go runEventLoop(receiver, func(event core.Event) {
+		if isProbe(event) {
+			probeCount.Add(1)
+		}
+	})
+	checkProbes := func(description string) {
+		previousCount := probeCount.Load()
+		sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
+		waitUntil(t, description, func() bool { return probeCount.Load() > previousCount })
 	}
 
-	// To the sender, this delay looks like a pause of the receiver.
-	receiverLink.UpdateProfile(func(profile *link.Profile) {
+	// To the sender, late acknowledgments look like a pause of the receiver.
+	senderLink.UpdateProfile(func(profile *link.Profile) {
 		profile.GetDelay = func(_, _ link.Position) time.Duration { return 2 * maxProbeTimeout }
 	})
-	sendPing()
-	expectMessage(&wire.Ping{})
-	waitUntil(t, "the probe timeout is inflated", sender.getReportedSession(receiver.nodeID).hasInflatedTimeout)
-	receiverLink.UpdateProfile(func(profile *link.Profile) { profile.GetDelay = nil })
+	time.Sleep(probePeriod / 4)
+	checkProbes("a probe follows a message that has no acknowledgment")
 
-	senderLink.UpdateProfile(func(profile *link.Profile) { profile.IsSilent = true })
-	sendPing()
-	waitUntil(t, "a packet is lost", func() bool { return senderLink.GetCounters().Uplink.BlockedCount > 0 })
-	senderLink.UpdateProfile(func(profile *link.Profile) { profile.IsSilent = false })
-	expectMessage(&wire.Ping{})
-	expectMessage(&wire.Padding{})
+	connection := sender.getReportedSession(receiver.nodeID).connection.quic
+	waitUntil(t, "the round-trip estimate is inflated", func() bool { return hasInflatedRoundTrip(connection.ConnectionStats()) })
+	senderLink.UpdateProfile(func(profile *link.Profile) { profile.GetDelay = nil })
+	checkProbes("a probe follows a message that is acknowledged")
 }
 
 // retryCounter counts the QUIC Retry packets that a socket sends.
@@ -61,7 +65,7 @@ func (c *retryCounter) WriteTo(packet []byte, address net.Addr) (int, error) {
 }
 
 func TestDialsFromAPauseGetARetry(t *testing.T) {
-	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	counter := &retryCounter{PacketConn: socket}
 	dialer, target := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{PacketConn: counter})

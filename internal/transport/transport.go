@@ -161,7 +161,7 @@ func (t *Transport) Perform(action core.Action) bool {
 func (t *Transport) sendMessage(peer identity.NodeID, message wire.Message, reportsSent bool) {
 	if session := t.getReportedSession(peer); session != nil {
 		session.enqueueMessage(message, reportsSent)
-		session.startProbes()
+		session.scheduleProbes()
 	}
 }
 
