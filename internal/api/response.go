@@ -52,6 +52,7 @@ var errorMappings = []struct {
 	{node.ErrExpired, http.StatusGone, "expired"},
 	{discovery.ErrInsufficientSpace, http.StatusInsufficientStorage, "insufficient_disk"},
 	{node.ErrNotPublisher, http.StatusForbidden, "not_publisher"},
+	{node.ErrRoundMismatch, http.StatusConflict, "round_mismatch"},
 	{publisher.ErrQueueFull, http.StatusServiceUnavailable, "queue_full"},
 	{publisher.ErrTooLarge, http.StatusRequestEntityTooLarge, "too_large"},
 	{publisher.ErrEmpty, http.StatusBadRequest, "bad_request"},

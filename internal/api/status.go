@@ -37,16 +37,40 @@ func (s *Server) getCoverage(writer http.ResponseWriter, request *http.Request) 
 	return writeJSON(writer, report)
 }
 
-func (s *Server) putCustody(writer http.ResponseWriter, request *http.Request) error {
+// readJSON decodes the request's body, whose expected form is given for the error.
+func readJSON(writer http.ResponseWriter, request *http.Request, form string, body any) error {
 	text, err := io.ReadAll(limitBody(writer, request, maxJSONBodyBytes))
 	if err != nil {
 		return err
 	}
+	if err := json.Unmarshal(text, body); err != nil {
+		return newBadRequest("body is not %s: %v", form, err)
+	}
+	return nil
+}
+
+func (s *Server) postResume(writer http.ResponseWriter, request *http.Request) error {
+	var body struct {
+		NewestRound *round.Number `json:"newest_round"`
+	}
+	if err := readJSON(writer, request, `{"newest_round": N}`, &body); err != nil {
+		return err
+	}
+	if body.NewestRound == nil {
+		return newBadRequest("newest_round is required")
+	}
+	if err := s.node.ConfirmNewestRound(request.Context(), *body.NewestRound); err != nil {
+		return err
+	}
+	return s.getNode(writer, request)
+}
+
+func (s *Server) putCustody(writer http.ResponseWriter, request *http.Request) error {
 	var body struct {
 		GroupCount int `json:"group_count"`
 	}
-	if err := json.Unmarshal(text, &body); err != nil {
-		return newBadRequest(`body is not {"group_count": N}: %v`, err)
+	if err := readJSON(writer, request, `{"group_count": N}`, &body); err != nil {
+		return err
 	}
 	if body.GroupCount < custody.MinGroupCount || body.GroupCount > round.ColumnCount {
 		return newBadRequest("group_count is %d, expected %d to %d", body.GroupCount, custody.MinGroupCount, round.ColumnCount)

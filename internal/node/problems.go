@@ -23,6 +23,7 @@ const (
 	ProblemBackfilling   ProblemCode = "backfilling"
 	ProblemNoNewRounds   ProblemCode = "no_new_rounds"
 	ProblemEquivocation  ProblemCode = "equivocation"
+	ProblemTooFewMembers ProblemCode = "too_few_members"
 )
 
 const (
@@ -51,6 +52,7 @@ type symptoms struct {
 	interval, sinceNewestRound time.Duration
 	hasRegistry, isRegistered  bool
 	hasInboundPeer             bool
+	isAwaitingWitnesses        bool
 	clockOffset                time.Duration
 	storeError, spaceError     error
 	equivocationCount          int
@@ -98,7 +100,10 @@ func listProblems(status Status, observed symptoms) []Problem {
 		}
 		add(ProblemBackfilling, "Leave the node running.", "Backfilling %d columns of earlier rounds, %s.", status.MissingColumnCount, estimate)
 	}
-	if status.PeerCount > 0 && observed.sinceNewestRound > max(silentIntervalCount*observed.interval, connectGrace) {
+	if observed.isAwaitingWitnesses {
+		add(ProblemTooFewMembers, "Wait for more members. If you are certain that no later round was released, confirm this one with POST /v1/publisher/resume.",
+			"The publisher signs nothing, because too few members have replied to show that round %d is the newest.", status.LatestRound)
+	} else if status.PeerCount > 0 && observed.sinceNewestRound > max(silentIntervalCount*observed.interval, connectGrace) {
 		add(ProblemNoNewRounds, "Ask the cooperative whether the publisher is running. Stored rounds are still served.",
 			"No new round has arrived for %s.", observed.sinceNewestRound.Round(time.Second))
 	}

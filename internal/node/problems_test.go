@@ -32,6 +32,7 @@ func TestEachSymptomGivesItsProblem(t *testing.T) {
 		{ProblemStoreFailure, "fsync failed", func(_ *Status, o *symptoms) { o.storeError = errors.New("fsync failed") }},
 		{ProblemBackfilling, "about 2h0m0s left", func(s *Status, _ *symptoms) { s.MissingColumnCount, s.BackfillSeconds = 9, 7200 }},
 		{ProblemNoNewRounds, "for 2m0s", func(_ *Status, o *symptoms) { o.sinceNewestRound = 2 * time.Minute }},
+		{ProblemTooFewMembers, "round 7 is the newest", func(s *Status, o *symptoms) { s.LatestRound, o.isAwaitingWitnesses = 7, true }},
 		{ProblemEquivocation, "for 2 rounds", func(_ *Status, o *symptoms) { o.equivocationCount = 2 }},
 	} {
 		status := Status{UptimeSeconds: 3600, PeerCount: 100, DiskUsedBytes: 1e9, DiskFreeBytes: 9e9, DiskRequiredBytes: 10e9}

@@ -15,8 +15,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-// ErrNotPublisher reports a submission to a node without the publisher key.
-var ErrNotPublisher = errors.New("node is not the publisher")
+var (
+	// ErrNotPublisher reports a request for the publisher to a node without its key.
+	ErrNotPublisher = errors.New("node is not the publisher")
+	// ErrRoundMismatch reports that ConfirmNewestRound named another round than the newest known one.
+	ErrRoundMismatch = errors.New("round is not the newest that the publisher knows")
+)
 
 func (n *Node) openPublisher() (err error) {
 	if !n.config.IsPublisher || n.IsReleaseExternal {
@@ -61,6 +65,22 @@ func (n *Node) Publish(ctx context.Context, data io.Reader) (round.Reference, er
 		return round.Reference{}, ErrNotPublisher
 	}
 	return n.publisher.Submit(ctx, data)
+}
+
+// ConfirmNewestRound states that no round after number was released, so that a
+// publisher that reaches too few members signs the next one.
+func (n *Node) ConfirmNewestRound(ctx context.Context, number round.Number) error {
+	if !n.config.IsPublisher {
+		return ErrNotPublisher
+	}
+	view, err := n.getView(ctx)
+	if err != nil {
+		return err
+	}
+	if number != view.NewestRound {
+		return fmt.Errorf("%w: newest_round is %d, expected %d", ErrRoundMismatch, number, view.NewestRound)
+	}
+	return n.Inject(ctx, headers.NewestRoundConfirmed{Number: number})
 }
 
 // Release stores a round that was encoded and signed elsewhere and disseminates

@@ -110,7 +110,7 @@ func (n *Node) readMachine(machine *protocol.Machine) (Status, symptoms) {
 		hasRegistry: membership.RegistryVersion > 0, isRegistered: membership.IsInRegistry,
 		clockOffset: estimateClockOffset(n.observed.headerDelays), equivocationCount: machine.Headers.CountEquivocatedRounds(),
 		storeError: cmp.Or(n.observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError),
-		spaceError: membership.SpaceError,
+		spaceError: membership.SpaceError, isAwaitingWitnesses: machine.Headers.IsAwaitingWitnesses(),
 	}
 }
 

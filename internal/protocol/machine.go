@@ -54,7 +54,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	scheduler := upload.NewScheduler(context)
 	m := &Machine{Context: context}
 	m.Discovery = discovery.NewService(context, scheduler, initial)
-	m.Headers = headers.NewSyncer(context, initial)
+	m.Headers = headers.NewSyncer(context, initial, m.Discovery)
 	m.Serving = serving.NewServer(context, scheduler, m.Headers)
 	downloader := download.NewDownloader(context)
 	m.Rebuild = rebuild.NewRebuilder(context, scheduler, downloader)

@@ -36,6 +36,8 @@ type catchUp struct {
 	// isPeerCaughtUp has an entry for each member that replied.
 	isPeerCaughtUp map[identity.NodeID]bool
 	firstReplyAt   time.Duration
+	// confirmed is the operator's last statement, or nil.
+	confirmed *NewestRoundConfirmed
 }
 
 func (s *Syncer) getCatchUpRule() catchUpRule {

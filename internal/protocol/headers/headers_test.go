@@ -61,11 +61,57 @@ func TestPublisherWithOldDiskWaitsWhileItReachesOnlyAStaleMinority(t *testing.T)
 	require.Equal(t, network.GetNewestID(), (*notices)[0].NewestHeader.ID)
 }
 
-func TestPublisherStartsAlthoughMostMembersStayDown(t *testing.T) {
+func TestPublisherStartsOnceItsOperatorConfirmsTheNewestRound(t *testing.T) {
 	network := newSplitNetwork(t, 4)
 	protocoltest.KillAll(network.Members[4:]...)
 	notices := protocoltest.CollectNotices[headers.CaughtUp](network.Publisher)
-	require.True(t, network.RunUntil(30*protocoltest.Interval, func() bool { return len(*notices) > 0 }))
+	network.Publisher.Inject(headers.NewestRoundConfirmed{Number: 2})
+	network.Run(30 * protocoltest.Interval)
+	require.Empty(t, *notices)
+	require.True(t, network.Publisher.Machine.Headers.IsAwaitingWitnesses())
+
+	network.Publisher.Inject(headers.NewestRoundConfirmed{Number: 3})
+	network.Run(time.Second)
+	require.Len(t, *notices, 1)
+	require.False(t, network.Publisher.Machine.Headers.IsAwaitingWitnesses())
+}
+
+func TestPublisherRestartsByItselfAfterItSawMostMembersFail(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 100, 0)
+	network.Run(5 * time.Second)
+	network.RunRounds(1, 1)
+	protocoltest.KillAll(network.Members[10:]...)
+	network.RunRounds(4, 1)
+	network.Publisher.Kill()
+	network.Run(time.Minute)
+	network.Publisher.Start()
+	network.Run(protocoltest.Interval)
+	require.True(t, network.Publisher.Machine.Headers.GetStatus().IsCaughtUp)
+}
+
+func TestBackupFromAnEndedOutageDoesNotTrustItsSurvivors(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 100, 0)
+	survivors, others := network.Members[:10], network.Members[10:]
+	network.Run(5 * time.Second)
+	protocoltest.KillAll(others...)
+	network.RunRounds(4, 1)
+	for _, member := range others {
+		member.Start()
+	}
+	network.RunRounds(2, 1)
+	backup := network.Publisher.Store.Clone()
+	for _, member := range survivors {
+		member.Host.SetPartition(1)
+	}
+	network.RunRounds(1, 1)
+
+	protocoltest.KillAll(others...)
+	network.Publisher.Kill()
+	network.Publisher.Store = backup
+	network.Publisher.Host.SetPartition(1)
+	network.Publisher.Start()
+	network.Run(time.Minute)
+	require.True(t, network.Publisher.Machine.Headers.IsAwaitingWitnesses())
 }
 
 func TestPublisherThatRestartsWithinAnIntervalNeedsNoWitnesses(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -38,6 +39,7 @@ type Status struct {
 // Syncer is the headers component.
 type Syncer struct {
 	context      *core.Context
+	discovery    *discovery.Service
 	newestHeader *round.Header
 	// newestReleasedAt is the earliest release time among the variants of newestHeader.
 	newestReleasedAt time.Time
@@ -49,6 +51,7 @@ type Syncer struct {
 	catchUp             *catchUp
 	startedAt, polledAt time.Duration
 	recorder            recorder
+	lastPeers           lastPeers
 	// parentSearches holds the headers whose parent is being searched for.
 	parentSearches map[round.ID]bool
 	evidenceQueue  []queuedEvidence
@@ -59,9 +62,9 @@ type Syncer struct {
 }
 
 // NewSyncer returns a syncer that has not caught up.
-func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
+func NewSyncer(context *core.Context, initial core.InitialState, discovery *discovery.Service) *Syncer {
 	return &Syncer{
-		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{}, parentSearches: map[round.ID]bool{},
+		context: context, discovery: discovery, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{}, parentSearches: map[round.ID]bool{},
 		catchUp:  &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}},
 		recorder: recorder{known: map[round.ID]bool{}, reported: map[round.ID]bool{}},
 	}
@@ -112,6 +115,11 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		if s.catchUp != nil {
 			s.pollNewMembers()
 		}
+	case NewestRoundConfirmed:
+		if s.catchUp != nil {
+			s.catchUp.confirmed = &event
+			s.finishCatchUpIfReady()
+		}
 	case core.PeerDisconnected:
 		s.failRequests(event.Peer)
 	case core.HeaderVerified:
@@ -153,25 +161,30 @@ func (s *Syncer) start() {
 	// Until a header arrives, silence is measured from the start.
 	s.context.NewestRoundSeenAt = s.context.Now
 	s.startedAt, s.polledAt = s.context.Now, s.context.Now
-	job := &newestHeaderJob{}
+	job := &startJob{}
 	s.context.StartJob(job, func() {
 		s.updateNewestHeader(job.header)
-		s.catchUp.isStoreRead = true
+		s.lastPeers.ids, s.catchUp.isStoreRead = job.lastPeers, true
 		s.continueCatchUp()
 	})
 	s.context.Every(max(s.context.Config.Interval/8, 50*time.Millisecond), func() {
 		s.pollAfterSilence()
 		s.announceEquivocatedRounds()
+		s.updateLastPeers()
 	})
 }
 
-// newestHeaderJob reads the newest stored header. If that is unreadable, header
-// stays nil and a peer supplies it.
-type newestHeaderJob struct{ header *round.Header }
+// startJob reads the newest stored header and the publisher's last peers. If the
+// header is unreadable, it stays nil and a peer supplies it.
+type startJob struct {
+	header    *round.Header
+	lastPeers []identity.NodeID
+}
 
-func (*newestHeaderJob) GetQueue() core.Queue { return core.QueueRead }
+func (*startJob) GetQueue() core.Queue { return core.QueueRead }
 
-func (j *newestHeaderJob) Run(resources core.Resources) {
+func (j *startJob) Run(resources core.Resources) {
+	j.lastPeers = readLastPeers(resources.Store)
 	_, newest := resources.Store.GetBounds()
 	if headers := readVariants(resources.Store, newest); len(headers) > 0 {
 		j.header = headers[0]
