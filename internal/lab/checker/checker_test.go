@@ -69,18 +69,18 @@ func TestRunRules(t *testing.T) {
 func TestAcceptanceRules(t *testing.T) {
 	runHistoryCases(t, promiseAcceptance, []historyCase{
 		{"unknown status", "status is \"ok\"", func(f *fixture) { f.addOpenVerdict("ok", 30) }},
-		{"acceptance before an equivocation report", "", func(f *fixture) { f.reportEquivocation(27) }},
+		{"acceptance before an equivocation report", "", func(f *fixture) { f.reportEquivocation() }},
 		{"acceptance after an equivocation report", "after it reported equivocation", func(f *fixture) {
-			f.reportEquivocation(27)
+			f.reportEquivocation()
 			f.moveAcceptance(memberIndex, 27.001)
 		}},
 		{"equivocation forgotten at a power loss", "after it reported equivocation", func(f *fixture) {
-			f.reportEquivocation(27)
+			f.reportEquivocation()
 			f.restartMember(28, scenario.ActionPowerLoss)
 			f.moveAcceptance(memberIndex, 30)
 		}},
 		{"equivocation lost with the disk", "", func(f *fixture) {
-			f.reportEquivocation(27)
+			f.reportEquivocation()
 			f.restartMember(28, scenario.ActionKill, scenario.ActionWipeDisk)
 			f.moveAcceptance(memberIndex, 30)
 		}},

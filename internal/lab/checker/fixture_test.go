@@ -192,10 +192,10 @@ func (f *fixture) withholdRound(columns round.ColumnSet) {
 	}
 }
 
-// reportEquivocation makes the member report two headers for round 2.
-func (f *fixture) reportEquivocation(second float64) {
+// reportEquivocation makes the member report two headers for round 2 at second 27.
+func (f *fixture) reportEquivocation() {
 	f.equivocateRound()
-	f.Equivocations = append(f.Equivocations, history.Equivocation{At: convertSecond(second), Node: memberIndex, Round: 2})
+	f.Equivocations = append(f.Equivocations, history.Equivocation{At: convertSecond(27), Node: memberIndex, Round: 2})
 }
 
 // equivocateRound adds a second variant of round 2.
