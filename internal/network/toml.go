@@ -120,16 +120,25 @@ func Parse(text []byte) (*File, error) {
 	return file, nil
 }
 
+// LocateDecodeError returns the line number of an error of the TOML decoder and
+// its cause. For other errors, and nil, it returns 0 and err.
+func LocateDecodeError(err error) (line int, cause error) {
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ = unknown.Errors[0].Position()
+		return line, fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
+	}
+	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
+		line, _ = decodeError.Position()
+		return line, errors.New(strings.TrimPrefix(decodeError.Error(), "toml: "))
+	}
+	return 0, err
+}
+
 // DescribeDecodeError prefixes an error of the TOML decoder with its line number.
 // Other errors, and nil, are returned unchanged.
 func DescribeDecodeError(err error) error {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ := unknown.Errors[0].Position()
-		return fmt.Errorf("line %d: unknown key %q", line, strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decodeError.Position()
-		return fmt.Errorf("line %d: %w", line, err)
+	if line, cause := LocateDecodeError(err); line > 0 {
+		return fmt.Errorf("line %d: %w", line, cause)
 	}
 	return err
 }

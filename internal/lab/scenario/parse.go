@@ -2,13 +2,14 @@ package scenario
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"os"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
+
+	"github.com/cobalt-relay/colonnade/internal/network"
 )
 
 // Load reads and validates a scenario file. Its errors start with "PATH:LINE: ".
@@ -27,7 +28,11 @@ func Load(path string) (*File, error) {
 func Parse(path string, text []byte) (*File, error) {
 	file := newDefaultFile()
 	if err := decodeFile(text, file); err != nil {
-		return nil, describeDecodeError(path, text, err)
+		line, cause := network.LocateDecodeError(err)
+		if line == 0 {
+			line = findErrorLine(text, err)
+		}
+		return nil, fmt.Errorf("%s:%d: %w", path, line, cause)
 	}
 	file.source = source{path: path, lines: indexKeyLines(text)}
 	if err := file.validate(); err != nil {
@@ -51,22 +56,6 @@ func findErrorLine(text []byte, err error) int {
 		}
 	}
 	return lineCount
-}
-
-func describeDecodeError(path string, text []byte, err error) error {
-	var unknownKeys *toml.StrictMissingError
-	var decodeError *toml.DecodeError
-	switch {
-	case errors.As(err, &unknownKeys):
-		first := unknownKeys.Errors[0]
-		line, _ := first.Position()
-		return fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(first.Key(), "."))
-	case errors.As(err, &decodeError):
-		line, _ := decodeError.Position()
-		return fmt.Errorf("%s:%d: %s", path, line, strings.TrimPrefix(decodeError.Error(), "toml: "))
-	default:
-		return fmt.Errorf("%s:%d: %w", path, findErrorLine(text, err), err)
-	}
 }
 
 // source locates keys, written as in "event[2].share", in a scenario file.
