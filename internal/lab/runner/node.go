@@ -77,6 +77,11 @@ func (r *run) newNode(planned *scenario.Node) *node {
 		DataDirectory: filepath.Join(r.Directory, "nodes", planned.Name), Config: config, Behavior: planned.Behavior,
 		Endpoint: worker.Endpoint{Link: planned.Link, Position: planned.Position, Geography: r.plan.Geography},
 	}
+	for index := range r.plan.Nodes {
+		if other := &r.plan.Nodes[index]; other.Behavior == scenario.BehaviorFlood {
+			n.spec.UncountedNodes = append(n.spec.UncountedNodes, other.ID)
+		}
+	}
 	if planned.Role == scenario.RolePublisher {
 		n.spec.Config.PublisherKeyFile = filepath.Join(r.getNetworkDirectory(), network.PublisherKeyFileName)
 		n.spec.Workload, n.spec.Restrictions = r.source.Settings, behavior.ListRestrictions(r.plan)

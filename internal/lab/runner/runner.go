@@ -168,7 +168,8 @@ func (r *run) launchNodes(ctx context.Context) error {
 // waitForDiscovery waits until every local node has the records of all nodes that
 // run from the start and their connection count has settled, or until deadline.
 func (r *run) waitForDiscovery(ctx context.Context, deadline history.Time) {
-	// A flooder may be banned by every peer before it has exchanged records.
+	// A flooder may be banned by every peer before it has exchanged records. The
+	// workers do not count its record, and a node that has not started has none.
 	isExempt := func(n scenario.Node) bool { return n.IsAbsent || n.Behavior == scenario.BehaviorFlood }
 	expectedCount := len(slices.DeleteFunc(slices.Clone(r.plan.Nodes), isExempt))
 	for previousPeerCount, pollCount := 0, 1; history.Now() < deadline; pollCount++ {

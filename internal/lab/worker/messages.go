@@ -33,6 +33,8 @@ type Spec struct {
 	HasDiskFaults bool
 	// IsBackfillMeasured makes the worker report each backfill.
 	IsBackfillMeasured bool
+	// UncountedNodes are left out of Sample.RecordCount.
+	UncountedNodes []identity.NodeID
 	// Workload and Restrictions are for the publisher.
 	Workload     workload.Settings
 	Restrictions []behavior.Restriction

@@ -28,6 +28,11 @@ func (w *worker) sendSample(ctx context.Context) {
 	}
 	inspectError := w.daemon.Inspect(ctx, func(machine *protocol.Machine) {
 		sample.Usage.PeerCount, sample.RecordCount = len(machine.Peers.List()), len(machine.Directory.ListRecords())
+		for _, id := range w.spec.UncountedNodes {
+			if machine.Directory.GetRecord(id) != nil {
+				sample.RecordCount--
+			}
+		}
 	})
 	if inspectError != nil {
 		return // The node is shutting down.
