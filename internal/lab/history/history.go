@@ -17,6 +17,7 @@ type History struct {
 	Releases      []Release
 	Disclosures   []Disclosure
 	Faults        []Fault
+	SkippedEvents []scenario.SkippedEvent
 	Processes     []Process
 	Statuses      []Status
 	Verdicts      []Verdict
@@ -34,24 +35,25 @@ type History struct {
 
 // Record is one line of a history file. Exactly one field is set.
 type Record struct {
-	Run          *Run          `json:"run,omitempty"`
-	Node         *Node         `json:"node,omitempty"`
-	Release      *Release      `json:"release,omitempty"`
-	Disclosure   *Disclosure   `json:"disclosure,omitempty"`
-	Fault        *Fault        `json:"fault,omitempty"`
-	Process      *Process      `json:"process,omitempty"`
-	Status       *Status       `json:"status,omitempty"`
-	Verdict      *Verdict      `json:"verdict,omitempty"`
-	Read         *Read         `json:"read,omitempty"`
-	Recovery     *Recovery     `json:"recovery,omitempty"`
-	Acceptance   *Acceptance   `json:"acceptance,omitempty"`
-	Equivocation *Equivocation `json:"equivocation,omitempty"`
-	Ban          *Ban          `json:"ban,omitempty"`
-	Traffic      *Traffic      `json:"traffic,omitempty"`
-	Usage        *Usage        `json:"usage,omitempty"`
-	Backfill     *Backfill     `json:"backfill,omitempty"`
-	HostLoad     *HostLoad     `json:"host_load,omitempty"`
-	Host         *Host         `json:"host,omitempty"`
+	Run          *Run                   `json:"run,omitempty"`
+	Node         *Node                  `json:"node,omitempty"`
+	Release      *Release               `json:"release,omitempty"`
+	Disclosure   *Disclosure            `json:"disclosure,omitempty"`
+	Fault        *Fault                 `json:"fault,omitempty"`
+	SkippedEvent *scenario.SkippedEvent `json:"skipped_event,omitempty"`
+	Process      *Process               `json:"process,omitempty"`
+	Status       *Status                `json:"status,omitempty"`
+	Verdict      *Verdict               `json:"verdict,omitempty"`
+	Read         *Read                  `json:"read,omitempty"`
+	Recovery     *Recovery              `json:"recovery,omitempty"`
+	Acceptance   *Acceptance            `json:"acceptance,omitempty"`
+	Equivocation *Equivocation          `json:"equivocation,omitempty"`
+	Ban          *Ban                   `json:"ban,omitempty"`
+	Traffic      *Traffic               `json:"traffic,omitempty"`
+	Usage        *Usage                 `json:"usage,omitempty"`
+	Backfill     *Backfill              `json:"backfill,omitempty"`
+	HostLoad     *HostLoad              `json:"host_load,omitempty"`
+	Host         *Host                  `json:"host,omitempty"`
 }
 
 // list connects a list of a History to its field of a Record.
@@ -111,6 +113,9 @@ func (h *History) getLists() []list {
 		newList(&h.Releases, func(r *Record) **Release { return &r.Release }, func(v *Release) (Time, int) { return v.At, 0 }),
 		newList(&h.Disclosures, func(r *Record) **Disclosure { return &r.Disclosure }, func(v *Disclosure) (Time, int) { return v.At, 0 }),
 		newList(&h.Faults, func(r *Record) **Fault { return &r.Fault }, func(v *Fault) (Time, int) { return v.At, v.Node }),
+		newList(&h.SkippedEvents, func(r *Record) **scenario.SkippedEvent { return &r.SkippedEvent }, func(v *scenario.SkippedEvent) (Time, int) {
+			return Time(v.Index), 0
+		}),
 		newList(&h.Processes, func(r *Record) **Process { return &r.Process }, func(v *Process) (Time, int) { return v.At, v.Node }),
 		newList(&h.Statuses, func(r *Record) **Status { return &r.Status }, func(v *Status) (Time, int) { return v.At, v.Node }),
 		newList(&h.Verdicts, func(r *Record) **Verdict { return &r.Verdict }, func(v *Verdict) (Time, int) { return v.At, v.Node }),
@@ -132,10 +137,10 @@ func (h *History) getLists() []list {
 	}
 }
 
-// New returns a history with the "run" and "node" records of plan. All nodes
+// New returns a history with the "run", "node" and "skipped_event" records of plan. All nodes
 // are on host 0 until the caller assigns others.
 func New(plan *scenario.Plan, mode Mode, proofBytes, hostCount int) *History {
-	h := &History{Run: Run{
+	h := &History{SkippedEvents: slices.Clone(plan.SkippedEvents), Run: Run{
 		Version: FormatVersion, Mode: mode, Scenario: plan.Name, Seed: plan.Seed, Scheme: plan.Scheme, Dissemination: string(plan.Design),
 		Scale: plan.Scale, RowCount: plan.RowCount, StripeRows: plan.StripeRows, ProofBytes: proofBytes, Interval: plan.Interval,
 		RetentionRounds: plan.RetentionRounds, StakePerGroup: plan.StakePerGroup, PreloadedRounds: plan.PreloadedRounds,

@@ -33,6 +33,8 @@ type Report struct {
 	Violations  []history.Violation `json:"violations"`
 	// Caveats say why the latency figures may not be representative.
 	Caveats []string `json:"caveats"`
+	// SkippedEvents lists the scenario's faults that did not happen as written.
+	SkippedEvents []scenario.SkippedEvent `json:"skipped_events"`
 
 	Rounds []Round `json:"rounds"`
 	// Groups splits AcceptSeconds by class and by the events that hit a member.
@@ -179,6 +181,7 @@ type Host struct {
 // history lacks leave their figures at zero.
 func Build(h *history.History, violations []history.Violation) *Report {
 	b := &builder{history: h, Report: &Report{Run: h.Run, Violations: append([]history.Violation{}, violations...), Caveats: []string{}}}
+	b.SkippedEvents = append([]scenario.SkippedEvent{}, h.SkippedEvents...)
 	b.describeNodes()
 	b.addLatency()
 	b.addCustodians()

@@ -50,6 +50,14 @@ func TestPercentilesUseTheNearestRank(t *testing.T) {
 	require.InDelta(t, 47.0/200, result.WithinIntervalShare, 1e-9)
 }
 
+func TestSummaryNamesSkippedEvents(t *testing.T) {
+	h := newTestHistory(1)
+	h.SkippedEvents = []scenario.SkippedEvent{{Index: 3, Action: scenario.EventOldDisk, Seconds: 41, Reason: "no node is left"}}
+	var summary strings.Builder
+	require.NoError(t, Build(h, nil).WriteSummary(&summary))
+	require.Regexp(t, `event\[3\] +old_disk at 41.0 s: no node is left`, summary.String())
+}
+
 func TestAMemberThatNeverAcceptsCountsAsInfinite(t *testing.T) {
 	h := newTestHistory(2)
 	addAcceptance(h, 1, time.Second)

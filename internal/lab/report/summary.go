@@ -14,6 +14,7 @@ import (
 
 const (
 	maxListedRounds     = 20
+	maxListedEvents     = 20
 	maxListedViolations = 20
 )
 
@@ -56,6 +57,10 @@ func (r *Report) listFigures() []figure {
 	add(len(r.Hosts) > 0, "Hosts", "%d, CPU peak %.0f%%, cold start %.1f s", len(r.Hosts), 100*r.HostCPUPeak, r.ColdStartSeconds)
 	add(len(r.Hosts) > 1, "Clock error", "%.1f ms between hosts, corrected", 1000*r.ClockErrorSeconds)
 	add(len(r.Caveats) > 0, "Not a headline latency", "%s", strings.Join(r.Caveats, "; "))
+	add(len(r.SkippedEvents) > 0, "Skipped events", "%d", len(r.SkippedEvents))
+	for _, event := range r.SkippedEvents[:min(len(r.SkippedEvents), maxListedEvents)] {
+		add(true, fmt.Sprintf("  event[%d]", event.Index), "%s at %.1f s: %s", event.Action, event.Seconds, event.Reason)
+	}
 	return figures
 }
 

@@ -66,6 +66,9 @@ func (r *run) openShare() (path string, err error) {
 		for index := range recorded.Nodes {
 			r.writer.Write(history.Record{Node: &recorded.Nodes[index]})
 		}
+		for index := range recorded.SkippedEvents {
+			r.writer.Write(history.Record{SkippedEvent: &recorded.SkippedEvents[index]})
+		}
 	}
 	return path, nil
 }

@@ -51,9 +51,20 @@ type Plan struct {
 	Nodes  []Node
 	Rounds []Round
 	// Faults are in the order of execution: by time, and stable for equal times.
-	Faults  []Fault
-	Clients []Client
-	Checks  ChecksSection
+	Faults        []Fault
+	SkippedEvents []SkippedEvent
+	Clients       []Client
+	Checks        ChecksSection
+}
+
+// SkippedEvent is an occurrence of an event that misses some or all of its nodes.
+type SkippedEvent struct {
+	// Index is the event's index in the scenario file, from 0.
+	Index  int         `json:"index"`
+	Action EventAction `json:"action"`
+	// Seconds is the time of the occurrence after the first release.
+	Seconds float64 `json:"seconds"`
+	Reason  string  `json:"reason"`
 }
 
 // Role is a node's role.

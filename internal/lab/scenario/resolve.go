@@ -233,7 +233,7 @@ func (r Release) applyTo(target *Round, random *rand.Rand, timeline *timeline) {
 		target.Columns = round.NewColumnSet(r.Columns...).Union(round.NewColumnSet(random.Perm(round.ColumnCount)[:r.ColumnCount]...))
 		target.ColumnLimit = target.Columns.Len()
 		if r.RecipientClass != "" || r.RecipientCount > 0 {
-			target.Recipients = timeline.selectNodes(Target{Class: r.RecipientClass, Count: r.RecipientCount}, interval{target.At, target.At + 1}, random)
+			target.Recipients, _, _ = timeline.selectNodes(Target{Class: r.RecipientClass, Count: r.RecipientCount}, interval{target.At, target.At + 1}, random)
 		}
 	}
 }

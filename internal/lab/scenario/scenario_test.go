@@ -72,6 +72,27 @@ func TestTargetsByColumnKeepCustodians(t *testing.T) {
 	require.Equal(t, 12*time.Second, plan.Faults[0].At)
 }
 
+func TestEventsThatMissTheirNodesAreListed(t *testing.T) {
+	plan := resolveText(t, `members = 8
+rounds = 3
+event = [
+	{action = "kill", round = 1, count = 6},
+	{action = "restart", round = 2, count = 2},
+	{action = "wipe_disk", round = 2, offset = "1s", count = 1},
+	{action = "bit_flip", round = 3},
+	{action = "kill", round = 3, keep_custodians = 8, count = 1},
+	{action = "restart", round = 3, offset = "1h", count = 1},
+	{action = "kill", round = 4},
+]`, Overrides{})
+	require.ElementsMatch(t, []SkippedEvent{
+		{2, EventWipeDisk, 13, "it hit 0 of 1 nodes, because other events occupy the rest"},
+		{3, EventBitFlip, 24, "it hit 2 of 8 nodes, because other events occupy the rest"},
+		{4, EventKill, 24, "no node matches its target and can be spared"},
+		{5, EventRestart, 3624, "the run ends before it hits 1 of its 1 nodes"},
+		{6, EventKill, 36, "its round is after the last one"},
+	}, plan.SkippedEvents)
+}
+
 func TestReleaseGoesToTheSurvivingRecipient(t *testing.T) {
 	plan := resolveText(t, `members = 16
 [[event]]

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -37,44 +38,67 @@ func newTimeline(plan *Plan) *timeline {
 func (t *timeline) addEvents(events []Event, lastRelease time.Duration) {
 	type occurrence struct {
 		*Event
+		index  int
 		at     time.Duration
 		random *rand.Rand
 	}
 	var joins, others []occurrence
 	for index := range events {
 		event := &events[index]
+		at := time.Duration(event.Round-1)*t.plan.Interval + event.Offset.Duration
 		if time.Duration(event.Round-1)*t.plan.Interval > lastRelease {
+			t.skipEvent(event, index, at, "its round is after the last one")
 			continue
 		}
 		list, random := &others, t.plan.NewRandom("event", index)
 		if event.Action == EventJoin {
 			list = &joins
 		}
-		at := time.Duration(event.Round-1)*t.plan.Interval + event.Offset.Duration
-		*list = append(*list, occurrence{event, at, random})
+		*list = append(*list, occurrence{event, index, at, random})
 		for at += event.Every.Duration; event.Every.Duration > 0 && at <= lastRelease; at += event.Every.Duration {
-			*list = append(*list, occurrence{event, at, random})
+			*list = append(*list, occurrence{event, index, at, random})
 		}
 	}
 	slices.SortStableFunc(others, func(a, b occurrence) int { return cmp.Compare(a.at, b.at) })
 	for _, next := range append(joins, others...) {
-		t.addOccurrence(next.Event, next.at, next.random)
+		t.addOccurrence(next.Event, next.index, next.at, next.random)
 	}
 }
 
-func (t *timeline) addOccurrence(event *Event, at time.Duration, random *rand.Rand) {
+func (t *timeline) skipEvent(event *Event, index int, at time.Duration, format string, arguments ...any) {
+	t.plan.SkippedEvents = append(t.plan.SkippedEvents, SkippedEvent{
+		Index: index, Action: event.Action, Seconds: at.Seconds(), Reason: fmt.Sprintf(format, arguments...),
+	})
+}
+
+func (t *timeline) addOccurrence(event *Event, index int, at time.Duration, random *rand.Rand) {
 	steps := event.listSteps()
 	span := interval{at + steps[0].At, at + event.Spread.Duration + steps[len(steps)-1].At + 1}
 	if event.Action == EventJoin {
 		span.start = -forever
 	}
-	nodes := t.selectNodes(event.Target, span, random)
-	if event.Spread.Duration == 0 {
-		t.addSteps(event, steps, at, nodes)
-		return
+	nodes, requestedCount, upCount := t.selectNodes(event.Target, span, random)
+	switch {
+	case upCount < requestedCount:
+		t.skipEvent(event, index, at, "it hit %d of %d nodes, because other events occupy the rest", len(nodes), requestedCount)
+	case len(nodes) == 0:
+		t.skipEvent(event, index, at, "no node matches its target and can be spared")
 	}
-	for _, node := range nodes {
-		t.addSteps(event, steps, at+time.Duration(random.Int64N(int64(event.Spread.Duration))), []int{node})
+	lateCount := 0
+	addNodes := func(startAt time.Duration, nodes []int) {
+		if t.addSteps(event, steps, startAt, nodes); startAt >= t.plan.End {
+			lateCount += len(nodes)
+		}
+	}
+	if event.Spread.Duration == 0 {
+		addNodes(at, nodes)
+	} else {
+		for _, node := range nodes {
+			addNodes(at+time.Duration(random.Int64N(int64(event.Spread.Duration))), []int{node})
+		}
+	}
+	if lateCount > 0 {
+		t.skipEvent(event, index, at, "the run ends before it hits %d of its %d nodes", lateCount, len(nodes))
 	}
 }
 
@@ -173,8 +197,9 @@ func (target Target) matches(node *Node) bool {
 }
 
 // selectNodes draws the nodes of target among those that are up during span. A
-// share refers to all matching nodes, up or not.
-func (t *timeline) selectNodes(target Target, span interval, random *rand.Rand) []int {
+// share refers to all matching nodes, up or not. It also returns how many nodes
+// target asks for, and how many of the matching ones are up.
+func (t *timeline) selectNodes(target Target, span interval, random *rand.Rand) (selected []int, requestedCount, upCount int) {
 	var candidates []*Node
 	matchCount := 0
 	for index := range t.plan.Nodes {
@@ -188,14 +213,13 @@ func (t *timeline) selectNodes(target Target, span interval, random *rand.Rand) 
 	random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	limit := cmp.Or(countShare(target.Share, target.Count, matchCount), matchCount)
 	spareCounts := t.countSpareCustodians(target, span)
-	var selected []int
 	for _, node := range candidates {
 		if len(selected) < limit && (node.Role != RoleMember || spareCounts.take(node.Columns)) {
 			selected = append(selected, node.Index)
 		}
 	}
 	slices.Sort(selected)
-	return selected
+	return selected, min(limit, matchCount), len(candidates)
 }
 
 // custodianCounts has one count per column.
