@@ -10,7 +10,8 @@ import (
 
 const (
 	// A recoverable stripe is rebuilt once none of its chunks has arrived for
-	// rebuildStallTime, but no later than maxRebuildDelay after this node's turn.
+	// rebuildStallTime, but no later than maxRebuildDelay after this node's turn,
+	// or than a healthy round takes on its link.
 	rebuildStallTime = 250 * time.Millisecond
 	maxRebuildDelay  = time.Second
 	// rebuildTurnTime is how long a rebuilder waits for each one ahead of it.
@@ -59,7 +60,7 @@ func (c *Confirmer) getRebuildTurn(state *roundState, stripe int) int {
 
 func (c *Confirmer) rebuildStripe(state *roundState, stripe int) {
 	progress := &state.stripes[stripe]
-	startAt := min(progress.lastVerifiedAt+rebuildStallTime, progress.turnAt+maxRebuildDelay)
+	startAt := min(progress.lastVerifiedAt+rebuildStallTime, progress.turnAt+max(maxRebuildDelay, state.expectedDuration))
 	if startAt > c.context.Now {
 		c.context.After(startAt-c.context.Now, func() { c.rebuildStripe(state, stripe) })
 		return

@@ -156,6 +156,9 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 			control.Decline = append(control.Decline, index)
 		}
 	}
+	if needsReply(message) {
+		c.expediteArrivals()
+	}
 }
 
 // findOfferedChunk returns the chunk with a wire index if this node serves it,

@@ -1,7 +1,6 @@
 package confirmation
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -12,18 +11,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const (
-	// A chunk that no tree child awaits is held back for a larger, cheaper batch:
-	// a kept chunk for keptBatchDelay, a sample for sampleBatchDelay.
-	keptBatchDelay   = 100 * time.Millisecond
-	sampleBatchDelay = 200 * time.Millisecond
-	// maxRatedLateShare is the share of overdue chunks up to which their sources are blamed.
-	maxRatedLateShare = 0.25
-	// maxBatchChunks bounds how long a batch blocks a worker.
-	maxBatchChunks = 12
-	// tailChunkCount is the number of a round's last chunks that are never held back.
-	tailChunkCount = 3
-)
+// maxRatedLateShare is the share of overdue chunks up to which their sources are blamed.
+const maxRatedLateShare = 0.25
 
 // arrival is a chunk that awaits verification.
 type arrival struct {
@@ -31,14 +20,8 @@ type arrival struct {
 	target *chunkState
 	chunk  round.Chunk
 	sender *core.Peer
-	dueAt  time.Duration
-}
-
-// verifier batches arrivals for the driver's verification workers.
-type verifier struct {
-	queue        []arrival
-	runningCount int
-	timer        *core.Timer
+	// dueAt is when its verification must start.
+	dueAt time.Duration
 }
 
 func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
@@ -91,19 +74,6 @@ func (c *Confirmer) banSender(sender *core.Peer, chunk round.Chunk) {
 	c.context.Peers.Ban(sender.ID, fmt.Sprintf("column %d of round %d does not match the commitment", chunk.Column, chunk.Round.Number))
 }
 
-func (c *Confirmer) queueArrival(received arrival) {
-	target := received.target
-	received.dueAt = c.context.Now + sampleBatchDelay
-	switch {
-	case slices.ContainsFunc(target.deliveries, func(d *delivery) bool { return d.isSubscribed }), len(target.watchers) > 0:
-		received.dueAt = 0
-	case received.state.getKeptColumns().Has(target.column):
-		received.dueAt = c.context.Now + keptBatchDelay
-	}
-	c.verifier.queue = append(c.verifier.queue, received)
-	c.startVerification()
-}
-
 // rateSources tells the overlay which planned source failed to deliver a chunk first.
 func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *core.Peer) {
 	fetch := &chunk.fetch
@@ -126,49 +96,6 @@ func (c *Confirmer) markArrived(state *roundState, chunk *chunkState) {
 	if chunk.fetch.kind == sourceRequest {
 		c.requestReview(state)
 	}
-}
-
-// startVerification starts a batch on each free worker while one is due.
-func (c *Confirmer) startVerification() {
-	v := &c.verifier
-	v.timer.Stop()
-	slices.SortStableFunc(v.queue, func(a, b arrival) int { return cmp.Compare(a.dueAt, b.dueAt) })
-	for len(v.queue) > 0 && v.runningCount < core.QueueVerify.CountWorkers(c.context.Config.CoreCount) {
-		first := v.queue[0]
-		// The tail is verified as it arrives, so that the last batch is small.
-		isTail := first.state.awaitedCount < tailChunkCount
-		if first.dueAt > c.context.Now && len(v.queue) < maxBatchChunks && !isTail {
-			v.timer = c.context.After(first.dueAt-c.context.Now, c.startVerification)
-			return
-		}
-		var batch []arrival
-		v.queue = slices.DeleteFunc(v.queue, func(queued arrival) bool {
-			isTaken := queued.state == first.state && len(batch) < maxBatchChunks
-			if isTaken {
-				batch = append(batch, queued)
-			}
-			return isTaken
-		})
-		c.verifyBatch(first.state, batch)
-	}
-}
-
-func (c *Confirmer) verifyBatch(state *roundState, batch []arrival) {
-	job := &core.VerifyJob{Queue: core.QueueVerify, Header: state.header, Chunks: make([]round.Chunk, len(batch))}
-	for index, queued := range batch {
-		job.Chunks[index] = queued.chunk
-	}
-	c.verifier.runningCount++
-	c.context.StartJob(job, func() {
-		c.verifier.runningCount--
-		for index, queued := range batch {
-			if job.Verified[index].IsZero() {
-				c.rejectArrival(queued)
-			}
-		}
-		c.addChunks(state, slices.DeleteFunc(job.Verified, commitment.VerifiedChunk.IsZero))
-		c.startVerification()
-	})
 }
 
 // rejectArrival bans the sender of a bad copy, and verifies a spare copy or

@@ -24,7 +24,10 @@ const (
 	fullHeadStart = 0.25
 	// hubTreeShare is the share of a full-custody node's uploads that trees may
 	// take. A relay that gets its chunk later than that would delay its leaves.
-	hubTreeShare = 0.45
+	hubTreeShare = 0.55
+	// memberLoadFactor plans members for slightly more than their share, because a
+	// full-custody node runs out of CPU before it runs out of uplink.
+	memberLoadFactor = 1.05
 	// leafSlack is how far a member's leaf subscriptions may exceed its fair share.
 	leafSlack = 1.15
 	// uploadSlack is how far all of a node's uploads may exceed its fair share.
@@ -71,7 +74,7 @@ func estimateCapacity(context *core.Context, laneCount int) Capacity {
 	c.Horizon = time.Duration(min(horizon, config.Interval.Seconds()) * float64(time.Second))
 	meanTreeLoad := meanColumnCount * float64(laneCount-1) / float64(laneCount)
 	if fullCount > 0 {
-		c.FullSampleShare = min(1, max(0, 1-(horizon*c.meanRate-meanTreeLoad)/sampling.SampleCount))
+		c.FullSampleShare = min(1, max(0, 1-(memberLoadFactor*horizon*c.meanRate-meanTreeLoad)/sampling.SampleCount))
 	}
 	c.UploadBudget = horizon * ownRate * uploadSlack
 	c.treeBudget = min(c.UploadBudget, meanTreeLoad*leafSlack*ownRate/c.meanRate)

@@ -59,6 +59,12 @@ func getHub(fullCustody []*membership.Record, tree Tree, choice int) *membership
 	return fullCustody[(int(tree)+offset)%len(fullCustody)]
 }
 
+// IsHub reports whether peer is the full-custody node that normally gets a chunk first.
+func (o *Overlay) IsHub(peer *core.Peer, column, stripe int) bool {
+	fullCustody := o.context.Directory.ListFullCustody()
+	return len(fullCustody) > 0 && getHub(fullCustody, o.getTree(column, stripe), 0).NodeID == peer.ID
+}
+
 // maintainFullCustodyParent subscribes at the tree's first responsive hub, or at
 // the publisher if that hub is this node.
 func (f forest) maintainFullCustodyParent(tree Tree) {
