@@ -37,8 +37,7 @@ type Subscriber struct {
 type downstream struct {
 	subscribers []*Subscriber
 	children    map[Tree][]Child
-	// paddedBytes is the padding sent on each connection. It outlasts subscriptions.
-	paddedBytes map[identity.NodeID]int
+	warmUps     map[identity.NodeID]*warmUp
 	leafCount   int
 	relayCount  int
 }

@@ -70,7 +70,7 @@ func NewOverlay(context *core.Context, scheduler *upload.Scheduler) *Overlay {
 		laneCount:        min(wire.MaxLaneCount, max(1, config.CountStripes(config.MaxRows))),
 		dialer:           dialer{context: context},
 		upstream:         upstream{subscriptions: map[*core.Peer]*subscription{}, parents: map[Tree]*parentState{}},
-		downstream:       downstream{children: map[Tree][]Child{}, paddedBytes: map[identity.NodeID]int{}},
+		downstream:       downstream{children: map[Tree][]Child{}, warmUps: map[identity.NodeID]*warmUp{}},
 		grownRecordCount: len(context.Directory.ListRecords()),
 		avoidedUntil:     map[identity.NodeID]time.Duration{},
 	}
@@ -97,7 +97,7 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		o.sources.isStale = true
 		o.removeSubscriber(event.Peer)
-		delete(o.downstream.paddedBytes, event.Peer)
+		delete(o.downstream.warmUps, event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.Subscribe:
@@ -140,9 +140,9 @@ func (o *Overlay) maintain() {
 	for _, subscriber := range o.downstream.subscribers {
 		if subscriber.Peer.Record != nil {
 			o.context.Peers.Hold(subscriber.Peer)
-			o.warmUpConnection(subscriber)
 		}
 	}
+	o.warmUpConnections()
 }
 
 // isDirectoryFilling reports whether many records are missing and still
