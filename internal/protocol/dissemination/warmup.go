@@ -1,9 +1,11 @@
 package dissemination
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -20,7 +22,7 @@ const (
 	// reopenRatio is the growth of a window at which its connection is reopened.
 	reopenRatio  = 2
 	paddingBytes = 16 << 10
-	// Padding between full-custody nodes takes pacedLinkShare of their links, and
+	// Padding takes pacedLinkShare of a link, and
 	// makes up for a timer that is late by up to pacingSlack.
 	pacedLinkShare = 0.75
 	pacingSlack    = 2 * time.Millisecond
@@ -42,88 +44,82 @@ func (w *warmUp) isComplete() bool { return initialWindowBytes+w.paddedBytes >= 
 // round. Slow start widens the window by about half the bytes sent, and idle time
 // does not narrow it, so each connection needs this once.
 //
-// A queue of 4 ms ends slow start for good. So the padding of full-custody nodes,
-// whose windows are the widest, is paced and precedes that of members.
+// A queue of 4 ms ends slow start for good. So padding is paced below the link
+// rates, first that of full-custody nodes, whose windows are the widest.
 func (o *Overlay) warmUpConnections() {
-	treeCount := 0
-	for _, subscriber := range o.downstream.subscribers {
-		if record := subscriber.Peer.Record; record != nil && record.IsFullCustody() {
+	for _, isFullCustody := range []bool{true, false} {
+		subscribers := slices.DeleteFunc(slices.Clone(o.downstream.subscribers), func(subscriber *Subscriber) bool {
+			return subscriber.Peer.Record == nil || subscriber.Peer.Record.IsFullCustody() != isFullCustody || len(subscriber.trees) == 0
+		})
+		treeCount := 0
+		for _, subscriber := range subscribers {
 			treeCount += len(subscriber.trees)
 		}
-	}
-	treeCount = max(treeCount, round.ColumnCount*o.laneCount)
-	isPacing := false
-	for _, subscriber := range o.downstream.subscribers {
-		if record := subscriber.Peer.Record; record != nil && record.IsFullCustody() {
-			isPacing = o.warmUpFullCustody(subscriber, treeCount) || isPacing
+		isPacing := false
+		for _, subscriber := range subscribers {
+			isPacing = o.warmUpConnection(subscriber.Peer, o.planWarmUp(subscriber, treeCount)) || isPacing
 		}
-	}
-	if isPacing {
-		return
-	}
-	for _, subscriber := range o.downstream.subscribers {
-		if record := subscriber.Peer.Record; record != nil && !record.IsFullCustody() {
-			for state := o.updateWarmUp(subscriber); !state.isComplete(); {
-				o.sendPadding(subscriber.Peer.ID, state, nil)
-			}
+		if isPacing {
+			return
 		}
 	}
 }
 
-// updateWarmUp returns a subscriber's warm-up with the target that its trees need.
-func (o *Overlay) updateWarmUp(subscriber *Subscriber) *warmUp {
-	state := o.downstream.warmUps[subscriber.Peer.ID]
+// planWarmUp sets the target and the rate of a subscriber's warm-up. It shares
+// the uplink by its part of treeCount trees.
+func (o *Overlay) planWarmUp(subscriber *Subscriber, treeCount int) *warmUp {
+	peer := subscriber.Peer
+	state := o.downstream.warmUps[peer.ID]
 	if state == nil {
 		state = &warmUp{}
-		o.downstream.warmUps[subscriber.Peer.ID] = state
+		o.downstream.warmUps[peer.ID] = state
 	}
-	state.targetBytes = 0
-	if roundBytes := len(subscriber.trees) * o.capacity.columnBytes / o.laneCount; roundBytes > initialWindowBytes {
-		pathBytes := int(float64(o.context.Config.UplinkBitsPerSecond) / 8 * subscriber.Peer.RoundTrip.Seconds())
-		queueBytes := int(float64(subscriber.downlinkBitsPerSecond) / 8 * maxWarmUpTime.Seconds())
-		state.targetBytes = min(2*roundBytes, 2*pathBytes, queueBytes, maxWarmUpBytes)
+	uplink, downlink := float64(o.context.Config.UplinkBitsPerSecond), float64(subscriber.downlinkBitsPerSecond)
+	downlinkShare := 1.0
+	if peer.Record.IsFullCustody() {
+		downlinkShare = float64(len(subscriber.trees)) / float64(round.ColumnCount*o.laneCount)
+	}
+	rate := pacedLinkShare * min(uplink*float64(len(subscriber.trees))/float64(treeCount), downlink*downlinkShare)
+	state.bitsPerSecond, state.targetBytes = max(1, int64(rate)), 0
+	// The window grows only while half of it is in use.
+	roundBytes, roundTrip := len(subscriber.trees)*o.capacity.columnBytes/o.laneCount, peer.RoundTrip.Seconds()
+	if roundBytes > initialWindowBytes && 2*rate/8*roundTrip > initialWindowBytes {
+		state.targetBytes = min(2*roundBytes, int(2*uplink/8*roundTrip), int(downlink/8*maxWarmUpTime.Seconds()), maxWarmUpBytes)
 	}
 	return state
 }
 
-// warmUpFullCustody paces a subscriber's padding at its share of treeCount trees,
-// and reports whether that padding is making progress.
-func (o *Overlay) warmUpFullCustody(subscriber *Subscriber, treeCount int) bool {
-	state, peer := o.updateWarmUp(subscriber), subscriber.Peer
-	linkRate := min(o.context.Config.UplinkBitsPerSecond, subscriber.downlinkBitsPerSecond)
-	state.bitsPerSecond = max(1, int64(pacedLinkShare*float64(linkRate)*float64(len(subscriber.trees))/float64(treeCount)))
+// warmUpConnection starts the padding that peer lacks, and reports whether it is
+// making progress.
+func (o *Overlay) warmUpConnection(peer *core.Peer, state *warmUp) bool {
 	switch {
 	case state.isComplete():
 		return false
 	case state.isPacing:
-	case peer.ConnectedAt < o.context.NewestRoundSeenAt && state.paddedBytes > 0 &&
+	case peer.Record.IsFullCustody() && peer.ConnectedAt < o.context.NewestRoundSeenAt && state.paddedBytes > 0 &&
 		state.targetBytes > reopenRatio*(initialWindowBytes+state.paddedBytes):
 		// A connection that has carried rounds has left slow start, after which its
 		// window grows by one packet per round trip. A new one gets there sooner.
 		o.context.Peers.Disconnect(peer.ID, "reopening for a wider congestion window")
 		return false
 	default:
-		o.sendPacedPadding(peer.ID, state)
+		o.sendPadding(peer.ID, state)
 	}
 	return (state.nextAt - o.context.Now).Abs() < maintenancePeriod
 }
 
-// sendPacedPadding sends one padding message, and the next once it has left and
+// sendPadding sends one padding message, and the next once it has left and
 // its time has passed. It stops for a round, and maintenance resumes it.
-func (o *Overlay) sendPacedPadding(id identity.NodeID, state *warmUp) {
+func (o *Overlay) sendPadding(id identity.NodeID, state *warmUp) {
 	state.isPacing = o.downstream.warmUps[id] == state && !state.isComplete() && o.context.IsBetweenRounds()
 	if !state.isPacing {
 		return
 	}
 	state.nextAt = max(state.nextAt, o.context.Now-pacingSlack) + upload.GetTransferTime(paddingBytes, state.bitsPerSecond)
-	o.sendPadding(id, state, func() {
-		o.context.After(max(0, state.nextAt-o.context.Now), func() { o.sendPacedPadding(id, state) })
-	})
-}
-
-func (o *Overlay) sendPadding(id identity.NodeID, state *warmUp, onSent func()) {
 	state.paddedBytes += paddingBytes
-	o.scheduler.Enqueue(&upload.Item{Peer: id, Class: upload.ClassBulk, Message: &wire.Padding{Zeros: zeros[:]}, OnSent: onSent})
+	o.scheduler.Enqueue(&upload.Item{Peer: id, Class: upload.ClassBulk, Message: &wire.Padding{Zeros: zeros[:]}, OnSent: func() {
+		o.context.After(max(0, state.nextAt-o.context.Now), func() { o.sendPadding(id, state) })
+	}})
 }
 
 var zeros [paddingBytes]byte
