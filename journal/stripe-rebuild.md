@@ -47,3 +47,21 @@ fault, but what followed was ours: the node then fetched only 14 columns in 24 s
 because its requests shared the publisher's lowest upload class with hundreds of members. A
 full-custody node's requests for the two newest rounds now use the rebuild class. The lab was fixed
 at the same time, so this change was not measured by itself.
+
+## Dead rebuilders in a row
+
+Sweep seed 998 once missed promise 5's 12 s by 0.27 s, and later passed by chance. A family of 120 schedules of its shape shows the
+mechanism: 96 members, no full-custody node, 40% killed, 20% more partitioned, and the publisher killed 50 to 170 ms after a release, when
+64 chunks of each stripe are out but not all 128. The members that need only those columns accept at 0.9 s. The other custodians wait 4.1 s for
+backfill to start, 2.4 s for a download that dials dead custodians, and then **2 s for each dead rebuilder, one after another**.
+With half of the members unreachable, three in a row for one of six stripes is likely.
+
+Now the substitutes are dialed once the rebuilder's dial has taken 0.5 s, and one whose dial has taken 1 s is skipped. Dialing them at once was
+rejected: in a large healthy network that would multiply the handshakes at the top-ranked members by eight.
+
+| First acceptance to last custodian, in the schedules with an early acceptance and a rebuild | Before | After |
+|---|---|---|
+| Worst | 9.6 s | 8.0 s |
+| Median | 8.1 s | 7.5 s |
+
+The 6.5 s before the first request remain. They keep members from rebuilding what a slow publisher is about to send.

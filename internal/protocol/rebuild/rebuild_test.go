@@ -7,8 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -101,6 +104,30 @@ func TestMembersRebuildOneStripeEach(t *testing.T) {
 			require.GreaterOrEqual(t, stripeCount, 6)
 		})
 	}
+}
+
+func TestDeadRebuildersInARowCostOneDialTimeout(t *testing.T) {
+	const deadCount, dialTimeout = 5, 2 * time.Second
+	network := protocoltest.NewNetwork(t, 32, 0)
+	network.PreloadAll(1, 1)
+	network.Run(time.Millisecond)
+	header, requester := network.Headers[0], network.Members[0]
+	for _, record := range requester.Machine.Rebuild.ListCandidates(header, 0)[:deadCount] {
+		require.NotEqual(t, requester.ID, record.NodeID)
+		network.GetNode(record.NodeID).Kill()
+	}
+	var rebuilt [][]commitment.VerifiedChunk
+	network.Run(time.Second)
+	requester.Kill()
+	requester.Start()
+	requester.InspectAfter(0, func() {
+		requester.Machine.Rebuild.RequestStripes(&rebuild.StripeRebuild{
+			Header: header, Columns: requester.Record.Columns, Priority: download.PriorityUrgent,
+			OnFinished: func(columns [][]commitment.VerifiedChunk) { rebuilt = columns },
+		})
+	})
+	network.Run(2 * dialTimeout)
+	require.Len(t, rebuilt, requester.Record.Columns.Len())
 }
 
 func TestStripeRequestFromANonMemberIsIgnored(t *testing.T) {

@@ -2,16 +2,26 @@ package rebuild
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// attemptsPerCandidate attempts start with the same candidates. Later ones
-// start with the next, in case a rebuilder only pretends to lack the data.
-const attemptsPerCandidate = 3
+const (
+	// attemptsPerCandidate attempts start with the same candidates. Later ones
+	// start with the next, in case a rebuilder only pretends to lack the data.
+	attemptsPerCandidate = 3
+	// A rebuilder's substitutes are dialed when its own dial has taken
+	// substituteDialDelay, and skipped when theirs has taken stalledDialTime.
+	// Several dead candidates in a row then cost one dial timeout, not one each.
+	substituteDialDelay = 500 * time.Millisecond
+	stalledDialTime     = time.Second
+)
 
 // StripeRebuild is a request to have members rebuild columns, one stripe each.
 type StripeRebuild struct {
@@ -44,14 +54,14 @@ func (r *Rebuilder) RequestStripes(request *StripeRebuild) {
 }
 
 func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int) {
-	header, members := request.Header, r.rankMembers(request.Header)
+	header, candidates := request.Header, r.listCandidates(request, stripe)
 	var missing round.ColumnSet
 	for column := range request.Columns.All() {
 		if request.chunks[column][stripe].IsZero() {
 			missing.Add(column)
 		}
 	}
-	if missing.IsEmpty() || triedCount >= min(candidatesPerStripe, len(members)) {
+	if missing.IsEmpty() || triedCount >= len(candidates) {
 		request.finishStripe()
 		return
 	}
@@ -63,13 +73,11 @@ func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int
 			r.requestStripe(request, stripe, triedCount+1)
 		}
 	}
-	candidate := (triedCount + request.Attempt/attemptsPerCandidate) % candidatesPerStripe
-	index := stripe + candidate*r.context.Config.CountStripes(header.RowCount())
-	// Each wrap of a short ranking shifts by one, so that it names new members.
-	record := members[(index+index/len(members))%len(members)]
+	record := candidates[triedCount]
 	// A stalling rebuilder would cost its timeout again in every attempt. The last
 	// candidates are always tried, in case the timeouts were this node's fault.
-	if triedCount < candidatesPerStripe/2 && r.downloader.HasFailedRecently(record.NodeID) {
+	if triedCount < candidatesPerStripe/2 && r.downloader.HasFailedRecently(record.NodeID) ||
+		triedCount+1 < len(candidates) && r.context.Peers.GetDialDuration(record.NodeID) >= stalledDialTime {
 		continueRequest(false)
 		return
 	}
@@ -91,6 +99,36 @@ func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int
 	}
 	fetch.OnFinished = func() { continueRequest(fetch.IsSourceBackfilling) }
 	r.downloader.Start(fetch)
+	if r.context.Peers.Get(record.NodeID) == nil {
+		r.context.After(substituteDialDelay, func() { r.dialSubstitutes(record.NodeID, candidates[triedCount+1:]) })
+	}
+}
+
+// listCandidates returns a stripe's rebuilder and its substitutes, in the order
+// of this attempt.
+func (r *Rebuilder) listCandidates(request *StripeRebuild, stripe int) []*membership.Record {
+	members := r.rankMembers(request.Header)
+	candidates := make([]*membership.Record, min(candidatesPerStripe, len(members)))
+	for position := range candidates {
+		candidate := (position + request.Attempt/attemptsPerCandidate) % candidatesPerStripe
+		index := stripe + candidate*r.context.Config.CountStripes(request.Header.RowCount())
+		// Each wrap of a short ranking shifts by one, so that it names new members.
+		candidates[position] = members[(index+index/len(members))%len(members)]
+	}
+	return candidates
+}
+
+// dialSubstitutes dials substitutes up to the first one that responds, if the
+// dial to rebuilder is still in progress.
+func (r *Rebuilder) dialSubstitutes(rebuilder identity.NodeID, substitutes []*membership.Record) {
+	peers := r.context.Peers
+	for _, record := range substitutes {
+		peer := peers.Get(record.NodeID)
+		if !peers.IsDialing(rebuilder) || !peers.HasDialCapacity() || peer != nil && !peer.IsSuspect {
+			return
+		}
+		peers.Connect(record)
+	}
 }
 
 func (s *StripeRebuild) finishStripe() {
