@@ -71,7 +71,7 @@ drawn without regard to reachability, so 16 members on the small side of a parti
 at once, because its directory lists only members that have started.
 
 This narrows the gap and does not close it. A partition cannot be told from the failure of the other side, so a fixed quorum would
-stop a network that has lost most of its members for good. The required share therefore falls to zero over 25 intervals.
+stop a network that has lost most of its members for good. The required share therefore fell to zero over 25 intervals, until the change in [safety-gaps.md](safety-gaps.md).
 
 ## A wiped node that reaches nobody
 
