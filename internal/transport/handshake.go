@@ -115,6 +115,8 @@ func (t *Transport) runSession(connection *connection, stream network.Stream, ne
 
 func (s *session) exchangeHellos(negotiated io.ReadWriter) (err error) {
 	t := s.transport
+	stopProbes := s.connection.startHelloProbes()
+	defer stopProbes()
 	own := hello{incarnation: t.incarnation, observedAddress: s.connection.remoteAddress, isRelay: t.isRelay.Load()}
 	if _, err := negotiated.Write(own.encode()); err != nil {
 		return fmt.Errorf("write hello: %w", err)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quic-go/quic-go"
@@ -58,4 +59,24 @@ func (s *session) sendProbe() {
 
 func hasInflatedRoundTrip(stats quic.ConnectionStats) bool {
 	return stats.SmoothedRTT+4*stats.MeanDeviation > maxProbeTimeout
+}
+
+// startHelloProbes sends a probe each probePeriod until stop is called. No message
+// may precede the hellos, so the probe is a stream that is opened and reset.
+func (c *connection) startHelloProbes() (stop func()) {
+	var isStopped atomic.Bool
+	var sendProbe func()
+	sendProbe = func() {
+		if isStopped.Load() {
+			return
+		}
+		// An error means that the connection has closed or the peer's stream limit is reached.
+		if stream, err := c.quic.OpenStream(); err == nil {
+			stream.CancelWrite(0)
+			stream.CancelRead(0)
+			time.AfterFunc(probePeriod, sendProbe)
+		}
+	}
+	time.AfterFunc(probePeriod, sendProbe)
+	return func() { isStopped.Store(true) }
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
@@ -48,6 +49,22 @@ func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 	waitUntil(t, "the round-trip estimate is inflated", func() bool { return hasInflatedRoundTrip(connection.ConnectionStats()) })
 	senderLink.UpdateProfile(func(profile *link.Profile) { profile.GetDelay = nil })
 	checkProbes("a probe follows a message that is acknowledged")
+}
+
+func TestProbesFollowAnUnansweredHello(t *testing.T) {
+	dialer, target := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
+	var streamCount atomic.Int32
+	target.host.swarm.SetStreamHandler(func(network.Stream) { streamCount.Add(1) })
+	dialer.Perform(newDial(target))
+	waitUntil(t, "a probe follows the session's stream", func() bool { return streamCount.Load() > 1 })
+}
+
+func TestHelloProbesDoNotDisturbTheSession(t *testing.T) {
+	profile := link.Profile{GetDelay: func(_, _ link.Position) time.Duration { return probePeriod * 3 / 5 }}
+	dialer := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, profile)})
+	target := openTestTransport(t, 2, Options{PacketConn: listenOnLink(t, 0, profile)})
+	connectPair(t, dialer, target)
+	exchangePings(t, dialer, target)
 }
 
 // retryCounter counts the QUIC Retry packets that a socket sends.
