@@ -36,6 +36,10 @@ const (
 	// doubles with each source that has not delivered, up to maxBackoffShift times.
 	maxBackoffShift = 3
 	requestMargin   = 200 * time.Millisecond
+	// The margin is at least the downlink time of minMarginBytes. Where the router's
+	// queue holds few packets, a late chunk is more often lost there than stalled,
+	// and a second source adds to the loss.
+	minMarginBytes = 64 << 10
 )
 
 func (c *Confirmer) getDownlinkLoad() time.Duration {
@@ -44,11 +48,17 @@ func (c *Confirmer) getDownlinkLoad() time.Duration {
 
 // getRequestWindow returns how many more chunks may be requested now: what the
 // downlink carries in requestWindow beside the chunks that planned sources send.
+// After an outage several rounds are pulled at once, and the newer ones go first.
 func (c *Confirmer) getRequestWindow(state *roundState) int {
 	window := max(minRequestWindow, int((requestWindow-c.getDownlinkLoad())/max(1, c.getDownloadTime(state, 1))))
-	for chunk := range state.listChunks {
-		if chunk.fetch.kind == sourceRequest {
-			window--
+	for _, other := range c.rounds {
+		if other.awaitedCount == 0 || other.header.Number < state.header.Number {
+			continue
+		}
+		for chunk := range other.listChunks {
+			if chunk.fetch.kind == sourceRequest && (other == state || c.context.Now < chunk.fetch.deadline) {
+				window--
+			}
 		}
 	}
 	return window
@@ -138,8 +148,9 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 			return false
 		}
 	}
+	margin := max(requestMargin, upload.GetTransferTime(minMarginBytes, c.context.Config.DownlinkBitsPerSecond))
 	fetch.deadline = now + min(c.estimateArrival(state, announcer), state.expectedDuration) +
-		(requestMargin+2*c.context.Peers.GetLateness())<<min(max(0, len(fetch.pending)-1), maxBackoffShift)
+		(margin+2*c.context.Peers.GetLateness())<<min(max(0, len(fetch.pending)-1), maxBackoffShift)
 	state.addSource(fetch, announcer, sourceRequest)
 	control := c.editControl(state, announcer)
 	control.Request = append(control.Request, chunk.getIndex())

@@ -19,7 +19,9 @@ const (
 	maxHandshakeDebt = time.Second
 	// typicalPeerCount is the number of a member's connections in a large network.
 	typicalPeerCount = 150
-	maxRedialJitter  = 20 * time.Second
+	// redialSpread allows for the redials that a round postpones, which then start together.
+	redialSpread    = 2
+	maxRedialJitter = 20 * time.Second
 )
 
 // HasDialCapacity reports whether the link has capacity for another handshake.
@@ -60,6 +62,6 @@ func (t *PeerTable) getRedialJitter(id identity.NodeID) time.Duration {
 		return 0
 	}
 	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
-	window := min(time.Duration(peerCount)*getHandshakeTime(record.UplinkBitsPerSecond), maxRedialJitter)
+	window := min(redialSpread*time.Duration(peerCount)*getHandshakeTime(record.UplinkBitsPerSecond), maxRedialJitter)
 	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
 }

@@ -48,7 +48,7 @@ func TestPeersSpreadTheirRedialsToFitTheTargetsLink(t *testing.T) {
 		}
 		return count
 	}
-	require.Equal(t, 10, countRedials(1e6, 2*time.Second))
-	require.Equal(t, 63, countRedials(1e6, 8*time.Second))
-	require.Equal(t, 63, countRedials(25e6, 1250*time.Millisecond))
+	require.Equal(t, 5, countRedials(1e6, 2*time.Second))
+	require.Equal(t, 63, countRedials(1e6, 14*time.Second))
+	require.Equal(t, 63, countRedials(25e6, 1500*time.Millisecond))
 }
