@@ -95,7 +95,8 @@ func (s *simulation) addNode(planned *scenario.Node) *nodeState {
 	}
 	n.Node = s.engine.AddNode(engine.NodeOptions{
 		Key: planned.Key, GroupCount: planned.GroupCount, IsPublisher: planned.Role == scenario.RolePublisher,
-		Link: convertLink(planned.Link), CoreCount: planned.CoreCount,
+		Link: convertLink(planned.Link), CoreCount: planned.CoreCount, Computer: s.getComputer(planned.Index),
+		IsSingleThreaded: s.options.Hosts.HasSingleThreadedMembers && planned.Role == scenario.RoleMember,
 	})
 	n.Observe, n.WrapMachine = n.observeStep, n.wrapMachine
 	n.offeredCount, n.stakeCount = planned.OfferedGroupCount, custody.GetStakeGroupCount(planned.Stake, s.plan.StakePerGroup)

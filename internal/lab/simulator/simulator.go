@@ -31,16 +31,17 @@ import (
 var ErrGossipsub = errors.New("gossipsub is not a state machine and runs only on real processes; use pull or forest")
 
 const (
-	// startSpread is the time over which the nodes start. The plan's warm-up begins
-	// when the last is ready, which is readinessDelay later.
-	startSpread    = 2 * time.Second
-	readinessDelay = 3 * time.Second
+	// Nodes start in random order within startSpread, as processes that are launched
+	// together do. The plan's warm-up begins at startupDuration, when all are ready.
+	startSpread     = 100 * time.Millisecond
+	startupDuration = 5 * time.Second
 	// pollPeriod is how often a failed start or a postponed release is tried again.
 	pollPeriod = 500 * time.Millisecond
 )
 
-// Options configure a simulation. Only the trace options affect its result.
+// Options configure a simulation. Only Hosts and the trace options affect its result.
 type Options struct {
+	Hosts HostLayout
 	// WorkerCount bounds the cores in use; 0 means all.
 	WorkerCount int
 	// TimelineCount is the number of slow members whose timeline is reported.
@@ -71,6 +72,8 @@ type simulation struct {
 	history *history.History
 	// nodes has the plan's nodes, in order. The engine also has the clients.
 	nodes []*nodeState
+	// computers has the hosts of Options.Hosts.
+	computers []*netmodel.Computer
 	// origin is the virtual time of the plan's time 0, the first release.
 	origin  time.Duration
 	clients []*client
@@ -130,13 +133,16 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 	if plan.Design == core.DesignGossipsub {
 		return nil, ErrGossipsub
 	}
+	if err := options.Hosts.validate(len(plan.Nodes)); err != nil {
+		return nil, err
+	}
 	costs, err := engine.GetCosts(plan.Scheme)
 	if err != nil {
 		return nil, err
 	}
 	s := &simulation{
 		plan: plan, options: options, history: history.New(plan, history.ModeSimulation, costs.ProofBytes, 1),
-		origin: startSpread + readinessDelay + plan.WarmUp, releasedAt: map[round.ID]time.Duration{},
+		origin: startupDuration + plan.WarmUp, releasedAt: map[round.ID]time.Duration{},
 	}
 	var positions []scenario.Position
 	for index := range plan.Nodes {
@@ -146,9 +152,14 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 		Parameters: plan.Network.File.Parameters, Design: plan.Design, Costs: costs,
 		Options: netmodel.Options{
 			Seed: plan.Seed, WorkerCount: options.WorkerCount, MinDelay: max(plan.MinRoundTrip/2, time.Millisecond),
-			GetDelay: func(from, to int) time.Duration { return plan.GetDelay(positions[from], positions[to]) },
+			GetDelay: func(from, to int) time.Duration {
+				return plan.GetDelay(positions[from], positions[to]) + options.Hosts.getDelay(from, to)
+			},
 		},
 	})
+	for range options.Hosts.Count {
+		s.computers = append(s.computers, s.engine.AddComputer(options.Hosts.ComputerOptions))
+	}
 	for index := range plan.Nodes {
 		s.nodes = append(s.nodes, s.addNode(&plan.Nodes[index]))
 	}
@@ -205,16 +216,20 @@ func (s *simulation) addTask(at time.Duration, run func()) {
 
 func (s *simulation) scheduleTasks() {
 	const startBatchCount = 20
+	order := s.plan.NewRandom("start", 0).Perm(len(s.nodes))
 	for batch := range startBatchCount {
 		s.addTask(startSpread/startBatchCount*time.Duration(batch)-s.origin, func() {
 			for index := batch; index < len(s.nodes); index += startBatchCount {
-				if !s.nodes[index].planned.IsAbsent {
-					s.nodes[index].startProcess()
+				if node := s.nodes[order[index]]; !node.planned.IsAbsent {
+					node.startProcess()
 				}
 			}
 		})
 	}
 	s.addTask(0, s.resetCounters)
+	if len(s.computers) > 0 {
+		s.scheduleLoadSamples()
+	}
 	for _, fault := range s.plan.Faults {
 		s.addTask(fault.At, func() { s.applyFault(fault) })
 	}

@@ -3,6 +3,8 @@ package engine
 import (
 	"fmt"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
 )
 
 // Costs are the CPU and disk times that the engine charges in place of the work.
@@ -16,11 +18,8 @@ type Costs struct {
 	GetRecoveryTime func(missingCount int) time.Duration
 
 	// Step is the cost of one event of the machine.
-	Step time.Duration
-	// Packet is the cost of sending or receiving one packet.
-	Packet time.Duration
-	// Handshake is the cost of one side of a connection's handshake.
-	Handshake time.Duration
+	Step      time.Duration
+	Transport netmodel.TransportCosts
 
 	// Sync is the duration of an fsync, and Seek the latency of a read.
 	Sync, Seek         time.Duration
@@ -31,7 +30,11 @@ type Costs struct {
 // docs/simulator.md says how they were measured.
 func GetCosts(scheme string) (Costs, error) {
 	costs := Costs{
-		Step: 5 * time.Microsecond, Packet: 35 * time.Microsecond, Handshake: time.Millisecond,
+		Step: 15 * time.Microsecond,
+		Transport: netmodel.TransportCosts{
+			Burst: 65 * time.Microsecond, SentPacket: 2 * time.Microsecond,
+			Read: 220 * time.Microsecond, ReceivedPacket: 12 * time.Microsecond, Handshake: time.Millisecond,
+		},
 		Sync: 4 * time.Millisecond, Seek: 100 * time.Microsecond, DiskBytesPerSecond: 500e6,
 	}
 	switch scheme {

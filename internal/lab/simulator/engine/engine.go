@@ -82,6 +82,11 @@ func (e *Engine) Now() time.Duration { return e.network.Now() }
 // GetParameters returns the network's constants.
 func (e *Engine) GetParameters() round.Parameters { return e.options.Parameters }
 
+// AddComputer adds a computer for NodeOptions.Computer.
+func (e *Engine) AddComputer(options netmodel.ComputerOptions) *netmodel.Computer {
+	return e.network.AddComputer(options)
+}
+
 // GetNode returns the node with the given ID, or nil.
 func (e *Engine) GetNode(id identity.NodeID) *Node { return e.nodesByID[id] }
 

@@ -8,8 +8,8 @@ import (
 )
 
 // timeSlice is how long a job keeps a core before packets and other jobs get
-// it. It is the preemption interval of Go's scheduler.
-const timeSlice = 10 * time.Millisecond
+// it. A node has more threads than cores, so this is Linux's time slice.
+const timeSlice = 3 * time.Millisecond
 
 type jobPool struct {
 	waiting      []core.RunJob

@@ -29,6 +29,9 @@ type NodeOptions struct {
 	IsPublisher bool
 	Link        netmodel.Link
 	CoreCount   int
+	// Computer and IsSingleThreaded are those of netmodel.HostOptions.
+	Computer         *netmodel.Computer
+	IsSingleThreaded bool
 	// WrapMachine, if not nil, returns the stepper to drive in place of the machine.
 	WrapMachine func(*protocol.Machine) protocol.Stepper
 	// NewClient returns the stepper of a client.

@@ -59,7 +59,7 @@ func NewNetwork(options Options, memberCount, fullCount int) (*Engine, error) {
 }
 
 func getHostOptions(node NodeOptions, costs *Costs) netmodel.HostOptions {
-	host := netmodel.HostOptions{Link: node.Link, CoreCount: max(1, node.CoreCount), PacketCPU: costs.Packet, HandshakeCPU: costs.Handshake}
+	host := netmodel.HostOptions{Link: node.Link, Computer: node.Computer, CoreCount: max(1, node.CoreCount), IsSingleThreaded: node.IsSingleThreaded, Costs: costs.Transport}
 	limits := transport.GetMemberLimits()
 	switch node.GroupCount {
 	case 0:

@@ -31,12 +31,13 @@ const (
 // endpoint is one end of a connection. Only its host modifies it.
 type endpoint struct {
 	// These fields are fixed by dialConnection; the peer's host may read them.
-	host      *Host
-	peer      *endpoint
-	peerIndex int32
-	address   int32
-	dialedAt  time.Duration
-	delay     time.Duration
+	host              *Host
+	peer              *endpoint
+	peerIndex         int32
+	peerComputerIndex int32
+	address           int32
+	dialedAt          time.Duration
+	delay             time.Duration
 
 	state connectionState
 	// isDialed is set if the process awaits the result of a dial, and isAnnounced
@@ -58,6 +59,7 @@ func dialConnection(dialer, listener *Host) {
 		end.peer.receiver = receiver{lastDelivered: stream, ackAt: never}
 	}
 	ends[0].peerIndex, ends[1].peerIndex = int32(listener.Index), int32(dialer.Index)
+	ends[0].peerComputerIndex, ends[1].peerComputerIndex = int32(listener.Computer.index), int32(dialer.Computer.index)
 	ends[0].delay = max(options.MinDelay, options.GetDelay(dialer.Index, listener.Index))
 	ends[1].delay = max(options.MinDelay, options.GetDelay(listener.Index, dialer.Index))
 	ends[0].startHandshake()
@@ -69,7 +71,7 @@ func (e *endpoint) startHandshake() {
 	e.state, e.heardAt = stateHandshake, host.now
 	host.endpoints[e.peer.host] = e
 	host.Counters.HandshakeCount++
-	host.UseCPU(host.HandshakeCPU)
+	host.UseCPU(host.Costs.Handshake)
 	host.addTimer(host.now+DialTimeout, timer{endpoint: e, isIdle: true})
 }
 
@@ -110,8 +112,7 @@ func (e *endpoint) receiveFlight(flight handshakeFlight, readyAt time.Duration) 
 	}
 }
 
-func (e *endpoint) receivePacket(received *packet) {
-	readyAt := e.host.UseCPU(e.host.PacketCPU)
+func (e *endpoint) receivePacket(received *packet, readyAt time.Duration) {
 	switch {
 	case e.state == stateUnknown && (received.isClose || !e.acceptConnection()):
 	case received.isClose:
@@ -129,7 +130,7 @@ func (e *endpoint) receivePacket(received *packet) {
 			e.recordPacketNumber(received.number)
 			e.receiveData(received.data, readyAt)
 		}
-		e.sendPackets()
+		e.requestFlush()
 	}
 }
 

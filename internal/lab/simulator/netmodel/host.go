@@ -5,16 +5,29 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/udp"
 )
+
+// TransportCosts are the CPU times of QUIC, the kernel and the Go runtime.
+type TransportCosts struct {
+	// Burst is the cost of one write to the socket, and SentPacket that of each packet in it.
+	Burst, SentPacket time.Duration
+	// Read is the cost of waking up to read the socket, and ReceivedPacket that of each packet read.
+	Read, ReceivedPacket time.Duration
+	// Handshake is the cost of one side of a handshake.
+	Handshake time.Duration
+}
 
 // HostOptions describe a host's hardware. Link may be changed between runs.
 type HostOptions struct {
-	Link      Link
+	Link Link
+	// Computer runs the host. If it is nil, AddHost adds one with CoreCount cores.
+	Computer  *Computer
 	CoreCount int
-	// PacketCPU is the CPU time to send or receive one packet.
-	PacketCPU time.Duration
-	// HandshakeCPU is the CPU time of one side of a handshake.
-	HandshakeCPU time.Duration
+	// IsSingleThreaded limits the process to one core at a time.
+	IsSingleThreaded bool
+	Costs            TransportCosts
 	// PeerClass is the class under which other hosts count this host's connections.
 	PeerClass PeerClass
 	// InboundLimits bounds accepted connections by the dialer's class; 0 is no bound.
@@ -66,7 +79,7 @@ type Counters struct {
 	CPUTime      time.Duration
 }
 
-// Host is one machine with its access link, its cores and at most one process.
+// Host is an access link and at most one process behind it.
 type Host struct {
 	HostOptions
 	Index    int
@@ -78,9 +91,10 @@ type Host struct {
 	now      time.Duration
 	sequence uint64
 	address  int32
+	// slot is the index among the hosts of Computer.
+	slot int
 
 	uplink, downlink direction
-	coreFreeAt       []time.Duration
 	arrivals         eventHeap[packet]
 	process
 }
@@ -95,7 +109,13 @@ type process struct {
 	timers        eventHeap[timer]
 	// socket holds the packets in the downlink's queue and the socket buffer.
 	socket eventFIFO[packet]
-	inbox  eventFIFO[notification]
+	// nextReadAt is the earliest time of the socket's next read.
+	nextReadAt time.Duration
+	coalescer  udp.Coalescer
+	burst      burst
+	// onlyThread is used if IsSingleThreaded.
+	onlyThread thread
+	inbox      eventFIFO[notification]
 }
 
 // timer is a callback of the process, or else a timer of a connection.
@@ -136,7 +156,6 @@ func (h *Host) Stop() {
 		endpoint.state = stateClosed
 	}
 	h.process = process{}
-	clear(h.coreFreeAt)
 }
 
 // CloseConnections closes every connection, as a process does when it shuts down.
@@ -169,15 +188,13 @@ func (h *Host) After(delay time.Duration, callback func()) {
 // UseCPU occupies the first core to become free for cost, and returns the time
 // at which that work ends.
 func (h *Host) UseCPU(cost time.Duration) time.Duration {
-	core := &h.coreFreeAt[0]
-	for index := 1; index < len(h.coreFreeAt) && *core > h.now; index++ {
-		if h.coreFreeAt[index] < *core {
-			core = &h.coreFreeAt[index]
-		}
-	}
-	*core = max(*core, h.now) + cost
+	cost = time.Duration(float64(cost) * h.Computer.options.Slowdown)
 	h.Counters.CPUTime += cost
-	return *core
+	endsAt := h.Computer.useCore(h.now, cost)
+	if h.IsSingleThreaded {
+		return h.onlyThread.serializeWork(h.now, cost, endsAt)
+	}
+	return endsAt
 }
 
 // Dial connects to peer. HandleConnected or HandleDialFailed follows, unless
@@ -221,7 +238,7 @@ func (h *Host) getNextTime() time.Duration {
 	if h.isPaused {
 		return h.arrivals.getNextTime()
 	}
-	return max(h.now, min(h.arrivals.getNextTime(), h.socket.getNextTime(), h.inbox.getNextTime(), h.timers.getNextTime()))
+	return max(h.now, min(h.arrivals.getNextTime(), h.getReadTime(), h.inbox.getNextTime(), h.timers.getNextTime()))
 }
 
 // runEvents runs the events due before end and returns the time of the next.
@@ -236,9 +253,8 @@ func (h *Host) runEvents(end time.Duration) time.Duration {
 		switch {
 		case h.arrivals.getNextTime() <= next:
 			h.enterDownlink(h.arrivals.pop())
-		case h.socket.getNextTime() <= next:
-			received := h.socket.pop()
-			received.receiver.receivePacket(&received)
+		case h.getReadTime() <= next:
+			h.readSocket()
 		case h.inbox.getNextTime() <= next:
 			h.deliverNotification(h.inbox.pop())
 		default:
@@ -280,7 +296,7 @@ func (h *Host) deliverNotification(n notification) {
 }
 
 // flushEndpoints sends what the last event queued, so that its messages to one
-// peer share packets.
+// peer share packets, and one ACK covers all packets of a read.
 func (h *Host) flushEndpoints() {
 	for _, endpoint := range h.unflushed {
 		endpoint.isUnflushed = false

@@ -29,6 +29,8 @@ type packet struct {
 	number  uint32
 	bytes   uint16
 	isClose bool
+	// isTunneled is set on the first packet of a burst between two computers.
+	isTunneled bool
 }
 
 type addressedPacket struct {
@@ -40,11 +42,15 @@ type addressedPacket struct {
 type direction struct {
 	// freeAt is when the queue becomes empty, and lastExitAt when the last packet leaves.
 	freeAt, lastExitAt time.Duration
+	// lastEnterAt keeps packets in order when their CPU work ends out of order.
+	lastEnterAt time.Duration
 }
 
 // shapePacket returns when a packet that enters a direction at enterAt leaves
 // it, or false if it is dropped or lost.
 func (h *Host) shapePacket(d *direction, counters *DirectionCounters, bitsPerSecond int64, enterAt time.Duration, bytes uint16) (time.Duration, bool) {
+	enterAt = max(enterAt, d.lastEnterAt)
+	d.lastEnterAt = enterAt
 	if d.freeAt-enterAt > h.Link.QueueDelay {
 		counters.DropCount++
 		return 0, false
@@ -65,12 +71,13 @@ func (h *Host) shapePacket(d *direction, counters *DirectionCounters, bitsPerSec
 
 // enterUplink passes a packet of sender through the uplink and across the network.
 func (h *Host) enterUplink(sender *endpoint, sent packet) {
-	exitAt, isSent := h.shapePacket(&h.uplink, &h.Counters.Uplink, h.Link.UplinkBitsPerSecond, h.UseCPU(h.PacketCPU), sent.bytes)
+	enterAt := h.writeSocket(sender, &sent)
+	exitAt, isSent := h.shapePacket(&h.uplink, &h.Counters.Uplink, h.Link.UplinkBitsPerSecond, enterAt, sent.bytes)
 	if !isSent || h.network.partitions[h.Index] != h.network.partitions[sender.peerIndex] || sender.address != h.address {
 		return
 	}
 	sent.receiver = sender.peer
-	outbox := &h.worker.outboxes[h.network.parity][sender.peerIndex%shardCount]
+	outbox := &h.worker.outboxes[h.network.parity][sender.peerComputerIndex%shardCount]
 	*outbox = append(*outbox, addressedPacket{timed[packet]{at: exitAt + sender.delay, order: h.allocateOrder(), value: sent}, sender.peerIndex})
 	h.worker.nextTime = min(h.worker.nextTime, exitAt+sender.delay)
 }
@@ -79,7 +86,11 @@ func (h *Host) enterDownlink(received packet) {
 	if h.handler == nil || received.receiver.address != h.address || h.isPaused && h.socket.countEntries() >= socketBufferPackets {
 		return
 	}
-	if exitAt, isReceived := h.shapePacket(&h.downlink, &h.Counters.Downlink, h.Link.DownlinkBitsPerSecond, h.now, received.bytes); isReceived {
+	enterAt := h.now
+	if received.isTunneled {
+		enterAt = h.Computer.passTunnel(&h.Computer.tunnelReceiver, h.now)
+	}
+	if exitAt, isReceived := h.shapePacket(&h.downlink, &h.Counters.Downlink, h.Link.DownlinkBitsPerSecond, enterAt, received.bytes); isReceived {
 		h.socket.push(exitAt, received)
 	}
 }

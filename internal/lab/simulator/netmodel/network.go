@@ -1,8 +1,8 @@
 // Package netmodel is a packet-level, discrete-event model of hosts that
 // exchange messages over QUIC connections, each behind its own access link.
 //
-// Hosts affect each other only through packets, and a packet takes at least
-// Options.MinDelay. So all hosts can run one window of that length in parallel
+// Computers affect each other only through packets, and a packet takes at least
+// Options.MinDelay. So all of them can run one window of that length in parallel
 // and exchange packets afterwards. Each host has its own random source and a
 // total order on its events, so a run does not depend on the worker count.
 //
@@ -11,6 +11,7 @@
 package netmodel
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -40,9 +41,10 @@ type Options struct {
 
 // Network is a set of hosts and the virtual clock.
 type Network struct {
-	options Options
-	now     time.Duration
-	hosts   []*Host
+	options   Options
+	now       time.Duration
+	hosts     []*Host
+	computers []*Computer
 	// partitions is by host. It is compact because every packet reads it.
 	partitions []int32
 	shards     [shardCount]shard
@@ -52,8 +54,8 @@ type Network struct {
 }
 
 type shard struct {
-	hosts []*Host
-	// nextTimes holds each host's next event time, to skip idle hosts cheaply.
+	computers []*Computer
+	// nextTimes holds each computer's next event time, to skip idle ones cheaply.
 	nextTimes []time.Duration
 }
 
@@ -78,25 +80,44 @@ func New(options Options) *Network {
 // Now returns the virtual time at which the last RunUntil ended.
 func (n *Network) Now() time.Duration { return n.now }
 
+// AddComputer adds a computer, for hosts that share its cores.
+func (n *Network) AddComputer(options ComputerOptions) *Computer {
+	options.Slowdown = cmp.Or(options.Slowdown, 1)
+	computer := &Computer{options: options, index: len(n.computers), coreFreeAt: make([]time.Duration, max(1, options.CoreCount))}
+	n.computers = append(n.computers, computer)
+	shard := &n.shards[computer.index%shardCount]
+	shard.computers, shard.nextTimes = append(shard.computers, computer), append(shard.nextTimes, never)
+	return computer
+}
+
 // AddHost adds a stopped host. Hosts are numbered from 0 in the order added.
 func (n *Network) AddHost(options HostOptions) *Host {
-	index := len(n.hosts)
+	if options.Computer == nil {
+		options.Computer = n.AddComputer(ComputerOptions{CoreCount: options.CoreCount})
+	}
+	index, computer := len(n.hosts), options.Computer
 	host := &Host{
-		HostOptions: options, Index: index, network: n, worker: n.workers[0], now: n.now,
-		random:     rand.New(rand.NewPCG(n.options.Seed, uint64(index))),
-		coreFreeAt: make([]time.Duration, max(1, options.CoreCount)),
+		HostOptions: options, Index: index, network: n, worker: n.workers[0], now: n.now, slot: len(computer.hosts),
+		random: rand.New(rand.NewPCG(n.options.Seed, uint64(index))),
 	}
 	n.hosts, n.partitions = append(n.hosts, host), append(n.partitions, 0)
-	shard := &n.shards[index%shardCount]
-	shard.hosts, shard.nextTimes = append(shard.hosts, host), append(shard.nextTimes, never)
+	computer.hosts, computer.nextTimes = append(computer.hosts, host), append(computer.nextTimes, never)
 	return host
+}
+
+// scheduleHost makes sure that host runs at the given time or earlier.
+func (n *Network) scheduleHost(host *Host, at time.Duration) {
+	computer := host.Computer
+	computer.nextTimes[host.slot] = min(computer.nextTimes[host.slot], at)
+	nextTime := &n.shards[computer.index%shardCount].nextTimes[computer.index/shardCount]
+	*nextTime = min(*nextTime, at)
 }
 
 // RunUntil runs every event that is due before end, and sets the clock to end.
 func (n *Network) RunUntil(end time.Duration) {
 	for _, host := range n.hosts {
 		host.flushEndpoints()
-		n.shards[host.Index%shardCount].nextTimes[host.Index/shardCount] = host.getNextTime()
+		n.scheduleHost(host, host.getNextTime())
 	}
 	for next, eventCount := n.now, len(n.hosts); next < end; {
 		workerCount := min(len(n.workers), 1+eventCount/eventsPerWorker)
@@ -115,9 +136,9 @@ func (n *Network) runWindow(end time.Duration, workers []*worker) (next time.Dur
 	var claimedCount atomic.Int32
 	runShards := func(w *worker) {
 		w.nextTime, w.eventCount = never, 0
-		for index := claimedCount.Add(1) - 1; index < int32(min(shardCount, len(n.hosts))); index = claimedCount.Add(1) - 1 {
+		for index := claimedCount.Add(1) - 1; index < int32(min(shardCount, len(n.computers))); index = claimedCount.Add(1) - 1 {
 			n.collectPackets(int(index))
-			n.shards[index].runHosts(w, end)
+			n.shards[index].runComputers(w, end)
 		}
 	}
 	var group sync.WaitGroup
@@ -141,19 +162,18 @@ func (n *Network) collectPackets(shardIndex int) {
 			continue
 		}
 		for _, entry := range *outbox {
-			n.hosts[entry.hostIndex].arrivals.push(entry.timed)
-			nextTime := &n.shards[shardIndex].nextTimes[entry.hostIndex/shardCount]
-			*nextTime = min(*nextTime, entry.at)
+			host := n.hosts[entry.hostIndex]
+			host.arrivals.push(entry.timed)
+			n.scheduleHost(host, entry.at)
 		}
 		*outbox = slices.Delete(*outbox, 0, len(*outbox))
 	}
 }
 
-func (s *shard) runHosts(w *worker, end time.Duration) {
+func (s *shard) runComputers(w *worker, end time.Duration) {
 	for index, nextTime := range s.nextTimes {
 		if nextTime < end {
-			s.hosts[index].worker = w
-			nextTime = s.hosts[index].runEvents(end)
+			nextTime = s.computers[index].runEvents(w, end)
 			s.nextTimes[index] = nextTime
 		}
 		w.nextTime = min(w.nextTime, nextTime)

@@ -42,6 +42,11 @@ func newSender(stream *streamEntry) sender {
 func (e *endpoint) queueMessage(message Message) {
 	entry := &streamEntry{Message: message, queuedAt: e.host.now, end: e.lastQueued.end + int64(max(1, message.Bytes))}
 	e.lastQueued.next, e.lastQueued = entry, entry
+	e.requestFlush()
+}
+
+// requestFlush has sendPackets called at the end of the current event.
+func (e *endpoint) requestFlush() {
 	if !e.isUnflushed {
 		e.isUnflushed = true
 		e.host.unflushed = append(e.host.unflushed, e)

@@ -1,0 +1,44 @@
+package netmodel
+
+import "time"
+
+// maxBurstPackets fill quic-go's buffer for segmentation offload.
+const maxBurstPackets = 16
+
+// burst is the last write to a socket: packets that one connection sent at once.
+type burst struct {
+	sender      *endpoint
+	startedAt   time.Duration
+	packetCount int
+}
+
+// writeSocket charges a packet's CPU time and returns when it reaches the uplink.
+func (h *Host) writeSocket(sender *endpoint, sent *packet) time.Duration {
+	if h.burst.sender == sender && h.burst.startedAt == h.now && h.burst.packetCount < maxBurstPackets {
+		h.burst.packetCount++
+		return h.UseCPU(h.Costs.SentPacket)
+	}
+	h.burst = burst{sender: sender, startedAt: h.now, packetCount: 1}
+	writtenAt := h.UseCPU(h.Costs.Burst + h.Costs.SentPacket)
+	if sent.isTunneled = int(sender.peerComputerIndex) != h.Computer.index; sent.isTunneled {
+		return max(writtenAt, h.Computer.passTunnel(&h.Computer.tunnelSender, h.now))
+	}
+	return writtenAt
+}
+
+func (h *Host) getReadTime() time.Duration { return max(h.socket.getNextTime(), h.nextReadAt) }
+
+// readSocket receives all packets that are due. The next read waits for this
+// one's CPU time, and for the product's read coalescing.
+func (h *Host) readSocket() {
+	readAt := h.UseCPU(h.Costs.Read)
+	for h.socket.getNextTime() <= h.now {
+		received := h.socket.pop()
+		received.receiver.receivePacket(&received, max(readAt, h.UseCPU(h.Costs.ReceivedPacket)))
+		h.coalescer.CountPackets(1)
+	}
+	h.nextReadAt = readAt
+	if coalescedAt := h.coalescer.ScheduleRead(time.Unix(0, int64(h.now))); !coalescedAt.IsZero() {
+		h.nextReadAt = max(readAt, time.Duration(coalescedAt.UnixNano()))
+	}
+}
