@@ -25,8 +25,9 @@ type prober struct {
 	mutex          sync.Mutex
 	timer          *time.Timer
 	remainingCount int
-	// receivedCount is the connection's count of received packets at the last message.
-	receivedCount uint64
+	// roundTripSample is the connection's latest at the last message. An acknowledgment
+	// replaces it and ends the backoff. Other packets from the peer do neither.
+	roundTripSample time.Duration
 }
 
 // scheduleProbes restarts the probes after a message.
@@ -34,7 +35,7 @@ func (s *session) scheduleProbes() {
 	p := &s.prober
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.remainingCount, p.receivedCount = maxProbeCount, s.connection.quic.ConnectionStats().PacketsReceived
+	p.remainingCount, p.roundTripSample = maxProbeCount, s.connection.quic.ConnectionStats().LatestRTT
 	if p.timer == nil {
 		p.timer = time.AfterFunc(probePeriod, s.sendProbe)
 	} else {
@@ -42,13 +43,13 @@ func (s *session) scheduleProbes() {
 	}
 }
 
-// sendProbe sends a probe if the peer has been silent since the last message, or
+// sendProbe sends a probe if nothing was acknowledged since the last message, or
 // if the round-trip estimate is inflated.
 func (s *session) sendProbe() {
 	p, stats := &s.prober, s.connection.quic.ConnectionStats()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if stats.PacketsReceived > p.receivedCount && !hasInflatedRoundTrip(stats) {
+	if stats.LatestRTT != p.roundTripSample && !hasInflatedRoundTrip(stats) {
 		return
 	}
 	s.enqueueMessage(&wire.Padding{}, false)

@@ -22,9 +22,9 @@ func TestHandshakeUsesTheSmallKeyShare(t *testing.T) {
 }
 
 func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
-	senderLink := listenOnLink(t, 0, link.Profile{})
-	sender := openTestTransport(t, 1, Options{PacketConn: senderLink})
-	receiver := openTestTransport(t, 2, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
+	receiverLink := listenOnLink(t, 0, link.Profile{})
+	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
+	receiver := openTestTransport(t, 2, Options{PacketConn: receiverLink})
 	connectPair(t, sender, receiver)
 	var probeCount atomic.Int32
 	go runEventLoop(receiver, func(event core.Event) {
@@ -35,11 +35,13 @@ func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 	checkProbes := func(description string) {
 		previousCount := probeCount.Load()
 		sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
+		// This packet reaches the sender, and acknowledges nothing.
+		receiver.Perform(core.Send{Peer: sender.nodeID, Message: &wire.Ping{Nonce: 2}})
 		waitUntil(t, description, func() bool { return probeCount.Load() > previousCount })
 	}
 
 	// To the sender, late acknowledgments look like a pause of the receiver.
-	senderLink.UpdateProfile(func(profile *link.Profile) {
+	receiverLink.UpdateProfile(func(profile *link.Profile) {
 		profile.GetDelay = func(_, _ link.Position) time.Duration { return 2 * maxProbeTimeout }
 	})
 	time.Sleep(probePeriod / 4)
@@ -47,7 +49,7 @@ func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 
 	connection := sender.getReportedSession(receiver.nodeID).connection.quic
 	waitUntil(t, "the round-trip estimate is inflated", func() bool { return hasInflatedRoundTrip(connection.ConnectionStats()) })
-	senderLink.UpdateProfile(func(profile *link.Profile) { profile.GetDelay = nil })
+	receiverLink.UpdateProfile(func(profile *link.Profile) { profile.GetDelay = nil })
 	checkProbes("a probe follows a message that is acknowledged")
 }
 
