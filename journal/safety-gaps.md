@@ -20,6 +20,7 @@ The history records each report, and the checker fails an acceptance after one.
 
 Backfill looked at the deadline only when an attempt had failed, and an attempt among dead or partitioned peers takes several timeouts. A hand-over after a
 failed write, and each new task, also started the interval again. One timer per round now decides, for new and old rounds.
+In `holdout/kzg-full-node-loss` with real processes (host CPU peak 98%), all 63 reports for the unrecoverable round then came 12.0 to 12.1 s after its release or the node's restart. Before, the longest took 18 s.
 
 A timer for every round would call rounds unavailable that merely queue behind a long backfill, so a background download without a failure is exempt.
 A restart still starts the time again: the node may have been down for all of it.
