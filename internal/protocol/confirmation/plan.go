@@ -140,7 +140,7 @@ func (c *Confirmer) chooseReservation(state *roundState, chunk *chunkState, cand
 		if isLate || c.overlay.IsAvoided(peer.ID) {
 			load += avoidedLoad
 		}
-		if peer.Record.IsFullCustody() && !c.overlay.IsHub(peer, chunk.column, chunk.stripe) {
+		if peer.Record.IsFullCustody() && !c.overlay.IsHub(peer.ID, chunk.column, chunk.stripe) {
 			load += avoidedLoad // It gets the chunk from the hub, after the hub's relays.
 		}
 		if cost := load / capacity.GetSampleWeight(peer.Record); best == nil || cost < bestCost {

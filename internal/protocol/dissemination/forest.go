@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -59,10 +60,10 @@ func getHub(fullCustody []*membership.Record, tree Tree, choice int) *membership
 	return fullCustody[(int(tree)+offset)%len(fullCustody)]
 }
 
-// IsHub reports whether peer is the full-custody node that normally gets a chunk first.
-func (o *Overlay) IsHub(peer *core.Peer, column, stripe int) bool {
+// IsHub reports whether id is the full-custody node that normally gets a chunk first.
+func (o *Overlay) IsHub(id identity.NodeID, column, stripe int) bool {
 	fullCustody := o.context.Directory.ListFullCustody()
-	return len(fullCustody) > 0 && getHub(fullCustody, o.getTree(column, stripe), 0).NodeID == peer.ID
+	return len(fullCustody) > 0 && getHub(fullCustody, o.getTree(column, stripe), 0).NodeID == id
 }
 
 // maintainFullCustodyParent subscribes at the tree's first responsive hub, or at

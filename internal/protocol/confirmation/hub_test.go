@@ -1,0 +1,63 @@
+package confirmation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestSamplesFromFullCustodyNodesAreReservedAtTheHub(t *testing.T) {
+	network := newNetwork(t, core.DesignForest, 3)
+	network.Run(warmUpTime)
+	member := network.Members[7]
+	hubCount, otherCount := 0, 0
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			control, ok := send.Message.(*wire.ChunkControl)
+			if !ok || !network.GetNode(send.Peer).Record.IsFullCustody() {
+				continue
+			}
+			for _, index := range control.Reserve {
+				if member.Machine.Overlay.IsHub(send.Peer, int(index%round.ColumnCount), int(index/round.ColumnCount)) {
+					hubCount++
+				} else {
+					otherCount++
+				}
+			}
+		}
+	}
+	releaseRound(t, network, rowCount)
+	require.Greater(t, hubCount, 3*otherCount)
+}
+
+func TestFullCustodyNodeOnASlowLinkDoesNotRebuildAHealthyRound(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 0, func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows = 1, 1
+	})
+	options := engine.NewNodeOptions(round.ColumnCount)
+	// The queue holds a whole round, so no loss stalls it.
+	options.Link.DownlinkBitsPerSecond, options.Link.QueueDelay = 800e3, 4*time.Second
+	hub := network.AddNode(options)
+	hub.Start()
+	network.Run(warmUpTime)
+	rebuildCount := 0
+	hub.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			if run, ok := action.(core.RunJob); ok && run.Job.GetQueue() == core.QueueRebuild {
+				rebuildCount++
+			}
+		}
+	}
+	header := releaseRound(t, network, 1)
+	network.Run(confirmationTime)
+	requireAccepted(t, header, []*engine.Node{hub})
+	require.Zero(t, rebuildCount)
+}
