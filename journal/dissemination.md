@@ -108,11 +108,59 @@ The share was lowered from 0.55 to 0.45 for `thin-columns`, but then hubs reject
 
 | Share | `reference`, 512 members, rounds 2 to 8 | `reference`, 6,000 | `thin-columns`, 6,000, rounds 3 and 4 |
 |---|---|---|---|
-| 0.45 (kept) | 0.81 to 0.84 | 0.823 | 2.11, 1.29 |
-| 0.55 | 0.76 to 0.78 | 0.811 | 2.21, 1.35 |
+| 0.45 | 0.81 to 0.84 | 0.823 | 2.11, 1.29 |
+| 0.55 (kept) | 0.76 to 0.78 | 0.811 | 2.21, 1.35 |
 
-With 0.55, `TestStartOnASlowLinkLeavesCapacityForClients` failed, so it was reverted. That such a change can fail the test shows how little margin serving has on a slow link;
-0.55 is worth taking once that is fixed.
+With 0.55, `TestStartOnASlowLinkLeavesCapacityForClients` failed, so it was reverted at first. The cause was warm-up padding that a hub sized by its own uplink and sent to a 1 Mbit/s member.
+
+### Small chunks overflowed the sender's own queue
+
+At scale 8 the first round after a start took 1.09 s and later ones 0.84 s, on processes and in the simulator. The first guess was that sample slots were too close again, but with slots 8% wider the
+round still took 1.03 s. A timeline showed one member with 106 retransmissions and drops on its *uplink*: the scheduler charged 8% for overhead, and a 2.3 KB chunk costs about 19%. The queue delayed
+acknowledgments, and connections that had never seen a queue had too short a probe timeout.
+
+| Charge per chunk, 256 members, scale 8 | First round's p99, three seeds |
+|---|---|
+| None | 1.04, 1.08, 1.01 |
+| 100 bytes | 0.94, 0.96, 1.02 |
+| 250 bytes (kept) | 0.86, 0.88, 0.86 |
+| 400 bytes | 0.91, 0.91, 0.90 |
+
+The last slot moved from 1.04 to 1.08 of the download time, which by itself took 512 members from 0.774 to 0.768 s.
+
+### Less work on the hubs
+
+A hub forwards to other full-custody nodes after its relays, so they get some chunks 0.6 s after the release, and samples reserved there were the slowest. The second column has 1.6 times the cost per packet and 1.75 times
+that of `kzg`, which is about what the virtual machines showed.
+
+| Change, each on top of the one before; 512 members | p50 / p99 | With slow CPUs |
+|---|---|---|
+| Tree share 0.55 | 0.729 / 0.772 | 0.880 / 0.954 |
+| Verify when a peer needs the chunk; other batches use half of the cores | 0.723 / 0.758 | 0.876 / 0.944 |
+| A further worker needs 3 due chunks for each running one | | 0.869 / 0.936 |
+| Samples from the chunk's hub | 0.723 / 0.758 | 0.781 / 0.912 |
+| Members planned for 5% more than their share | | 0.784 / 0.867 |
+| Instead: 40% fewer samples at full-custody nodes (not kept: `asymmetric` needs them all) | 0.726 / 0.773 | 0.783 / 0.848 |
+
+Together they took 1,500 members from 0.821 to 0.776 s, and cost `asymmetric` 0.03 s and `thin-columns` 0.08 s (400 members).
+
+### The warm-up ended slow start
+
+quic-go leaves slow start for good when the round trip rises by 4 to 16 ms. A hub's padding filled its uplink, its acknowledgments queued behind it, and the windows toward it froze at 100 to 250 KB.
+It needs nodes that start together, as real ones in the lab do, and hubs with a slow link.
+
+| 40 members that start within 20 ms | Seeds, of 8, with a p50 above 1.1 s |
+|---|---|
+| Padding at the link's rate | 5 |
+| Paced between full-custody nodes, and members' after it | 3 |
+| All padding paced (kept) | 0 |
+
+Detecting a narrow window and reopening the connection was not built: a new connection resets both directions, and a busy CPU looks like a narrow window.
+
+### One rebuilder for everyone
+
+In `rebuild` with 2,500 members, the only full-custody node announced each rebuilt chunk to all its watchers, who all requested it there. Announcing to a few at a time, as the publisher does, took that
+round from 3.77 to 2.51 s and halved the node's CPU time. With 256 members at scale 8 it costs 0.24 s (1.34 to 1.58 s).
 
 ### What did not help
 

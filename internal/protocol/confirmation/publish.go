@@ -17,10 +17,6 @@ const (
 	// seedStallTimeout is how long the second half of a round waits for a
 	// stalled receiver of the first.
 	seedStallTimeout = 100 * time.Millisecond
-	// The publisher announces a chunk to more watchers every announcementPeriod,
-	// at most maxAnnouncementCount at a time.
-	announcementPeriod   = 100 * time.Millisecond
-	maxAnnouncementCount = 16
 )
 
 // publishRound disseminates a round that this node encoded and stored.
@@ -29,7 +25,7 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 		return
 	}
 	state := c.addRound(header)
-	state.committed = round.AllColumns()
+	state.committed, state.isAnnouncingGradually = round.AllColumns(), true
 	for _, column := range columns {
 		state.gossiped.Add(column.Chunk().Column)
 	}
@@ -44,36 +40,10 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 		for _, index := range c.context.Random.Perm(len(columns)) {
 			c.context.Emit(core.GossipColumn{Header: header, Chunks: columns[index : index+1]})
 		}
-		c.announceAsPublisher(state, 1)
+		c.announceGradually(state, 1)
 	} else {
 		c.seedChunks(state)
 	}
-}
-
-// announceAsPublisher announces each chunk to its full-custody watchers and to
-// limit others, then repeats with a rising limit. Peers get most copies from each
-// other in the meantime, so that the publisher does not become the bottleneck.
-func (c *Confirmer) announceAsPublisher(state *roundState, limit int) {
-	if state.isEvicted || c.isPastDeadline(state) {
-		return
-	}
-	isIdle := c.scheduler.IsIdle()
-	for chunk := range state.listChunks {
-		remaining := limit
-		chunk.watchers = slices.DeleteFunc(chunk.watchers, func(peer *core.Peer) bool {
-			if peer.Record == nil || !peer.Record.IsFullCustody() {
-				if remaining--; remaining < 0 || !isIdle {
-					return false
-				}
-			}
-			c.sendHave(state, chunk, peer)
-			return true
-		})
-	}
-	if isIdle {
-		limit = min(limit+1, maxAnnouncementCount)
-	}
-	c.context.After(announcementPeriod, func() { c.announceAsPublisher(state, limit) })
 }
 
 // seedChunks queues one copy of every chunk before any second copy. The first
@@ -85,7 +55,7 @@ func (c *Confirmer) seedChunks(state *roundState) {
 	halfTime := upload.GetTransferTime(round.DataColumnCount*state.stripeCount*state.chunkBytes, c.context.Config.UplinkBitsPerSecond)
 	seedSecondHalf := func() {
 		c.seedHalf(state, order, 1, nil)
-		c.context.After(halfTime, func() { c.announceAsPublisher(state, 1) })
+		c.context.After(halfTime, func() { c.announceGradually(state, 1) })
 	}
 	timer := c.context.After(halfTime+seedStallTimeout, seedSecondHalf)
 	unsentCount := round.DataColumnCount * state.stripeCount

@@ -79,6 +79,9 @@ func (c *Confirmer) rebuildStripe(state *roundState, stripe int) {
 		return
 	}
 	state.rebuilt = state.rebuilt.Union(job.Missing)
+	if !state.isAnnouncingGradually && state.custody == round.AllColumns() {
+		c.announceGradually(state, 1)
+	}
 	c.context.StartJob(job, func() {
 		if job.Err == nil { // An error means a wrongly encoded round, which stays unavailable.
 			c.context.Notify(core.ChunksObtained{Header: state.header, Chunks: job.Rebuilt})

@@ -49,6 +49,8 @@ type roundState struct {
 	expandedAt        map[int]time.Duration
 	expansionCount    int
 	fullCustodyCredit float64
+	// isAnnouncingGradually is set if this node published or rebuilds the round.
+	isAnnouncingGradually bool
 
 	reviewTimer     *core.Timer
 	isReviewUrgent  bool

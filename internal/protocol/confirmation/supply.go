@@ -90,19 +90,6 @@ func (c *Confirmer) startDelivery(chunk *chunkState, started *delivery) {
 	}
 }
 
-func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
-	if chunk.isVerified() && !c.context.Config.IsPublisher {
-		c.sendHave(state, chunk, peer)
-	} else if !slices.Contains(chunk.watchers, peer) {
-		chunk.watchers = append(chunk.watchers, peer)
-	}
-}
-
-func (c *Confirmer) sendHave(state *roundState, chunk *chunkState, peer *core.Peer) {
-	control := c.editControl(state, peer)
-	control.Have = append(control.Have, chunk.getIndex())
-}
-
 // forwardChunk starts the deliveries and announcements of a chunk that was just verified.
 func (c *Confirmer) forwardChunk(state *roundState, chunk *chunkState) {
 	for _, pending := range chunk.deliveries {

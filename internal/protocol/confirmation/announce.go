@@ -1,0 +1,59 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+// The only holder of a chunk announces it to more watchers every
+// announcementPeriod, at most maxAnnouncementCount at a time.
+const (
+	announcementPeriod   = 100 * time.Millisecond
+	maxAnnouncementCount = 16
+)
+
+func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
+	if chunk.isVerified() && !state.isAnnouncingGradually {
+		c.sendHave(state, chunk, peer)
+	} else if !slices.Contains(chunk.watchers, peer) {
+		chunk.watchers = append(chunk.watchers, peer)
+	}
+}
+
+func (c *Confirmer) sendHave(state *roundState, chunk *chunkState, peer *core.Peer) {
+	control := c.editControl(state, peer)
+	control.Have = append(control.Have, chunk.getIndex())
+}
+
+// announceGradually announces each chunk to its full-custody watchers and to limit
+// others, then repeats with a rising limit. Peers get most copies from each other in
+// the meantime, so that the publisher or a rebuilder does not become the bottleneck.
+func (c *Confirmer) announceGradually(state *roundState, limit int) {
+	state.isAnnouncingGradually = !state.isEvicted && !c.isPastDeadline(state)
+	if !state.isAnnouncingGradually {
+		return
+	}
+	// A rebuilder's uplink may be full of backfill, which yields to these chunks.
+	isIdle := c.scheduler.IsIdle() || !c.context.Config.IsPublisher && c.scheduler.GetBacklog() == 0
+	for chunk := range state.listChunks {
+		if !chunk.isVerified() {
+			continue
+		}
+		remaining := limit
+		chunk.watchers = slices.DeleteFunc(chunk.watchers, func(peer *core.Peer) bool {
+			if peer.Record == nil || !peer.Record.IsFullCustody() {
+				if remaining--; remaining < 0 || !isIdle {
+					return false
+				}
+			}
+			c.sendHave(state, chunk, peer)
+			return true
+		})
+	}
+	if isIdle {
+		limit = min(limit+1, maxAnnouncementCount)
+	}
+	c.context.After(announcementPeriod, func() { c.announceGradually(state, limit) })
+}
