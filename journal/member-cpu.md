@@ -89,7 +89,7 @@ the stacks that shrink and grow again. At full size a member still collects ever
   used 0.107 on a saturated host. `GOMAXPROCS=2` gained nothing in one run.
 - Raising `GOMAXPROCS` only while a job runs could get most of that saving. Each change stops the world; it was not tried.
 - A cold start has no dominant cost: TLS is 11% of the samples and record signatures 2%. The rest is per packet, as in a round.
-  Dropping the post-quantum key exchange would save a few percent, and was not done.
+  Dropping the post-quantum key exchange would save a few percent. It was dropped later, for its size: see [slow-links.md](slow-links.md).
 - Between rounds a member uses about 55 ms, mostly timer wake-ups; the scrub is 13% of that.
 - quic-go's pacer sends the last 4 packets of a chunk from timers, and has no setting for its burst size.
 - Verification is over half of the profile. Reducing it further needs custom curve arithmetic.
