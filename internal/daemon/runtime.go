@@ -16,15 +16,24 @@ const (
 	// spareProcessorCount is added to the job workers, so that the kernel schedules
 	// the event loop and QUIC at once, and not Go after its 10 ms time slice.
 	spareProcessorCount = 2
-	// heapReserveBytes is added to the collector's allocation budget, so that a
-	// member's whole round fits between two collections. See journal/event-loop.md.
-	heapReserveBytes = 24 << 20
-	// memberHeapBytes is the size of heap and stacks at which a member stays under
-	// 100 MB resident. Near it, the budget shrinks to 1/minGrowthRatio of the live heap.
-	memberHeapBytes = 60 << 20
-	minGrowthRatio  = 4
+	// minGrowthRatio keeps the allocation budget at 1/minGrowthRatio of the live heap or more.
+	minGrowthRatio = 4
 	// minLiveHeapBytes bounds GOGC, which also scales the runtime's minimum heap size.
 	minLiveHeapBytes = 8 << 20
+)
+
+// heapPolicy sizes the collector's allocation budget. See journal/event-loop.md.
+type heapPolicy struct {
+	// reserveBytes lets a whole round's allocations fit between two collections.
+	reserveBytes uint64
+	// limitBytes is the size of heap and stacks beyond which the budget does not reach.
+	limitBytes uint64
+}
+
+var (
+	// The limit keeps a member under 100 MB resident, with its program and the runtime's metadata.
+	memberHeapPolicy      = heapPolicy{reserveBytes: 24 << 20, limitBytes: 60 << 20}
+	fullCustodyHeapPolicy = heapPolicy{reserveBytes: 256 << 20, limitBytes: math.MaxUint64}
 )
 
 // TuneRuntime sets the Go runtime up for a process that runs only this daemon.
@@ -34,35 +43,36 @@ func (d *Daemon) TuneRuntime() {
 		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
 	}
 	if d.isCollectionScheduled = os.Getenv("GOGC") == ""; d.isCollectionScheduled {
-		var limitBytes uint64 = math.MaxUint64
 		if d.IsMemberSized {
-			limitBytes = memberHeapBytes
+			maintainHeapPolicy(memberHeapPolicy)
+		} else {
+			maintainHeapPolicy(fullCustodyHeapPolicy)
 		}
-		maintainHeapReserve(limitBytes)
 	}
 }
 
-// maintainHeapReserve sets the allocation budget until the next collection, and
+// maintainHeapPolicy sets the allocation budget until the next collection, and
 // runs again after that collection.
-func maintainHeapReserve(limitBytes uint64) {
+func maintainHeapPolicy(policy heapPolicy) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64(), limitBytes))
-	runtime.AddCleanup(new(*byte), maintainHeapReserve, limitBytes)
+	debug.SetGCPercent(policy.computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
+	runtime.AddCleanup(new(*byte), maintainHeapPolicy, policy)
 }
 
-// computeGCPercent lets the heap grow by liveBytes plus heapReserveBytes, or less
-// if heap and stacks would exceed limitBytes. Unlike GOMEMLIMIT, it never makes
-// the collector run continuously when liveBytes is above the limit.
-func computeGCPercent(liveBytes, stackBytes, limitBytes uint64) int {
+// computeGCPercent lets the heap grow by liveBytes plus reserveBytes, or less if
+// heap and stacks would exceed limitBytes. Unlike GOMEMLIMIT, it never makes the
+// collector run continuously when liveBytes is above the limit.
+func (p heapPolicy) computeGCPercent(liveBytes, stackBytes uint64) int {
 	liveBytes = max(liveBytes, minLiveHeapBytes)
-	budgetBytes := min(liveBytes+heapReserveBytes, limitBytes-min(limitBytes, liveBytes+stackBytes))
+	budgetBytes := min(liveBytes+p.reserveBytes, p.limitBytes-min(p.limitBytes, liveBytes+stackBytes))
 	return int(max(100*budgetBytes/liveBytes, 100/minGrowthRatio))
 }
 
 // collectBetweenRounds runs the garbage collector half an interval after a new
-// round, when the node is idle, unless the next round fits in the heap. It
-// returns when ctx ends.
+// round, when the node is idle, unless it is a member whose next round fits in
+// the heap. A larger node always collects, so that each round reuses the pages of
+// the last and most of its reserve never becomes resident. It returns when ctx ends.
 func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 	notices, cancel := d.Subscribe(func(notice core.Event) bool {
 		_, isActivation := notice.(core.RoundActivated)
@@ -79,7 +89,7 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 			}
 			idle = time.After(d.Network.Interval / 2)
 		case <-idle:
-			if !forecast.hasCapacityForRound() {
+			if !d.IsMemberSized || !forecast.hasCapacityForRound() {
 				runtime.GC()
 			}
 		case <-ctx.Done():
