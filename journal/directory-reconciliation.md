@@ -38,6 +38,46 @@ A cold start of 6,000 was not run here: it is 36 million signature checks in one
 Two thirds of the cost of one change are the 2 KB of bucket digests. A second level of digests would cut
 that and add a round trip. Records change only with addresses and custody, not on restarts, so it was left.
 
+## A cold start on slow links
+
+The same harness with temporary changes: uplinks of 1.56 Mbit/s (scale 16) except 62.5 Mbit/s at 3 of the 32 bootstrap nodes,
+starts spread over 3 s, at most 25 handshakes a second and 384 connections at a slow node, and 0.6 ms charged for each
+signature in place of checking it, as on a core shared by 10 busy members. Downlinks are not limited. Each figure is one deterministic run.
+
+| Members | Variant | Half have all records | 99% | All |
+|---|---|---|---|---|
+| 6,000 | Before | 36 s | 55 s | Not within 70 s |
+| 6,000 | After | 20 s | 22 s | 23 s |
+| 2,000 | Before | | | 28 s |
+| 2,000 | Busy sources (300 ms) decline; no dials to unknown bootstrap nodes while records arrive | | | 13 s |
+| 2,000 | Also pulls from peers with fewer records | | | 13 s |
+| 2,000 | Also no bootstrap nodes as neighbors, and 200 ms | | | 13 s |
+
+The last two steps show in the distribution: the median node had 1,738, 1,950 and 1,997 records at 10 s in those three rows.
+A node receives 1.34 MB instead of 1.23 MB at 6,000, mostly fingerprints of the additional pulls, and verifies each record once in both.
+
+Directories grew by a constant 250 records a second, a fifth of the link's rate. Early joiners become many nodes' neighbors, a node pulls from one
+source at a time, and so everyone waited for the same few uplinks: one node in 100 sent 5 times the median.
+
+- **Wrong guess: the rule that skips peers with fewer records.** Relaxing it alone changed nothing (17 to 19 s against 18 s).
+- **Asking bootstrap nodes only for doubling seeds** gave 18 s at 2,000. It left the other busy sources, and would slow a join in an idle network.
+- A requester allows a decline only while it makes progress, so sources that always decline delay it by 3 s a pull and cannot starve it.
+
+## Signature checks
+
+They cost a member about 0.35 core-seconds at 6,000, once in its life. The rest of a cold start is 0.36 core-seconds with 100 peers
+(`perf`, 250 processes), of which TLS is 18%. Provisioning 6,000 members costs a lab host 1.3 core-seconds.
+
+| 256 signatures, one run | Per signature |
+|---|---|
+| `crypto/ed25519` | 53 µs |
+| `curve25519-voi`, with the same acceptance rule | 36 µs |
+| `ed25519consensus`, batch | 25 µs |
+| `curve25519-voi`, batch | 17 µs |
+
+Batches were rejected. They need the cofactored equation, which accepts signatures that released nodes reject, so one member could sign a record for
+which those nodes ban every honest forwarder. The second row saves 0.1 core-seconds, too little for a cryptographic dependency last changed in 2023.
+
 ## What failed
 
 - **Remembering a pulled digest for all peers.** It saved repeated pulls, but one peer that answered with
