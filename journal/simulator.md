@@ -72,8 +72,48 @@ was changed to fix it.
 
 ## Agreement with real processes
 
-The figures are in `docs/simulator.md`. No parameter was fitted to them.
+The figures are in `docs/simulator.md`. No parameter was fitted to them. With the first model, which charged 35 µs a packet:
 
 - A first comparison on a saturated host (96 members, `sha256`, 74 to 100% busy) gave p99 1.57 s against 0.95 s simulated. Its rounds ranged from 0.93 to 1.60 s with the load, so it says nothing about the model.
 - On a quieter host, rounds 2 to 5 agreed within a few percent, and round 1 did not: p50 0.889 s against 0.777 s (64 members, `sha256`, scale 8). With `--preload-directory` the real first round took 0.787 s. So the cause is discovery, which the simulator leaves out, and not the network model. Which part of it still acts after a 15 s warm-up is not known.
 - CPU time does not agree: 0.19 core-seconds a member and round against 0.03 simulated at scale 8 with `sha256`, and 0.29 against 0.16 at scale 1. The real figure hardly falls with the packet count, so a higher cost per packet cannot match both, and the cost was left alone.
+
+### Closing the gap at 512 and 6,000 members
+
+That model was 17% and 28% too fast at p99. A temporary wrapper around the machine logged every step of a real and
+a simulated run of the same plan. With 32 to 80 members, the header, a chunk's transit and the verdict's commit agreed within about 10 ms at
+the median. Verification agreed within 20% on one host and took 1.3 to 1.6 times as long on another. Three things did not agree.
+
+**Windows that stop growing.** With 32 and 40 members, real runs had a p50 of 1.13 to 1.35 s and simulated ones 0.75 to 0.80 s. The publisher sent
+one hub 130 chunks a second in every round. A log in quic-go showed HyStart ending slow start at 100 to 250 KB during the warm-up,
+when all connections send padding and the round trip rises by 6 to 14 ms. Reno then adds one packet per round trip.
+The model had HyStart, but started nodes in index order over 2 s, hubs first; real processes start within 0.1 s. Started
+within 0.3 s, 5 of 10 simulated runs had the same fault, against 1 of 5. The product now paces its padding, and three real runs had a p50 of 0.81 to 0.92 s.
+
+**CPU time is per write and per wake-up, not per packet.** Four `sha256` runs (32 to 64 members, scales 1 and 8, on a saturated host) counted each process's writes, reads, packets and steps
+for 1.3 s after the header. With 15 µs a step, least squares over the 12 means by role gave 65 µs a write, 1.4 µs a packet sent, 223 µs a
+read and 12 µs a packet received; predicted CPU time is 0.79 to 1.23 of the measured. The pacer splits a chunk into about 3.3 writes. A real
+publisher also received one ACK for 16 packets, not for 2, because one ACK covers a read. A member at scale 8 now costs 0.12 core-seconds
+a round, not 0.036; real ones cost 0.14 to 0.18.
+
+**Shared machines.** Nodes of one host now share its cores, so their events run in time order within a window. At 6,000 members that and the new costs
+raise p99 after the first round from 0.87 to 1.04 s (real: 1.21 s), with 32,600 queue drops (35,900). The 25 hubs that had only 4 cores are simulated with 8.
+
+None of this explained the 512-member run, whose fastest member took about 0.8 s:
+
+| Change | p50 / p99 |
+|---|---|
+| First model | 0.730 / 0.811 s |
+| The same with 2 ms more delay; with 2 ms of jitter | 0.734 / 0.804 s; 0.740 / 0.830 s |
+| The same with verification 1.7 times slower | 0.761 / 0.849 s |
+| The same with 70 µs a packet | 0.890 / 0.975 s. Rejected: it doubles the packet cost of a hub that the model already charged 4.1 core-seconds, against 3.3 to 4.1 measured. |
+| Measured costs and shared cores | 0.726 / 0.839 s |
+| A tunnel of 40 µs a datagram, one thread for both directions (with provisional costs) | 1.71 / 1.94 s, and 0.93 / 1.05 s at 25 µs |
+| A tunnel of 40 µs a datagram, one thread for each direction | 0.914 / 1.031 s |
+| Processes | 0.908 / 0.988 s |
+
+A hub passes roughly 12,000 datagrams each way in 0.5 s, which is the tunnel's limit. The last variant also matches figures other than the latency: 3.9 core-seconds a hub (real: 3.3 to 4.1),
+a CPU peak of 71% to 77% (77% to 85%) and 1.21 copies from the publisher (1.19 to 1.25). That is evidence and not proof. The 40 µs come from the tunnels' stated limit,
+the thread per direction was the second structure tried, and 30 µs would show no effect. For commit 8cae1b4, whose hubs send less, it predicts 0.76 / 0.82 s on the same machines.
+
+Still open: at scale 1, real members receive 6% to 11% more bytes than simulated ones. The 512-member runs had about 700 queue drops, and their simulation has none.
