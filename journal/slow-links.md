@@ -48,9 +48,68 @@ and without the publisher's sample (below), the change that moved individual see
 The command at the top then had no violation (host CPU peak 88%, 11,743 queue drops), and that member's longest
 peer read after its restart took 1.3 s.
 
-**Not solved at 0.52 Mbit/s.** With `--scale 48`, where the queue holds 5 packets, six peer reads of the same member still
-timed out or lost their connection, and one of three simulated seeds had one unreachable read. The cause is not established.
-The pacer does not react to loss, and a reply that it has requested may be retransmitted for seconds.
+With `--scale 48`, where the queue holds 5 packets, six peer reads of the same member still timed out or lost their connection.
+
+## At 0.52 Mbit/s, and after a pause
+
+This time we logged every packet at the emulator (time, ports, QUIC packet type, size, dropped or not), and every message,
+dial and close in the transport. Real runs had 64 members and a shared host whose CPU peaked at 81 to 99%.
+The unchanged code passed `combined-faults --scale 48` twice, but a read took 9.4 s in the traced run, so we counted slow reads instead of violations.
+MTU probes are off and acknowledgments are small. Neither mattered.
+
+1. **Congestion collapse from many sources.** The restarted member's downlink was offered up to three times its rate, and was full for 12 s.
+   quic-go keeps two packets in flight and sends two per probe timeout, whatever is lost, and a simulated member had up to 28
+   sources. Each download timeout refunded its link time and added a source. Now each source counts for up to four packets against 200 ms of the
+   downlink, and only a refusal is refunded. We chose this fixed bound over a loss signal because it does not bind at 25 Mbit/s and needs no new event.
+2. **Handshakes.** With ML-KEM each first flight is two packets, and both must arrive. A client that dials ten members a
+   second also overloaded its own link. Dials now offer only X25519.
+3. **A probe timeout as long as the pause.** A client's request was dropped 2.6 s after a pause ended, and QUIC did not
+   retransmit it for 7 s, until the next request. Unacknowledged keep-alives had doubled the timeout, and an acknowledgment from after a
+   pause inflates the round-trip estimate too. Neither can be configured, so sessions send their own probes. That took four versions.
+   The first looked only at the estimate, and missed the backoff. The second also probed a silent peer, and missed a lost hello. The third
+   stopped at any packet, although only an acknowledgment ends the backoff. `LatestRTT` is the public sign of one.
+4. **Expired dials.** A resumed node answered every Initial in its socket with a handshake, and retransmitted it for 5 s to
+   dialers that had given up. Its uplink dropped 160 handshake packets in half a second. It now answers with a Retry for 0.5 s after a pause.
+5. **Three rounds at once.** After a partition a member pulled three rounds, each with its own window, and was sent 88 chunks
+   in 6 s, for about 48 needed. Its peers' redials, which the round had postponed, came at twice the budget.
+6. **Warm-up padding** was sized by the hub's uplink. It sent 80 KB to a member on 1 Mbit/s, which is why a higher `hubTreeShare` failed
+   `TestStartOnASlowLinkLeavesCapacityForClients`. The longest read there fell from 3.4 s to 2.5 s with change 1, and to 1.2 s with this one.
+
+| `run scenarios/combined-faults.toml --scale 48`, about 4,800 peer reads of members that were up | Over 2 s | Longest | Queue drops |
+|---|---|---|---|
+| Before | 92 | 9.4 s | 21,586 |
+| Change 1 | 82 | **timeout**, on the client's own link | 18,040 |
+| And 2 | 27 | 8.6 s | 14,240 |
+| And 4, 6 and the first probes | 31 | 7.1 s | 14,537 |
+| Second probes, two runs | 37, 26 | **timeout**, 6.1 s | 15,126, 14,721 |
+| Third probes and 5, two runs | 21, 16 | 5.7 s, 8.8 s | 10,450, 9,290 |
+| Final, three runs | 18, 15, 14 | 3.8 s, 6.7 s, 4.1 s | 9,857, 9,826, 10,160 |
+| Final at `--scale 24`, three runs | 3, 1, 5 | 2.2 s, 2.7 s, 3.2 s | 5,461, 4,804, 5,007 |
+
+Later rows also include unrelated changes to dissemination. For cause 5 we compared changes in the simulator, on the same scenario
+with one-packet first flights, over 12 seeds:
+
+| Change | Reads over 2 s after a heal | Mean p99 of acceptance | Queue drops per run |
+|---|---|---|---|
+| None | 52 | 5.30 s | 12,612 |
+| A request's margin is at least 64 KiB of the downlink | 47 | 5.06 s | 11,065 |
+| Redials spread twice as far | 46 | 4.85 s | 11,021 |
+| One request window for all rounds | 34 | 4.68 s | 10,567 |
+| A failed dial is charged twice (not kept) | 54 | 5.20 s | 11,415 |
+| The first three | 16 | 3.52 s | 8,578 |
+| **The same, but the newest round never yields its window** | 15 | 3.30 s | 8,549 |
+
+With the two-packet flights that the simulator still models, the margin alone had unreachable reads in two of six seeds, against none without it.
+
+`scenarios/pauses.toml` repeats the soak's pause 64 times under 42 reads a second. It did not reproduce the soak's unreachable read, so
+that cause is not proven, though causes 3 and 4 occur at that moment. Its longest read fell from 5.5 s to 1.5 s, and its queue drops from 20,557 to 4,312.
+A first version, with 8 clients that kept their connections, had no read over 1 s.
+
+At scale 1 with 300 simulated members, `reference` and `asymmetric` did not change, and `custody-change` stayed within the
+spread of four seeds. `TestBackfillUsesTheSpareDownlink` measured 87.3% before and 90.5% after.
+
+**Left.** For several seconds after a partition heals, a member on 0.52 Mbit/s is still offered more than its downlink carries, and its
+slowest read has a margin of 3 s. The simulator models neither the probes nor the Retry.
 
 ## Also found
 
