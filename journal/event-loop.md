@@ -45,3 +45,22 @@ A member allocates 18 to 30 MB a round, almost all while it confirms. Its live h
 - `GOMEMLIMIT` was not tried. A node whose live heap passes the limit, as while it serves `GET /v1/data`, would collect continuously.
 
 `GOGC` in the environment turns the reserve and the idle collection off.
+
+### A limit for members, and a larger reserve for full-custody nodes
+
+A connection holds about 50 KB of heap and 20 KB of stacks, and the program's file 24 MB. With hundreds of connections, doubling the
+live heap broke the memory target. A member's budget now ends at 60 MiB of heap and stacks, but is at least a quarter of the live heap.
+A lower limit would put a collection into an ordinary member's round.
+
+The measurement is `colonnade-lab run` at scale 8 with `sha256` and `--member-threads 1`, changed so that one member is the only bootstrap node.
+It gives that member's peak resident memory in the first 30 s, in three alternating runs. Its directory had at most 523 records.
+
+| Members | Before | After |
+|---|---|---|
+| 370 | 91 to 93 MB | 91 to 93 MB |
+| 520, beyond its limit of 384 connections | 111 to 113 MB | 99 MB |
+
+A full-custody node allocates 70 to 100 MB a round. With a member's reserve it collected twice in each round, and the publisher once
+(`GODEBUG=gctrace=1`, 32 members, scale 1, `kzg`, three alternating runs of two rounds). With 256 MiB and a collection after every round, neither did,
+and the heap before a collection was 93 to 128 MB instead of 50 to 112 MB. The host had other load, so the p99 shows no difference:
+1.16 to 1.75 s before and 1.03 to 1.44 s after.

@@ -93,3 +93,6 @@ the stacks that shrink and grow again. At full size a member still collects ever
 - Between rounds a member uses about 55 ms, mostly timer wake-ups; the scrub is 13% of that.
 - quic-go's pacer sends the last 4 packets of a chunk from timers, and has no setting for its burst size.
 - Verification is over half of the profile. Reducing it further needs custom curve arithmetic.
+- At scale 16 with `sha256`, a member's round has no dominant cost either: system calls are 27% of the samples, and the state machine 7%.
+- A full-custody node's round (48 members, scale 1, `kzg`) took 2.7 to 3.7 core-seconds, with QUIC under 10%. Small batches and rebuilds of a healthy
+  round were most of it, so the remedy lies in when it verifies, and not in the transport.
