@@ -188,6 +188,23 @@ Replies came later than the fixed timeout, so live peers became suspects; member
 
 The mean was dropped because one paused peer's late reply would have lengthened every timeout.
 
+### The median came too late
+
+With 15 members per core (480 on 8 machines, scale 16), the first round took 9.6 s and the next 2.8 s. The simulator's model of shared machines reproduced it. The guess was hedging, but the delay rises *during* a round:
+early replies are punctual, so the median stays low, later ones time out, and each false suspicion sends six more messages and releases five children.
+
+| `simulate --members 480 --scale 16 --scheme sha256 --host-count 8 --host-cores 2 --tunnel-cpu 30us`, each change by itself | p99 of rounds 1 to 5 |
+|---|---|
+| None | 10.0, 2.5, 3.6, 7.9, 3.2 |
+| No hedging | 8.9, 4.1, 3.4, 6.8, 4.4 |
+| Hedging waits for a longer gap between chunks | 9.1, 2.1, 3.0, 7.3, 2.1 |
+| No dials during a round | 10.0, 2.5, 3.6, 7.9, 3.2 |
+| A reply timeout of 3 s (to find the cause) | 3.5, 2.3, 2.7, 2.4, 2.5 |
+| Wait twice the round's third highest lateness | 4.6, 2.2, 2.9, 3.1, 2.9 |
+| Three times (kept) | 3.4, 2.5, 2.9, 2.7, 2.7 |
+
+Three slow peers can raise that figure, so it extends only the suspicion of a silent peer, and an overdue chunk is still hedged on time. `mass-failure`, `thin-columns` and `hostile` moved by 0.03 s or less (300 members).
+
 ### The first round was always slower
 
 Three causes, found one after the other; their gains were not measured apart.

@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -24,6 +25,11 @@ const (
 	// A round is healthy once minPunctualCount of its expected replies, and two
 	// thirds of them, have arrived within normalLateness.
 	minPunctualCount = 12
+	// A reply is awaited for tailLatenessRatio times the lateness that tailReplyCount
+	// replies of this round have reached. That follows a rising delay faster than the
+	// median. Slow peers can raise it, so it does not delay the repair of an overdue chunk.
+	tailReplyCount    = 3
+	tailLatenessRatio = 3
 )
 
 // expectation is a reply that a peer owes.
@@ -44,6 +50,8 @@ type replyStatistics struct {
 	roundSeenAt                  time.Duration
 	expectedCount, punctualCount int
 	isRoundHealthy               bool
+	// tail holds the highest latenesses of that round's replies, in ascending order.
+	tail [tailReplyCount]time.Duration
 }
 
 // GetLateness returns how much later than normal the recent replies were. It is
@@ -70,7 +78,8 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	check = func() {
 		extension := context.Now - startedAt - timeout
 		isStalled := canStall && replies.pendingCount >= minStallCount && replies.pendingCount > replies.receivedCount-receivedCount
-		if extension < maxExtension && (isStalled || extension < 2*t.GetLateness()) {
+		isInTail := context.Now-startedAt-peer.RoundTrip < tailLatenessRatio*replies.tail[0]
+		if extension < maxExtension && (isStalled || isInTail || extension < 2*t.GetLateness()) {
 			peer.expectation.timer = context.After(stallStep, check)
 			return
 		}
@@ -79,7 +88,7 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	}
 	if replies.roundSeenAt != context.NewestRoundSeenAt {
 		replies.roundSeenAt, replies.expectedCount, replies.punctualCount = context.NewestRoundSeenAt, 0, 0
-		replies.isRoundHealthy = false
+		replies.isRoundHealthy, replies.tail = false, [tailReplyCount]time.Duration{}
 	}
 	replies.expectedCount++
 	replies.pendingCount++
@@ -95,6 +104,10 @@ func (t *PeerTable) recordReply(peer *Peer) {
 	lateness := now - peer.expectation.startedAt - peer.RoundTrip
 	if lateness < normalLateness && peer.expectation.startedAt >= replies.roundSeenAt && !t.context.IsBetweenRounds() {
 		replies.countPunctualReply()
+	}
+	if lateness > replies.tail[0] && peer.expectation.startedAt >= replies.roundSeenAt {
+		replies.tail[0] = lateness
+		slices.Sort(replies.tail[:])
 	}
 	if lateness < replies.lateness {
 		step = -step

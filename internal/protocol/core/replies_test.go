@@ -79,3 +79,27 @@ func TestOnlyAHealthyRoundDiscardsTheLatenessOfAnEarlierOne(t *testing.T) {
 		require.Equal(t, isDiscarded, context.Peers.GetLateness() == 0, "%d punctual replies", punctualCount)
 	}
 }
+
+func TestLateRepliesExtendTheTimeoutsOfTheirRound(t *testing.T) {
+	const peerCount, timeout, lateAt = 20, 230 * time.Millisecond, 220 * time.Millisecond
+	for lateCount, isExtended := range map[int]bool{tailReplyCount - 1: false, tailReplyCount: true} {
+		context := NewContext(&Config{Parameters: round.Parameters{Interval: 12 * time.Second}}, InitialState{Directory: membership.NewDirectory(nil)})
+		for index := range byte(peerCount) {
+			context.Step(Clock{}, PeerConnected{Peer: identity.NodeID{index}})
+			context.Peers.ExpectReply(context.Peers.Get(identity.NodeID{index}), timeout)
+		}
+		silent, responsive := context.Peers.List()[0], context.Peers.List()[1:]
+		for index, peer := range responsive {
+			now := defaultRoundTrip
+			if index >= len(responsive)-lateCount {
+				now = lateAt
+			}
+			context.Step(Clock{Now: now}, MessageReceived{Peer: peer.ID, Message: &wire.Pong{}})
+		}
+		context.Step(Clock{Now: 400 * time.Millisecond}, TimerExpired{})
+		require.Equal(t, isExtended, !silent.IsSuspect, "%d late replies", lateCount)
+		require.Zero(t, context.Peers.GetLateness())
+		context.Step(Clock{Now: 500 * time.Millisecond}, TimerExpired{})
+		require.True(t, silent.IsSuspect)
+	}
+}
