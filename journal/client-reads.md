@@ -83,6 +83,10 @@ dials all custodians of a segment at once, because the window had been paying fo
 they took a cold round from 2.83 s to about 2.66 s and, at 100 Mbit/s, from 1.61 s to 1.24 s; they were
 not measured separately. The saving at 6,000 members follows from the record size and was not measured.
 
+Handshakes of over 500 ms with all bootstrap nodes counted as such a failure, although the directory comes from the same nodes.
+A test on a starved core showed it in 4 of 23 runs. A header survey now starts the download only once a node has connected.
+A stall of a column's only known custodian still starts it, because the directory may name others.
+
 Sweeps on a saturated host, each figure a mean of three fetches of a round at 25 Mbit/s:
 
 | Window | Other change | Cold | Warm |

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -119,10 +120,12 @@ func (s *survey) getResult() (headers []*round.Header, respondentCount int) {
 func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, error) {
 	s.respondents = map[identity.NodeID]bool{}
 	startedAt := time.Now()
+	var hasConnected atomic.Bool
 	_, err := runHedged(ctx, r.pool, hedgedRequest[struct{}]{
 		listPeers: r.listKnownNodes, extraDialCount: s.extraDialCount,
 		onFailure: func(_ int, isExhausted bool) bool {
-			if isExhausted {
+			// The directory comes from the same nodes, so it is no remedy for slow dials.
+			if isExhausted && hasConnected.Load() {
 				r.startDirectoryDownload(failingDirectoryLifetime)
 			}
 			_, respondentCount := s.getResult()
@@ -133,6 +136,7 @@ func (r *Reader) runSurvey(ctx context.Context, s *survey) ([]*round.Header, err
 			return isExhausted && respondentCount > 0 && (respondentCount >= nodeCount || time.Since(startedAt) > silentNodeDelay)
 		},
 		request: request[struct{}]{run: func(ctx context.Context, e *exchange) (struct{}, error) {
+			hasConnected.Store(true)
 			reply, err := r.exchangeHeaders(ctx, e, s.first, s.count)
 			if err == nil && !s.addReply(e.peer.id, reply) {
 				err = errInconclusive

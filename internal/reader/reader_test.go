@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"testing"
@@ -213,6 +214,30 @@ func TestDirectoryIsDownloadedOnlyAfterAFailure(t *testing.T) {
 	reference.Round.Number += 5
 	require.ErrorIs(t, r.Fetch(t.Context(), reference, io.Discard), reader.ErrUnknown)
 	require.Positive(t, n.RegistryRequestCount.Load())
+}
+
+// delayedSocket delivers no packet before readableAt.
+type delayedSocket struct {
+	net.PacketConn
+	readableAt time.Time
+}
+
+func (s delayedSocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
+	time.Sleep(time.Until(s.readableAt))
+	return s.PacketConn.ReadFrom(buffer)
+}
+
+func TestSlowBootstrapHandshakesDoNotStartADirectoryDownload(t *testing.T) {
+	n := startNetwork(t, 128, 8, 8)
+	reference, _ := publishRandom(n, 0, 10)
+	socket, err := net.ListenPacket("udp4", "127.0.0.1:0")
+	require.NoError(t, err)
+	r, err := reader.Open(reader.Options{Network: n.File, PacketConn: delayedSocket{socket, time.Now().Add(700 * time.Millisecond)}})
+	require.NoError(t, err)
+	defer r.Close()
+	_, err = r.ReadHeader(t.Context(), reference.Round)
+	require.NoError(t, err)
+	require.Zero(t, n.RegistryRequestCount.Load())
 }
 
 func TestFetchRecoversFromIncompleteHints(t *testing.T) {
