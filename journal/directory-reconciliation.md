@@ -62,6 +62,9 @@ source at a time, and so everyone waited for the same few uplinks: one node in 1
 - **Wrong guess: the rule that skips peers with fewer records.** Relaxing it alone changed nothing (17 to 19 s against 18 s).
 - **Asking bootstrap nodes only for doubling seeds** gave 18 s at 2,000. It left the other busy sources, and would slow a join in an idle network.
 - A requester allows a decline only while it makes progress, so sources that always decline delay it by 3 s a pull and cannot starve it.
+- **Shortening every member's answer** slowed members of the first release, which stay with their source. With their puller and the new responder,
+  cold starts in virtual time took 95, 26 and 42 s instead of 51, 19 and 24 s (250 members at 0.2 and 0.5 Mbit/s, 400 at 1.56 Mbit/s).
+  A request must now allow it, which restores those times. Current members take 23, 12 and 9 s either way.
 
 ## Signature checks
 

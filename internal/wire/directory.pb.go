@@ -376,8 +376,10 @@ type RecordsRequest struct {
 	KnownFingerprints []uint64 `protobuf:"fixed64,3,rep,packed,name=known_fingerprints,json=knownFingerprints,proto3" json:"known_fingerprints,omitempty"`
 	// If not 0, lowers the size limit of the answer.
 	MaxAnswerBytes uint32 `protobuf:"varint,4,opt,name=max_answer_bytes,json=maxAnswerBytes,proto3" json:"max_answer_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the requester moves to another source after a shortened answer.
+	MayShorten    bool `protobuf:"varint,5,opt,name=may_shorten,json=mayShorten,proto3" json:"may_shorten,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecordsRequest) Reset() {
@@ -436,6 +438,13 @@ func (x *RecordsRequest) GetMaxAnswerBytes() uint32 {
 		return x.MaxAnswerBytes
 	}
 	return 0
+}
+
+func (x *RecordsRequest) GetMayShorten() bool {
+	if x != nil {
+		return x.MayShorten
+	}
+	return false
 }
 
 type RecordsPage struct {
@@ -541,13 +550,15 @@ const file_directory_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
 	"\adigests\x18\x02 \x03(\x06R\adigests\x12\x1f\n" +
 	"\vis_declined\x18\x03 \x01(\bR\n" +
-	"isDeclined\"\xa2\x01\n" +
+	"isDeclined\"\xc3\x01\n" +
 	"\x0eRecordsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
 	"\abuckets\x18\x02 \x01(\fR\abuckets\x12-\n" +
 	"\x12known_fingerprints\x18\x03 \x03(\x06R\x11knownFingerprints\x12(\n" +
-	"\x10max_answer_bytes\x18\x04 \x01(\rR\x0emaxAnswerBytes\"\x8c\x01\n" +
+	"\x10max_answer_bytes\x18\x04 \x01(\rR\x0emaxAnswerBytes\x12\x1f\n" +
+	"\vmay_shorten\x18\x05 \x01(\bR\n" +
+	"mayShorten\"\x8c\x01\n" +
 	"\vRecordsPage\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +

@@ -264,7 +264,7 @@ func TestOnlyAnswersToMembersMakeANodeBusy(t *testing.T) {
 		require.Len(t, answers, 1)
 		require.True(t, answers[0].(*wire.BucketsReply).IsDeclined)
 
-		source.step(core.MessageReceived{Peer: second.config.NodeID, Message: &wire.RecordsRequest{RequestId: 7, Buckets: listBuckets()}})
+		source.step(core.MessageReceived{Peer: second.config.NodeID, Message: &wire.RecordsRequest{RequestId: 7, Buckets: listBuckets(), MayShorten: true}})
 		c.runFor(time.Second)
 		index := slices.IndexFunc(answers, func(message wire.Message) bool {
 			page, isPage := message.(*wire.RecordsPage)
@@ -275,6 +275,28 @@ func TestOnlyAnswersToMembersMakeANodeBusy(t *testing.T) {
 		require.NotEmpty(t, page.Records)
 		require.Less(t, wire.GetFrameBytes(page), 4<<10)
 	}
+}
+
+// Clients and members of the first release do not set MayShorten.
+func TestBusyNodeAnswersInFullUnlessItMayShorten(t *testing.T) {
+	const memberCount = 1000
+	c := newPreloadedCluster(t, memberCount)
+	source, first, second := c.nodes[0], c.nodes[3], c.nodes[4]
+	source.config.UplinkBitsPerSecond = 1_000_000
+	recordCount := 0
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if page, isPage := message.(*wire.RecordsPage); isPage && page.RequestId == 7 {
+			recordCount += len(page.Records)
+		}
+		return nil
+	}
+	startNodes(source)
+	source.step(core.PeerConnected{Peer: first.config.NodeID})
+	source.step(core.PeerConnected{Peer: second.config.NodeID})
+	source.step(core.MessageReceived{Peer: first.config.NodeID, Message: &wire.RecordsRequest{Buckets: listBuckets()}})
+	source.step(core.MessageReceived{Peer: second.config.NodeID, Message: &wire.RecordsRequest{RequestId: 7, Buckets: listBuckets()}})
+	c.runFor(10 * time.Second)
+	require.Equal(t, memberCount, recordCount)
 }
 
 func TestJoinEndsAlthoughEverySourceDeclinesWhenItMay(t *testing.T) {

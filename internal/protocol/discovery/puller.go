@@ -240,7 +240,7 @@ func (p *puller) requestRecords() {
 		return
 	}
 	active.requestID = p.context.AllocateID()
-	request := &wire.RecordsRequest{RequestId: active.requestID}
+	request := &wire.RecordsRequest{RequestId: active.requestID, MayShorten: true}
 	if active.isSeed {
 		request.MaxAnswerBytes = seedAnswerBytes
 	}

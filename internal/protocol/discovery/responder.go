@@ -13,8 +13,8 @@ import (
 
 const (
 	// A node is busy while its answers to members need its uplink for over
-	// maxBacklog. It then declines pulls if it may, and otherwise shortens its
-	// answers to busyAnswerBytes plus busyBytesPerFingerprint for each in the request.
+	// maxBacklog. If the request allows it, the node then declines a pull, or shortens its
+	// answer to busyAnswerBytes plus busyBytesPerFingerprint for each in the request.
 	maxBacklog              = 200 * time.Millisecond
 	busyAnswerBytes         = 2 << 10
 	busyBytesPerFingerprint = 16
@@ -69,7 +69,7 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 // getAnswerLimit returns the most record bytes that may answer request.
 func getAnswerLimit(request *wire.RecordsRequest, isBusy bool) int {
 	limit := int(min(cmp.Or(request.MaxAnswerBytes, wire.MaxRecordsAnswerBytes), wire.MaxRecordsAnswerBytes))
-	if isBusy {
+	if isBusy && request.MayShorten {
 		return min(limit, busyAnswerBytes+busyBytesPerFingerprint*len(request.KnownFingerprints))
 	}
 	return limit
