@@ -116,4 +116,15 @@ A hub passes roughly 12,000 datagrams each way in 0.5 s, which is the tunnel's l
 a CPU peak of 71% to 77% (77% to 85%) and 1.21 copies from the publisher (1.19 to 1.25). That is evidence and not proof. The 40 µs come from the tunnels' stated limit,
 the thread per direction was the second structure tried, and 30 µs would show no effect. For commit 8cae1b4, whose hubs send less, it predicts 0.76 / 0.82 s on the same machines.
 
+**The idle tunnel, measured.** Between two idle 4-core machines we sent 3,000-byte UDP datagrams, each answered by 16 bytes. None was lost.
+
+| Mbit/s | 300 | 450 | 600 | 750 | 900 | 1,200 |
+|---|---|---|---|---|---|---|
+| Median round trip, ms | 1.3 | 1.4 | 1.5 | 1.6 | 2.2 | 2.9 |
+
+1,200 Mbit/s is 50,000 datagrams a second, so an idle tunnel costs at most 20 µs a datagram, which in the model would not slow the 512-member run.
+The 40 µs are therefore an assumption that fits the loaded runs, not a measurement, and the cause of that run's latency is not established.
+
+**Handshakes.** Dials now offer only X25519, so the model's first two flights shrank from 2,400 to 1,200 bytes. The figures above were simulated with the larger flights.
+
 Still open: at scale 1, real members receive 6% to 11% more bytes than simulated ones. The 512-member runs had about 700 queue drops, and their simulation has none.

@@ -11,9 +11,9 @@ const (
 )
 
 // handshakeFlights are the sizes of the alternating flights of a handshake: TLS
-// with an ML-KEM key share, then libp2p's identify and stream negotiation. The
+// with an X25519 key share, then libp2p's identify and stream negotiation. The
 // listener is connected after the third flight and the dialer after the fourth.
-var handshakeFlights = [...]int{2400, 2400, 1400, 1000}
+var handshakeFlights = [...]int{1200, 1200, 1400, 1000}
 
 // handshakeFlight is the payload of a flight: its index in handshakeFlights.
 type handshakeFlight int
