@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 )
 
 const (
@@ -109,11 +111,7 @@ func (c *Cluster) getBindAddress(port uint16) netip.AddrPort {
 
 // locateNode returns a node's host, and its position among that host's nodes.
 func (c *Cluster) locateNode(node int) (hostIndex, slot int) {
-	if node < c.DedicatedCount {
-		return node, 0
-	}
-	position, sharedCount := node-c.DedicatedCount, len(c.Hosts)-c.DedicatedCount
-	return c.DedicatedCount + position%sharedCount, position / sharedCount
+	return scenario.LocateNode(node, len(c.Hosts), c.DedicatedCount)
 }
 
 func (c *Cluster) isLocal(node int) bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
 )
 
@@ -56,10 +57,8 @@ func (l *HostLayout) validate(nodeCount int) error {
 
 // getHostIndex returns the host of a node. Count must be positive.
 func (l *HostLayout) getHostIndex(node int) int {
-	if node < l.DedicatedCount {
-		return node
-	}
-	return l.DedicatedCount + (node-l.DedicatedCount)%(l.Count-l.DedicatedCount)
+	hostIndex, _ := scenario.LocateNode(node, l.Count, l.DedicatedCount)
+	return hostIndex
 }
 
 // getDelay returns what the real network adds to the delay between two nodes.
