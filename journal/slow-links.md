@@ -139,3 +139,8 @@ only at its peers, and the node looks to itself like a new member. Refusing `/v1
 answers would hide the status of every isolated new member, which is when its operator needs it. Reporting more
 columns would be false. The lower count has no effect outside that reply: the node signs no record, stores no header, and
 answers `backfilling` for every column.
+
+## The soak's failure was a restart
+
+A second hour at b354381 had one unreachable read again, 0.4 s after a member came back from a power loss. `scenarios/power-losses.toml` repeats that moment about 90 times under 64 reads a second.
+Of about 600 reads in the 8 s after a start, 37 took over 2 s at b354381 (the longest 6.0 s), and 4 after the changes above (the longest 2.2 s). Neither run failed a read, so this shows the margin and not the cause.
