@@ -15,7 +15,8 @@ const (
 )
 
 func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
-	if chunk.isVerified() && !state.isAnnouncingGradually {
+	isOnlyHolder := c.context.Config.IsPublisher || state.rebuilt.Has(chunk.column)
+	if chunk.isVerified() && (!isOnlyHolder || !state.isAnnouncingGradually) {
 		c.sendHave(state, chunk, peer)
 	} else if !slices.Contains(chunk.watchers, peer) {
 		chunk.watchers = append(chunk.watchers, peer)
@@ -33,7 +34,7 @@ func (c *Confirmer) sendHave(state *roundState, chunk *chunkState, peer *core.Pe
 func (c *Confirmer) announceGradually(state *roundState, limit int) {
 	state.isAnnouncingGradually = !state.isEvicted && !c.isPastDeadline(state)
 	if !state.isAnnouncingGradually {
-		return
+		return // The remaining watchers reach their own deadline, and backfill takes over.
 	}
 	// A rebuilder's uplink may be full of backfill, which yields to these chunks.
 	isIdle := c.scheduler.IsIdle() || !c.context.Config.IsPublisher && c.scheduler.GetBacklog() == 0
