@@ -1,9 +1,12 @@
 package api
 
 import (
+	"errors"
+	"io"
 	"net/http"
 	"strconv"
 
+	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -23,7 +26,15 @@ func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request) 
 	if request.ContentLength > maxBytes {
 		return round.Reference{}, &http.MaxBytesError{Limit: maxBytes}
 	}
-	return s.node.Publish(request.Context(), limitBody(writer, request, maxBytes))
+	body := limitBody(writer, request, maxBytes)
+	reference, err := s.node.Publish(request.Context(), body)
+	if errors.Is(err, publisher.ErrQueueFull) {
+		// A reply during the upload resets the connection, and the client may never read it.
+		if _, readError := io.Copy(io.Discard, body); readError != nil {
+			err = readError
+		}
+	}
+	return reference, err
 }
 
 func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
