@@ -160,7 +160,7 @@ Detecting a narrow window and reopening the connection was not built: a new conn
 ### One rebuilder for everyone
 
 In `rebuild` with 2,500 members, the only full-custody node announced each rebuilt chunk to all its watchers, who all requested it there. Announcing to a few at a time, as the publisher does, took that
-round from 3.77 to 2.51 s and halved the node's CPU time. With 256 members at scale 8 it costs 0.24 s (1.34 to 1.58 s).
+round from 3.77 to 2.51 s and halved the node's CPU time. With 256 members at scale 8 it costs 0.24 s (1.34 to 1.58 s). Holding back only the rebuilt columns was slower (3.04 against 2.36 s, with a later simulator).
 
 ### What did not help
 

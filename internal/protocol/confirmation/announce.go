@@ -15,8 +15,7 @@ const (
 )
 
 func (c *Confirmer) addWatcher(state *roundState, chunk *chunkState, peer *core.Peer) {
-	isOnlyHolder := c.context.Config.IsPublisher || state.rebuilt.Has(chunk.column)
-	if chunk.isVerified() && (!isOnlyHolder || !state.isAnnouncingGradually) {
+	if chunk.isVerified() && !state.isAnnouncingGradually {
 		c.sendHave(state, chunk, peer)
 	} else if !slices.Contains(chunk.watchers, peer) {
 		chunk.watchers = append(chunk.watchers, peer)
