@@ -53,6 +53,22 @@ func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 	checkProbes("a probe follows a message that is acknowledged")
 }
 
+func TestNoProbeFollowsAnAcknowledgedMessage(t *testing.T) {
+	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
+	receiver := openTestTransport(t, 2, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
+	connectPair(t, sender, receiver)
+	var probeCount atomic.Int32
+	go runEventLoop(receiver, func(event core.Event) {
+		if isProbe(event) {
+			probeCount.Add(1)
+		}
+	})
+	sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
+	time.Sleep(probePeriod * 7 / 2)
+	// A stalled machine can delay the acknowledgment beyond the first probe.
+	require.LessOrEqual(t, probeCount.Load(), int32(1))
+}
+
 func TestProbesFollowAnUnansweredHello(t *testing.T) {
 	dialer, target := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
 	var streamCount atomic.Int32

@@ -49,7 +49,7 @@ func (w *worker) sendSample(ctx context.Context) {
 // including those shorter than backfillPollPeriod.
 func (w *worker) measureBackfills(ctx context.Context) {
 	// start is the last poll at which nothing was missing, or the process's start.
-	start := history.Backfill{At: history.Now()}
+	start, wasMissing := history.Backfill{At: history.Now()}, false
 	for WaitUntil(ctx, history.Now().Add(backfillPollPeriod)) {
 		var status backfill.Status
 		if w.daemon.Inspect(ctx, func(machine *protocol.Machine) { status = machine.Backfill.GetStatus() }) != nil {
@@ -60,15 +60,17 @@ func (w *worker) measureBackfills(ctx context.Context) {
 			FetchedBytes: status.ReceivedBytes, LinkBytes: int64(w.conn.GetCounters().Downlink.Bytes),
 		}
 		if status.MissingColumnCount > 0 {
+			wasMissing = true
 			continue
 		}
-		if current.MissingBytes > start.MissingBytes {
+		// A download that stored nothing counts too, since it may have repeated a stored column.
+		if current.MissingBytes > start.MissingBytes || wasMissing && current.FetchedBytes > start.FetchedBytes {
 			w.emit(Event{Backfill: &history.Backfill{
 				At: start.At, End: current.At, MissingBytes: current.MissingBytes - start.MissingBytes,
 				FetchedBytes: current.FetchedBytes - start.FetchedBytes, LinkBytes: current.LinkBytes - start.LinkBytes,
 			}})
 		}
-		start = current
+		start, wasMissing = current, false
 	}
 }
 
