@@ -78,6 +78,9 @@ func (b *Backfiller) requestStripes(t *task, isFullCustodyResponsive bool) bool 
 		return false
 	}
 	missing := b.getMissingColumns(t).Intersect(b.getAdvertisedColumns(t.header.Number))
+	if missing.IsEmpty() || b.context.Now-t.startedAt < b.rebuilder.GetRequestDelay(t.header) {
+		return false
+	}
 	attempt := t.stripeAttemptCount
 	t.stripeAttemptCount++
 	requested := b.rebuilder.SelectRequestedColumns(t.header, missing, attempt)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 )
 
 const (
@@ -17,8 +18,8 @@ const (
 	handshakeBurst = 200 * time.Millisecond
 	// maxHandshakeDebt bounds how long inbound connections can delay dials.
 	maxHandshakeDebt = time.Second
-	// typicalPeerCount is the number of a member's connections in a large network.
-	typicalPeerCount = 150
+	// TypicalPeerCount is the number of a member's connections in a large network.
+	TypicalPeerCount = 150
 	// redialSpread allows for the redials that a round postpones, which then start together.
 	redialSpread    = 2
 	maxRedialJitter = 20 * time.Second
@@ -61,7 +62,13 @@ func (t *PeerTable) getRedialJitter(id identity.NodeID) time.Duration {
 	if record == nil {
 		return 0
 	}
-	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
-	window := min(redialSpread*time.Duration(peerCount)*getHandshakeTime(record.UplinkBitsPerSecond), maxRedialJitter)
-	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
+	return t.GetDialJitter(record, redialSpread*min(len(directory.ListRecords()), TypicalPeerCount), maxRedialJitter)
+}
+
+// GetDialJitter returns this node's offset in the time that target's link needs for
+// dialCount handshakes, or in maxWindow if that is shorter.
+func (t *PeerTable) GetDialJitter(target *membership.Record, dialCount int, maxWindow time.Duration) time.Duration {
+	window := min(time.Duration(dialCount)*getHandshakeTime(target.UplinkBitsPerSecond), maxWindow)
+	const last = len(target.NodeID) - 1
+	return window * time.Duration(target.NodeID[last]^t.context.Config.NodeID[last]) / 256
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A request times out when its source has answered none of this node's
-	// requests for the idle timeout, plus two round trips.
+	// requests for the idle timeout, plus two round trips and their lateness.
 	urgentIdleTimeout     = time.Second
 	backgroundIdleTimeout = 3 * time.Second
 	// rebuildIdleTimeout covers gathering and rebuilding a stripe.
@@ -60,7 +60,7 @@ func (d *Downloader) sendRequest(peer *core.Peer, transfers []*transfer) {
 	default:
 		sent.idleTimeout = urgentIdleTimeout
 	}
-	sent.idleTimeout += 2 * peer.RoundTrip
+	sent.idleTimeout += 2 * (peer.RoundTrip + d.context.Peers.GetLateness())
 	sent.timer = d.context.After(sent.idleTimeout, func() { d.checkTimeout(sent) })
 	d.context.Send(peer.ID, d.buildMessage(sent.id, fetch, columns, len(transfers)))
 }
@@ -135,6 +135,7 @@ func (d *Downloader) handleResult(answered *request, message *wire.ColumnResult)
 		d.verifyTransfer(transfer)
 		return
 	}
+	load.refusedRound = fetch.Header.Number
 	record := d.context.Directory.GetRecord(answered.peer)
 	if message.Status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING &&
 		(fetch.Rebuilder != nil || record != nil && record.IsFullCustody() && !record.IsPublisher) {

@@ -24,14 +24,9 @@ const (
 	enoughSourceCount = 8
 	// dialTimeout is how long one transfer waits for dials, in total.
 	dialTimeout = 2 * time.Second
-	// A dial older than promptDialTime no longer delays the next one, and no more
-	// than maxPromptDials are younger.
-	promptDialTime = 500 * time.Millisecond
-	maxPromptDials = 64
 	// maxPublisherDialers is about how many members of a large network dial the
 	// publisher for a round that nobody else has.
 	maxPublisherDialers = 256
-	explorePeriod       = time.Second
 	// failurePenaltyTime is how long a source that timed out is chosen last.
 	failurePenaltyTime = time.Minute
 )
@@ -51,11 +46,8 @@ type load struct {
 	requestedBytes int
 	repliedAt      time.Duration
 	penalizedUntil time.Duration
-}
-
-type dial struct {
-	record    *membership.Record
-	startedAt time.Duration
+	// refusedRound is the round for which the peer last answered without the column.
+	refusedRound round.Number
 }
 
 // sourceTable chooses the peer for each transfer, and dials when none is connected.
@@ -202,7 +194,8 @@ func (s *sourceTable) hasRoom(peer *core.Peer) bool {
 }
 
 // findLeastLoaded returns the connected source with room that has the fewest
-// requested bytes, with ties broken at random, and the count of connected sources.
+// requested bytes, and the count of connected sources. Ties go to a source that
+// has not refused the round, and are otherwise broken at random.
 func (s *sourceTable) findLeastLoaded(t *transfer) (best *core.Peer, connectedCount int) {
 	bestCost, tieCount := 0, 0
 	for _, peer := range s.context.Peers.List() {
@@ -217,6 +210,9 @@ func (s *sourceTable) findLeastLoaded(t *transfer) (best *core.Peer, connectedCo
 			if cost = load.requestedBytes; load.penalizedUntil > s.context.Now {
 				cost += maxWindowBytes
 			}
+			if t.fetch.IsRetry && load.refusedRound == t.fetch.Header.Number {
+				cost++
+			}
 		}
 		if best == nil || cost < bestCost {
 			bestCost, tieCount = cost, 0
@@ -230,61 +226,8 @@ func (s *sourceTable) findLeastLoaded(t *transfer) (best *core.Peer, connectedCo
 	return best, connectedCount
 }
 
-// dialCustodian makes sure that a recent dial to a source of t is in progress,
-// and reports whether waiting may give a new source.
-func (s *sourceTable) dialCustodian(t *transfer) bool {
-	peers, now := s.context.Peers, s.context.Now
-	s.dials = slices.DeleteFunc(s.dials, func(d dial) bool { return !peers.IsDialing(d.record.NodeID) || now-d.startedAt >= promptDialTime })
-	if len(s.dials) >= maxPromptDials || !peers.HasSpareDialCapacity() || slices.ContainsFunc(s.dials, func(d dial) bool { return t.mayTry(d.record) }) {
-		return true
-	}
-	isAnyDialing := false
-	lists := [][]*membership.Record{s.context.Directory.ListCustodians(t.column), s.context.Directory.ListFullCustody(), s.listReduced()}
-	if t.coverDirectory != nil {
-		// mayTry selects the cover members among these. The custodians had their turn.
-		lists = [][]*membership.Record{t.coverDirectory.ListRecords()}
-	}
-	for _, records := range lists {
-		offset := s.context.Random.IntN(max(1, len(records)))
-		for index := range records {
-			record := records[(offset+index)%len(records)]
-			if !t.mayTry(record) || t.coverDirectory != nil && record.Columns.Has(t.column) || peers.Get(record.NodeID) != nil || !peers.IsReachable(record.NodeID) {
-				continue
-			}
-			if !peers.IsDialing(record.NodeID) {
-				peers.Connect(record)
-				s.dials = append(s.dials, dial{record: record, startedAt: now})
-				return true
-			}
-			// A peer whose last dial failed is not worth waiting for.
-			isAnyDialing = isAnyDialing || !peers.HasFailedDial(record.NodeID)
-		}
-	}
-	return isAnyDialing
-}
-
 // drawPublisherDial decides whether a fetch may dial the publisher.
 func (s *sourceTable) drawPublisherDial() bool {
 	return s.context.Random.IntN(len(s.context.Directory.ListRecords())+1) < maxPublisherDialers ||
 		s.context.Custody.GetCount(s.context.NewestRound) == round.ColumnCount
-}
-
-// exploreCustodians connects to one more source of a fetch that failed before.
-func (s *sourceTable) exploreCustodians(fetch *Fetch) {
-	if now := s.context.Now; now >= s.exploreAt {
-		s.exploreAt = now + explorePeriod
-		s.dialCustodian(fetch.transfers[s.context.Random.IntN(len(fetch.transfers))])
-	}
-}
-
-func (s *sourceTable) listReduced() []*membership.Record {
-	if s.isIndexStale {
-		s.reduced, s.isIndexStale = nil, false
-		for _, record := range s.context.Directory.ListRecords() {
-			if len(record.Custody) > 1 {
-				s.reduced = append(s.reduced, record)
-			}
-		}
-	}
-	return s.reduced
 }

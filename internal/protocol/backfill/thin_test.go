@@ -1,0 +1,65 @@
+package backfill_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/dissemination"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// passiveMachine accepts connections and opens none.
+type passiveMachine struct{ *protocol.Machine }
+
+func (m passiveMachine) Step(clock core.Clock, event core.Event) []core.Action {
+	return slices.DeleteFunc(m.Machine.Step(clock, event), func(action core.Action) bool {
+		_, isDial := action.(core.Dial)
+		return isDial
+	})
+}
+
+func TestRetriesReachACoverMemberThatIsNotConnected(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 256, 0)
+	network.PreloadAll(1, 1)
+	built := network.AppendRound(1)
+	network.PreloadAll(3, 1)
+	network.Run(time.Millisecond)
+	member := network.Members[0]
+	column := custody.GetColumns(member.ID, 1).List()[0]
+	// No node has the round, except for the column at one cover member that the
+	// member is not connected to. More than four cover members are connected.
+	var covers []*engine.Node
+	for _, node := range network.Nodes {
+		node.Kill()
+		if dissemination.IsCoverMember(network.Directory, node.Record, column) && !node.Record.IsPublisher {
+			covers = append(covers, node)
+		}
+	}
+	require.Greater(t, len(covers), 5)
+	holder := covers[0]
+	holder.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return passiveMachine{machine} }
+	require.NoError(t, holder.Store.Commit(built.GetBatch(round.NewColumnSet(column))))
+	require.NoError(t, member.Store.Commit(built.GetBatch(member.Record.Columns.Subtract(round.NewColumnSet(column)))))
+	for _, node := range network.Members {
+		if node != holder && (node == member || !node.Record.Columns.Has(column)) {
+			node.Start()
+		}
+	}
+	network.Run(time.Second)
+	for _, node := range covers[1:] {
+		member.Connect(node)
+	}
+	network.Run(protocoltest.Interval / 2)
+	holder.Start()
+	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool {
+		return protocoltest.ListStoredColumns(member, built.Header.ID).Has(column)
+	}))
+}
