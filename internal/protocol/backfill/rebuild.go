@@ -19,6 +19,8 @@ const (
 	// minFullCustodyTimeout is the least time that a full-custody node which is
 	// obtaining a round gets before members rebuild it instead.
 	minFullCustodyTimeout = 2 * time.Second
+	// overloadWaitRatio times the lateness of replies must pass before members are asked to rebuild.
+	overloadWaitRatio = 8
 )
 
 // canRebuildStored reports whether downloading has failed and the store holds
@@ -72,15 +74,16 @@ func (b *Backfiller) requestStripes(t *task, isFullCustodyResponsive bool) bool 
 		// The columns are not missing from the network; this node is cut off.
 		return false
 	}
+	if b.context.Now-t.startedAt < overloadWaitRatio*b.context.Peers.GetLateness() {
+		// The columns are probably only late, and a rebuild would add to the overload.
+		return false
+	}
 	timeout := max(b.context.Config.Interval*2/3, minFullCustodyTimeout)
 	if t.stored.Union(t.writing).Len() >= round.DataColumnCount || b.context.Custody.GetCount(t.header.Number) == round.ColumnCount ||
 		t.isRequestingStripes || isFullCustodyResponsive && b.context.Now-t.startedAt < timeout || b.budget.stripeRebuildCount >= maxStripeRebuilds {
 		return false
 	}
 	missing := b.getMissingColumns(t).Intersect(b.getAdvertisedColumns(t.header.Number))
-	if missing.IsEmpty() || b.context.Now-t.startedAt < b.rebuilder.GetRequestDelay(t.header) {
-		return false
-	}
 	attempt := t.stripeAttemptCount
 	t.stripeAttemptCount++
 	requested := b.rebuilder.SelectRequestedColumns(t.header, missing, attempt)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
 )
 
 const (
@@ -18,8 +17,8 @@ const (
 	handshakeBurst = 200 * time.Millisecond
 	// maxHandshakeDebt bounds how long inbound connections can delay dials.
 	maxHandshakeDebt = time.Second
-	// TypicalPeerCount is the number of a member's connections in a large network.
-	TypicalPeerCount = 150
+	// typicalPeerCount is the number of a member's connections in a large network.
+	typicalPeerCount = 150
 	// redialSpread allows for the redials that a round postpones, which then start together.
 	redialSpread    = 2
 	maxRedialJitter = 20 * time.Second
@@ -37,9 +36,9 @@ func (t *PeerTable) HasSpareDialCapacity() bool {
 	return t.handshakesEndAt-t.context.Now <= handshakeBurst/2
 }
 
-// getHandshakeTime returns the time per handshake at handshakePercent of a link,
+// GetHandshakeTime returns the time per handshake at handshakePercent of a link,
 // or 0 if the rate is not known.
-func getHandshakeTime(bitsPerSecond int64) time.Duration {
+func GetHandshakeTime(bitsPerSecond int64) time.Duration {
 	if bitsPerSecond <= 0 {
 		return 0
 	}
@@ -49,7 +48,7 @@ func getHandshakeTime(bitsPerSecond int64) time.Duration {
 // chargeHandshake accounts for one outbound or inbound handshake.
 func (t *PeerTable) chargeHandshake() {
 	config, now := t.context.Config, t.context.Now
-	duration := getHandshakeTime(min(config.UplinkBitsPerSecond, config.DownlinkBitsPerSecond))
+	duration := GetHandshakeTime(min(config.UplinkBitsPerSecond, config.DownlinkBitsPerSecond))
 	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxHandshakeDebt)
 }
 
@@ -62,13 +61,7 @@ func (t *PeerTable) getRedialJitter(id identity.NodeID) time.Duration {
 	if record == nil {
 		return 0
 	}
-	return t.GetDialJitter(record, redialSpread*min(len(directory.ListRecords()), TypicalPeerCount), maxRedialJitter)
-}
-
-// GetDialJitter returns this node's offset in the time that target's link needs for
-// dialCount handshakes, or in maxWindow if that is shorter.
-func (t *PeerTable) GetDialJitter(target *membership.Record, dialCount int, maxWindow time.Duration) time.Duration {
-	window := min(time.Duration(dialCount)*getHandshakeTime(target.UplinkBitsPerSecond), maxWindow)
-	const last = len(target.NodeID) - 1
-	return window * time.Duration(target.NodeID[last]^t.context.Config.NodeID[last]) / 256
+	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
+	window := min(redialSpread*time.Duration(peerCount)*GetHandshakeTime(record.UplinkBitsPerSecond), maxRedialJitter)
+	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
 }

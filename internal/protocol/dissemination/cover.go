@@ -24,6 +24,9 @@ const (
 	// coverLeaseRounds is how long one request makes a member cover a column.
 	coverLeaseRounds = 3
 	coverSalt        = 1 << 32
+	// coverDialSpread times a cover member's handshakes with its share of the members
+	// is the longest delay between two dials of one member.
+	coverDialSpread = 4
 	// expansionDialCount is the number of nodes of each kind that ExpandSources dials.
 	expansionDialCount = 3
 )
@@ -31,6 +34,8 @@ const (
 type coverState struct {
 	thinColumns round.ColumnSet
 	leasedUntil map[int]time.Duration
+	// dialAt is when a cover member of each thin column may be dialed next.
+	dialAt map[int]time.Duration
 }
 
 // IsCoverMember reports whether record is one of the members that hold column,
@@ -61,9 +66,6 @@ func (o *Overlay) RequestCover(requester *core.Peer, column int) bool {
 	}
 	// Cover members ask each other, which must not renew the lease forever.
 	if !IsCoverMember(directory, requester.Record, column) {
-		if o.cover.leasedUntil == nil {
-			o.cover.leasedUntil = map[int]time.Duration{}
-		}
 		o.cover.leasedUntil[column] = o.context.Now + coverLeaseRounds*o.context.Config.Interval
 	}
 	return true
@@ -109,9 +111,30 @@ func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 		return
 	}
 	o.cover.thinColumns.Add(column)
-	if missingCount := sourceTarget - o.holdPeers(o.ListCustodians(column), sourceTarget); missingCount > 0 && len(o.dialer.pending) < coverageDialCount {
-		o.dialer.dialRandom(ListCoverMembers(o.context.Directory, column), 1, o.dialer.dial)
+	if o.holdPeers(o.ListCustodians(column), sourceTarget) < sourceTarget && len(o.dialer.pending) < coverageDialCount {
+		o.dialCoverMember(column)
 	}
+}
+
+// dialCoverMember dials a cover member of column when it is this node's turn. All
+// members need the same few, so each spaces its dials by what their links carry.
+func (o *Overlay) dialCoverMember(column int) {
+	dialAt, isScheduled := o.cover.dialAt[column]
+	if isScheduled && o.context.Now < dialAt {
+		return
+	}
+	covers := ListCoverMembers(o.context.Directory, column)
+	if len(covers) == 0 {
+		return
+	}
+	// A turn that passed long ago belongs to an earlier failure.
+	if isScheduled && o.context.Now < dialAt+o.context.Config.Interval {
+		o.dialer.dialRandom(covers, 1, o.dialer.dial)
+	}
+	dialerCount := len(o.context.Directory.ListRecords()) / len(covers)
+	handshakeTime := core.GetHandshakeTime(covers[o.context.Random.IntN(len(covers))].UplinkBitsPerSecond)
+	window := min(coverDialSpread*time.Duration(dialerCount)*handshakeTime, 2*o.context.Config.Interval)
+	o.cover.dialAt[column] = o.context.Now + time.Duration(o.context.Random.Float64()*float64(window))
 }
 
 // ExpandSources dials further holders of a column during a round, because the

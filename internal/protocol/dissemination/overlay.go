@@ -71,6 +71,7 @@ func NewOverlay(context *core.Context, scheduler *upload.Scheduler) *Overlay {
 		dialer:           dialer{context: context},
 		upstream:         upstream{subscriptions: map[*core.Peer]*subscription{}, parents: map[Tree]*parentState{}},
 		downstream:       downstream{children: map[Tree][]Child{}, warmUps: map[identity.NodeID]*warmUp{}},
+		cover:            coverState{leasedUntil: map[int]time.Duration{}, dialAt: map[int]time.Duration{}},
 		grownRecordCount: len(context.Directory.ListRecords()),
 		avoidedUntil:     map[identity.NodeID]time.Duration{},
 	}

@@ -140,17 +140,3 @@ func TestStripeRequestFromANonMemberIsIgnored(t *testing.T) {
 	require.Empty(t, client.Results)
 	require.Zero(t, member.Machine.Backfill.GetStatus().ReceivedBytes)
 }
-
-func TestOnlyALargeNetworkSpreadsItsStripeRequests(t *testing.T) {
-	for memberCount, isSpread := range map[int]bool{64: false, 400: true} {
-		network := protocoltest.NewNetwork(t, memberCount, 0)
-		network.PreloadAll(1, 1)
-		network.Run(time.Millisecond)
-		var delays []time.Duration
-		for _, member := range network.Members {
-			delays = append(delays, member.Machine.Rebuild.GetRequestDelay(network.Headers[0]))
-		}
-		require.Equal(t, isSpread, slices.Max(delays)-slices.Min(delays) > 500*time.Millisecond, "%d members", memberCount)
-		require.Less(t, slices.Max(delays), time.Second)
-	}
-}

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -18,8 +16,6 @@ const (
 	// requestersPerColumn custodians of a missing column ask for its stripes, so
 	// that a rebuilder's load does not grow with the network.
 	requestersPerColumn = 2
-	// overloadWaitRatio times the lateness of replies passes before a first request.
-	overloadWaitRatio = 8
 )
 
 // ranking is the top of one round's rendezvous order of the members.
@@ -52,20 +48,6 @@ func (r *Rebuilder) rankMembers(header *round.Header) []*membership.Record {
 	members = slices.Clone(members[:min(len(members), candidatesPerStripe*r.context.Config.CountStripes(header.RowCount()))])
 	r.ranking = ranking{id: header.ID, directory: directory, members: members}
 	return members
-}
-
-// GetRequestDelay returns how long this node downloads a round before it asks for
-// stripes. When replies are late, columns are more likely late than lost. And in a
-// large network the requesters must not all dial the same few members at once.
-func (r *Rebuilder) GetRequestDelay(header *round.Header) time.Duration {
-	peers := r.context.Peers
-	delay := overloadWaitRatio * peers.GetLateness()
-	if dialerCount := len(r.context.Directory.ListRecords()) - core.TypicalPeerCount; dialerCount > 0 {
-		if members := r.rankMembers(header); len(members) > 0 {
-			delay += peers.GetDialJitter(members[0], min(dialerCount, requestersPerColumn*round.ColumnCount), r.context.Config.Interval/2)
-		}
-	}
-	return delay
 }
 
 // SelectRequestedColumns returns those of this node's missing custody columns
