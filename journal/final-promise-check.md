@@ -1,5 +1,7 @@
 # Final promise check
 
+The first check ended at 2f1ce01. [The second](#second-check-at-73054ff) covers the changes after b354381.
+
 ## Method
 
 The author of this check wrote none of the product. The promises were listed from the specification, the README and `docs/`, and
@@ -92,3 +94,85 @@ address change of partitioned members in `partitions-and-publisher`, never happe
 | Verdicts found at a restart | Yes: a durable verdict was missing from the history. | Yes; it passes the same verdict check. |
 | `waitForDiscovery` exempts flooders | Yes: a banned flooder may never get the directory. | Slightly weaker: it compares counts, so a flooder's record can replace an honest one. It only gates the start and the cold-start figure. |
 | `keepalive/monitor_test.go` | It was a refactoring. | Equivalent |
+
+## Second check, at 73054ff
+
+### Method
+
+The author is again a model that wrote none of the product. Five scenarios were written from the docs, with new seeds. Their plans were
+resolved before the first run, until `skipped_events` was empty, and none was changed afterwards. The commands and the host are as
+above, and the host was shared with other runs. The last two rows are older scenarios, unchanged.
+
+| Scenario | Members, scheme, scale | Reads | Recoveries, all correct | Host CPU peak | Skipped events | Violations |
+|---|---|---|---|---|---|---|
+| `equivocation-races` | 48, `sha256`, 8 | 45,865 | 33 | 86% | 0 | 0 |
+| `unavailable-deadlines` | 56, `sha256`, 8 | 45,397 | 33 | 94% | 0 | 0 |
+| `publisher-disk-loss` | 48, `sha256`, 8 | 37,405 | 39 | 91% | 0 | 0 |
+| `slow-link-outages` | 64, `sha256`, 24 | 23,148 | 13 | 97% | 0 | 0 |
+| `rebuild-and-join` | 56, `kzg`, 8 | 43,360 | 34 | 93% | 0 | 0 |
+| `partitions-and-publisher` | 64, `sha256`, 8 | 49,670 | 35 | 97% | The 2 named above | 0 |
+| `kzg-full-node-loss` | 48, `kzg`, 8 | 34,433 | 35 | 100% | 0 | 0 |
+
+`equivocation-races`, `publisher-disk-loss` and `slow-link-outages` also ran at 8024636, without a violation.
+
+**The lab cannot test the publisher's witnesses.** Its publisher releases headers that were signed in advance, on schedule, even before it has caught up.
+So `publisher-disk-loss` tests only serving and backfill around such a restart. For the rest, an HTTP client that is not in the repository
+drove nodes that `colonnade devnet` created, with SIGKILL and SIGSTOP, four concurrent submitters and four readers, on unshaped loopback:
+
+| Network | Faults | Acknowledged submissions, all read back | Column reads |
+|---|---|---|---|
+| 40 members, `sha256`, 2 s rounds | 10 kills of the publisher with 3 members each; an old and a wiped publisher disk; a mass failure; a join | 256 | 33,357 |
+| 24 members, `kzg`, 4 s rounds | All at b354381, then half at 73054ff with either publisher, then all; kills of every node, 4 wipes, 8 pauses | 63 | 9,392 |
+
+### Results
+
+| Promise | Evidence | Result |
+|---|---|---|
+| 1: acceptance, a durable verdict, a fixed draw | Checker and queries. Nobody accepted the two rounds that kept 63 columns. | Held |
+| 1: no acceptance after an equivocation report | 481 pairs of node and round had a report, and 161 of them an acceptance. Each came first, the closest by 12 ms. | Held |
+| 1: `unavailable` after one interval | 262 of 275 log lines came 12.0 to 12.6 s after the release or restart, and none sooner. The other 13, up to 32 s, were of classes that were paused, partitioned, wiped or joining. | Held |
+| 1: `unavailable` is not final | Every node accepted the four revealed rounds of `unavailable-deadlines`, the last 17 s after the reveal. | Held |
+| 2: served columns match | Every successful read of the lab against an independent encoding | Held |
+| 3: the column or `backfilling` | Every timeout or failed connection overlapped a fault of that node. Otherwise the slowest read took 2.0 s at 1 Mbit/s, and 4.7 s overall, 4 s after a node's second power loss in 13 s. | Held, except for a missed variant |
+| 3: backfill ends without requests | A wiped devnet member that got no read until it reported 0 missing columns then served all of them. | Held |
+| 4: one full-custody node rebuilds | Median acceptance after 1.0 s with 64 columns sent to it, and 3.3 s with 64 sent only to members | Held |
+| 4: members rebuild | From 72 columns, the median was 7.6 s, and 14.5 s with three members paused for 10 s. | Held |
+| 5: recovery | Lab recoveries. On the devnet, 40 runs of `fetch` with one bootstrap entry and 256 of `GET /v1/data`, without the publisher, the full-custody nodes and 7 members. | Held |
+| A publisher with an old or wiped disk signs no number twice | It reached only 10 stale members for 30 and 10 intervals, signed nothing, reported `too_few_members`, and resumed 0.3 s after the rest had started. | Held |
+| `POST /v1/publisher/resume`, and the last peers | 409 for a wrong round, and 400, 401 and 403. After the right round it published, and its next restart needed no operator. | Held |
+| `publish`, `fetch`, `sample`, `too_large`, `queue_full` | At a7a063e, `publish` reported a reset connection instead of `queue_full` in 3 of 4 tries. At 73054ff it did in none of 4. | Broken, fixed in 58cf637 |
+| Joining | 11 members joined in the lab. On the devnet, one joined through a single bootstrap member and `registry add`, and was complete 6 s later. | Held |
+| Compatibility with b354381 | Every node of the mixed network accepted every round, without a ban. Data directories of b354381 kept their verdicts, and b354381 ran on the publisher's newer one. Both clients read from it. | Held |
+
+A node still answers `unknown_round` for a released variant that it has not stored. That lasted up to 2.3 s after a restart or the end of a partition,
+and throughout a full disk. Only a read that selects that variant by `header_hash` sees it.
+
+### Sentences that were false at 73054ff
+
+| Page | Sentence | Observed |
+|---|---|---|
+| `api.md` | "For an advertised column of a retained round the only answers are the column and `backfilling`", and `unknown_round` means "No such round or variant has been released" | The missed variant above. `custody.md` and `checker.md` describe it correctly. |
+| `api.md` | `unavailable` means "A deadline passed" | An equivocated round was `unavailable` at the first probe, 6 s after its release. |
+| `scenarios.md` | "A round that falls due while the publisher is down is released when it is back" | True, but it omits that the lab skips the catch-up and the witnesses. |
+
+### Still unchecked
+
+- The first two items of the earlier list, throttling and connection limits, the rebuilding of an old round, the real 18 days and the sampling probabilities.
+- NAT traversal, `pull`, `gossipsub`, audits, alt-DA, the scrub, speed figures, more than 64 members, and links below 1 Mbit/s.
+- The witness sample with more than 64 members, a power loss of the publisher's queue rather than a kill, and mixed versions on slow links.
+
+### Review of changed tests
+
+A mutant is a one-line defect that was put into a copy of the product.
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `TestPublisherStartsAlthoughMostMembersStayDown`, replaced | Yes: it required the start that can sign a number twice. | Stricter for safety. Liveness now needs the operator or the last peers, by design. Mutants without the last peers, the round's comparison or the wait for the directory each fail a test. |
+| `TestPeersSpreadTheirRedialsToFitTheTargetsLink` | Outdated: the spread was doubled on purpose. | Yes. It fails with a spread of 1 and of 3. |
+| `TestResubscribingDoesNotRepeatPadding` | Outdated: it declared no downlink, which now means no padding. b354381 always declares one. | Yes. It fails if a subscription resets the padding. |
+| `TestItemsArePacedAndBulkIsNotStarved` | Outdated: chunks now cost 250 more bytes. | Yes. It is still an equality, and fails without them. |
+| Transport's `waitForEvent` drops probes | Yes: any delay can cause one. | It was not: a mutant that always probes passed the package. `TestNoProbeFollowsAnAcknowledgedMessage` now fails on it. |
+| `waitForDiscovery` | Yes, as noted above. | Stricter: flooders' records no longer count. |
+| The lab's backfill poller (5f697ab) | Yes: it missed backfills under 100 ms. | It was not: it left out a download that stored nothing. Since 73054ff it records both. |
+| `TestOnlyAnswersToMembersMakeANodeBusy` | Outdated: a request must now allow a shortened answer. | Yes; the assertions are the same. |
+| Helpers in `discovery/exchange_test.go`; the checker and runner | Refactoring; additions only. | Equivalent; stricter |
