@@ -1,6 +1,6 @@
 # Final promise check
 
-The first check ended at 2f1ce01. [The second](#second-check-at-73054ff) covers the changes after b354381.
+The first check ended at 2f1ce01. [The second](#second-check-at-73054ff) covers the changes after b354381, and was [repeated at d9afb15](#repeated-at-d9afb15).
 
 ## Method
 
@@ -176,3 +176,28 @@ A mutant is a one-line defect that was put into a copy of the product.
 | The lab's backfill poller (5f697ab) | Yes: it missed backfills under 100 ms. | It was not: it left out a download that stored nothing. Since 73054ff it records both. |
 | `TestOnlyAnswersToMembersMakeANodeBusy` | Outdated: a request must now allow a shortened answer. | Yes; the assertions are the same. |
 | Helpers in `discovery/exchange_test.go`; the checker and runner | Refactoring; additions only. | Equivalent; stricter |
+
+## Repeated at d9afb15
+
+b3a2a2b and d9afb15 changed the dials to cover members, download retries and stripe requests, and no existing test. Everything above was run again, unchanged.
+`thin-columns-churn` is new: five columns lose all but one custodian, then both full-custody nodes die, while members lose power, pause and join.
+
+| Scenario | Reads | Recoveries, all correct | Host CPU peak | Violations |
+|---|---|---|---|---|
+| `thin-columns-churn` (64 members, `sha256`, scale 12, no skipped event) | 43,198 | 21 | 99% | 0 |
+| `equivocation-races` | 45,827 | 33 | 99% | 0 |
+| `unavailable-deadlines` | 45,412 | 33 | 91% | 0 |
+| `publisher-disk-loss` | 37,397 | 39 | 100% | 0 |
+| `slow-link-outages` | 23,149 | 13 | 86% | 0 |
+| `rebuild-and-join` | 43,284 | 34 | 83% | 0 |
+| `partitions-and-publisher` | 49,660 | 35 | 100% | 0 |
+| `kzg-full-node-loss` | 34,277 | 35 | 99% | 0 |
+
+- Both devnet runs passed every check again, with 232 and 60 acknowledged submissions.
+- All 152 acceptances of an equivocated round preceded that node's report, the closest by 4 ms. Members rebuilt as fast as before, in medians of 7.5 and 14.6 s.
+- With thin columns, acceptance took 1.2 s at the median and 8.3 s at the 99th percentile. The round that members had to rebuild took 8.2 s at the median.
+- The slowest read outside a fault at 1 Mbit/s took 3.8 s, at a member that had just joined.
+- The first check's exception to the fixed draw occurred once. After a rise in custody and an old disk, sample 36 had become a custody column, and column 0 was drawn in addition.
+  So "The draw also survives the loss of the disk" in `checker.md` holds only for an unchanged custody count.
+
+The overload that these commits fix appeared with 6,000 members. Runs with 64 show that the commits break no promise, not that they remove it.
