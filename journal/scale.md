@@ -82,3 +82,46 @@ and passes now without a change aimed at it.
 ## 1,000 processes on one machine
 
 Six attempts on a machine with other load failed ([lab.md](lab.md)). On an idle one, at 8c19f5e, `reference` passed at the first attempt at scales 48 and 24, and so did `restart-churn` with 500 members, which had had 12 read timeouts before.
+
+## 6,000 members again, on a third of the cores
+
+The second series had 101 machines with 520 cores, at scale 16, because little machine time was left. A rehearsal with 480 members on 8 machines took 9.6 s for its first round, which led to the change in
+[dissemination.md](dissemination.md#the-median-came-too-late); the next one took 5.6 s. The first round is still 1 to 1.5 s slower than later ones on such machines.
+
+At 73054ff, `reference`, `mass-failure`, `restart-churn` and `custody-change` had no violation. `thin-columns` had six, all of promise 1: four members had not accepted a round 36 s after its release.
+There were two causes.
+
+### Every member dialed the same cover members
+
+About 1% of the members took 30 s, and the worst of them had 28,000 to 38,000 queue drops each. Their number, their traffic and a few `ColumnsAvailable` messages suggested the stripe rebuilders, so the first fix delayed and spread stripe requests.
+In the simulator, with the machines modeled, that changed nothing. But its slowest member was the same one as in the real run, and was cut off 2 s after the release, before any stripe request. Logging who dialed it
+showed 1,000 dials from the overlay's maintenance: a member dialed another cover member at each pass until four had *connected*, and the first thin column took all its dial slots.
+
+| `simulate scenarios/thin-columns.toml --members 6000 --scale 16 --scheme sha256 --host-count 101 --host-cores 4 --host-delay 1ms --tunnel-cpu 30us --single-threaded-members` | p99; slowest of that round | Queue drops | Violations |
+|---|---|---|---|
+| 73054ff | 16.2; 20.7 s | 636,000 | 1 |
+| The retries below, and stripe requests wait while replies are late | 16.1; 21.1 s | 635,000 | 1 |
+| And stripe requests spread by the rebuilder's link (not kept) | 16.1; 21.1 s | 635,000 | 1 |
+| And cover dials spread over 2 times the handshakes' budget | 6.4; 9.5 s | 54,000 | 0 |
+| 4 times (kept) | 6.4; 9.6 s | 54,000 | 0 |
+| 8 times | 6.3; 17.6 s | 53,000 | 0 |
+
+The wait for stripe requests was kept because, with 3,000 members and 3 cores, it and the retries took the worst member's downlink drops from 369 to 33 a round. At scale 1 with 600 members nothing changed.
+
+### Retries asked the same four members
+
+Three of the four had almost no drops, and about 300 bytes of refusals: four for each attempt. An attempt tries four members, connected ones first, and a retry dialed only custodians, which were dead. A member whose connected cover members
+all lacked the round never found another. That is inferred from the byte counts; `TestRetriesReachACoverMemberThatIsNotConnected` reproduces such a state. A retry now also dials a cover member, and prefers sources that have not refused.
+
+| `thin-columns`, 6,000 processes | That round's p99; slowest | Next round's p99 | Queue drops | Violations |
+|---|---|---|---|---|
+| 73054ff | 30.6 s; never | 19.1 s | 1,748,000 | 6 |
+| d9afb15, on other machines | 10.5 s; 21.3 s | 5.9 s | 20,000 | 0 |
+
+No machine time was left to repeat the other four scenarios at this size.
+
+### Left
+
+- Hubs are dealt modulo the list of full-custody nodes, so one that joins moves almost every tree once. A bounded-load rendezvous hash would avoid that, but released nodes would then disagree about the hubs.
+- Under overload the publisher sends 7 to 19 copies of a round.
+- A joining member needs up to 22 s for its first round at scale 16. It first downloads the directory over 1.56 Mbit/s.
