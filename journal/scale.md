@@ -125,3 +125,6 @@ No machine time was left to repeat the other four scenarios at this size.
 - Hubs are dealt modulo the list of full-custody nodes, so one that joins moves almost every tree once. A bounded-load rendezvous hash would avoid that, but released nodes would then disagree about the hubs.
 - Under overload the publisher sends 7 to 19 copies of a round.
 - A joining member needs up to 22 s for its first round at scale 16. It first downloads the directory over 1.56 Mbit/s.
+- The first round at scale 8 is fixed only in the simulator (1.09 to 0.86 s). With 256 processes on one machine it still takes 1.06 to 1.27 s.
+- `TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact` failed once at d9afb15, on 2 cores of a busy machine: the node reported 138 peers, and the test allows 134. Confirmation continued and memory
+  stayed within the test's bound. The cause is not established. One guess is that the transport frees a client's slot before the protocol handles its disconnection. The test is unchanged.
