@@ -62,7 +62,7 @@ type node struct {
 	probes     probeState
 }
 
-func (r *run) newNode(planned *scenario.Node) *node {
+func (r *run) newNode(planned *scenario.Node, flooders []identity.NodeID) *node {
 	n := &node{
 		Node: planned, run: r, random: r.plan.NewRandom("node", planned.Index), advertised: planned.Columns,
 		acceptedRounds: make(chan round.Number, acceptanceQueueLength), releases: make(chan worker.Event, 2),
@@ -74,13 +74,8 @@ func (r *run) newNode(planned *scenario.Node) *node {
 	config.UplinkMbit, config.DownlinkMbit = float64(planned.Link.UplinkBitsPerSecond)/1e6, float64(planned.Link.DownlinkBitsPerSecond)/1e6
 	config.GroupCount, config.Dissemination, config.CoreCount = planned.OfferedGroupCount, r.plan.Design, min(planned.CoreCount, r.host.CoreCount)
 	n.spec = worker.Spec{
-		DataDirectory: filepath.Join(r.Directory, "nodes", planned.Name), Config: config, Behavior: planned.Behavior,
+		DataDirectory: filepath.Join(r.Directory, "nodes", planned.Name), Config: config, Behavior: planned.Behavior, UncountedNodes: flooders,
 		Endpoint: worker.Endpoint{Link: planned.Link, Position: planned.Position, Geography: r.plan.Geography},
-	}
-	for index := range r.plan.Nodes {
-		if other := &r.plan.Nodes[index]; other.Behavior == scenario.BehaviorFlood {
-			n.spec.UncountedNodes = append(n.spec.UncountedNodes, other.ID)
-		}
 	}
 	if planned.Role == scenario.RolePublisher {
 		n.spec.Config.PublisherKeyFile = filepath.Join(r.getNetworkDirectory(), network.PublisherKeyFileName)

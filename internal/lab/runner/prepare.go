@@ -87,10 +87,16 @@ func (r *run) getNetworkPath() string {
 // prepare writes the network's files and this host's data directories, and
 // fills the encoding cache.
 func (r *run) prepare(ctx context.Context) (err error) {
+	var flooders []identity.NodeID
+	for index := range r.plan.Nodes {
+		if planned := &r.plan.Nodes[index]; planned.Behavior == scenario.BehaviorFlood {
+			flooders = append(flooders, planned.ID)
+		}
+	}
 	for index := range r.plan.Nodes {
 		r.nodeIndexes[r.plan.Nodes[index].ID] = index
 		if r.cluster.isLocal(index) {
-			r.nodes = append(r.nodes, r.newNode(&r.plan.Nodes[index]))
+			r.nodes = append(r.nodes, r.newNode(&r.plan.Nodes[index], flooders))
 		}
 	}
 	if r.ProfiledNode != "" && !slices.ContainsFunc(r.plan.Nodes, func(n scenario.Node) bool { return n.Name == r.ProfiledNode }) {

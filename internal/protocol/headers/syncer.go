@@ -161,7 +161,7 @@ func (s *Syncer) start() {
 	// Until a header arrives, silence is measured from the start.
 	s.context.NewestRoundSeenAt = s.context.Now
 	s.startedAt, s.polledAt = s.context.Now, s.context.Now
-	job := &startJob{}
+	job := &startJob{isPublisher: s.context.Config.IsPublisher}
 	s.context.StartJob(job, func() {
 		s.updateNewestHeader(job.header)
 		s.lastPeers.ids, s.catchUp.isStoreRead = job.lastPeers, true
@@ -177,6 +177,8 @@ func (s *Syncer) start() {
 // startJob reads the newest stored header and the publisher's last peers. If the
 // header is unreadable, it stays nil and a peer supplies it.
 type startJob struct {
+	isPublisher bool
+
 	header    *round.Header
 	lastPeers []identity.NodeID
 }
@@ -184,7 +186,9 @@ type startJob struct {
 func (*startJob) GetQueue() core.Queue { return core.QueueRead }
 
 func (j *startJob) Run(resources core.Resources) {
-	j.lastPeers = readLastPeers(resources.Store)
+	if j.isPublisher {
+		j.lastPeers = readLastPeers(resources.Store)
+	}
 	_, newest := resources.Store.GetBounds()
 	if headers := readVariants(resources.Store, newest); len(headers) > 0 {
 		j.header = headers[0]
