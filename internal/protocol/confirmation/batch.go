@@ -72,19 +72,20 @@ func (c *Confirmer) startVerification() {
 		dueCount, _ := slices.BinarySearchFunc(v.queue, c.context.Now+1, func(queued arrival, at time.Duration) int {
 			return cmp.Compare(queued.dueAt, at)
 		})
-		limit := maxBatchChunks
-		switch {
-		case state.awaitedCount < tailChunkCount: // The last batch must be small.
-		case dueCount > 0 && dueCount >= dueChunksPerWorker*v.runningCount:
-			if v.runningCount > 0 {
-				limit = min(limit, dueCount)
-			}
-		case len(v.queue) >= maxBatchChunks && 2*v.runningCount < workerCount:
-		default:
+		// The tail is verified as it arrives, so that the last batch is small.
+		isTail := state.awaitedCount < tailChunkCount
+		isDue := dueCount > 0 && dueCount >= dueChunksPerWorker*v.runningCount
+		// Batches that are full but not due leave half of the workers free.
+		isFull := len(v.queue) >= maxBatchChunks && 2*v.runningCount < workerCount
+		if !isTail && !isDue && !isFull {
 			if dueCount < len(v.queue) {
 				v.timer = c.context.After(v.queue[dueCount].dueAt-c.context.Now, c.startVerification)
 			}
 			return
+		}
+		limit := maxBatchChunks
+		if isDue && !isTail && v.runningCount > 0 {
+			limit = min(limit, dueCount)
 		}
 		c.verifyBatch(state, v.takeBatch(state, limit))
 	}
