@@ -21,17 +21,23 @@ func TestHandshakeUsesTheSmallKeyShare(t *testing.T) {
 	require.Equal(t, tls.X25519, dialer.getReportedSession(target.nodeID).connection.quic.ConnectionState().TLS.CurveID)
 }
 
-func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
-	receiverLink := listenOnLink(t, 0, link.Profile{})
-	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
-	receiver := openTestTransport(t, 2, Options{PacketConn: receiverLink})
-	connectPair(t, sender, receiver)
+// countProbes returns the number of probes that receiver gets from now on.
+func countProbes(receiver *Transport) *atomic.Int32 {
 	var probeCount atomic.Int32
 	go runEventLoop(receiver, func(event core.Event) {
 		if isProbe(event) {
 			probeCount.Add(1)
 		}
 	})
+	return &probeCount
+}
+
+func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
+	receiverLink := listenOnLink(t, 0, link.Profile{})
+	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
+	receiver := openTestTransport(t, 2, Options{PacketConn: receiverLink})
+	connectPair(t, sender, receiver)
+	probeCount := countProbes(receiver)
 	checkProbes := func(description string) {
 		previousCount := probeCount.Load()
 		sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
@@ -57,12 +63,7 @@ func TestNoProbeFollowsAnAcknowledgedMessage(t *testing.T) {
 	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
 	receiver := openTestTransport(t, 2, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
 	connectPair(t, sender, receiver)
-	var probeCount atomic.Int32
-	go runEventLoop(receiver, func(event core.Event) {
-		if isProbe(event) {
-			probeCount.Add(1)
-		}
-	})
+	probeCount := countProbes(receiver)
 	sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
 	time.Sleep(probePeriod * 7 / 2)
 	// A stalled machine can delay the acknowledgment beyond the first probe.

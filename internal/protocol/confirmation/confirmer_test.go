@@ -66,6 +66,19 @@ func countReceivedChunks(node *engine.Node) *[round.ColumnCount]int {
 	return &counts
 }
 
+// countRebuildJobs returns the number of rebuild jobs that node starts from now on.
+func countRebuildJobs(node *engine.Node) *int {
+	rebuildCount := 0
+	node.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			if run, ok := action.(core.RunJob); ok && run.Job.GetQueue() == core.QueueRebuild {
+				rebuildCount++
+			}
+		}
+	}
+	return &rebuildCount
+}
+
 func TestEveryNodeAcceptsRoundsOfAnySize(t *testing.T) {
 	for _, design := range []core.Design{core.DesignForest, core.DesignPull} {
 		for _, fullCount := range []int{0, 2} {
@@ -84,14 +97,7 @@ func TestForestDeliversEachNeededChunkOnceAndStoresNoSample(t *testing.T) {
 	network.Run(warmUpTime)
 	member := network.Members[7]
 	counts := countReceivedChunks(member)
-	rebuildCount := 0
-	network.FullNodes[0].Observe = func(step engine.Step) {
-		for _, action := range step.Actions {
-			if run, ok := action.(core.RunJob); ok && run.Job.GetQueue() == core.QueueRebuild {
-				rebuildCount++
-			}
-		}
-	}
+	rebuildCount := countRebuildJobs(network.FullNodes[0])
 	header := releaseRound(t, network, rowCount)
 	verdict, err := member.Store.ReadVerdict(header.ID)
 	require.NoError(t, err)
@@ -103,7 +109,7 @@ func TestForestDeliversEachNeededChunkOnceAndStoresNoSample(t *testing.T) {
 		require.Equal(t, expected, count, "column %d", column)
 	}
 	require.Equal(t, verdict.CustodyColumns, protocoltest.ListStoredColumns(member, header.ID))
-	require.Zero(t, rebuildCount, "nothing was missing")
+	require.Zero(t, *rebuildCount, "nothing was missing")
 }
 
 func TestSurvivorsAcceptWhenNodesDieAtTheRelease(t *testing.T) {

@@ -48,16 +48,9 @@ func TestFullCustodyNodeOnASlowLinkDoesNotRebuildAHealthyRound(t *testing.T) {
 	hub := network.AddNode(options)
 	hub.Start()
 	network.Run(warmUpTime)
-	rebuildCount := 0
-	hub.Observe = func(step engine.Step) {
-		for _, action := range step.Actions {
-			if run, ok := action.(core.RunJob); ok && run.Job.GetQueue() == core.QueueRebuild {
-				rebuildCount++
-			}
-		}
-	}
+	rebuildCount := countRebuildJobs(hub)
 	header := releaseRound(t, network, 1)
 	network.Run(confirmationTime)
 	requireAccepted(t, header, []*engine.Node{hub})
-	require.Zero(t, rebuildCount)
+	require.Zero(t, *rebuildCount)
 }
