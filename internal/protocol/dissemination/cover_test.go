@@ -1,6 +1,7 @@
 package dissemination_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -13,7 +14,15 @@ import (
 )
 
 func TestDialsToCoverMembersFitTheirLinks(t *testing.T) {
-	const column, memberCount, uplinkBitsPerSecond, period = 5, 300, 500e3, 2 * time.Second
+	t.Run("delay follows the uplink rate", func(t *testing.T) { checkCoverDials(t, 1e6, 0.25) })
+	// The limit of two intervals reduces the delay by a factor of 1.6 at this rate.
+	t.Run("delay is at its limit", func(t *testing.T) { checkCoverDials(t, 500e3, 1.6*0.25) })
+}
+
+// checkCoverDials kills a column's custodians. Members must connect to its cover members,
+// and in no period may handshakes take maxLinkShare of those members' uplinks.
+func checkCoverDials(t *testing.T, uplinkBitsPerSecond int64, maxLinkShare float64) {
+	const column, memberCount, period = 5, 300, 2 * time.Second
 	network := protocoltest.NewNetwork(t, memberCount, 0)
 	network.Run(time.Millisecond)
 	var covers []*engine.Node
@@ -32,17 +41,28 @@ func TestDialsToCoverMembersFitTheirLinks(t *testing.T) {
 			member.Kill()
 		}
 	}
+	var mutex sync.Mutex // The observers of different nodes run concurrently.
 	countByPeriod := map[time.Duration]int{}
 	for _, cover := range covers {
 		cover.Observe = func(step engine.Step) {
 			if _, ok := step.Event.(core.PeerConnected); ok {
+				mutex.Lock()
+				defer mutex.Unlock()
 				countByPeriod[step.Now.Truncate(period)]++
 			}
 		}
 	}
-	network.Run(2 * protocoltest.Interval)
-	require.NotEmpty(t, countByPeriod)
+	network.Run(4 * protocoltest.Interval)
+	capacityBytes := float64(len(covers)) * float64(uplinkBitsPerSecond) / 8 * period.Seconds()
 	for start, count := range countByPeriod {
-		require.Less(t, time.Duration(count/len(covers))*core.GetHandshakeTime(uplinkBitsPerSecond), period, "period from %v", start)
+		require.Less(t, float64(count*core.HandshakeBytes)/capacityBytes, maxLinkShare, "period from %v", start)
 	}
+	liveCount, sourceCount := 0, 0
+	for _, member := range network.Members {
+		if member.IsRunning() {
+			liveCount++
+			sourceCount += len(member.Machine.Overlay.ListCustodians(column))
+		}
+	}
+	require.Greater(t, float64(sourceCount)/float64(liveCount), 3.5, "mean number of connected cover members")
 }
