@@ -39,12 +39,16 @@ func TestSamplesFromFullCustodyNodesAreReservedAtTheHub(t *testing.T) {
 }
 
 func TestFullCustodyNodeOnASlowLinkDoesNotRebuildAHealthyRound(t *testing.T) {
+	t.Run("default queue drops packets", func(t *testing.T) { checkRoundIsNotRebuilt(t, 100*time.Millisecond) })
+	t.Run("queue holds a whole round", func(t *testing.T) { checkRoundIsNotRebuilt(t, 4*time.Second) })
+}
+
+func checkRoundIsNotRebuilt(t *testing.T, queueDelay time.Duration) {
 	network := protocoltest.NewNetwork(t, 0, 0, func(options *engine.Options) {
 		options.Parameters.MaxRows, options.Parameters.StripeRows = 1, 1
 	})
 	options := engine.NewNodeOptions(round.ColumnCount)
-	// The queue holds a whole round, so no loss stalls it.
-	options.Link.DownlinkBitsPerSecond, options.Link.QueueDelay = 800e3, 4*time.Second
+	options.Link.DownlinkBitsPerSecond, options.Link.QueueDelay = 800e3, queueDelay
 	hub := network.AddNode(options)
 	hub.Start()
 	network.Run(warmUpTime)
