@@ -1,0 +1,40 @@
+# Reviews of tests that were changed after they failed
+
+The author of this file is a model that wrote none of the product. Both tests were changed before their first commit, so their first
+versions were reconstructed from a description. All figures are from the simulator at d69894d.
+
+## `TestDialsToCoverMembersFitTheirLinks`
+
+The bound had gone from half a period (25% of the link) to a whole one, and the run from 4 intervals to 2.
+
+**The first version was wrong.** It fails with 1.152 s against 1 s, and with the same figure if members never dial a cover member: replacing
+the 19 killed custodians alone exceeds the bound at 500 kbit/s.
+
+It also showed a small, real excess. The delay between dials is limited to two intervals, here 24 s instead of 38.4 s, so handshakes reach
+32% of the link, not the documented quarter. That peak comes after the second interval. It is within the handshake budget of 50%.
+
+**The second version was too weak.** The replacement runs for 4 intervals. It has the first bound at 1 Mbit/s, where the delay is below its
+limit (20% measured), and a bound of 40% at 500 kbit/s. It also requires that members do connect.
+
+| Defect in `cover.go` | Second version | Replacement |
+|---|---|---|
+| No spacing; `coverDialSpread` of 1; no delay before the first dial; no jitter; a limit of one interval | fails | fails |
+| No dial at all; `coverDialSpread` of 2; two dials per turn; only the first cover member is dialed | passes | fails |
+
+The test's observers run concurrently and wrote to one map without a lock, which they now have. The race detector did not report this in one run.
+
+## `TestFullCustodyNodeOnASlowLinkDoesNotRebuildAHealthyRound`
+
+The router's queue had gone from 100 ms to 4 s.
+
+**The first version was right, and the change hid a product fault.** A stripe is to be rebuilt once none of its chunks has *arrived* for 250 ms,
+but `rebuildStripe` measured from the last *verification*. After a loss, nine chunks arrived at 1.761 s and waited for a verification batch.
+The rebuild started at 1.812 s, before that batch was due. It costs CPU time and gives no wrong result.
+
+| Seeds out of 20 with a rebuild, 100 ms queue | 800 kbit/s | 1, 2 and 5 Mbit/s |
+|---|---|---|
+| d69894d | 9 | 0 |
+| An arrival also counts as the stripe's progress | 0 | 0 |
+
+The test now runs with both queues. With the fix, both detect a delay limit that ignores `expectedDuration`, but only the default queue
+detects a `rebuildStallTime` of 150 or 50 ms. Its gap between arrivals is 246 ms, so a change to the network model can turn it into a real stall.
