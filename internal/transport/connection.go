@@ -37,6 +37,8 @@ type connection struct {
 	expectsStream bool
 	// isEnded is set once the session on this connection has ended.
 	isEnded bool
+	// hasEvents is set from the session's start until NextEvent returns its PeerDisconnected.
+	hasEvents bool
 }
 
 // addConnection admits or refuses a new connection. The swarm calls it before
@@ -101,13 +103,22 @@ func (t *Transport) removeConnection(_ network.Network, conn network.Conn) {
 	if c := t.connections[conn]; c != nil {
 		delete(t.connections, conn)
 		c.sessionTimer.Stop()
-		c.releaseSlot()
+		t.releaseSlotIfUnusedLocked(c)
 		if state := t.peers[c.nodeID]; state != nil && state.dial != nil {
 			sendSignal(state.dial.connectionClosed)
 			return
 		}
 	}
 	t.host.forgetPeer(conn.RemotePeer())
+}
+
+// releaseSlotIfUnusedLocked frees the capacity of a connection that is closed and
+// has no events left. Limits thus also bounds the queued events and the driver's
+// peers when peers connect faster than the driver handles their messages.
+func (t *Transport) releaseSlotIfUnusedLocked(c *connection) {
+	if t.connections[c.Conn] == nil && !c.hasEvents {
+		c.releaseSlot()
+	}
 }
 
 func (t *Transport) closeConnection(conn network.Conn, code network.ConnErrorCode, reason error) {

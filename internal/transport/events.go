@@ -20,7 +20,7 @@ const (
 type queuedEvent struct {
 	event core.Event
 	bytes int
-	// session is the session that a PeerConnected event reports.
+	// session is the session that a PeerConnected or PeerDisconnected event reports.
 	session *session
 }
 
@@ -66,7 +66,8 @@ func (t *Transport) NextEvent() core.Event {
 	case core.PeerConnected:
 		state.reported = queued.session
 	case core.PeerDisconnected:
-		state.reported = nil
+		state.reported, queued.session.connection.hasEvents = nil, false
+		t.releaseSlotIfUnusedLocked(queued.session.connection)
 	}
 	if len(state.events) > 0 {
 		t.readyPeers = append(t.readyPeers, state)

@@ -153,7 +153,7 @@ func (s *session) activate(isDeciding bool) error {
 		previous.closeLocked(network.ConnSupplanted, errReplaced)
 	}
 	s.connection.sessionTimer.Stop()
-	s.state.current, s.openedAt = s, time.Now()
+	s.state.current, s.openedAt, s.connection.hasEvents = s, time.Now(), true
 	if s.state.dial != nil {
 		s.state.dial.cancel()
 		s.state.dial = nil

@@ -65,7 +65,7 @@ func (s *session) closeLocked(code network.ConnErrorCode, reason error) {
 	}
 	s.state.current, s.sendQueue, s.connection.isEnded = nil, nil, true
 	s.state.drained.Broadcast()
-	s.transport.pushEventLocked(s.state, queuedEvent{event: core.PeerDisconnected{Peer: s.state.id}})
+	s.transport.pushEventLocked(s.state, queuedEvent{event: core.PeerDisconnected{Peer: s.state.id}, session: s})
 	s.transport.startGoroutineLocked(func() { s.transport.closeConnection(s.connection.Conn, code, reason) })
 }
 
