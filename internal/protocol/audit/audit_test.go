@@ -120,6 +120,21 @@ func TestRecentRoundsDoNotClearFailure(t *testing.T) {
 	}
 }
 
+func TestLossOfTheOldestRoundsIsFoundByEveryNode(t *testing.T) {
+	network := createNetwork(t, 4, 1000)
+	dropping, lastDropped := network.Nodes[3], round.Number(0)
+	dropOldRounds(dropping, &lastDropped, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING)
+	network.Run(30 * time.Second)
+	releaseRounds(t, network, 80, 1)
+	lastDropped = 8
+	releaseRounds(t, network, 4, 48) // Pays for three checks of each member.
+	for _, node := range network.Nodes {
+		if node != dropping {
+			require.Equal(t, map[identity.NodeID]coverage.Outcome{dropping.ID: coverage.OutcomeBackfilling}, getReasons(node), "node %d", node.Index)
+		}
+	}
+}
+
 func TestChecksStayWithinBudgetAndBetweenRounds(t *testing.T) {
 	network := createNetwork(t, 32, 1000)
 	for _, node := range network.Nodes {

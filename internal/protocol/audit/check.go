@@ -22,6 +22,8 @@ const (
 	pingTimeout = 3 * time.Second
 	// searchRoundCount is how many rounds one job lists to find one with rows.
 	searchRoundCount = 256
+	// oldRoundRatio makes the first 1/oldRoundRatio of the auditable rounds the oldest.
+	oldRoundRatio = 16
 )
 
 type stage int
@@ -91,12 +93,7 @@ func (a *Auditor) startCheck() {
 	if custodian == nil || first > last {
 		return
 	}
-	job := &headerJob{first: first, last: last}
-	// A custodian that has only recent rounds must not clear its failure with those.
-	if known := a.entries[custodian.NodeID]; known != nil && known.failure.IsDataFailure() && known.cell.Round > 0 {
-		last = max(first, min(last, known.cell.Round))
-	}
-	job.start = first + a.random.Uint64N(last-first+1)
+	job := &headerJob{first: first, last: last, start: a.drawRound(custodian.NodeID, first, last)}
 	a.running = &check{custodian: custodian}
 	a.context.StartJob(job, func() {
 		if job.header == nil {
@@ -106,6 +103,25 @@ func (a *Auditor) startCheck() {
 		a.running.header, a.running.cell = job.header, coverage.DrawCell(a.random, custodian, job.header)
 		a.connectCustodian()
 	})
+}
+
+// drawRound returns a round from first to last for a check of the member id.
+// Backfill goes from the newest round down, so a member that joined, lost its disk
+// or prunes early lacks the oldest rounds. They get every second check.
+func (a *Auditor) drawRound(id identity.NodeID, first, last round.Number) round.Number {
+	lastOld := first + (last-first)/oldRoundRatio
+	switch known := a.entries[id]; {
+	case known == nil:
+		if a.random.IntN(2) == 0 {
+			last = lastOld
+		}
+	case known.failure.IsDataFailure() && known.cell.Round > 0:
+		// A custodian that has only recent rounds must not clear its failure with those.
+		last = max(first, min(last, known.cell.Round))
+	case known.passCount%2 == 1:
+		last = lastOld
+	}
+	return first + a.random.Uint64N(last-first+1)
 }
 
 func (a *Auditor) connectCustodian() {
