@@ -135,7 +135,7 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 		}
 		n.requestRepair(id.Number, err)
 		refusal = ErrBackfilling
-	} else if len(stored.Variants) > 0 && view.IsCaughtUp {
+	} else if len(stored.Variants) > 0 && view.IsUnknownVariant(id) {
 		refusal = ErrUnknownRound
 	}
 	return nil, fmt.Errorf("round %d: %w", id.Number, refusal)

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -79,4 +80,20 @@ func TestEquivocationIsReportedOnlyOnceARestartCannotForgetIt(t *testing.T) {
 	member.Start()
 	network.Run(2 * protocoltest.Interval)
 	require.NotContains(t, *outcomes, "accepted")
+}
+
+func TestVariantThatCannotBeStoredIsBackfilling(t *testing.T) {
+	network, member, sendEvidence := releaseFirstVariant(t)
+	network.Run(5 * time.Second)
+	conflicts, column := protocoltest.CollectNotices[core.EquivocationDetected](member), member.Machine.GetCustodyColumns(2).List()[0]
+	readStatus := func(id round.ID) wire.ColumnStatus {
+		return member.Machine.Serving.GetView().ReadColumn(member.Store, id, column).Status
+	}
+	member.Store.SetWriteError(errors.New("no space left on device"))
+	sendEvidence()
+	network.Run(20 * time.Second)
+	require.Len(t, *conflicts, 1)
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING, readStatus((*conflicts)[0].Second.ID))
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, readStatus(network.Headers[1].ID))
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND, readStatus(round.ID{Number: 2, Hash: round.Hash{1}}))
 }

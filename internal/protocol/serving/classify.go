@@ -2,6 +2,7 @@ package serving
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/custody"
@@ -27,6 +28,8 @@ type View struct {
 	NewestRound round.Number
 	// HorizonRound is the highest round that may have been released.
 	HorizonRound round.Number
+	// PendingVariants are verified headers of equivocated rounds that may not be stored yet.
+	PendingVariants []round.ID
 
 	// columns caches the custody columns for the count that is its length.
 	columns round.ColumnSet
@@ -81,7 +84,7 @@ func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
 	}
 	if err == nil && len(rounds) > 0 {
 		variant, isStored := SelectVariant(rounds[0], id.Hash)
-		if !isStored && v.IsCaughtUp {
+		if !isStored && v.IsUnknownVariant(id) {
 			result.Status = wire.ColumnStatus_COLUMN_STATUS_UNKNOWN_ROUND
 			return result
 		}
@@ -102,6 +105,12 @@ func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
 		result.Repair = &RepairNeeded{Number: id.Number, Err: err}
 	}
 	return result
+}
+
+// IsUnknownVariant reports whether id is refused as unknown, and not as
+// backfilling, when the store has only other variants of its round.
+func (v View) IsUnknownVariant(id round.ID) bool {
+	return v.IsCaughtUp && !slices.Contains(v.PendingVariants, id)
 }
 
 // ClassifyMissingHeader returns expired, unknown round or backfilling for a

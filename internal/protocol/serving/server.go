@@ -111,6 +111,7 @@ func (s *Server) GetView() View {
 		columns: s.getAdvertisedColumns(),
 		NodeID:  s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyProvisional: s.context.IsCustodyProvisional,
 		IsCaughtUp: status.IsCaughtUp, FloorRound: status.FloorRound, NewestRound: s.context.NewestRound, HorizonRound: status.HorizonRound,
+		PendingVariants: s.syncer.ListPendingVariants(),
 	}
 }
 
