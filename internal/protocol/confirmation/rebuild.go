@@ -20,8 +20,9 @@ const (
 
 // stripeState is the progress of one stripe.
 type stripeState struct {
-	verifiedCount  int
-	lastVerifiedAt time.Duration
+	verifiedCount int
+	// lastProgressAt is when a chunk last arrived or was verified.
+	lastProgressAt time.Duration
 	turnAt         time.Duration
 }
 
@@ -30,7 +31,7 @@ type stripeState struct {
 func (c *Confirmer) countStripeChunk(state *roundState, stripe int) {
 	progress := &state.stripes[stripe]
 	progress.verifiedCount++
-	progress.lastVerifiedAt = c.context.Now
+	progress.lastProgressAt = c.context.Now
 	if progress.verifiedCount == round.DataColumnCount && !c.context.Config.IsPublisher {
 		delay := time.Duration(c.getRebuildTurn(state, stripe)) * rebuildTurnTime
 		progress.turnAt = c.context.Now + delay
@@ -60,7 +61,7 @@ func (c *Confirmer) getRebuildTurn(state *roundState, stripe int) int {
 
 func (c *Confirmer) rebuildStripe(state *roundState, stripe int) {
 	progress := &state.stripes[stripe]
-	startAt := min(progress.lastVerifiedAt+rebuildStallTime, progress.turnAt+max(maxRebuildDelay, state.expectedDuration))
+	startAt := min(progress.lastProgressAt+rebuildStallTime, progress.turnAt+max(maxRebuildDelay, state.expectedDuration))
 	if startAt > c.context.Now {
 		c.context.After(startAt-c.context.Now, func() { c.rebuildStripe(state, stripe) })
 		return

@@ -91,6 +91,7 @@ func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *co
 
 func (c *Confirmer) markArrived(state *roundState, chunk *chunkState) {
 	chunk.hasArrived = true
+	state.stripes[chunk.stripe].lastProgressAt = c.context.Now
 	state.awaitedCount--
 	state.lastArrivalAt = c.context.Now
 	if chunk.fetch.kind == sourceRequest {
