@@ -75,6 +75,7 @@ type reader struct {
 	isScheduled bool
 	isClosed    bool
 	progressAt  time.Duration
+	delayTimer  *core.Timer
 	// awaited holds the columns that were refused to a member as backfilling.
 	awaited map[round.Number]round.ColumnSet
 }
@@ -200,6 +201,10 @@ func (s *Server) removeReader(peer identity.NodeID) {
 	}
 	delete(s.readers, peer)
 	removed.isClosed = true
+	if removed.delayTimer.IsPending() {
+		removed.delayTimer.Stop()
+		s.delayedCount--
+	}
 	removed.group.unsentBytes -= removed.unsentBytes
 	removed.group.ready = slices.DeleteFunc(removed.group.ready, func(other *reader) bool { return other == removed })
 	for _, request := range removed.requests {
@@ -273,7 +278,7 @@ func (s *Server) delayReader(reader *reader, delay time.Duration) {
 	delay += time.Duration(reader.canceledBytes) * unusedByteDelay
 	reader.canceledBytes = 0
 	s.delayedCount++
-	s.context.After(time.Duration(s.delayedCount)*delay, func() {
+	reader.delayTimer = s.context.After(time.Duration(s.delayedCount)*delay, func() {
 		s.delayedCount--
 		reader.isScheduled = false
 		s.scheduleReader(reader)

@@ -181,6 +181,11 @@ func (s *Scheduler) HandleEvent(event core.Event) {
 					item.Cancel()
 				}
 			}
+			for class, isScheduled := range queue.isScheduled {
+				if isScheduled {
+					s.rotation[class] = slices.DeleteFunc(s.rotation[class], func(other *peerQueue) bool { return other == queue })
+				}
+			}
 			delete(s.peers, event.Peer)
 		}
 	}

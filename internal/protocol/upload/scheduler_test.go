@@ -2,8 +2,10 @@ package upload
 
 import (
 	"crypto/ed25519"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 
@@ -143,4 +145,15 @@ func TestCanceledItemsOfAStalledPeerAreFreed(t *testing.T) {
 		h.runUntilIdle()
 	}
 	require.Less(t, len(h.scheduler.peers[h.stalledPeer].items[ClassBulk]), 10)
+}
+
+func TestDisconnectionFreesQueuedItemsAtOnce(t *testing.T) {
+	h := newHarness(t)
+	dropped := weak.Make(h.enqueue(1, ClassClient, 1))
+	h.enqueue(2, ClassClient, 2)
+	h.scheduler.HandleEvent(core.PeerDisconnected{Peer: identity.NodeID{1}})
+	runtime.GC()
+	require.True(t, dropped.Value() == nil, "the scheduler still references the item")
+	h.runUntilIdle()
+	require.Equal(t, []uint64{2}, h.sent)
 }

@@ -1,0 +1,32 @@
+package serving_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestDisconnectedClientsDoNotDelayOtherReaders(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, 8)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	refused := &wire.ColumnsRequest{RequestId: 1, FirstRound: 1000, RoundCount: wire.MaxRoundsPerRequest, Columns: round.AllColumns().Encode()}
+	for index := range 4000 {
+		id := identity.NodeID{byte(index), byte(index >> 8), 1}
+		server.Inject(core.PeerConnected{Peer: id})
+		server.Inject(core.MessageReceived{Peer: id, Message: refused})
+		network.Run(5 * time.Millisecond)
+		server.Inject(core.PeerDisconnected{Peer: id})
+	}
+	client := network.ConnectClients(server, 1)[0]
+	client.RequestColumns(1000, 1, getCustody(server))
+	client.WaitForResults(8, time.Second)
+	client.RequestColumns(1, 1, getCustody(server))
+	client.WaitForResults(16, time.Second)
+}
