@@ -2,6 +2,7 @@ package core
 
 import (
 	"iter"
+	"maps"
 	"slices"
 	"time"
 
@@ -238,6 +239,9 @@ func (t *PeerTable) handleEvent(event Event) bool {
 		for _, peer := range t.ordered {
 			peer.Record = event.Directory.GetRecord(peer.ID)
 		}
+		maps.DeleteFunc(t.dials, func(id identity.NodeID, dial *dialState) bool {
+			return !dial.isPending && dial.retryAt <= now && event.Directory.GetRecord(id) == nil
+		})
 	}
 	return true
 }
