@@ -183,7 +183,7 @@ func (n *Node) openTransport() (err error) {
 		PrivateKey: n.config.PrivateKey, NetworkID: n.Network.NetworkID, Limits: limits, Logger: n.Logger,
 		ListenAddress: n.Config.ListenAddress, PacketConn: n.PacketConn,
 		AdvertisedAddresses: n.Config.AnnounceAddresses, EnablePortMapping: n.Config.IsPortMappingEnabled,
-		IsMember: func(id identity.NodeID) bool { return n.registry.Load().HasMember(id) },
+		IsMember: n.isMember,
 	})
 	if err != nil {
 		return err
@@ -192,12 +192,16 @@ func (n *Node) openTransport() (err error) {
 	if n.config.Design != core.DesignGossipsub {
 		return nil
 	}
-	n.gossip, err = gossip.Start(n.Transport, gossip.Options{Parameters: n.Network.Parameters, Codec: n.Codec, CoreCount: n.CoreCount, Logger: n.Logger})
+	n.gossip, err = gossip.Start(n.Transport, gossip.Options{
+		Parameters: n.Network.Parameters, Codec: n.Codec, IsMember: n.isMember, CoreCount: n.CoreCount, Logger: n.Logger,
+	})
 	if err == nil {
 		n.closers = append(n.closers, func() error { n.gossip.Close(); return nil })
 	}
 	return err
 }
+
+func (n *Node) isMember(id identity.NodeID) bool { return n.registry.Load().HasMember(id) }
 
 // Run runs the node until ctx ends or the publisher fails. It may be called once.
 func (n *Node) Run(ctx context.Context) error {

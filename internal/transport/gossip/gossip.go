@@ -17,6 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/transport"
@@ -36,6 +37,8 @@ const (
 type Options struct {
 	Parameters round.Parameters
 	Codec      commitment.Codec
+	// IsMember reports whether a peer is in the registry. It must not block.
+	IsMember func(identity.NodeID) bool
 	// CoreCount is the number of concurrent verifications, at least 1.
 	CoreCount int
 	// Logger defaults to no logging.
@@ -113,7 +116,8 @@ func (s *Service) startRouter() (err error) {
 		pubsub.WithFloodPublish(false), pubsub.WithSeenMessagesTTL(seenTTL), pubsub.WithMaxMessageSize(wire.MaxFrameBytes),
 		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength),
 		pubsub.WithValidateWorkers(max(1, s.options.CoreCount)), pubsub.WithValidateThrottle(queueLength),
-		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)), pubsub.WithLogger(routerLogger))
+		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)), pubsub.WithLogger(routerLogger),
+		pubsub.WithAppSpecificRpcInspector(s.dropClientMessages))
 	if err != nil {
 		return err
 	}

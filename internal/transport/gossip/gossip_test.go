@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"crypto/ed25519"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/transport"
@@ -30,6 +32,11 @@ type testNode struct {
 
 func startNode(t *testing.T, columns ...int) testNode {
 	t.Helper()
+	return startNodeWithRegistry(t, func(identity.NodeID) bool { return true }, columns...)
+}
+
+func startNodeWithRegistry(t *testing.T, isMember func(identity.NodeID) bool, columns ...int) testNode {
+	t.Helper()
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	network, err := transport.Open(transport.Options{PrivateKey: privateKey, ListenAddress: "127.0.0.1:0"})
@@ -37,7 +44,7 @@ func startNode(t *testing.T, columns ...int) testNode {
 	codec, err := schemes.New("sha256")
 	require.NoError(t, err)
 	parameters := round.Parameters{PublisherKey: publisherKey.Public().(ed25519.PublicKey), MaxRows: 8}
-	service, err := Start(network, Options{Parameters: parameters, Codec: codec})
+	service, err := Start(network, Options{Parameters: parameters, Codec: codec, IsMember: isMember})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		service.Close()
@@ -104,6 +111,22 @@ func TestColumnIsVerifiedAndForwarded(t *testing.T) {
 		require.Equal(t, built.Header.ID, gossiped.Header.ID)
 		require.Equal(t, built.Columns[testColumn], gossiped.Column)
 	}
+}
+
+func TestMessagesOfNonMembersAreDropped(t *testing.T) {
+	client, member := startNode(t), startNode(t)
+	node := startNodeWithRegistry(t, func(id identity.NodeID) bool { return id == member.network.GetNodeID() }, testColumn)
+	client.connectTo(t, node)
+	dropped, expected := buildRound(t, publisherKey, 1), buildRound(t, publisherKey, 2)
+	client.Perform(newGossipAction(dropped, testColumn))
+	require.Eventually(t, func() bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(node.network.GetStatus().Traffic)), func(traffic transport.Traffic) bool {
+			return traffic.ReceivedBytes > uint64(len(dropped.Columns[testColumn].Chunk().Data))
+		})
+	}, testTimeout, 5*time.Millisecond)
+	member.connectTo(t, node)
+	member.Perform(newGossipAction(expected, testColumn))
+	require.Equal(t, expected.Header.Number, waitForEvent[core.ColumnGossiped](t, node).Header.Number)
 }
 
 func TestInvalidMessageDisconnectsSender(t *testing.T) {

@@ -29,6 +29,16 @@ type verification struct {
 	result chan commitment.VerifiedChunk
 }
 
+// dropClientMessages removes a non-member's messages from rpc. The router would
+// keep the ID of each for seenTTL, valid or not, without a limit on their count.
+func (s *Service) dropClientMessages(sender peer.ID, rpc *pubsub.RPC) error {
+	nodeID, err := transport.GetNodeID(sender)
+	if err == nil && !s.options.IsMember(nodeID) {
+		rpc.Publish = nil
+	}
+	return err
+}
+
 // validateMessage decides whether gossipsub forwards a message, and passes a
 // valid one to the driver.
 func (s *Service) validateMessage(ctx context.Context, column int, sender peer.ID, message *pubsub.Message) pubsub.ValidationResult {
