@@ -1,0 +1,79 @@
+# Third promise check
+
+This check covers what [the earlier ones](final-promise-check.md#still-unchecked) left out. Its author is a model that wrote none of the product.
+
+## Method
+
+Every run was at d69894d, with real processes on 14 cores of a shared 32-core host, and up to four runs at a time. Each ran once.
+The scenarios in `scenarios/holdout/` have new seeds and no skipped event, and none was changed after its run.
+
+    colonnade-lab run scenarios/holdout/NAME.toml --history NAME.jsonl
+
+For what the lab cannot do, a client that is not in the repository drove nodes that `colonnade devnet` created, with SIGKILL and SIGSTOP.
+It used the Go client, the CLI, HTTP and the wire protocol, recorded each answer, and verified each served column against its header with
+its own Merkle code or `go-eth-kzg`. Loopback was not shaped, and members were configured for 25 Mbit/s unless stated. The client was written
+after reading the transport, serving and keep-alive code.
+
+| Run | Members, scheme, scale | Interval | Column reads | Host CPU peak | Result |
+|---|---|---|---|---|---|
+| `many-clients` | 32, `sha256`, 8 | 12 s | 27,883 | 89% | No violation; 28 recoveries |
+| `pull-under-faults` | 112, `sha256`, 12 | 12 s | 52,076 | 96% | No violation; 31 recoveries |
+| `late-rebuild` | 48, `kzg`, 8 | 12 s | 39,898 | 79% | No violation; 33 recoveries, and 4 failures for the withheld round before its rebuild |
+| Its first version, not committed | 48, `kzg`, 8 | 12 s | 42,635 | 94% | No violation, but it tested no old round: finding 4 |
+| Devnet: limits | 24, `sha256`, 1 | 12 s | 7,411 | 92% | **Findings 1 and 3** |
+| Devnet: long read | 3, `sha256`, 1 | 12 s | 360 | 61% | **Finding 1** |
+| Devnet: short-lived clients | 32, `sha256`, 1 | 4 s | 12,634 | 86% | No violation |
+| Devnet: file damage and audits | 44, `sha256`, 1 | 1 s | 122,147 | 96% | **Finding 2** |
+| Devnet: copied store | 6, `sha256`, 1 | 1 s | 16 | 86% | **Finding 2** |
+| Devnet: old rounds, `forest`, publisher down | 24, `kzg`, 1 | 12 s | 2,528 | 92% | No violation |
+| Devnet: old rounds, `pull`, publisher up | 24, `kzg`, 1 | 12 s | 3,040 | 96% | No violation |
+| Devnet: alt-DA | 24, `kzg`, 1 | 3 s | 8 | 92% | No violation |
+
+## Findings
+
+1. **A client within the limits is disconnected in the middle of its answer (promise 3).** One client sent 180 requests to a member with a 2 Mbit/s
+   uplink and read continuously. After 61 s the member closed the connection as idle, with 51 requests unanswered. At 25 Mbit/s, 32 clients with 64 requests
+   each lost 485 of 2,048. The keep-alive monitor measures idleness from the peer's last message, and ignores unfinished requests. A client that also sent pings got all 180 in 85 s.
+2. **A node reports another node's verdicts as its own (promise 1).** A member missed a round and was started, without any peer, on a copy of another member's
+   `store/segments`. It reported the round as `accepted` while all 8 of its columns were `backfilling`. With peers, the columns were repaired, but the verdicts kept the other member's
+   `custody_columns`. Replacing one log under a running node had the same effect. A segment's checksums bind it to the network, not to the node. A copy of the whole `store` is refused.
+3. **A killed, idle client holds its connection for up to 45 s, not 30 s.** Capacity returned 44 s after 127 idle clients stopped sending packets, and 34 s after 127 busy ones did.
+   QUIC restarts its idle timer at the first keep-alive that it sends, 15 s into the silence.
+4. **The lab ignores `to_class` if no such node is up at the release.** The list of recipients is then empty, which means every node, and nothing is reported.
+   Members accepted after 7 s a round that only the stopped full-custody node should have received. In `late-rebuild`, that node loses power 5 ms after the release instead.
+
+## Promises
+
+| Promise | Evidence | Result |
+|---|---|---|
+| 3: connection limits | A member admitted exactly 128 clients and a full-custody node 1,024, and served them all. Each refused and counted 40 more. | Held |
+| 3: capacity for members | With 128 reading clients at each of 23 members and no full-custody node, a wiped member connected and was complete in 5.7 s. | Held |
+| 3: capacity returns | 1 s after clients closed, after 61 s if they stayed idle, and after pauses of 8 and 40 s. After the short-lived clients, all 32 members admitted 128. | Held, later than documented for killed clients |
+| 3: only the excess is throttled | 256 requests were served, also after 5,120 canceled ones. Of 500, 244 were throttled. 700 caused a ban. Another client waited at most 0.4 s. | Held |
+| 3: the column or `backfilling` | Under 75 kills and pauses, all 11,704 reads by new clients at healthy nodes got one of the two, and all 2,006 fetches and 452 samples succeeded. | **Broken** for an answer that takes over 60 s |
+| 4: rebuilding an old round | With exactly 64 columns of rounds 1 to 4 left after round 13, every node was complete about 4 s after the last holder started, without reads. In `late-rebuild`, all members accepted within 11 s of the full-custody node's return. | Held |
+| 2: swapped, stale, foreign, deleted and bit-flipped files | 13 kinds of damage, each under a running node with and without reads, and across a kill. No wrong byte was served. | Held |
+| The scrub | Without client reads, all 13 kinds were repaired within 75 intervals, and the repairs survived a kill. Other nodes' spot checks may have found some. | Held |
+| 1: a verdict is the node's own | Finding 2 | **Broken** |
+| Audits | `audit` named exactly two killed members, a wiped and a paused one. Its counts and margin equaled an independent count. Neither it nor `/v1/coverage` called an honest member `refused` or `invalid`. | Held |
+| alt-DA | All 68 acknowledged inputs were read back across 3 kills of the publisher. None gave 404 before its expiry, not even at 8 members that had missed the round and reached only each other. Every documented status but 413 was checked. | Held |
+| All five with `pull` and 112 members | Checker | Held |
+
+## Sentences that were false at d69894d
+
+| Page | Sentence | Finding |
+|---|---|---|
+| `custody.md`, `promises.md` | "Load never causes a refusal", "Load is queued, not refused" | 1 |
+| `confirmation.md` | "A connection that neither side uses" is closed after 1 minute | 1: so is one on which the node is sending. |
+| `api.md`, `promises.md` | `accepted` means "The node verified its custody and sampled columns" | 2 |
+| `storage.md` | "A missing or swapped log" loses "The segment" | 2: another member's verdicts are kept. |
+| `transport.md` | "Silence, with a keep-alive every 15 s": 30 s | 3 |
+| `scenarios.md` | "`to_class` and `to_count` send them only to those nodes" | 4 |
+
+## Still unchecked
+
+- The limits per public address, on handshakes, on members' connections and on 16,384 columns; clients that stay connected but stop reading; the length of a ban.
+- `audit` against modified software, and how soon `/v1/coverage` finds or clears a failure.
+- Rebuilding of a round that is more than about 20 rounds old, and a scrub of more segments than stay in memory.
+- A real OP Stack client, NAT traversal, `gossipsub`, speed figures, and more than 112 members.
+- From the earlier lists: the secrecy of samples, the sampling probabilities, the real 18 days, links below 1 Mbit/s, and the witness sample with more than 64 members.
