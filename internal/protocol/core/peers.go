@@ -34,7 +34,7 @@ type Peer struct {
 	RoundTrip   time.Duration
 	ConnectedAt time.Duration
 	// HeardAt is when the last message arrived, and UsedAt the last one that was
-	// neither a Ping nor a Pong.
+	// neither a Ping nor a Pong. UsedAt also advances while a read is unfinished.
 	HeardAt, UsedAt time.Duration
 	// IsSuspect is set by a component whose request timed out. Any message
 	// clears it. It stays set once the peer has disconnected.

@@ -92,7 +92,7 @@ type Server struct {
 	runningJobCount int
 	delayedCount    int
 	columns         round.ColumnSet
-	stallTimer      *core.Timer
+	reviewTimer     *core.Timer
 	servedBytes     int64
 }
 
@@ -305,8 +305,8 @@ func (s *Server) enqueueItem(reader *reader, item *upload.Item, itemBytes int, o
 		s.releaseBytes(reader, itemBytes)
 	}
 	s.scheduler.Enqueue(item)
-	if !s.stallTimer.IsPending() {
-		s.stallTimer = s.context.After(contendedStallTimeout/2, s.disconnectStalledReaders)
+	if !s.reviewTimer.IsPending() {
+		s.reviewTimer = s.context.After(contendedStallTimeout/2, s.reviewReaders)
 	}
 }
 
@@ -316,13 +316,18 @@ func (s *Server) releaseBytes(reader *reader, releasedBytes int) {
 	s.scheduleReader(reader)
 }
 
-func (s *Server) disconnectStalledReaders() {
+// reviewReaders disconnects stalled readers, and keeps the connection of any other
+// reader with an unfinished request from being closed as idle.
+func (s *Server) reviewReaders() {
 	isContended := map[*group]bool{}
 	for index := range s.groups {
 		isContended[&s.groups[index]] = s.groups[index].unsentBytes >= groupBudgetBytes
 	}
 	for _, peer := range s.context.Peers.List() {
 		reader := s.readers[peer.ID]
+		if reader != nil && reader.countRequests() > 0 {
+			peer.UsedAt = s.context.Now
+		}
 		if reader == nil || reader.unsentBytes == 0 {
 			continue
 		}
@@ -336,6 +341,6 @@ func (s *Server) disconnectStalledReaders() {
 		}
 	}
 	if s.groups[0].unsentBytes+s.groups[1].unsentBytes > 0 {
-		s.stallTimer = s.context.After(contendedStallTimeout/2, s.disconnectStalledReaders)
+		s.reviewTimer = s.context.After(contendedStallTimeout/2, s.reviewReaders)
 	}
 }

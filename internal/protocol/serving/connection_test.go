@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -29,4 +31,24 @@ func TestDisconnectedClientsDoNotDelayOtherReaders(t *testing.T) {
 	client.WaitForResults(8, time.Second)
 	client.RequestColumns(1, 1, getCustody(server))
 	client.WaitForResults(16, time.Second)
+}
+
+func TestConnectionIsIdleOnlyAfterItsLastReply(t *testing.T) {
+	const roundCount = 16
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(roundCount, network.GetParameters().MaxRows)
+	network.Run(5 * time.Second)
+	server, startedAt := network.Members[0], network.Now()
+	clients := network.ConnectClients(server, 24)
+	for _, client := range clients {
+		client.RequestColumns(1, roundCount, getCustody(server))
+	}
+	for _, client := range clients {
+		client.WaitForResults(roundCount*getCustody(server).Len(), 5*time.Minute)
+	}
+	require.Greater(t, network.Now()-startedAt, 90*time.Second, "the replies must outlast the idle timeout")
+	network.Run(65 * time.Second)
+	for _, client := range clients {
+		require.True(t, client.IsDisconnected)
+	}
 }
