@@ -18,6 +18,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -133,7 +134,7 @@ func (n *Node) loadPublisherKey() error {
 
 func (n *Node) openStore() error {
 	disk, err := store.Open(n.FS, filepath.Join(n.DataDirectory, StoreDirectoryName),
-		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds})
+		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds, IsOwnCustody: custody.NewMatcher(n.config.NodeID)})
 	if err != nil {
 		return err
 	}

@@ -113,3 +113,40 @@ func TestFullDiskIsReportedAndDelaysAcceptance(t *testing.T) {
 	disk.SetFull(false)
 	devnettest.WaitForAcceptance(t, network.Nodes[2], publication.Round)
 }
+
+func TestVerdictsInCopiedSegmentsAreNotReported(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 0, 2)
+	source, target := network.Nodes[1], network.Nodes[2]
+	_, stopPublisher := network.StartNode(network.GetOptions(0))
+	_, stopSource := network.StartNode(network.GetOptions(1))
+	_, stopTarget := network.StartNode(network.GetOptions(2))
+	_, publication := network.Publish(1000)
+	devnettest.WaitForAcceptance(t, source, publication.Round)
+	expected := devnettest.WaitForAcceptance(t, target, publication.Round)
+	stopPublisher()
+	stopSource()
+	stopTarget()
+	segments := filepath.Join(node.StoreDirectoryName, "segments")
+	require.NoError(t, os.RemoveAll(filepath.Join(target.DataDirectory, segments)))
+	require.NoError(t, os.CopyFS(filepath.Join(target.DataDirectory, segments), os.DirFS(filepath.Join(source.DataDirectory, segments))))
+
+	// readIsolatedStatus starts the target while no other node runs.
+	readIsolatedStatus := func() node.VerdictStatus {
+		member, stop := network.StartNode(network.GetOptions(2))
+		defer stop()
+		state, err := member.GetRound(t.Context(), publication.Round)
+		require.NoError(t, err)
+		return state.Status
+	}
+	require.NotEqual(t, node.VerdictAccepted, readIsolatedStatus())
+
+	stops := network.StartAll()
+	repaired := devnettest.WaitForAcceptance(t, target, publication.Round)
+	require.Equal(t, expected.CustodyColumns, repaired.CustodyColumns)
+	require.Equal(t, expected.SampledColumns, repaired.SampledColumns)
+	for _, stop := range stops {
+		stop()
+	}
+	require.Equal(t, node.VerdictAccepted, readIsolatedStatus())
+}

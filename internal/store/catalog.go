@@ -11,6 +11,8 @@ import (
 type catalog struct {
 	first  round.Number
 	rounds [][]storedVariant
+	// isOwnCustody is Options.IsOwnCustody.
+	isOwnCustody func(round.ColumnSet) bool
 }
 
 // storedVariant locates the items of one variant. A variant whose header is
@@ -38,8 +40,8 @@ type extent struct {
 	live round.ColumnSet
 }
 
-func newCatalog(first round.Number, roundCount uint64) *catalog {
-	return &catalog{first: first, rounds: make([][]storedVariant, roundCount)}
+func newCatalog(first round.Number, roundCount uint64, isOwnCustody func(round.ColumnSet) bool) *catalog {
+	return &catalog{first: first, rounds: make([][]storedVariant, roundCount), isOwnCustody: isOwnCustody}
 }
 
 func (c *catalog) covers(number round.Number) bool {
@@ -78,6 +80,14 @@ func (c *catalog) applyEntry(entry *descriptor) {
 		variant = &(*variants)[len(*variants)-1]
 	}
 	variant.applyRecord(entry)
+	if !entry.hasFlag(flagVerdict) {
+		return
+	}
+	if c.isOwnCustody == nil || c.isOwnCustody(entry.verdict.CustodyColumns) {
+		variant.IsAccepted, variant.verdict = true, entry.verdict
+	} else {
+		variant.PinnedGroupCount = 0 // The other node's count must not limit this node's verdict.
+	}
 }
 
 // appendRounds appends the listed rounds in [first, last].
@@ -117,9 +127,6 @@ func (v *storedVariant) applyRecord(entry *descriptor) {
 		firstColumn := location{entry.offset, entry.getColumnsOffset(), entry.getSealedBytes()}
 		v.extents = append(v.extents, extent{firstColumn: firstColumn, written: entry.columns, live: entry.columns})
 		v.Columns = v.Columns.Union(entry.columns)
-	}
-	if entry.hasFlag(flagVerdict) {
-		v.IsAccepted, v.verdict = true, entry.verdict
 	}
 }
 

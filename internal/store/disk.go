@@ -32,6 +32,9 @@ type Options struct {
 	NetworkID round.Hash
 	// RetentionRounds sets the segment length of a store that has no segments.
 	RetentionRounds uint64
+	// IsOwnCustody, if not nil, hides each verdict for whose custody columns it
+	// returns false. Such a verdict is in a segment that was copied from another node.
+	IsOwnCustody func(round.ColumnSet) bool
 }
 
 // Disk is the Store of a node: an append-only log and an index for each range

@@ -36,7 +36,7 @@ func (s *segment) load() error {
 	s.isWritable = false
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
-	l := loader{segment: s, result: newCatalog(s.first, s.roundCount)}
+	l := loader{segment: s, result: newCatalog(s.first, s.roundCount, s.isOwnCustody)}
 	var err error
 	if l.log, l.logSize, err = s.openLog(os.O_RDONLY); err == nil {
 		defer l.log.Close()

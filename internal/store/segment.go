@@ -29,6 +29,8 @@ type segment struct {
 	first      round.Number
 	roundCount uint64
 	seed       uint32
+	// isOwnCustody is Options.IsOwnCustody.
+	isOwnCustody func(round.ColumnSet) bool
 	// logBytes and indexBytes are the sizes of the files.
 	logBytes, indexBytes atomic.Int64
 

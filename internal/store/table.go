@@ -31,6 +31,8 @@ type segmentTable struct {
 	directory  string
 	roundCount uint64
 	seed       uint32
+	// isOwnCustody is Options.IsOwnCustody.
+	isOwnCustody func(round.ColumnSet) bool
 
 	// mutex is never held during I/O.
 	mutex          sync.Mutex
@@ -49,11 +51,12 @@ func openSegmentTable(fileSystem vfs.FS, directory string, options Options, olde
 		return nil, err
 	}
 	table := &segmentTable{
-		fileSystem: fileSystem,
-		directory:  directory,
-		seed:       computeSeed(options.NetworkID[:]),
-		oldest:     oldest,
-		segments:   map[round.Number]*segment{},
+		fileSystem:   fileSystem,
+		directory:    directory,
+		seed:         computeSeed(options.NetworkID[:]),
+		isOwnCustody: options.IsOwnCustody,
+		oldest:       oldest,
+		segments:     map[round.Number]*segment{},
 	}
 	for _, file := range files {
 		if err := table.addFile(file); err != nil {
@@ -93,12 +96,13 @@ func (t *segmentTable) getFirstRound(number round.Number) round.Number {
 func (t *segmentTable) ensureSegment(first round.Number) *segment {
 	if t.segments[first] == nil {
 		t.segments[first] = &segment{
-			fileSystem: t.fileSystem,
-			pathStem:   filepath.Join(t.directory, fmt.Sprintf(segmentNameFormat, first, t.roundCount)),
-			first:      first,
-			roundCount: t.roundCount,
-			seed:       t.seed,
-			writeLock:  make(chan struct{}, 1),
+			fileSystem:   t.fileSystem,
+			pathStem:     filepath.Join(t.directory, fmt.Sprintf(segmentNameFormat, first, t.roundCount)),
+			first:        first,
+			roundCount:   t.roundCount,
+			seed:         t.seed,
+			isOwnCustody: t.isOwnCustody,
+			writeLock:    make(chan struct{}, 1),
 		}
 	}
 	return t.segments[first]
