@@ -58,7 +58,9 @@ func (f *File) Resolve(overrides Overrides) (*Plan, error) {
 	timeline := newTimeline(plan)
 	timeline.addEvents(f.Events, lastRelease)
 	plan.Faults = timeline.listFaults()
-	f.resolveRounds(plan, timeline)
+	if err := f.resolveRounds(plan, timeline); err != nil {
+		return nil, err
+	}
 	f.resolveClients(plan)
 	return plan, nil
 }
@@ -208,20 +210,31 @@ func (p *Plan) SignRegistry(faultCount int) (*membership.Registry, error) {
 	return membership.SignRegistry(p.Network.RegistryKey, p.Network.File.NetworkID, version, members)
 }
 
-func (f *File) resolveRounds(plan *Plan, timeline *timeline) {
+func (f *File) resolveRounds(plan *Plan, timeline *timeline) error {
 	for index := range f.RoundCount {
 		plan.Rounds = append(plan.Rounds, Round{
 			Number: plan.PreloadedRounds + uint64(index) + 1, At: time.Duration(index) * plan.Interval,
 			Behavior: ReleaseHonest, Columns: round.AllColumns(), ColumnLimit: round.ColumnCount,
 		})
 	}
-	for _, release := range f.Releases {
+	for releaseIndex, release := range f.Releases {
 		for _, index := range release.Rounds {
-			if index <= f.RoundCount {
-				release.applyTo(&plan.Rounds[index-1], plan.NewRandom("release", index), timeline)
+			if index > f.RoundCount {
+				continue
+			}
+			target := &plan.Rounds[index-1]
+			release.applyTo(target, plan.NewRandom("release", index), timeline)
+			// An empty list would mean every node.
+			if release.restrictsRecipients() && len(target.Recipients) == 0 {
+				return f.source.newError(fmt.Sprintf("release[%d]", releaseIndex), "has no recipient that is up at the release of round %d", index)
 			}
 		}
 	}
+	return nil
+}
+
+func (r Release) restrictsRecipients() bool {
+	return r.Behavior == ReleaseWithhold && (r.RecipientClass != "" || r.RecipientCount > 0)
 }
 
 func (r Release) applyTo(target *Round, random *rand.Rand, timeline *timeline) {
@@ -232,7 +245,7 @@ func (r Release) applyTo(target *Round, random *rand.Rand, timeline *timeline) {
 	case ReleaseWithhold:
 		target.Columns = round.NewColumnSet(r.Columns...).Union(round.NewColumnSet(random.Perm(round.ColumnCount)[:r.ColumnCount]...))
 		target.ColumnLimit = target.Columns.Len()
-		if r.RecipientClass != "" || r.RecipientCount > 0 {
+		if r.restrictsRecipients() {
 			target.Recipients, _, _ = timeline.selectNodes(Target{Class: r.RecipientClass, Count: r.RecipientCount}, interval{target.At, target.At + 1}, random)
 		}
 	}

@@ -109,6 +109,18 @@ to_class = "full"`, Overrides{})
 	require.ElementsMatch(t, []int{1, 2}, append(plan.Rounds[1].Recipients, plan.Faults[0].Nodes...))
 }
 
+func TestReleaseWithoutARecipientIsRefused(t *testing.T) {
+	file, err := Parse("test.toml", []byte(`members = 16
+event = [{action = "kill", round = 1, class = "full"}]
+[[release]]
+rounds = [2]
+behavior = "withhold"
+to_class = "full"`))
+	require.NoError(t, err)
+	_, err = file.Resolve(Overrides{})
+	require.ErrorContains(t, err, "test.toml:3: release[0] has no recipient that is up at the release of round 2")
+}
+
 func TestShippedScenariosNeverStartARunningNode(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/*.toml")
 	require.NoError(t, err)
