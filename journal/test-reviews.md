@@ -38,3 +38,24 @@ The rebuild started at 1.812 s, before that batch was due. It costs CPU time and
 
 The test now runs with both queues. With the fix, both detect a delay limit that ignores `expectedDuration`, but only the default queue
 detects a `rebuildStallTime` of 150 or 50 ms. Its gap between arrivals is 246 ms, so a change to the network model can turn it into a real stall.
+
+## `TestVariantThatCannotBeStoredIsBackfilling`
+
+This section and the next ones describe 9e32510. Their author is another model that wrote none of the product.
+
+**The first version was wrong.** It called `buildSecondVariant` again to get the variant's ID, but each call draws new commitments.
+The member had received `af73…` and `dc34…`, and a further call returns `97b9…`, for which `unknown_round` is the right answer.
+
+**The second version is as strict.** The ID in the notice differs from the stored variant's. The test fails without the fix, and also if no hash is ever
+unknown, if pending variants are matched by round number alone, or if only the first header of a conflict is listed.
+It passes if only the second is listed, because its first header is already stored.
+
+## `startNode` in `gossip_test.go`
+
+Declaring every peer a member keeps the earlier tests as strict as they were: they now take the path that every peer took before the filter.
+`TestMessagesOfNonMembersAreDropped` has its own registry, and failed in 10 runs of 10 without the filter.
+`Test63ColumnsAreUnavailableAnd64AreRebuilt` runs `gossipsub` with a real registry, and passes.
+
+## The tests of the fixes after d69894d
+
+Each fails when its fix is reverted or disabled: 60ee320, 59927f5, 72842eb, 2e04df8 (the default queue), a58121a (both tests), b6e3b46, 5ba3d62, 1cfb272, eff3366 and 0eab22d.
