@@ -77,3 +77,31 @@ after reading the transport, serving and keep-alive code.
 - Rebuilding of a round that is more than about 20 rounds old, and a scrub of more segments than stay in memory.
 - A real OP Stack client, NAT traversal, `gossipsub`, speed figures, and more than 112 members.
 - From the earlier lists: the secrecy of samples, the sampling probabilities, the real 18 days, links below 1 Mbit/s, and the witness sample with more than 64 members.
+
+## Follow-up at 9e32510
+
+This section covers part of the list above. Its author is another model that wrote none of the product. The tests are not in the repository.
+They ran in the simulator with `kzg` costs and 25 Mbit/s members, with one seed unless stated. The scrub used two in-process `sha256` nodes with real files.
+
+| Check | Evidence | Result |
+|---|---|---|
+| Rebuilding a round that is 3,010 rounds old | 24 members were complete 5.6 s after the holder of the 64th column started, and 5.9 s without a full-custody node. A joiner backfilled all rounds in 20 s. | Held |
+| The same behind newer, withheld rounds | Behind 200, under 8 s. Behind 600, 35 s. Behind 4,000, some member was incomplete after 190 s, when the run timed out. The full-custody node had all 128 columns within 6 s in these runs. | **Broken**: finding 7 |
+| A scrub of about 40 segments | A flipped bit and a truncated log were repaired. A deleted log was not, in 180 intervals. | **Broken**: finding 5 |
+| Samples, in `forest` and `pull` | A forged header caused no request. After the real one, a member asked for its custody, its draw and one covered column, and later for all columns, as a rebuilder does. The verdict had the same draw after two minutes of withholding and a restart with 40 groups. | Held |
+| Witnesses among 200 members, 5 seeds each | A publisher that reached only a stale 25% or 40% waited for all 3 minutes, and had the newest header 0.4 s after the others returned. A stale 70% passed, as documented. | Held |
+| The length of a ban | A client that retried every 10 s was served again after 60 min 10 s. | Held |
+| 127 paused clients with unfinished reads | Another client waited at most 4.9 s, and their state was freed. | Held |
+| 128 clients that read continuously | None was disconnected at an uplink of 25 or 2 Mbit/s, but 3 at 1 Mbit/s, 9 at 0.5 and 43 at 0.25. With a setting of 25, 20 were on a link of 10 Mbit/s, and 74 on one of 5. | **Broken**: finding 6 |
+| Outages of 15, 30 and 130 rounds, with a window of 20 | After a kill, a pause, a full disk, a partition of one or of half of 20 members, and a publisher's pause three times as long, all had custody and verdicts within 5 rounds. | Held |
+
+5. **The scrub misses a segment that was lost while it was not in memory.** It loads as empty, without an error, so `missing_column_count` stays 0
+   until a read of one of its rounds or a restart. With the default window, 16 of 507 segments stay in memory.
+6. **A node takes its own congested uplink for a reader's stall (promise 3).** Retransmissions are not paced, so connections block for more than the 2 s that
+   a reader gets while the budget is used up. The 60 s timeout also runs while a reply only waits for the uplink.
+7. **With more than 256 failing rounds, a rebuilt older round reaches its custodians late (promise 4).** Keeping the announcements for rounds that are not loaded
+   reduced 35 s only to 33 s, so the cause is not established.
+
+Retries of unrecoverable rounds stay costly: after 4 minutes, ten full rounds with 63 columns each took 2.3 Mbit/s of the mean downlink of 24 members. One such round took 20 kbit/s.
+
+The other items of the list remain unchecked. So do a client that acknowledges packets without reading its stream, and a client's fetch that outlasts its timeout.
