@@ -19,6 +19,15 @@ type cursor struct {
 	// round has the hash of the variant that the round's earlier columns came from.
 	round     round.ID
 	remaining round.ColumnSet
+	// firstRow is not 0 if the column's earlier rows were sent before a rewind.
+	firstRow int
+}
+
+// columnReply is an enqueued Chunk or ColumnResult.
+type columnReply struct {
+	item *upload.Item
+	// start is the cursor from which a read yields this reply first.
+	start cursor
 }
 
 // request is an unfinished ColumnsRequest.
@@ -28,8 +37,8 @@ type request struct {
 	class       upload.Class
 	isThrottled bool
 	isCanceled  bool
-	// items are enqueued and not yet sent, in order.
-	items       []*upload.Item
+	// replies are enqueued and not yet sent, in order.
+	replies     []columnReply
 	unsentBytes int
 }
 
@@ -58,10 +67,18 @@ func (r *reader) removeRequest(removed *request) {
 }
 
 func (r *request) cancelItems() {
-	r.isCanceled = true
-	for _, item := range r.items {
-		item.Cancel()
+	for _, reply := range r.replies {
+		reply.item.Cancel()
 	}
+}
+
+// rewindCursor cancels the unsent replies and moves the cursor to the first of them.
+func (r *request) rewindCursor() {
+	if len(r.replies) > 0 {
+		r.cursor = r.replies[0].start
+	}
+	r.cancelItems()
+	r.replies, r.unsentBytes = nil, 0
 }
 
 // getNextRequest returns the oldest request with columns left to read, or nil.
@@ -77,6 +94,8 @@ func (r *reader) getNextRequest() *request {
 type columnResult struct {
 	Result
 	index int
+	// start is the cursor that selects this column of the same variant again.
+	start cursor
 }
 
 // columnsJob reads columns from cursor on, until it has readBatchBytes.
@@ -97,12 +116,13 @@ func (j *columnsJob) Run(resources core.Resources) {
 		if !j.isThrottled {
 			result = j.view.ReadColumn(resources.Store, j.cursor.round, column)
 		}
-		j.results = append(j.results, columnResult{result, column})
 		readBytes += resultBytes + len(result.Column.Chunk().Data)
 		if result.Round.Hash != (round.Hash{}) {
 			j.cursor.round = result.Round
 		}
+		j.results = append(j.results, columnResult{result, column, j.cursor})
 		j.cursor.remaining.Remove(column)
+		j.cursor.firstRow = 0
 		next := j.cursor.round.Number + 1
 		if j.cursor.remaining.IsEmpty() && next < j.message.FirstRound+uint64(j.message.RoundCount) {
 			j.cursor = cursor{round: round.ID{Number: next}, remaining: round.DecodeColumnSet(j.message.Columns)}
@@ -140,13 +160,15 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 	if message.RowCount > 0 {
 		endRow = min(endRow, int(message.FirstRow+message.RowCount))
 	}
-	stripeRows, sentRowCount := s.context.Config.StripeRows, max(0, endRow-int(message.FirstRow))
-	for row := int(message.FirstRow); row < endRow; {
+	next := result.start
+	firstRow := max(int(message.FirstRow), next.firstRow)
+	stripeRows, sentRowCount := s.context.Config.StripeRows, max(0, endRow-firstRow)
+	for row := firstRow; row < endRow; row = next.firstRow {
 		rows := round.RowRange{First: row, Count: min(endRow-row, stripeRows-row%stripeRows)}
-		s.enqueueReply(reader, request, &upload.Item{Chunk: result.Column.Slice(rows), RequestID: message.RequestId}, 0)
-		row = rows.End()
+		s.enqueueReply(reader, request, next, &upload.Item{Chunk: result.Column.Slice(rows), RequestID: message.RequestId}, 0)
+		next.firstRow = rows.End()
 	}
-	s.enqueueReply(reader, request, &upload.Item{Message: &wire.ColumnResult{
+	s.enqueueReply(reader, request, next, &upload.Item{Message: &wire.ColumnResult{
 		RequestId: message.RequestId, Round: result.Round.Number, Column: uint32(result.index), Status: result.Status,
 	}}, resultBytes+len(column.Data))
 	if result.Status == wire.ColumnStatus_COLUMN_STATUS_BACKFILLING && reader.group == &s.groups[0] {
@@ -159,15 +181,15 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 	return delay
 }
 
-func (s *Server) enqueueReply(reader *reader, owner *request, item *upload.Item, itemBytes int) {
+func (s *Server) enqueueReply(reader *reader, owner *request, start cursor, item *upload.Item, itemBytes int) {
 	item.Class = owner.class
-	owner.items = append(owner.items, item)
+	owner.replies = append(owner.replies, columnReply{item, start})
 	owner.unsentBytes += itemBytes
 	s.enqueueItem(reader, item, itemBytes, func() {
-		owner.items[0] = nil
-		owner.items = owner.items[1:]
+		owner.replies[0] = columnReply{}
+		owner.replies = owner.replies[1:]
 		owner.unsentBytes -= itemBytes
-		if len(owner.items) == 0 && owner.cursor.remaining.IsEmpty() {
+		if len(owner.replies) == 0 && owner.cursor.remaining.IsEmpty() {
 			reader.removeRequest(owner)
 		}
 	})

@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -11,6 +12,22 @@ import (
 
 // maxReplyBytes leaves room in a frame for the other fields of a HeadersReply.
 const maxReplyBytes = wire.MaxFrameBytes - 4096
+
+// headerReply is an enqueued HeadersReply and the request that it answers.
+type headerReply struct {
+	item    *upload.Item
+	request *wire.HeadersRequest
+}
+
+// rewindHeaderRequests cancels the unsent HeadersReplies and queues their requests again.
+func (r *reader) rewindHeaderRequests() {
+	var requests []*wire.HeadersRequest
+	for _, reply := range r.headerReplies {
+		reply.item.Cancel()
+		requests = append(requests, reply.request)
+	}
+	r.headerRequests, r.headerReplies = slices.Concat(requests, r.headerRequests), nil
+}
 
 // headersJob fills reply with the headers of [first, last].
 type headersJob struct {
@@ -70,7 +87,11 @@ func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func() time.Durat
 		for _, repair := range job.repairs {
 			s.context.Notify(repair)
 		}
-		s.enqueueItem(reader, &upload.Item{Class: reader.group.class, Message: job.reply}, resultBytes+wire.GetFrameBytes(job.reply), func() {})
+		item := &upload.Item{Class: reader.group.class, Message: job.reply}
+		reader.headerReplies = append(reader.headerReplies, headerReply{item, request})
+		s.enqueueItem(reader, item, resultBytes+wire.GetFrameBytes(job.reply), func() {
+			reader.headerReplies = slices.Delete(reader.headerReplies, 0, 1)
+		})
 		return resultDelay
 	}
 }

@@ -3,7 +3,8 @@
 // Load never causes a refusal. Each peer has a bounded queue of requests, peers
 // take turns at the disk, and the upload scheduler interleaves their chunks.
 // Members and other peers have separate budgets for data that is read but not
-// yet sent, so that neither group can exhaust the other's.
+// yet sent, so that neither group can exhaust the other's. A peer whose connection
+// is blocked gives up its part of an exhausted budget, and its data is read again.
 package serving
 
 import (
@@ -31,10 +32,6 @@ const (
 	readBatchBytes = 64 << 10
 	// groupBudgetBytes bounds the unsent data of members, and that of other peers.
 	groupBudgetBytes = 12 << 20
-	// stallTimeout disconnects a peer that accepts none of its data, and
-	// contendedStallTimeout does so while other peers wait for its budget.
-	stallTimeout          = time.Minute
-	contendedStallTimeout = 2 * time.Second
 	// resultBytes is the memory charged for a queued ColumnResult.
 	resultBytes = 256
 	// The uplink does not limit work that sends almost nothing, so a reader waits
@@ -66,13 +63,18 @@ type reader struct {
 	headerRequests []*wire.HeadersRequest
 	requests       []*request
 	unsentBytes    int
+	// headerReplies are enqueued and not yet sent, in order.
+	headerReplies []headerReply
 	// columnCount is the sum of countColumns over requests.
 	columnCount int
-	// canceledBytes were read for canceled requests. They delay the next read.
+	// canceledBytes were read and then discarded. They delay the next read.
 	canceledBytes int
 	// isScheduled is set while the reader is in group.ready or has a read job
 	// or its delay.
 	isScheduled bool
+	hasReadJob  bool
+	// isSuspended prevents reads until the peer's connection accepts data.
+	isSuspended bool
 	isClosed    bool
 	progressAt  time.Duration
 	delayTimer  *core.Timer
@@ -140,7 +142,7 @@ func (s *Server) HandleEvent(event core.Event) {
 		s.handleMessage(event.Peer, event.Message)
 	case core.ChunkSent:
 		if reader := s.readers[event.Peer]; reader != nil {
-			reader.progressAt = s.context.Now
+			s.recordProgress(reader)
 		}
 	case core.PeerDisconnected:
 		s.removeReader(event.Peer)
@@ -170,6 +172,13 @@ func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 }
 
 func (r *reader) countRequests() int { return len(r.requests) + len(r.headerRequests) }
+
+func (r *reader) leaveReadyQueue() {
+	if index := slices.Index(r.group.ready, r); index >= 0 {
+		r.group.ready = slices.Delete(r.group.ready, index, index+1)
+		r.isScheduled = false
+	}
+}
 
 // admitRequest returns the peer's reader, or nil after banning the peer. A
 // request finishes here before the peer can know it, so a peer that keeps to the
@@ -206,7 +215,7 @@ func (s *Server) removeReader(peer identity.NodeID) {
 		s.delayedCount--
 	}
 	removed.group.unsentBytes -= removed.unsentBytes
-	removed.group.ready = slices.DeleteFunc(removed.group.ready, func(other *reader) bool { return other == removed })
+	removed.leaveReadyQueue()
 	for _, request := range removed.requests {
 		request.cancelItems()
 	}
@@ -224,13 +233,14 @@ func (s *Server) cancelRequest(reader *reader, requestID uint64) {
 	canceled := reader.requests[index]
 	reader.removeRequest(canceled)
 	reader.canceledBytes += canceled.unsentBytes
+	canceled.isCanceled = true
 	canceled.cancelItems()
 	s.releaseBytes(reader, canceled.unsentBytes)
 }
 
 func (s *Server) scheduleReader(reader *reader) {
 	hasWork := len(reader.headerRequests) > 0 || reader.getNextRequest() != nil
-	if hasWork && !reader.isScheduled && !reader.isClosed && reader.unsentBytes < readBatchBytes {
+	if hasWork && !reader.isScheduled && !reader.isClosed && !reader.isSuspended && reader.unsentBytes < readBatchBytes {
 		reader.isScheduled = true
 		reader.group.ready = append(reader.group.ready, reader)
 	}
@@ -265,8 +275,10 @@ func (s *Server) startRead(reader *reader) {
 		return
 	}
 	s.runningJobCount++
+	reader.hasReadJob = true
 	s.context.StartJob(job, func() {
 		s.runningJobCount--
+		reader.hasReadJob = false
 		if !reader.isClosed {
 			s.delayReader(reader, sendReply())
 		}
@@ -305,42 +317,11 @@ func (s *Server) enqueueItem(reader *reader, item *upload.Item, itemBytes int, o
 		s.releaseBytes(reader, itemBytes)
 	}
 	s.scheduler.Enqueue(item)
-	if !s.reviewTimer.IsPending() {
-		s.reviewTimer = s.context.After(contendedStallTimeout/2, s.reviewReaders)
-	}
+	s.scheduleReview()
 }
 
 func (s *Server) releaseBytes(reader *reader, releasedBytes int) {
 	reader.unsentBytes -= releasedBytes
 	reader.group.unsentBytes -= releasedBytes
 	s.scheduleReader(reader)
-}
-
-// reviewReaders disconnects stalled readers, and keeps the connection of any other
-// reader with an unfinished request from being closed as idle.
-func (s *Server) reviewReaders() {
-	isContended := map[*group]bool{}
-	for index := range s.groups {
-		isContended[&s.groups[index]] = s.groups[index].unsentBytes >= groupBudgetBytes
-	}
-	for _, peer := range s.context.Peers.List() {
-		reader := s.readers[peer.ID]
-		if reader != nil && reader.countRequests() > 0 {
-			peer.UsedAt = s.context.Now
-		}
-		if reader == nil || reader.unsentBytes == 0 {
-			continue
-		}
-		timeout := stallTimeout
-		if s.scheduler.IsBlocked(peer.ID) && isContended[reader.group] {
-			timeout = contendedStallTimeout
-		}
-		if s.context.Now-reader.progressAt > timeout {
-			s.context.Peers.Disconnect(peer.ID, "peer does not read its replies")
-			s.removeReader(peer.ID)
-		}
-	}
-	if s.groups[0].unsentBytes+s.groups[1].unsentBytes > 0 {
-		s.reviewTimer = s.context.After(contendedStallTimeout/2, s.reviewReaders)
-	}
 }

@@ -164,6 +164,19 @@ func (s *Scheduler) Enqueue(item *Item) {
 	s.schedulePeer(queue, item.Class)
 }
 
+// RemoveCanceledItems frees the canceled items of peer, which otherwise stay
+// in memory for as long as its connection is blocked.
+func (s *Scheduler) RemoveCanceledItems(peer identity.NodeID) {
+	if queue := s.peers[peer]; queue != nil {
+		for class, items := range queue.items {
+			queue.items[class] = slices.DeleteFunc(items, func(queued *Item) bool { return queued.isDone })
+			if len(queue.items[class]) == 0 {
+				s.unschedulePeer(queue, Class(class))
+			}
+		}
+	}
+}
+
 // HandleEvent implements core.Component.
 func (s *Scheduler) HandleEvent(event core.Event) {
 	switch event := event.(type) {
@@ -181,10 +194,8 @@ func (s *Scheduler) HandleEvent(event core.Event) {
 					item.Cancel()
 				}
 			}
-			for class, isScheduled := range queue.isScheduled {
-				if isScheduled {
-					s.rotation[class] = slices.DeleteFunc(s.rotation[class], func(other *peerQueue) bool { return other == queue })
-				}
+			for class := range classCount {
+				s.unschedulePeer(queue, class)
 			}
 			delete(s.peers, event.Peer)
 		}
@@ -199,6 +210,13 @@ func (s *Scheduler) schedulePeer(queue *peerQueue, class Class) {
 	s.rotation[class] = append(s.rotation[class], queue)
 	if !s.timer.IsPending() {
 		s.timer = s.context.After(0, s.sendItems)
+	}
+}
+
+func (s *Scheduler) unschedulePeer(queue *peerQueue, class Class) {
+	if queue.isScheduled[class] {
+		queue.isScheduled[class] = false
+		s.rotation[class] = slices.DeleteFunc(s.rotation[class], func(other *peerQueue) bool { return other == queue })
 	}
 }
 

@@ -157,3 +157,18 @@ func TestDisconnectionFreesQueuedItemsAtOnce(t *testing.T) {
 	h.runUntilIdle()
 	require.Equal(t, []uint64{2}, h.sent)
 }
+
+func TestRemoveCanceledItemsKeepsTheOthersInOrder(t *testing.T) {
+	h, peer := newHarness(t), identity.NodeID{1}
+	h.enqueue(1, ClassClient, 99).Cancel()
+	h.enqueue(1, ClassBulk, 1)
+	h.enqueue(1, ClassBulk, 98).Cancel()
+	h.enqueue(1, ClassBulk, 2)
+	h.scheduler.RemoveCanceledItems(peer)
+	require.Empty(t, h.scheduler.peers[peer].items[ClassClient])
+	require.Len(t, h.scheduler.peers[peer].items[ClassBulk], 2)
+	h.runUntilIdle()
+	h.enqueue(1, ClassClient, 3)
+	h.runUntilIdle()
+	require.Equal(t, []uint64{1, 2, 3}, h.sent)
+}

@@ -1,0 +1,170 @@
+package serving_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const groupBudgetBytes = 12 << 20
+
+// checkReplies waits until client has the results for columns of rounds 1 to
+// roundCount, and checks that it received exactly the given rows of each, in order.
+func checkReplies(t *testing.T, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange) {
+	t.Helper()
+	resultCount := roundCount * columns.Len()
+	network.RunUntil(5*time.Minute, func() bool { return len(client.Results) >= resultCount || client.IsDisconnected })
+	require.Len(t, client.Results, resultCount, "IsDisconnected is %t", client.IsDisconnected)
+	chunks := client.Chunks
+	for index, result := range client.Results {
+		number, column := uint64(1+index/columns.Len()), columns.List()[index%columns.Len()]
+		require.Equal(t, []any{number, column, served}, []any{result.Round, int(result.Column), result.Status})
+		row := rows.First
+		for ; row < rows.End() && len(chunks) > 0; row, chunks = chunks[0].Rows.End(), chunks[1:] {
+			require.Equal(t, []any{number, column, row}, []any{chunks[0].Round.Number, chunks[0].Column, chunks[0].Rows.First})
+			require.True(t, network.IsReleasedData(chunks[0]))
+		}
+		require.Equal(t, rows.End(), row)
+	}
+	require.Empty(t, chunks)
+}
+
+func TestCongestedUplinkDoesNotDisconnectReaders(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, 48)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, 128)
+	server.Host.Link.UplinkBitsPerSecond = 10e6 // The node still paces to 25 Mbit/s.
+	for _, client := range clients {
+		client.RequestColumns(1, 1, getCustody(server))
+	}
+	for _, client := range clients {
+		checkReplies(t, network, client, 1, getCustody(server), round.RowRange{Count: 48})
+	}
+}
+
+func TestWaitingForTheUplinkIsNotAStall(t *testing.T) {
+	// One chunk for each client takes 72 s, and the router's queue holds a whole chunk.
+	network := protocoltest.NewNetwork(t, 1, 0, func(o *engine.Options) { o.Parameters.StripeRows = 48 })
+	options := engine.NewNodeOptions(8)
+	options.Link.UplinkBitsPerSecond, options.Link.QueueDelay = 1.5e6, 2*time.Second
+	server := network.AddNode(options)
+	network.PreloadAll(1, 48)
+	server.Start()
+	network.Run(5 * time.Second)
+	clients, columns := network.ConnectClients(server, 124), round.NewColumnSet(getCustody(server).List()[0])
+	for _, client := range clients {
+		client.RequestColumns(1, 1, columns)
+	}
+	for _, client := range clients {
+		checkReplies(t, network, client, 1, columns, round.RowRange{Count: 48})
+	}
+}
+
+func TestSuspendedReadersResumeAtTheFirstUnsentReply(t *testing.T) {
+	const roundCount = 2
+	for _, rows := range []round.RowRange{{Count: 48}, {First: 5, Count: 30}, {Count: 12}} {
+		t.Run(fmt.Sprint(rows), func(t *testing.T) {
+			network := protocoltest.NewNetwork(t, 1, 1)
+			network.PreloadAll(roundCount, rows.First+rows.End())
+			server, columns := network.FullNodes[0], round.NewColumnSet(round.AllColumns().List()[:200/rows.Count]...)
+			clients := network.ConnectClients(server, 200)
+			for _, client := range clients {
+				for index := range uint64(roundCount) {
+					client.Send(&wire.ColumnsRequest{
+						RequestId: index + 1, FirstRound: index + 1, RoundCount: 1, Columns: columns.Encode(),
+						FirstRow: uint32(rows.First), RowCount: uint32(rows.Count),
+					})
+				}
+			}
+			pauseUntilSuspended(t, network, server, clients)
+			for _, client := range clients {
+				checkReplies(t, network, client, roundCount, columns, rows)
+			}
+			status := server.Machine.Serving.GetStatus()
+			require.Equal(t, []int{0, 0}, []int{status.QueuedRequestCount, status.UnsentBytes})
+		})
+	}
+}
+
+// pauseUntilSuspended pauses clients until they have exhausted and then released their group's budget.
+func pauseUntilSuspended(t *testing.T, network *protocoltest.Network, server *engine.Node, clients []*protocoltest.Client) {
+	t.Helper()
+	network.Run(time.Millisecond)
+	for _, client := range clients {
+		client.Node.Host.SetPaused(true)
+	}
+	getUnsentBytes := func() int { return server.Machine.Serving.GetStatus().UnsentBytes }
+	network.Run(1900 * time.Millisecond)
+	require.GreaterOrEqual(t, getUnsentBytes(), groupBudgetBytes)
+	require.True(t, network.RunUntil(5*time.Second, func() bool { return getUnsentBytes() < groupBudgetBytes*3/4 }))
+	for _, client := range clients {
+		client.Node.Host.SetPaused(false)
+	}
+}
+
+func TestSuspendedReadersReceiveEachHeaderReplyOnce(t *testing.T) {
+	const requestCount = 16
+	network := protocoltest.NewNetwork(t, 1, 1)
+	network.PreloadAll(16, 48)
+	server := network.FullNodes[0]
+	clients := network.ConnectClients(server, 200)
+	for _, client := range clients {
+		for index := range uint64(requestCount) {
+			client.Send(&wire.HeadersRequest{RequestId: index + 1, FirstRound: 1, RoundCount: 16})
+		}
+	}
+	pauseUntilSuspended(t, network, server, clients)
+	network.Run(20 * time.Second)
+	for _, client := range clients {
+		require.Equal(t, requestCount, len(client.HeaderReplies))
+		for index, reply := range client.HeaderReplies {
+			require.EqualValues(t, index+1, reply.RequestId)
+			require.True(t, slices.EqualFunc(reply.Headers, network.Headers, func(encoded []byte, header *round.Header) bool {
+				return slices.Equal(encoded, header.Encode())
+			}))
+		}
+	}
+	require.Zero(t, server.Machine.Serving.GetStatus())
+}
+
+func TestStalledReadersAreDisconnectedAfterOneMinute(t *testing.T) {
+	// Only the larger count exhausts the budget, so that readers are suspended first.
+	for _, readerCount := range []int{1, 128} {
+		network := protocoltest.NewNetwork(t, 1, 0)
+		network.PreloadAll(1, 48)
+		network.Run(5 * time.Second)
+		server, disconnectedCount := network.Members[0], 0
+		server.Observe = func(step engine.Step) {
+			for _, action := range step.Actions {
+				if disconnect, ok := action.(core.Disconnect); ok && disconnect.Reason == "peer does not read its replies" {
+					disconnectedCount++
+				}
+			}
+		}
+		// An injected peer has no connection, so no chunk for it is ever reported as sent.
+		for index := range readerCount {
+			id := identity.NodeID{byte(index), 1}
+			server.Inject(core.PeerConnected{Peer: id})
+			server.Inject(core.MessageReceived{Peer: id, Message: &wire.ColumnsRequest{RequestId: 1, FirstRound: 1, RoundCount: 1, Columns: getCustody(server).Encode()}})
+		}
+		network.Run(59 * time.Second)
+		require.Zero(t, disconnectedCount)
+		require.Less(t, server.Machine.Serving.GetStatus().UnsentBytes, groupBudgetBytes)
+		network.Run(7 * time.Second)
+		require.Equal(t, readerCount, disconnectedCount)
+		status := server.Machine.Serving.GetStatus()
+		require.Equal(t, []int{0, 0}, []int{status.QueuedRequestCount, status.UnsentBytes})
+	}
+}
