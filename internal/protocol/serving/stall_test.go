@@ -20,10 +20,10 @@ const groupBudgetBytes = 12 << 20
 
 // checkReplies waits until client has the results for columns of rounds 1 to
 // roundCount, and checks that it received exactly the given rows of each, in order.
-func checkReplies(t *testing.T, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange) {
+func checkReplies(t *testing.T, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange, timeout time.Duration) {
 	t.Helper()
 	resultCount := roundCount * columns.Len()
-	network.RunUntil(5*time.Minute, func() bool { return len(client.Results) >= resultCount || client.IsDisconnected })
+	network.RunUntil(timeout, func() bool { return len(client.Results) >= resultCount || client.IsDisconnected })
 	require.Len(t, client.Results, resultCount, "IsDisconnected is %t", client.IsDisconnected)
 	chunks := client.Chunks
 	for index, result := range client.Results {
@@ -50,25 +50,40 @@ func TestCongestedUplinkDoesNotDisconnectReaders(t *testing.T) {
 		client.RequestColumns(1, 1, getCustody(server))
 	}
 	for _, client := range clients {
-		checkReplies(t, network, client, 1, getCustody(server), round.RowRange{Count: 48})
+		checkReplies(t, network, client, 1, getCustody(server), round.RowRange{Count: 48}, 5*time.Minute)
 	}
 }
 
 func TestWaitingForTheUplinkIsNotAStall(t *testing.T) {
 	// One chunk for each client takes 72 s, and the router's queue holds a whole chunk.
-	network := protocoltest.NewNetwork(t, 1, 0, func(o *engine.Options) { o.Parameters.StripeRows = 48 })
+	checkReadsFromSlowNode(t, 48, 1.5e6, 2*time.Second, 5*time.Minute)
+}
+
+func TestSlowUplinkLeavesCapacityForRetransmissions(t *testing.T) {
+	// The column data alone occupies this link for 400 s.
+	checkReadsFromSlowNode(t, 8, 250e3, 100*time.Millisecond, 9*time.Minute)
+}
+
+// checkReadsFromSlowNode has 124 clients read one column each from a node with the given link.
+func checkReadsFromSlowNode(t *testing.T, stripeRows int, uplinkBitsPerSecond int64, queueDelay, timeout time.Duration) {
+	t.Helper()
+	network := protocoltest.NewNetwork(t, 1, 0, func(o *engine.Options) { o.Parameters.StripeRows = stripeRows })
 	options := engine.NewNodeOptions(8)
-	options.Link.UplinkBitsPerSecond, options.Link.QueueDelay = 1.5e6, 2*time.Second
+	options.Link.UplinkBitsPerSecond, options.Link.QueueDelay = uplinkBitsPerSecond, queueDelay
 	server := network.AddNode(options)
 	network.PreloadAll(1, 48)
 	server.Start()
 	network.Run(5 * time.Second)
-	clients, columns := network.ConnectClients(server, 124), round.NewColumnSet(getCustody(server).List()[0])
+	var clients []*protocoltest.Client
+	for range 31 { // More simultaneous handshakes time out on a slow link.
+		clients = append(clients, network.ConnectClients(server, 4)...)
+	}
+	columns := round.NewColumnSet(getCustody(server).List()[0])
 	for _, client := range clients {
 		client.RequestColumns(1, 1, columns)
 	}
 	for _, client := range clients {
-		checkReplies(t, network, client, 1, columns, round.RowRange{Count: 48})
+		checkReplies(t, network, client, 1, columns, round.RowRange{Count: 48}, timeout)
 	}
 }
 
@@ -90,7 +105,7 @@ func TestSuspendedReadersResumeAtTheFirstUnsentReply(t *testing.T) {
 			}
 			pauseUntilSuspended(t, network, server, clients)
 			for _, client := range clients {
-				checkReplies(t, network, client, roundCount, columns, rows)
+				checkReplies(t, network, client, roundCount, columns, rows, 5*time.Minute)
 			}
 			status := server.Machine.Serving.GetStatus()
 			require.Equal(t, []int{0, 0}, []int{status.QueuedRequestCount, status.UnsentBytes})

@@ -41,6 +41,11 @@ const (
 	ChunkOverheadBytes = 250
 	// burstDuration is how far the scheduler runs ahead of the link.
 	burstDuration = 10 * time.Millisecond
+	// A client's reply that occupies the link for longer than routerQueueDelay can
+	// overflow the router's queue by itself. It is charged 1/retransmissionDivisor
+	// more, because retransmissions bypass the scheduler (journal/hostile-peers.md).
+	routerQueueDelay      = 100 * time.Millisecond
+	retransmissionDivisor = 8
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
@@ -234,13 +239,22 @@ func (s *Scheduler) sendItems() {
 			s.context.Emit(core.SendChunk{Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID})
 		}
 		s.updateCredits(item.Class, item.messageBytes)
-		s.linkFreeAt = max(s.linkFreeAt, now) + GetTransferTime(item.getLinkBytes(), s.context.Config.UplinkBitsPerSecond)
+		s.linkFreeAt = max(s.linkFreeAt, now) + s.getLinkTime(item)
 		if item.OnSent != nil {
 			item.OnSent()
 		}
 	}
 	s.timer.Stop()
 	s.timer = s.context.After(s.linkFreeAt-now-burstDuration/2, s.sendItems)
+}
+
+// getLinkTime returns how long the uplink is reserved for item.
+func (s *Scheduler) getLinkTime(item *Item) time.Duration {
+	linkTime := GetTransferTime(item.getLinkBytes(), s.context.Config.UplinkBitsPerSecond)
+	if item.Class == ClassClient && linkTime > routerQueueDelay {
+		linkTime += linkTime / retransmissionDivisor
+	}
+	return linkTime
 }
 
 // countMessage charges a message and reports whether it adds to unsentCount.
