@@ -78,3 +78,39 @@ It does not drive a publisher or gossipsub deliveries.
 `TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact` in `e2e` runs 192 clients against one member process on loopback: connections, requests,
 future rounds, records and stalled readers. In one run, with 48 rows and sha256 on a shared host, 348 connections were admitted and 342 refused, and the clients sent 299,000 messages.
 The network's slowest acceptance was 0.20 to 0.41 s, against 0.18 to 0.20 s before the flood. The member's peak resident memory rose from 33 to 144 MiB.
+
+## Readers behind a congested uplink
+
+Clients that read continuously were disconnected as stalled, which breaks promise 3. There were three causes.
+
+- A connection that was blocked for 2 s while the read-ahead budget was exhausted was closed. Losses on the node's own uplink block it that long.
+  The reader is now **suspended**: its unsent replies are discarded, and each request's cursor is rewound to the variant, column and row of the first of them.
+  It is read again when its connection accepts data, after the same delay as for a canceled read.
+- The 60 s timeout ran while a reply only waited for the upload scheduler. It now runs only while the connection is blocked.
+- Below 1.45 Mbit/s one default chunk is longer than a router queue of 100 ms. Its retransmissions bypass the scheduler, which already fills the link,
+  so some connections starved until the transport's 30 s idle timeout. Such a reply to a client is now charged **9/8** of its link time.
+
+Simulated, 128 clients, 48 rows, a 100 ms queue, 16 other members, seeds 1 to 3. A client reads 8 columns in the first three rows and one in the others,
+where live rounds of 48, 16, 8 and 0 rows also run. Cells have the clients disconnected before their last result, and the longest time until all had finished or been disconnected
+(in steps of one round in the last four rows).
+
+| Setting, link (Mbit/s) | Before | Suspension and the timeout | With 9/8 too (chosen) | With 10/8 instead |
+|---|---|---|---|---|
+| 25, 25 | 0; 36 s | 0; 36 s | 0; 36 s | 0; 36 s |
+| 25, 10 | 22, 34, 39; 73 s | 0; 88 s | 0; 88 s | 0; 88 s |
+| 25, 5 | 65, 109, 17; 156 s | 2, 0, 4; 175 s | **2, 0, 4**; 175 s | 2, 0, 4; 175 s |
+| 2, 2 | 0; 60 s | 0; 60 s | 0; 60 s | 0; 60 s |
+| 1, 1 | 3, 4, 0; 132 s | 0; 132 s | 0; 132 s | 0; 144 s |
+| 0.5, 0.5 | 9, 8, 8; 252 s | 6, 6, 7; 252 s | 0; 252 s | 0; 288 s |
+| 0.25, 0.25 | 43, 43, 44; 384 s | 38, 30, 38; 444 s | 0; 504 s | 0; 564 s |
+
+Seeds 4 to 10, run after the factor was chosen, also had no disconnection outside the third row. The slowest read behind 20 and 127 paused clients
+takes 0.6 and 4.9 s, as before. We expected suspension alone to be enough, but on the two slowest links it mostly changed who closed the connection.
+A factor of 2 halves the throughput. A longer timeout in place of suspension was not built, because reads behind stalled clients would wait that much longer.
+
+What remains:
+
+- **With a setting of five times the link's rate, 0 to 4 of 128 clients are still disconnected** (23 of 1,280 in ten seeds). All but one accepted no chunk for 60 s;
+  the transport closed the other. The scheduler trusts the setting, and a fix needs an estimate of the link's real rate.
+- Replies to members are not charged the extra eighth. Many members reading from one slow node were not measured.
+- A column that is pruned or damaged during a suspension ends with `expired` or `backfilling` after some of its chunks. Only `served` says that a column is complete.
