@@ -145,12 +145,12 @@ func (k *Keeper) scrubNextRound() {
 		k.scrubCursor = k.status.OldestRound
 	}
 	k.isScrubbing = true
-	job := &scrubJob{number: k.scrubCursor}
+	job := &scrubJob{number: k.scrubCursor, columns: k.context.GetCustodyColumns(k.scrubCursor)}
 	k.context.StartJob(job, func() {
 		k.isScrubbing = false
 		k.scrubCursor++
 		k.status.ScrubbedRoundCount++
-		if job.err != nil {
+		if job.err != nil || job.isIncomplete {
 			k.context.Notify(serving.RepairNeeded{Number: job.number, Err: job.err})
 		}
 	})
@@ -160,7 +160,13 @@ func (k *Keeper) scrubNextRound() {
 // checksum and stops listing what is damaged.
 type scrubJob struct {
 	number round.Number
-	err    error
+	// columns are the advertised columns of the round.
+	columns round.ColumnSet
+
+	// isIncomplete is set if a header, a verdict or one of columns is not listed. A
+	// segment whose log was lost while it was not in memory loads without an error.
+	isIncomplete bool
+	err          error
 }
 
 func (*scrubJob) GetQueue() core.Queue { return core.QueueBackground }
@@ -168,8 +174,10 @@ func (*scrubJob) GetQueue() core.Queue { return core.QueueBackground }
 func (j *scrubJob) Run(resources core.Resources) {
 	rounds, err := resources.Store.ListRounds(j.number, j.number)
 	j.recordError(err)
+	j.isIncomplete = len(rounds) == 0
 	for _, stored := range rounds {
 		for _, variant := range stored.Variants {
+			j.isIncomplete = j.isIncomplete || !variant.IsAccepted || !variant.Columns.Contains(j.columns)
 			id := round.ID{Number: j.number, Hash: variant.Hash}
 			_, err = resources.Store.ReadHeader(id)
 			j.recordError(err)

@@ -95,3 +95,18 @@ func TestScrubFindsAndRepairsDamageUnasked(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, network.IsReleasedData(stored.Chunk()))
 }
+
+// A segment whose log is lost while it is not in memory loads as empty, without an error.
+func TestScrubFindsARoundThatIsNoLongerListed(t *testing.T) {
+	network := newNetwork(t)
+	member := network.Members[0]
+	network.PreloadAll(2, 0)
+	lost := network.AppendRound(2)
+	network.PreloadAll(windowRounds-3, 0)
+	damaged := member.Store.Clone()
+	network.StoreColumns(lost, round.AllColumns(), network.Nodes...)
+	network.Run(protocoltest.Interval)
+	member.Store = damaged
+	require.False(t, network.HasCustody(member))
+	network.WaitForCustody(windowRounds/2*protocoltest.Interval, member)
+}
