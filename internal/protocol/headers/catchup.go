@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -38,6 +39,26 @@ type catchUp struct {
 	firstReplyAt   time.Duration
 	// confirmed is the operator's last statement, or nil.
 	confirmed *NewestRoundConfirmed
+	// previousRound, which arrived at previousSeenAt, was the newest before the
+	// late header that caused a repeated catch-up.
+	previousRound  round.Number
+	previousSeenAt time.Duration
+}
+
+// repeatCatchUpIfLate asks members for their newest header if the round after
+// header is already due. Either the publisher was down, or header waited in a
+// buffer while this node was paused or cut off. Its timestamp cannot decide that,
+// because either clock may be wrong.
+func (s *Syncer) repeatCatchUpIfLate(header *round.Header) {
+	var previousRound round.Number
+	if s.newestHeader != nil {
+		previousRound = s.newestHeader.Number
+	}
+	if s.catchUp != nil || s.context.Config.IsPublisher || previousRound+s.countDueRounds(s.context.Now-s.newestSeenAt) <= header.Number {
+		return
+	}
+	s.catchUp = &catchUp{isStoreRead: true, isPeerCaughtUp: map[identity.NodeID]bool{}, previousRound: previousRound, previousSeenAt: s.newestSeenAt}
+	s.continueCatchUp()
 }
 
 func (s *Syncer) getCatchUpRule() catchUpRule {
@@ -120,8 +141,10 @@ func (s *Syncer) finishCatchUpIfReady() {
 	rule, elapsed := s.getCatchUpRule(), s.context.Now-state.firstReplyAt
 	isRuleMet := caughtUpCount >= rule.quorum || len(state.isPeerCaughtUp) >= rule.quorum && elapsed >= rule.settleTime || elapsed >= rule.timeout
 	if isRuleMet && s.hasEnoughWitnesses() {
-		s.catchUp = nil
-		s.context.Notify(CaughtUp{NewestHeader: s.newestHeader})
+		if !s.hasCaughtUp {
+			s.context.Notify(CaughtUp{NewestHeader: s.newestHeader})
+		}
+		s.catchUp, s.hasCaughtUp = nil, true
 	}
 }
 

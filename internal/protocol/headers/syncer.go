@@ -43,12 +43,15 @@ type Syncer struct {
 	newestHeader *round.Header
 	// newestReleasedAt is the earliest release time among the variants of newestHeader.
 	newestReleasedAt time.Time
-	floorRound       round.Number
-	requests         []*request
+	// newestSeenAt is when newestHeader arrived, or else the start.
+	newestSeenAt time.Duration
+	floorRound   round.Number
+	requests     []*request
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
-	// catchUp is nil once the node has caught up.
+	// catchUp is nil unless the node is catching up, at its start or after a late header.
 	catchUp             *catchUp
+	hasCaughtUp         bool
 	startedAt, polledAt time.Duration
 	recorder            recorder
 	lastPeers           lastPeers
@@ -73,7 +76,7 @@ func NewSyncer(context *core.Context, initial core.InitialState, discovery *disc
 // GetStatus returns what the node knows about the chain of headers.
 func (s *Syncer) GetStatus() Status {
 	return Status{
-		IsCaughtUp: s.catchUp == nil, NewestHeader: s.newestHeader,
+		IsCaughtUp: s.hasCaughtUp, NewestHeader: s.newestHeader,
 		FloorRound: s.GetFloorRound(), HorizonRound: s.getHorizonRound(),
 	}
 }
@@ -101,9 +104,18 @@ func (s *Syncer) getHorizonRound() round.Number {
 	if s.newestHeader != nil {
 		elapsed = max(elapsed, c.Wall.Sub(s.newestReleasedAt))
 	}
-	// The margin covers the newest header's time in transit if the wall clock is
-	// behind.
-	return c.NewestRound + uint64((elapsed+c.Config.Interval/8)/c.Config.Interval)
+	horizon := c.NewestRound + s.countDueRounds(elapsed)
+	if state := s.catchUp; state != nil && s.hasCaughtUp {
+		horizon = max(horizon, state.previousRound+s.countDueRounds(c.Now-state.previousSeenAt))
+	}
+	return horizon
+}
+
+// countDueRounds returns how many rounds may have followed a header that arrived
+// elapsed ago. The margin covers that header's time in transit.
+func (s *Syncer) countDueRounds(elapsed time.Duration) uint64 {
+	interval := s.context.Config.Interval
+	return uint64((elapsed + interval/8) / interval)
 }
 
 // HandleEvent implements core.Component.
@@ -151,7 +163,8 @@ func (s *Syncer) updateNewestHeader(header *round.Header) {
 	switch {
 	case header == nil:
 	case s.newestHeader == nil || header.Number > s.newestHeader.Number:
-		s.newestHeader, s.newestReleasedAt = header, header.ReleasedAt
+		s.repeatCatchUpIfLate(header)
+		s.newestHeader, s.newestReleasedAt, s.newestSeenAt = header, header.ReleasedAt, s.context.Now
 	case header.Number == s.newestHeader.Number && header.ReleasedAt.Before(s.newestReleasedAt):
 		s.newestReleasedAt = header.ReleasedAt
 	}
@@ -160,7 +173,7 @@ func (s *Syncer) updateNewestHeader(header *round.Header) {
 func (s *Syncer) start() {
 	// Until a header arrives, silence is measured from the start.
 	s.context.NewestRoundSeenAt = s.context.Now
-	s.startedAt, s.polledAt = s.context.Now, s.context.Now
+	s.startedAt, s.polledAt, s.newestSeenAt = s.context.Now, s.context.Now, s.context.Now
 	job := &startJob{isPublisher: s.context.Config.IsPublisher}
 	s.context.StartJob(job, func() {
 		s.updateNewestHeader(job.header)
