@@ -17,6 +17,9 @@ import (
 type Restriction struct {
 	scenario.Round
 	RecipientIDs []identity.NodeID
+	// ReleaseAge, if positive, is how long ago an earlier process released the round.
+	// Nothing of such a round leaves before it is revealed.
+	ReleaseAge time.Duration
 }
 
 // ListRestrictions returns the restrictions of the rounds that plan withholds.
@@ -105,6 +108,11 @@ func (p *publisher) recordRequests(received core.MessageReceived) {
 // HandleEvent implements core.Component. At a release it queues the released
 // columns for each recipient, stripe by stripe.
 func (p *publisher) HandleEvent(event core.Event) {
+	if _, isStart := event.(core.Started); isStart {
+		for _, state := range p.rounds {
+			state.releasedAt = p.Now - state.ReleaseAge
+		}
+	}
 	released, isRelease := event.(core.RoundReleased)
 	if !isRelease || p.rounds[released.Header.Number] == nil {
 		return
@@ -150,7 +158,7 @@ func (p *publisher) admitColumn(number round.Number, column int, peer identity.N
 		return true
 	}
 	age := p.Now - state.releasedAt
-	isRevealed := state.isReleased && state.RevealAfter > 0 && age >= state.RevealAfter
+	isRevealed := (state.isReleased || state.ReleaseAge > 0) && state.RevealAfter > 0 && age >= state.RevealAfter
 	isAllowed := state.isReleased && state.Columns.Has(column) &&
 		(state.disclosed.Has(column) || state.disclosed.Len() < state.ColumnLimit) &&
 		(len(state.RecipientIDs) == 0 || slices.Contains(state.RecipientIDs, peer)) &&

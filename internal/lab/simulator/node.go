@@ -107,7 +107,15 @@ func (n *nodeState) wrapMachine(machine *protocol.Machine) protocol.Stepper {
 	if !n.IsPublisher {
 		return behavior.WrapMember(machine, n.planned.Behavior)
 	}
-	return behavior.WrapPublisher(machine, behavior.ListRestrictions(n.simulation.plan), func(number round.Number, column int) {
+	restrictions := behavior.ListRestrictions(n.simulation.plan)
+	for index, restriction := range restrictions {
+		for _, release := range n.simulation.history.Releases {
+			if release.Round == restriction.Number {
+				restrictions[index].ReleaseAge = convertTime(n.Host.Now()).Sub(release.At)
+			}
+		}
+	}
+	return behavior.WrapPublisher(machine, restrictions, func(number round.Number, column int) {
 		n.disclosures = append(n.disclosures, history.Disclosure{At: convertTime(n.Host.Now()), Round: number, Column: column})
 	})
 }

@@ -124,8 +124,9 @@ func TestGeneratedScenariosAreValid(t *testing.T) {
 func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
 	// Seeds 380 and 393 cut the publisher off for several rounds. Seed 405 has
 	// rebuilders that stall. Seed 644 restarts members while the publisher's clock is ahead.
-	// Seed 835 reveals a withheld round while members wait for rebuilders.
-	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 380, 393, 405, 644, 835} {
+	// Seed 835 reveals a withheld round while members wait for rebuilders, and 1808
+	// after the publisher's restart. In 1206 and 1352 a header waits through a pause.
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 380, 393, 405, 644, 835, 1206, 1352, 1808} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			result, err := RunSeed(t.Context(), seed)
