@@ -68,3 +68,44 @@ With the downlink configured at 1 Gbit/s on a 25 Mbit/s link (48 members, 48 row
   Contention is now judged once per sweep.
 - **Refusals as an amplifier.** A 30-byte request for 64 rounds of 128 columns causes 8,192 results
   that the uplink barely limits. Refusals and partial reads are now paced in total.
+
+## An old rebuilt round behind many failing rounds
+
+With more than 256 newer rounds withheld, custodians got an old rebuilt round long after the 24 s of
+promise 4. A trace of each member's state when `ColumnsAvailable` arrived (24 members, 600 withheld
+rounds) showed the cause. At seven of the eight members printed, the round was neither loaded nor
+deferred: a new pass had cleared the deferred bits, and the round awaited its turn. `handleAnnouncement`
+ignored that state. The first request to the full-custody node left 17 to 25 s later and was answered
+within a second, so the sources' queues, the other suspect, were not the cause.
+
+Time from the full-custody node's completion until every member has its columns, for 48 rows:
+
+| Scenario | Withheld rounds | Before | After |
+|---|---|---|---|
+| 24 members, the holder of the 64th column returns | 200 | 3.8 s | 1.5 s |
+| | 600 | 32.3 s | 0.9 s |
+| | 4,000 | over 180 s | 1.2 s |
+| 24 members, 64 columns are written to the full-custody node's store | 600 | 28.1 s | 1.8 s; 1.2 s with another seed |
+| | 4,000 | over 40 s | 1.1 s; 1.3 s with another seed |
+| The same with 64 members | 2,000 | not run | 3.8 s |
+
+An earlier patch loaded waiting rounds only while `failingCount` was at its limit, and kept no
+announcer for them. It reached 29.7 s behind 600 rounds.
+
+The fix loads any announced round at once, and has four more parts. Each was removed in turn from
+`TestRebuiltRoundReachesCustodiansBehindManyFailingRounds`, whose relayed case takes 1.0 s with all of them:
+
+| Part | Why | Without it |
+|---|---|---|
+| A table of 256 announcers, each kept for two intervals | A round without a task forgot its announcer, and one failed attempt deferred it again. The relay also depends on it. | Over 24 s |
+| `PriorityRetry` | A full-custody node's retries shared `PriorityPrompt`, newest first. With one slow source, 94 failing rounds starved an older one that had 64 columns stored. | Over 24 s |
+| Relaying the announcement | The serving component remembers the newest 64 refusals, so the old round had no second hop. | Over 24 s |
+| Restarting a queued fetch | A fetch keeps the priority that it started with. | No change in the test. In 27 variations of backlog, duration and downlink it mattered once: 9.0 s against 3.8 s. |
+
+Raising `maxFailingTasks` or the serving component's 64 was not tried: either only moves the threshold.
+
+Not fixed: nobody announces columns that were stored all along, so a full-custody node gathers an old
+round only when its pass gets there. From its start, with four members of 32 groups as sources, that
+took 19.5 s behind 600 withheld rounds and over 30 s behind 4,000, before and after this change. A
+repair of a deferred round also waits for the next pass. A bound that is independent of the backlog
+probably needs a message that lists the stored rounds of a range.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
@@ -45,6 +46,9 @@ type Backfiller struct {
 	progress      progress
 	// deadlines holds the running timers of the rounds that await a verdict.
 	deadlines map[round.Number]*core.Timer
+	// announcers maps an old round to a member that recently announced its columns.
+	// An entry does not depend on a task, since the round may not be loaded.
+	announcers map[round.Number]identity.NodeID
 	// columnsByCount caches this node's custody columns for each count.
 	columnsByCount [round.ColumnCount + 1]round.ColumnSet
 }
@@ -54,6 +58,7 @@ func NewBackfiller(context *core.Context, syncer *headers.Syncer, downloader *do
 	return &Backfiller{
 		context: context, syncer: syncer, downloader: downloader, rebuilder: rebuilder,
 		inventory: inventory{pages: map[uint64]*page{}}, tasks: map[round.Number][]*task{}, deadlines: map[round.Number]*core.Timer{},
+		announcers: map[round.Number]identity.NodeID{},
 	}
 }
 

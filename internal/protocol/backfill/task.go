@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -18,9 +18,6 @@ const (
 	// retrySpacing stretches the backoff with the number of failing rounds, which
 	// bounds the total rate of retries.
 	retrySpacing = 50 * time.Millisecond
-	// announcementDelay is the shortest time between an announcement and the
-	// retry that it causes.
-	announcementDelay = 20 * time.Millisecond
 )
 
 // task completes one variant of one round. At any time it is doing one of:
@@ -136,8 +133,10 @@ func (b *Backfiller) getPriority(t *task) download.Priority {
 	switch {
 	case b.findActiveRound(number) != nil || t.failureCount > 0 && number+2 >= b.context.NewestRound:
 		return download.PriorityUrgent
-	case t.isPrompt || b.isRecent(number) || isFullCustodyRetry || t.announcer != identity.NodeID{}:
+	case t.isPrompt && t.failureCount == 0 || b.isRecent(number) || b.isAnnounced(number) || t.announcer != identity.NodeID{}:
 		return download.PriorityPrompt
+	case t.isPrompt || isFullCustodyRetry:
+		return download.PriorityRetry
 	default:
 		return download.PriorityBackground
 	}
@@ -172,8 +171,9 @@ func (b *Backfiller) advanceTask(t *task) {
 
 func (b *Backfiller) startFetch(t *task, missing round.ColumnSet) {
 	fetch := &download.Fetch{
-		Header: t.header, Columns: missing, Priority: b.getPriority(t), Announcer: t.announcer, IsRetry: t.failureCount > 0,
-		OnColumn: func(_ int, chunks []commitment.VerifiedChunk) { b.takeColumns(t, chunks) },
+		Header: t.header, Columns: missing, Priority: b.getPriority(t), IsRetry: t.failureCount > 0,
+		Announcer: cmp.Or(t.announcer, b.announcers[t.header.Number]),
+		OnColumn:  func(_ int, chunks []commitment.VerifiedChunk) { b.takeColumns(t, chunks) },
 		OnColumnFailed: func() {
 			if !t.hasFailedColumn {
 				t.hasFailedColumn = true
@@ -204,6 +204,7 @@ func (b *Backfiller) takeColumns(t *task, columns ...[]commitment.VerifiedChunk)
 			t.sampled.Add(column)
 		} else if !t.stored.Union(t.writing).Has(column) {
 			b.writeColumn(t, chunks)
+			t.mustAnnounce = t.mustAnnounce || b.mustRelayAnnouncement(t)
 		}
 	}
 	b.offerColumns(t.header, columns)
@@ -219,12 +220,15 @@ func (b *Backfiller) failAttempt(t *task) {
 	t.failureCount++
 	b.budget.failingCount++
 	number := t.header.Number
-	isDeferred := b.budget.failingCount > maxFailingTasks && !b.isRecent(number)
+	isDeferred := b.budget.failingCount > maxFailingTasks && !b.isRecent(number) && !b.isAnnounced(number)
 	if b.needsVerdict(t) && (isDeferred || t.isPastDeadline) {
 		b.markUnavailable(t.header)
 	}
 	if isDeferred {
-		b.getPage(number).deferred |= getBit(number)
+		page, bit := b.getPage(number), getBit(number)
+		page.deferred |= bit
+		// Only a requested verdict keeps its priority in later passes.
+		page.prompt &^= bit &^ page.requested
 		b.dropTask(t)
 		return
 	}
@@ -242,7 +246,7 @@ func (b *Backfiller) getRetryDelay(t *task) time.Duration {
 		limit = min(limit, interval/3)
 	}
 	delay := min(minRetryDelay<<min(t.failureCount-1, 16), max(limit, minRetryDelay))
-	if !b.isRecent(number) {
+	if !b.isRecent(number) && !b.isAnnounced(number) {
 		delay = max(delay, time.Duration(b.budget.failingCount)*retrySpacing)
 	}
 	if delay -= time.Duration(b.context.Random.Int64N(int64(delay / 4))); t.announcer != (identity.NodeID{}) {
@@ -254,24 +258,4 @@ func (b *Backfiller) getRetryDelay(t *task) time.Duration {
 func (b *Backfiller) scheduleRetry(t *task, delay time.Duration) {
 	t.retryTimer.Stop()
 	t.retryTimer = b.context.After(delay, func() { b.advanceTask(t) })
-}
-
-// handleAnnouncement cuts short the backoff of a round that a member now has.
-func (b *Backfiller) handleAnnouncement(peer identity.NodeID, message *wire.ColumnsAvailable) {
-	if b.context.Directory.GetRecord(peer) == nil || b.context.Now < b.writer.resumeAt {
-		return
-	}
-	if page, bit := b.inventory.pages[message.Round/pageRounds], getBit(message.Round); page != nil && page.deferred&bit != 0 {
-		page.deferred &^= bit
-		page.prompt |= bit
-		b.scheduleTasks()
-	}
-	for _, t := range b.tasks[message.Round] {
-		if t.announcer != (identity.NodeID{}) || b.getMissingColumns(t).Intersect(round.DecodeColumnSet(message.Columns)).IsEmpty() {
-			continue
-		}
-		if t.announcer = peer; t.retryTimer.IsPending() {
-			b.scheduleRetry(t, announcementDelay)
-		}
-	}
 }

@@ -18,6 +18,9 @@ const (
 	PriorityUrgent Priority = iota
 	// PriorityPrompt goes before all background work.
 	PriorityPrompt
+	// PriorityRetry is for old rounds that have failed. Their retries can occupy
+	// every source, so they go after PriorityPrompt.
+	PriorityRetry
 	// PriorityBackground may share a range request with adjacent rounds.
 	PriorityBackground
 )

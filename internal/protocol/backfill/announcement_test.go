@@ -1,0 +1,82 @@
+package backfill_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// announcementFilter drops the announcements of sender, as if it were not connected.
+type announcementFilter struct {
+	protocol.Stepper
+	sender identity.NodeID
+}
+
+func (f announcementFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	if received, isMessage := event.(core.MessageReceived); isMessage && received.Peer == f.sender {
+		if _, isAnnouncement := received.Message.(*wire.ColumnsAvailable); isAnnouncement {
+			return nil
+		}
+	}
+	return f.Stepper.Step(clock, event)
+}
+
+func TestRebuiltRoundReachesCustodiansBehindManyFailingRounds(t *testing.T) {
+	for _, testCase := range []struct {
+		name          string
+		withheldCount int
+		isRelayed     bool
+	}{
+		{name: "not loaded", withheldCount: 2000},
+		{name: "announced by another custodian", withheldCount: 2000, isRelayed: true},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			network := protocoltest.NewNetwork(t, 0, 1)
+			rebuilder := network.FullNodes[0]
+			// On a slow link, a pass over the withheld rounds takes long and is cheap to simulate.
+			options := engine.NewNodeOptions(8)
+			options.Link.DownlinkBitsPerSecond = 1e6
+			if testCase.isRelayed {
+				network.AddNode(engine.NewNodeOptions(round.ColumnCount))
+				options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return announcementFilter{machine, rebuilder.ID} }
+			}
+			network.AddNode(options)
+			network.PreloadAll(1, 1)
+			old := network.AppendRound(1)
+			network.StoreColumns(old, round.ColumnSet{}, network.Nodes...)
+			for range testCase.withheldCount {
+				network.StoreColumns(network.AppendRound(1), round.ColumnSet{}, network.Nodes...)
+			}
+			network.PreloadAll(10, 1)
+			network.Publisher.Kill()
+			custodians := network.Nodes[2:]
+			for _, custodian := range custodians {
+				custodian.Start()
+			}
+			network.Run(5 * time.Second)
+
+			network.StoreColumns(old, round.NewColumnSet(round.AllColumns().List()[:round.DataColumnCount]...), rebuilder)
+			rebuilder.Inject(serving.RepairNeeded{Number: old.Header.Number, Err: errors.New("stored columns changed")})
+			startedAt := network.Now()
+			require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool {
+				return !slices.ContainsFunc(custodians, func(custodian *engine.Node) bool {
+					return !protocoltest.ListStoredColumns(custodian, old.Header.ID).Contains(custodian.Record.Columns)
+				})
+			}), "a custodian lacks columns two intervals after the 64th column")
+			t.Log("delivered after", network.Now()-startedAt)
+		})
+	}
+}
