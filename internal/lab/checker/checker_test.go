@@ -145,6 +145,17 @@ func TestAcceptanceRules(t *testing.T) {
 		{"never accepted", "not accepted 36s", func(f *fixture) { f.removeAcceptance(memberIndex) }},
 		{"accepted just in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 59) }},
 		{"missed round is never accepted", "not accepted", func(f *fixture) { f.restartMember(23.5, scenario.ActionKill); f.removeAcceptance(memberIndex) }},
+		{"resumed node does not accept", "not accepted", func(f *fixture) {
+			f.addFault(memberIndex, scenario.ActionPause, 23)
+			f.addFault(memberIndex, scenario.ActionResume, 26)
+			f.removeAcceptance(memberIndex)
+		}},
+		{"resuming does not start a stopped node", "", func(f *fixture) {
+			f.addFault(memberIndex, scenario.ActionStop, 22)
+			f.addFault(memberIndex, scenario.ActionPause, 23)
+			f.addFault(memberIndex, scenario.ActionResume, 26)
+			f.removeAcceptance(memberIndex)
+		}},
 		{"partitioned node does not accept", "", func(f *fixture) {
 			f.addFault(memberIndex, scenario.ActionPartition, 23)
 			f.removeAcceptance(memberIndex)

@@ -87,12 +87,14 @@ func (n *nodeModel) getColumns(groupCount int) (columns round.ColumnSet) {
 // addFaultPeriods derives the node's spans from its faults.
 func (n *nodeModel) addFaultPeriods() {
 	n.stopped.setState(n.IsAbsent, history.Fault{At: minTime})
+	hasProcess := !n.IsAbsent
 	for _, fault := range n.faults {
 		switch fault.Action {
-		case scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionStop, scenario.ActionPause:
-			n.stopped.setState(true, fault)
-		case scenario.ActionStart, scenario.ActionResume:
-			n.stopped.setState(fault.Error != "", fault)
+		case scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionStop, scenario.ActionStart:
+			hasProcess = fault.Action == scenario.ActionStart && fault.Error == ""
+			n.stopped.setState(!hasProcess, fault)
+		case scenario.ActionPause, scenario.ActionResume:
+			n.stopped.setState(!hasProcess || fault.Action == scenario.ActionPause || fault.Error != "", fault)
 		case scenario.ActionPartition, scenario.ActionHeal:
 			n.partitioned.setState(fault.Action == scenario.ActionPartition, fault)
 		case scenario.ActionFillDisk, scenario.ActionFreeDisk:
