@@ -7,7 +7,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -21,6 +23,11 @@ const (
 	// Several dead candidates in a row then cost one dial timeout, not one each.
 	substituteDialDelay = 500 * time.Millisecond
 	stalledDialTime     = time.Second
+	// A rebuilder is hedged after minHedgeDelay plus hedgeDelayFactor times its
+	// expected download time and lateness, by at most maxPendingRebuilders in all.
+	minHedgeDelay        = 1500 * time.Millisecond
+	hedgeDelayFactor     = 3
+	maxPendingRebuilders = 3
 )
 
 // StripeRebuild is a request to have members rebuild columns, one stripe each.
@@ -48,38 +55,64 @@ func (r *Rebuilder) RequestStripes(request *StripeRebuild) {
 	request.runningCount = stripeCount
 	r.context.After(0, func() {
 		for stripe := range stripeCount {
-			r.requestStripe(request, stripe, 0)
+			r.requestStripe(&stripeRequest{StripeRebuild: request, stripe: stripe})
 		}
 	})
 }
 
-func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int) {
-	header, candidates := request.Header, r.listCandidates(request, stripe)
+// stripeRequest is the part of a StripeRebuild that concerns one stripe.
+type stripeRequest struct {
+	*StripeRebuild
+	stripe int
+	// triedCount candidates were asked or skipped, and pendingCount have not answered.
+	triedCount, pendingCount int
+	fetches                  []*download.Fetch
+	isFinished               bool
+}
+
+// requestStripe asks the next candidate, or finishes request.
+func (r *Rebuilder) requestStripe(request *stripeRequest) {
+	candidates := r.listCandidates(request.StripeRebuild, request.stripe)
 	var missing round.ColumnSet
 	for column := range request.Columns.All() {
-		if request.chunks[column][stripe].IsZero() {
+		if request.chunks[column][request.stripe].IsZero() {
 			missing.Add(column)
 		}
 	}
-	if missing.IsEmpty() || triedCount >= len(candidates) {
-		request.finishStripe()
+	position := request.triedCount
+	if missing.IsEmpty() || position >= len(candidates) && request.pendingCount == 0 {
+		r.finishStripe(request)
+	}
+	if request.isFinished || position >= len(candidates) || request.pendingCount >= maxPendingRebuilders {
 		return
 	}
-	continueRequest := func(isDataMissing bool) {
-		if isDataMissing {
-			// A substitute would find the same fewer than 64 chunks.
-			request.finishStripe()
-		} else {
-			r.requestStripe(request, stripe, triedCount+1)
-		}
-	}
-	record := candidates[triedCount]
+	record := candidates[position]
+	request.triedCount++
 	// A stalling rebuilder would cost its timeout again in every attempt. The last
 	// candidates are always tried, in case the timeouts were this node's fault.
-	if triedCount < candidatesPerStripe/2 && r.downloader.HasFailedRecently(record.NodeID) ||
-		triedCount+1 < len(candidates) && r.context.Peers.GetDialDuration(record.NodeID) >= stalledDialTime {
-		continueRequest(false)
+	if position < candidatesPerStripe/2 && r.downloader.HasFailedRecently(record.NodeID) ||
+		position+1 < len(candidates) && r.context.Peers.GetDialDuration(record.NodeID) >= stalledDialTime {
+		r.requestStripe(request)
 		return
+	}
+	r.askCandidate(request, record, missing)
+	if record.NodeID != r.context.Config.NodeID && r.context.Peers.Get(record.NodeID) == nil {
+		r.context.After(substituteDialDelay, func() { r.dialSubstitutes(record.NodeID, candidates[position+1:]) })
+	}
+}
+
+func (r *Rebuilder) askCandidate(request *stripeRequest, record *membership.Record, missing round.ColumnSet) {
+	header, stripe := request.Header, request.stripe
+	var hedgeTimer *core.Timer
+	request.pendingCount++
+	continueRequest := func(isDataMissing bool) {
+		hedgeTimer.Stop()
+		if request.pendingCount--; isDataMissing {
+			// A substitute would find the same fewer than 64 chunks.
+			r.finishStripe(request)
+		} else {
+			r.requestStripe(request)
+		}
 	}
 	if record.NodeID == r.context.Config.NodeID {
 		r.obtainStripe(header.ID, stripe, waiter{peer: record.NodeID, onFinished: func(finished *session, status wire.ColumnStatus) {
@@ -98,10 +131,20 @@ func (r *Rebuilder) requestStripe(request *StripeRebuild, stripe, triedCount int
 		OnColumn: func(column int, chunks []commitment.VerifiedChunk) { request.chunks[column][stripe] = chunks[0] },
 	}
 	fetch.OnFinished = func() { continueRequest(fetch.IsSourceBackfilling) }
+	request.fetches = append(request.fetches, fetch)
 	r.downloader.Start(fetch)
-	if r.context.Peers.Get(record.NodeID) == nil {
-		r.context.After(substituteDialDelay, func() { r.dialSubstitutes(record.NodeID, candidates[triedCount+1:]) })
+	// Later attempts are mostly for withheld rounds, where a hedge only adds a download.
+	if request.Attempt == 0 {
+		hedgeTimer = r.context.After(r.getHedgeDelay(fetch.Rows), func() { r.requestStripe(request) })
 	}
+}
+
+// getHedgeDelay returns how long a rebuilder gets before a substitute is asked
+// too. It assumes that the rebuilder's link and load are like this node's.
+func (r *Rebuilder) getHedgeDelay(rows round.RowRange) time.Duration {
+	config := r.context.Config
+	gatherTime := upload.GetTransferTime(round.DataColumnCount*config.GetChunkBytes(rows.Count), config.DownlinkBitsPerSecond)
+	return minHedgeDelay + hedgeDelayFactor*(gatherTime+r.context.Peers.GetLateness())
 }
 
 // listCandidates returns a stripe's rebuilder and its substitutes, in the order
@@ -131,7 +174,18 @@ func (r *Rebuilder) dialSubstitutes(rebuilder identity.NodeID, substitutes []*me
 	}
 }
 
-func (s *StripeRebuild) finishStripe() {
+func (r *Rebuilder) finishStripe(request *stripeRequest) {
+	if request.isFinished {
+		return
+	}
+	request.isFinished = true
+	for _, fetch := range request.fetches {
+		r.downloader.Cancel(fetch)
+	}
+	request.countFinishedStripe()
+}
+
+func (s *StripeRebuild) countFinishedStripe() {
 	if s.runningCount--; s.runningCount > 0 {
 		return
 	}
