@@ -59,3 +59,44 @@ Declaring every peer a member keeps the earlier tests as strict as they were: th
 ## The tests of the fixes after d69894d
 
 Each fails when its fix is reverted or disabled: 60ee320, 59927f5, 72842eb, 2e04df8 (the default queue), a58121a (both tests), b6e3b46, 5ba3d62, 1cfb272, eff3366 and 0eab22d.
+
+## `TestSlowUplinkLeavesCapacityForRetransmissions`
+
+This section and the next ones describe 8e84f9c, in simulation. Their author is another model that wrote none of the product.
+
+**The timeout of 5 minutes was wrong.** 124 columns of 48 rows are 12.5 MB, or 399 s at 250 kbit/s. The scheduler's
+wire overhead and the extra eighth make that 485 s.
+
+**Nine minutes is strict.** The test needs 515 s of the 540. Without the extra eighth it fails by a disconnection, which no timeout
+hides, and with a quarter it fails by the timeout. The timeout applies to each client in turn, but the first client takes nearly the whole time.
+
+## `addFaultPeriods` in the checker
+
+**The first version was wrong.** In both drivers a resume starts no process, but the checker expected acceptances from a node that was
+stopped, paused and resumed. Seed 2713 fails at 6b2c1a7 and passes at a34b2c8, which changes only the checker.
+
+**The second version is as strict for every node that runs.** The two differ only for a resume of a node without a process.
+One new case requires a violation after the resume of a running node. The other fails if a resume ignores `hasProcess`.
+
+## The withholding publisher after its restart
+
+**The first version was wrong.** The history's `RevealAt` told the checker that the round was obtainable, but the restarted publisher
+never revealed it, and only 40 columns were released. Seed 1808 fails at 4b3387b and passes at f94a633, which changes only the lab.
+
+**The second version is as strict.** The checker, the schedule and the reveal time are unchanged, and the restarted publisher sends nothing
+of the round before that time. The process runner does not set `ReleaseAge`, so the same schedule would still give a false violation there.
+
+## Seed 3359
+
+**4b3387b fixes it, by cause.** The seed fails at its parent. It pauses both full-custody nodes for 40 s; they resume with the buffered header
+of round 14, and one obtained round 17 too late. They are the only nodes that repeat their catch-up.
+
+| At 8e84f9c, with 0 to 3 extra random draws at the late header | Runs with the violation |
+|---|---|
+| With the repeated catch-up | 0 of 4 |
+| Without it | 4 of 4 |
+
+## `TestStallTimeoutStartsWhenTheConnectionBlocks`
+
+This new test isolates the reset of `progressAt` in `reviewReaders`, and fails without it. Sending a reply also resets that time,
+so the test has another component's chunk block a connection whose reply has waited 100 s for the uplink.

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -182,4 +183,37 @@ func TestStalledReadersAreDisconnectedAfterOneMinute(t *testing.T) {
 		status := server.Machine.Serving.GetStatus()
 		require.Equal(t, []int{0, 0}, []int{status.QueuedRequestCount, status.UnsentBytes})
 	}
+}
+
+func TestStallTimeoutStartsWhenTheConnectionBlocks(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, 48)
+	network.Run(5 * time.Second)
+	server, peer := network.Members[0], identity.NodeID{1}
+	machine, scheduler, columns := server.Machine, server.Machine.Serving.GetScheduler(), getCustody(server)
+	column, err := server.Store.ReadColumn(network.Headers[0].ID, columns.List()[0])
+	require.NoError(t, err)
+	isDisconnected := false
+	server.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			if disconnect, ok := action.(core.Disconnect); ok && disconnect.Peer == peer {
+				isDisconnected = true
+			}
+		}
+	}
+	// The reply's first chunk reserves the uplink for about 100 s. An injected peer
+	// has no connection, so no chunk for it is ever reported as sent.
+	machine.Config.UplinkBitsPerSecond = 1600
+	server.Inject(core.PeerConnected{Peer: peer})
+	server.Inject(core.MessageReceived{Peer: peer, Message: &wire.ColumnsRequest{RequestId: 1, FirstRound: 1, RoundCount: 1, Columns: columns.Encode()}})
+	network.Run(90 * time.Second)
+	require.False(t, scheduler.IsBlocked(peer))
+
+	// Sending a reply resets the timeout, so another component's chunk must block the connection.
+	server.InspectAfter(0, func() { scheduler.Enqueue(&upload.Item{Peer: peer, Class: upload.ClassRelay, Chunk: column}) })
+	require.True(t, network.RunUntil(20*time.Second, func() bool { return scheduler.IsBlocked(peer) }))
+	network.Run(58 * time.Second)
+	require.False(t, isDisconnected)
+	network.Run(4 * time.Second)
+	require.True(t, isDisconnected)
 }
