@@ -108,15 +108,16 @@ func (r *Rebuilder) askCandidate(request *stripeRequest, record *membership.Reco
 	continueRequest := func(isDataMissing bool) {
 		hedgeTimer.Stop()
 		if request.pendingCount--; isDataMissing {
-			// A substitute would find the same fewer than 64 chunks.
-			r.finishStripe(request)
-		} else {
-			r.requestStripe(request)
+			// A further substitute would find the same fewer than 64 chunks, but a
+			// pending rebuilder may already have them.
+			request.triedCount = candidatesPerStripe
 		}
+		r.requestStripe(request)
 	}
 	if record.NodeID == r.context.Config.NodeID {
 		r.obtainStripe(header.ID, stripe, waiter{peer: record.NodeID, onFinished: func(finished *session, status wire.ColumnStatus) {
-			if status == wire.ColumnStatus_COLUMN_STATUS_SERVED {
+			// After OnFinished, a store job may be reading request.chunks.
+			if status == wire.ColumnStatus_COLUMN_STATUS_SERVED && !request.isFinished {
 				for column := range missing.All() {
 					request.chunks[column][stripe] = finished.chunks[column]
 				}

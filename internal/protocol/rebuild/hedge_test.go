@@ -1,0 +1,67 @@
+package rebuild_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/download"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// stripeRefuser answers every StripeRequest with backfilling, and counts them.
+type stripeRefuser struct {
+	*protocol.Machine
+	requestCount *int
+}
+
+func (r stripeRefuser) Step(clock core.Clock, event core.Event) (actions []core.Action) {
+	received, _ := event.(core.MessageReceived)
+	request, isRequest := received.Message.(*wire.StripeRequest)
+	if !isRequest {
+		return r.Machine.Step(clock, event)
+	}
+	*r.requestCount++
+	for column := range round.DecodeColumnSet(request.Columns).All() {
+		actions = append(actions, core.Send{Peer: received.Peer, Message: &wire.ColumnResult{
+			RequestId: request.RequestId, Round: request.Round, Column: uint32(column), Status: wire.ColumnStatus_COLUMN_STATUS_BACKFILLING,
+		}})
+	}
+	return actions
+}
+
+func TestRefusalOfAHedgeDoesNotCancelASlowRebuilder(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 32, 0)
+	network.PreloadAll(1, 1)
+	network.Run(time.Millisecond)
+	header, requester := network.Headers[0], network.Members[0]
+	candidates, hedgeCount := requester.Machine.Rebuild.ListCandidates(header, 0), 0
+	slow, refusing := network.GetNode(candidates[0].NodeID), network.GetNode(candidates[1].NodeID)
+	refusing.Kill()
+	refusing.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return stripeRefuser{machine, &hedgeCount} }
+	refusing.Start()
+	network.Run(10 * time.Second)
+	requester.InspectAfter(0, func() { requester.Machine.Peers.Connect(candidates[0]) })
+	network.Run(time.Second)
+
+	slow.Host.SetPaused(true)
+	var rebuilt [][]commitment.VerifiedChunk
+	requester.InspectAfter(0, func() {
+		requester.Machine.Rebuild.RequestStripes(&rebuild.StripeRebuild{
+			Header: header, Columns: requester.Record.Columns, Priority: download.PriorityUrgent,
+			OnFinished: func(columns [][]commitment.VerifiedChunk) { rebuilt = append(rebuilt, columns...) },
+		})
+	})
+	network.Run(6 * time.Second)
+	require.Equal(t, 1, hedgeCount)
+	slow.Host.SetPaused(false)
+	network.Run(10 * time.Second)
+	require.Len(t, rebuilt, requester.Record.Columns.Len())
+}
