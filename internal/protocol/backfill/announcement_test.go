@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -79,4 +81,34 @@ func TestRebuiltRoundReachesCustodiansBehindManyFailingRounds(t *testing.T) {
 			t.Log("delivered after", network.Now()-startedAt)
 		})
 	}
+}
+
+func TestStallingAnnouncerDoesNotDelayBackfill(t *testing.T) {
+	const roundCount = 300
+	countBackfillSeconds := func(isAnnouncing bool) (secondCount int) {
+		network := protocoltest.NewNetwork(t, 16, 1)
+		options := engine.NewNodeOptions(8)
+		options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+			return behavior.WrapMember(machine, scenario.BehaviorStall)
+		}
+		stalling := network.AddNode(options)
+		network.PreloadAll(roundCount, 8)
+		stalling.Start()
+		network.Run(3 * time.Second)
+		joiner := network.StartMember(8)
+		network.Run(time.Second)
+		joiner.InspectAfter(0, func() { joiner.Machine.Peers.Connect(stalling.Record) })
+		network.Run(time.Second)
+		require.NotNil(t, joiner.Machine.Peers.Get(stalling.ID))
+		for ; secondCount < 60 && !network.HasCustody(joiner); secondCount++ {
+			for number := round.Number(1); isAnnouncing && number <= roundCount; number++ {
+				joiner.Inject(core.MessageReceived{Peer: stalling.ID, Message: &wire.ColumnsAvailable{Round: number, Columns: round.AllColumns().Encode()}})
+			}
+			network.Run(time.Second)
+		}
+		require.True(t, network.HasCustody(joiner))
+		return secondCount
+	}
+	// One background timeout of 3 s reveals the stall.
+	require.LessOrEqual(t, countBackfillSeconds(true), countBackfillSeconds(false)+3)
 }

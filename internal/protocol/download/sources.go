@@ -126,7 +126,9 @@ func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
 		return s.chooseFixedSource(t, t.fetch.Rebuilder)
 	}
 	if peer := s.context.Peers.Get(t.fetch.Announcer); peer != nil && !peer.IsSuspect && len(t.tried) == 0 &&
-		len(s.getLoad(peer.ID).requests) < maxSourceRequests {
+		len(s.getLoad(peer.ID).requests) < maxSourceRequests &&
+		(s.getLoad(peer.ID).penalizedUntil <= s.context.Now || s.hasRoom(peer)) {
+		// An announcer that timed out gets one request at a time.
 		return peer, sourceChosen
 	}
 	peer, connectedCount := s.findLeastLoaded(t)
