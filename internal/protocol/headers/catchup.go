@@ -45,20 +45,24 @@ type catchUp struct {
 	previousSeenAt time.Duration
 }
 
-// repeatCatchUpIfLate asks members for their newest header if the round after
-// header is already due. Either the publisher was down, or header waited in a
-// buffer while this node was paused or cut off. Its timestamp cannot decide that,
-// because either clock may be wrong.
-func (s *Syncer) repeatCatchUpIfLate(header *round.Header) {
+// checkLateness sets newestDelay for a new newest header, and repeats the catch-up
+// if the round after it is already due. Either the publisher was down, or header was
+// delayed by a pause or a partition. Its timestamp cannot decide that, because
+// either clock may be wrong.
+func (s *Syncer) checkLateness(header *round.Header) {
 	var previousRound round.Number
 	if s.newestHeader != nil {
 		previousRound = s.newestHeader.Number
 	}
-	if s.catchUp != nil || s.context.Config.IsPublisher || previousRound+s.countDueRounds(s.context.Now-s.newestSeenAt) <= header.Number {
-		return
+	elapsed, interval := s.context.Now-s.newestSeenAt, s.context.Config.Interval
+	if s.catchUp == nil && !s.context.Config.IsPublisher && previousRound+s.countDueRounds(elapsed) > header.Number {
+		s.catchUp = &catchUp{isStoreRead: true, isPeerCaughtUp: map[identity.NodeID]bool{}, previousRound: previousRound, previousSeenAt: s.newestSeenAt}
+		s.continueCatchUp()
 	}
-	s.catchUp = &catchUp{isStoreRead: true, isPeerCaughtUp: map[identity.NodeID]bool{}, previousRound: previousRound, previousSeenAt: s.newestSeenAt}
-	s.continueCatchUp()
+	s.newestDelay = interval
+	if s.catchUp == nil && header.Number == previousRound+1 {
+		s.newestDelay = min(max(0, elapsed-interval), interval)
+	}
 }
 
 func (s *Syncer) getCatchUpRule() catchUpRule {

@@ -36,10 +36,14 @@ func TestHorizonFallsWhenThePublisherResumes(t *testing.T) {
 	network.Run(5 * time.Second)
 	network.RunRounds(1, 2)
 	network.Run(10 * protocoltest.Interval)
-	_, err := network.Release(2)
-	require.NoError(t, err)
-	network.Run(time.Second)
-	for _, member := range network.Members {
-		require.EqualValues(t, 2, member.Machine.Headers.GetStatus().HorizonRound)
+	// Round 2 is late, so round 3 may follow at any time. Round 3 is punctual.
+	for range 2 {
+		_, err := network.Release(2)
+		require.NoError(t, err)
+		network.Run(time.Second)
+		for _, member := range network.Members {
+			require.EqualValues(t, 3, member.Machine.Headers.GetStatus().HorizonRound)
+		}
+		network.Run(protocoltest.Interval - time.Second)
 	}
 }

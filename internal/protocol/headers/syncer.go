@@ -45,8 +45,10 @@ type Syncer struct {
 	newestReleasedAt time.Time
 	// newestSeenAt is when newestHeader arrived, or else the start.
 	newestSeenAt time.Duration
-	floorRound   round.Number
-	requests     []*request
+	// newestDelay is how much earlier newestHeader may have been released, up to one interval.
+	newestDelay time.Duration
+	floorRound  round.Number
+	requests    []*request
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
 	// catchUp is nil unless the node is catching up, at its start or after a late header.
@@ -100,6 +102,8 @@ func (s *Syncer) getHorizonRound() round.Number {
 	if c.NewestRoundSeenAt-s.startedAt < c.Config.Interval {
 		// The newest round predates the start, or may, so the next can come at any time.
 		elapsed += c.Config.Interval
+	} else {
+		elapsed += s.newestDelay
 	}
 	if s.newestHeader != nil {
 		elapsed = max(elapsed, c.Wall.Sub(s.newestReleasedAt))
@@ -163,7 +167,7 @@ func (s *Syncer) updateNewestHeader(header *round.Header) {
 	switch {
 	case header == nil:
 	case s.newestHeader == nil || header.Number > s.newestHeader.Number:
-		s.repeatCatchUpIfLate(header)
+		s.checkLateness(header)
 		s.newestHeader, s.newestReleasedAt, s.newestSeenAt = header, header.ReleasedAt, s.context.Now
 	case header.Number == s.newestHeader.Number && header.ReleasedAt.Before(s.newestReleasedAt):
 		s.newestReleasedAt = header.ReleasedAt
