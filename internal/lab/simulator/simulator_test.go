@@ -126,8 +126,8 @@ func TestRandomFaultSchedulesKeepThePromises(t *testing.T) {
 	// rebuilders that stall. Seed 644 restarts members while the publisher's clock is ahead.
 	// Seed 835 reveals a withheld round while members wait for rebuilders, and 1808
 	// after the publisher's restart. In 1206 and 1352 a header waits through a pause.
-	// Seed 2675 has a stalling rebuilder.
-	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 380, 393, 405, 644, 835, 1206, 1352, 1808, 2675} {
+	// Seeds 2675 and 3705 have a stalling rebuilder, and 4307 a late header and a wrong clock.
+	for _, seed := range []uint64{1, 2, 3, 4, 5, 6, 7, 8, 380, 393, 405, 644, 835, 1206, 1352, 1808, 2675, 3705, 4307} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			result, err := RunSeed(t.Context(), seed)

@@ -134,8 +134,9 @@ func (r *Rebuilder) askCandidate(request *stripeRequest, record *membership.Reco
 	fetch.OnFinished = func() { continueRequest(fetch.IsSourceBackfilling) }
 	request.fetches = append(request.fetches, fetch)
 	r.downloader.Start(fetch)
-	// Later attempts are mostly for withheld rounds, where a hedge only adds a download.
-	if request.Attempt == 0 {
+	// A custodian that replaces stalling requesters first asks in attempt 1 or 2. Later
+	// attempts are mostly for withheld rounds, where a hedge only adds a download.
+	if request.Attempt < attemptsPerCandidate {
 		hedgeTimer = r.context.After(r.getHedgeDelay(fetch.Rows), func() { r.requestStripe(request) })
 	}
 }
