@@ -100,3 +100,24 @@ of round 14, and one obtained round 17 too late. They are the only nodes that re
 
 This new test isolates the reset of `progressAt` in `reviewReaders`, and fails without it. Sending a reply also resets that time,
 so the test has another component's chunk block a connection whose reply has waited 100 s for the uplink.
+
+## `TestHorizonFallsWhenThePublisherResumes`
+
+This section and the next one describe 7987578, in simulation. Their author is another model that wrote none of the product.
+
+**The first expectation was wrong.** A member cannot tell a header that was released late from one that was delayed. The repeated catch-up shows
+that round 2 is the newest, not when it was released. Round 3 may therefore follow at once, and a horizon of 2 would call it unknown.
+
+**The second version is as strict.** It is still an equality at every member, and after round 3 it requires the lowest possible horizon.
+
+| Defect | Second version |
+|---|---|
+| The repeated catch-up never ends | fails, as the first version did |
+| `newestDelay` is ignored, is always one interval, or is two intervals after a catch-up | fails |
+| `newestDelay` is 0 for a header that is late by less than an interval | passes, but seed 4307 fails |
+
+Neither covers [two consecutive late headers](third-promise-check.md#repeated-at-7987578).
+
+## The tests of c194a8f, 0334b22 and 7987578
+
+`TestRefusalOfAHedgeDoesNotCancelASlowRebuilder`, `TestStallingAnnouncerDoesNotDelayBackfill` and seed 3705 pass, and each fails when its fix is disabled.

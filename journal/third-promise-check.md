@@ -105,3 +105,37 @@ They ran in the simulator with `kzg` costs and 25 Mbit/s members, with one seed 
 Retries of unrecoverable rounds stay costly: after 4 minutes, ten full rounds with 63 columns each took 2.3 Mbit/s of the mean downlink of 24 members. One such round took 20 kbit/s.
 
 The other items of the list remain unchecked. So do a client that acknowledges packets without reading its stream, and a client's fetch that outlasts its timeout.
+
+## Repeated at 7987578
+
+The author of this section is another model that wrote none of the product. The runs used real processes on 14 cores of a shared 32-core host,
+up to six at a time. Each ran once, unchanged. The table has the runs that had ended when finding 8 was confirmed.
+
+| Run | Column reads | Host CPU peak | Result |
+|---|---|---|---|
+| `late-rebuild` | 39,897 | 86% | No violation; 33 recoveries, and 4 failures for the withheld round before its rebuild |
+| `equivocation-races` | 45,934 | 95% | No violation; 33 recoveries |
+| `slow-link-outages` | 23,129 | 96% | No violation; 13 recoveries |
+| `missed-equivocation` | 10,347 | 90% | No violation; 2 recoveries |
+| `rebuild-and-join` | 43,353 | 93% | No violation; 34 recoveries |
+| `partitions-and-publisher` | 49,639 | 91% | No violation; 35 recoveries; 2 skipped events, as before |
+| Devnet: limits, long read, short-lived clients, copied store, alt-DA | | 91 to 95% | No failed check; findings 1 and 2 did not recur |
+
+Separate queries over the six histories found no changed verdict, invalid draw, conflicting digest, shrunken advertisement, acceptance after an equivocation report,
+or timeout outside a fault. No node answered `unknown_round` while its disk was full. Members rebuilt from 72 columns in medians of 7.6 and 9.3 s.
+
+**Correcting the documentation was right for finding 3.** No promise depends on 30 s, the 45 s follow from QUIC's idle timer, and a shorter timeout would end
+more sessions of paused nodes. Capacity returned 44.1 s after 127 idle clients were killed.
+
+8. **After two consecutive late headers, a node with a slow clock calls a released round unknown (promise 3).** `checkLateness` measures a header's delay from the
+   previous header's arrival, so the second of two equally late headers counts as punctual. Two of 16 members had clocks 1 h behind, were paused for 7 s from 0.5 s before
+   rounds 2 and 3, and were partitioned from 1 s before round 4. Both answered `unknown_round` over HTTP for an advertised column for 5 s after its release, 90 times each.
+   In the simulator a clock that is 5 s behind suffices, and neither one late header nor a correct clock shows it.
+9. **With real processes, the lab's `[[clients]]` read only rounds that are half an interval old.** `run` therefore reported no violation for finding 8, which a separate
+   HTTP client recorded in a second run. `simulate` reports it.
+
+| Page | Sentence that is false at 7987578 | Observed |
+|---|---|---|
+| `custody.md` | "A header that came late counts from when it was due", "The round cannot have been released yet" | Finding 8 |
+| `api.md` | "the only answers are the column and `backfilling`", "No such round has been released" | Finding 8 |
+| `promises.md` | A missed variant is unknown "for about 2 s after a restart or a partition" | Incomplete: over HTTP also throughout the partition, here 27 s. Afterwards it took at most 2.3 s. |
