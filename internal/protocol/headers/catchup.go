@@ -15,6 +15,8 @@ const (
 	// routinePollIntervals is the number of intervals between polls that only
 	// refresh the floor.
 	routinePollIntervals = 16
+	// A punctual header is in transit for less than 1/transitMarginRatio of an interval.
+	transitMarginRatio = 8
 )
 
 // catchUpRule says which replies end the catch-up: quorum members that have
@@ -59,10 +61,16 @@ func (s *Syncer) checkLateness(header *round.Header) {
 		s.catchUp = &catchUp{isStoreRead: true, isPeerCaughtUp: map[identity.NodeID]bool{}, previousRound: previousRound, previousSeenAt: s.newestSeenAt}
 		s.continueCatchUp()
 	}
-	s.newestDelay = interval
-	if s.catchUp == nil && header.Number == previousRound+1 {
-		s.newestDelay = min(max(0, elapsed-interval), interval)
+	if s.catchUp != nil || header.Number != previousRound+1 {
+		s.newestDelay = interval
+		return
 	}
+	// Equally late headers arrive an interval apart, so the previous delay carries
+	// over unless the wall clock also shows header to be punctual.
+	if s.context.Wall.Sub(header.ReleasedAt).Abs() < interval/transitMarginRatio {
+		s.newestDelay = 0
+	}
+	s.newestDelay = min(max(0, s.newestDelay+elapsed-interval), interval)
 }
 
 func (s *Syncer) getCatchUpRule() catchUpRule {

@@ -31,6 +31,25 @@ func TestHeaderThatWaitedThroughAPauseDoesNotHideLaterRounds(t *testing.T) {
 	}
 }
 
+func TestEquallyLateHeadersDoNotCountAsPunctual(t *testing.T) {
+	const delay = 5 * time.Second
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[7]
+	network.Run(5 * time.Second)
+	network.RunRounds(3, 2)
+	member.ClockOffset = -time.Hour
+	for range 4 {
+		horizon := member.Machine.Headers.GetStatus().HorizonRound
+		member.Host.SetPaused(true)
+		_, err := network.Release(2)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, horizon, network.GetNewestID().Number)
+		network.Run(delay)
+		member.Host.SetPaused(false)
+		network.Run(protocoltest.Interval - delay)
+	}
+}
+
 func TestHorizonFallsWhenThePublisherResumes(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 8, 1)
 	network.Run(5 * time.Second)

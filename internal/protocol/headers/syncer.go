@@ -119,7 +119,7 @@ func (s *Syncer) getHorizonRound() round.Number {
 // elapsed ago. The margin covers that header's time in transit.
 func (s *Syncer) countDueRounds(elapsed time.Duration) uint64 {
 	interval := s.context.Config.Interval
-	return uint64((elapsed + interval/8) / interval)
+	return uint64((elapsed + interval/transitMarginRatio) / interval)
 }
 
 // HandleEvent implements core.Component.
