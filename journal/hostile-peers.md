@@ -114,3 +114,21 @@ What remains:
   the transport closed the other. The scheduler trusts the setting, and a fix needs an estimate of the link's real rate.
 - Replies to members are not charged the extra eighth. Many members reading from one slow node were not measured.
 - A column that is pruned or damaged during a suspension ends with `expired` or `backfilling` after some of its chunks. Only `served` says that a column is complete.
+
+## Clients that come and go
+
+The flood test failed once on a busy machine, with 138 peers against a limit of 134. With six copies of it on six cores, it failed in 16 of 18 runs, with up to 186 peers.
+The transport freed a connection's capacity at its close, while up to 256 KiB of its messages were still queued, so nothing bounded the closed connections.
+Capacity is now freed when the node has consumed the disconnection. The unchanged test then passed 18 of 18 such runs. Discarding the queued messages
+instead would lose the last replies of a peer that closes in order.
+
+A review of all state that outlives a connection then found more:
+
+| Finding | Change |
+|---|---|
+| A disconnected reader still counted toward the others' delay. At 200 clients a second, a read took 15.4 s (simulated). | Removed at the disconnection: 0.1 s |
+| Its queued replies stayed in the upload rotation, outside the budget: 29 MB at 500 clients a second | The same |
+| Dial state of members that had left the directory | Freed after its backoff |
+| Gossipsub kept the ID of each invalid message for 768 s: 22 MB from 400 clients | Non-members' messages are dropped first |
+| Gossipsub keeps about 100 bytes per identity | Left. Avoiding it means dropping whole RPCs, which would lose the subscriptions of a member that the registry does not list yet. |
+| Reconnecting renews the control allowance: 50,000 pongs for 100 connections | Left. A pong is no larger than its ping, and peers take turns at the event loop. |

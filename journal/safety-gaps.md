@@ -51,3 +51,16 @@ publisher during every mass failure.
 
 Left as it is; see [slow-links.md](slow-links.md#a-wiped-node-that-reaches-nobody). One more option was considered: a copy of the count beside `identity.key`. A real
 restore brings back only that key, from a backup that predates any rise, so the copy would fix the lab's wipe and nothing else.
+
+## Late headers
+
+A node derives the highest round that may exist from when its newest header arrived, and from that header's timestamp. Sweep seeds beyond the first 1,000 showed that the arrival can be late too.
+
+| Case | Effect | Change |
+|---|---|---|
+| A header waits in the socket through a pause of 40 s (seeds 1206, 1352, 3359) | The node thought itself current, and accepted the live round after 13.7 s. With a wrong clock it called released rounds unknown. | It repeats the catch-up: 2.5 s |
+| A header is 3 s late, and the clock is behind (seed 4307) | The next round was unknown after its release. | The delay is added. |
+| Two headers are equally late ([the third check](third-promise-check.md)) | The second counted as punctual. | The delay carries over until the wall clock agrees. |
+
+A node cannot tell a delayed header from a late release, so after a publisher's outage every member asks up to six peers once. That moved the p99 of such a round by at most 0.01 s (simulated, 512 members, three seeds).
+A clock that is behind by just the delay still misleads. Only never calling the next round unknown would close that, and then `backfilling` would be the usual answer for a round that does not exist.

@@ -125,6 +125,19 @@ No machine time was left to repeat the other four scenarios at this size.
 - Hubs are dealt modulo the list of full-custody nodes, so one that joins moves almost every tree once. A bounded-load rendezvous hash would avoid that, but released nodes would then disagree about the hubs.
 - Under overload the publisher sends 7 to 19 copies of a round.
 - A joining member needs up to 22 s for its first round at scale 16. It first downloads the directory over 1.56 Mbit/s.
-- The first round at scale 8 is fixed only in the simulator (1.09 to 0.86 s). With 256 processes on one machine it still takes 1.06 to 1.27 s.
-- `TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact` failed once at d9afb15, on 2 cores of a busy machine: the node reported 138 peers, and the test allows 134. Confirmation continued and memory
-  stayed within the test's bound. The cause is not established. One guess is that the transport frees a client's slot before the protocol handles its disconnection. The test is unchanged.
+- The first round at scale 8 is fixed in the simulator (1.09 to 0.86 s). With 256 processes on one machine it took 1.06 to 1.27 s at d9afb15. On another machine, at 9e32510, five runs took 0.90 to 1.08 s,
+  and it was the slowest round in none of them. Such a machine is about 85% busy, so these runs cannot settle it. Keeping the stores in memory made no consistent difference.
+
+## New seeds
+
+Seeds 1 to 1,000 of the sweep had been used throughout development, and passed. Of seeds 1,001 to 4,500, nine failed:
+
+| Seeds | Cause |
+|---|---|
+| 1206, 1352, 3359, 4307 | The product: [late headers](safety-gaps.md#late-headers) |
+| 2675, 3705 | The product: [a stalling rebuilder](stripe-rebuild.md#hedging-a-rebuilder) |
+| 1808 | The simulated publisher forgot, at its restart, to reveal a withheld round. |
+| 2713 | The checker took a node that had left for running, after a pause scheduled for it ended. |
+| 2696 | The schedule kills the publisher before the first release, so the run fails for lack of traffic. It still does. |
+
+So a sweep over familiar seeds says little. A check of new code should include seeds that no earlier run used.

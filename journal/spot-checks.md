@@ -51,3 +51,5 @@ A devnet of 33 processes (sha256, 24 rows every 2 s) ran on a shared 32-core hos
 - The first screenshot showed 33 of 33 members live 12 s after two had been killed. Liveness came only from checks and failed dials, and nobody had redialed them. The auditor now also reads the keepalive's suspicion of connected peers.
 - Check cells would have counted as downloads in `received_column_bytes`, and in the simulator's rule that a restart fetches nothing that is stored. A full-custody node stores everything that it could check, so avoiding stored columns was no option. Both now leave out the one-cell checks.
 - The dashboard's timeline would have made a new node download samples of up to 60 old rounds, because asking for a verdict starts sampling. It stops at the first older pending round.
+- A uniform draw found a wiped member too late. It lacked only its first 12 rounds and a round arrived each second, so the chance of a hit kept falling, and the end-to-end test timed out in 3 of 48 runs.
+  Backfill always restores the oldest rounds last, so every second check now draws from the oldest sixteenth. The unchanged test then passed 48 of 48 runs, in at most 41 s. A gap elsewhere in the window is found half as often.

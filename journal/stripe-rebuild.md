@@ -65,3 +65,17 @@ rejected: in a large healthy network that would multiply the handshakes at the t
 | Median | 8.1 s | 7.5 s |
 
 The 6.5 s before the first request remain. They keep members from rebuilding what a slow publisher is about to send.
+
+## Hedging a rebuilder
+
+In sweep seeds 2675 and 3705 there is no full-custody node, the publisher fails during a release, and a tenth of the members stall. Each stalling rebuilder cost its timeout of 8 s,
+so some custodians had their columns 14 to 18 s after the first acceptance, which breaks promise 5. A shorter timeout would abandon honest rebuilders on slow links, so a substitute is asked in addition.
+
+| Simulated, that round's slowest acceptance | Seed 2675 | Seed 3705 |
+|---|---|---|
+| No hedge | 19.1 s | Not run |
+| A hedge in the first attempt | 10.2 s | 20.9 s |
+| In the first three attempts (kept) | No violation | 10.7 s |
+
+The first attempt was not enough: if both chosen requesters of a column stall, another custodian first asks in a later attempt. The first version also let a substitute's refusal cancel the
+slower rebuilder, which a review found. With the hedge in the first attempt, the p99 of `rebuild` moved by under 0.04 s (256 to 1,500 members), and `hostile` received 1.42 bytes per useful byte instead of 1.41.
