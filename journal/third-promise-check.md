@@ -109,7 +109,8 @@ The other items of the list remain unchecked. So do a client that acknowledges p
 ## Repeated at 7987578
 
 The author of this section is another model that wrote none of the product. The runs used real processes on 14 cores of a shared 32-core host,
-up to six at a time. Each ran once, unchanged. The table has the runs that had ended when finding 8 was confirmed.
+up to six at a time. Each ran once, unchanged. The table has all 11 that finished. Five were killed before their end and have no result:
+`combined-faults`, `unavailable-deadlines`, `many-clients` and both devnet runs with old rounds. The others never started.
 
 | Run | Column reads | Host CPU peak | Result |
 |---|---|---|---|
@@ -139,3 +140,49 @@ more sessions of paused nodes. Capacity returned 44.1 s after 127 idle clients w
 | `custody.md` | "A header that came late counts from when it was due", "The round cannot have been released yet" | Finding 8 |
 | `api.md` | "the only answers are the column and `backfilling`", "No such round has been released" | Finding 8 |
 | `promises.md` | A missed variant is unknown "for about 2 s after a restart or a partition" | Incomplete: over HTTP also throughout the partition, here 27 s. Afterwards it took at most 2.3 s. |
+
+## Repeated at 6fddea8
+
+This commit addresses finding 8. The author of this section is another model that wrote none of the product. The host and the method were the same,
+with `--scale 48` for `combined-faults`. All 24 runs finished, each once and unchanged. None had a violation, but a variation of one does: finding 10.
+
+| Run | Column reads | Successful recoveries | Host CPU peak |
+|---|---|---|---|
+| `combined-faults` | 29,962 | 32 | 90% |
+| `consecutive-late-headers` | 6,685 | 2 | 95% |
+| `equivocation-races` | 45,931 | 33 | 96% |
+| `kzg-full-node-loss` | 34,461 | 35 | 90% |
+| `late-rebuild` | 39,789 | 33 | 91% |
+| `many-clients` | 27,881 | 28 | 86% |
+| `missed-equivocation` | 10,345 | 2 | 72% |
+| `old-disks-short-window` | 37,916 | 30 | 91% |
+| `partitions-and-publisher` | 49,635 | 35 | 94% |
+| `publisher-disk-loss` | 37,403 | 39 | 96% |
+| `pull-under-faults` | 52,162 | 31 | 95% |
+| `rebuild-and-join` | 43,279 | 34 | 87% |
+| `repeated-disk-faults` | 43,742 | 32 | 85% |
+| `slow-link-outages` | 23,146 | 13 | 96% |
+| `thin-columns-churn` | 43,168 | 21 | 90% |
+| `unavailable-deadlines` | 45,268 | 33 | 95% |
+| The eight devnet runs, with 131 checks | 153,304 | | 85 to 95% |
+| Total | 724,077 | 433 | |
+
+As before, four recoveries of the withheld round in `late-rebuild` failed while only the publisher had accepted it, and the lab skipped
+two events of `partitions-and-publisher` and one of `repeated-disk-faults`.
+
+Separate queries over the 16 lab histories found no changed verdict, invalid draw, conflicting digest, acceptance after an equivocation report, crash,
+ban of an honest node, or timeout outside a fault. One advertisement shrank, 100 s after its count fell, with a window of 72 s. At the end, only equivocated rounds
+and two with 63 released columns were unaccepted. After a release, `unknown_round` occurred only for a variant of an equivocated round, 403 times:
+throughout a partition, for up to 2.3 s after a partition or restart, and for 0.06 s while the second header was in transit. `promises.md` still mentions only the 2 s.
+
+**Finding 8's case is fixed.** `simulate` reports no violation, and with real processes the separate HTTP client got 236 `backfilling` answers after the release, then the column.
+Finding 9 stands: `run` reported no violation for finding 10 either.
+
+10. **Finding 8 remains if the clock is behind by the second header's delay, to within 1.5 s (promise 3).** That header then looks punctual by the wall clock, so the previous
+    delay is discarded. With `clock_error = "-6500ms"` in `consecutive-late-headers` and real processes, both members answered `unknown_round` for an advertised column
+    for 5 s after the release, 85 times each. The two delays need not be equal, and a restart or a partition can cause them too: in the simulator, a pause of 4 s and a partition
+    of 10 s sufficed with a clock 10.5 s behind. Of 96 simulated combinations of delays and clock errors, 10 failed, all of this kind. None failed with a clock that was
+    correct, ahead, 1 s behind or 1 h behind.
+
+The sentences "The round cannot have been released yet" in `custody.md`, and the two quoted above from `api.md`, are false in that case.
+The known gaps in `promises.md` do not list it.
