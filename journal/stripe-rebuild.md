@@ -79,3 +79,7 @@ so some custodians had their columns 14 to 18 s after the first acceptance, whic
 
 The first attempt was not enough: if both chosen requesters of a column stall, another custodian first asks in a later attempt. The first version also let a substitute's refusal cancel the
 slower rebuilder, which a review found. With the hedge in the first attempt, the p99 of `rebuild` moved by under 0.04 s (256 to 1,500 members), and `hostile` received 1.42 bytes per useful byte instead of 1.41.
+
+**Its cost appeared only with 6,000 members.** In the simulated `hostile` at 6fddea8, the round after a selectively withheld one takes 2.65 s, against 1.66 s with the hedge disabled. That takes the p99
+from 1.54 to 2.47 s, over the target of 2 s. Presumably rebuilders of the unrecoverable round are slow to refuse, and each substitute then gathers 63 chunks too; that was not traced. The hedge stays, because a promise goes before a target.
+Not tried: no further hedges for a round once one of its rebuilders has reported too few chunks.
