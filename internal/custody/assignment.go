@@ -34,16 +34,6 @@ func GetColumns(id identity.NodeID, groupCount int) round.ColumnSet {
 	return columns
 }
 
-// NewMatcher returns a function that reports whether a set is the custody of id
-// at some count. That function is safe for concurrent use and computes no hash.
-func NewMatcher(id identity.NodeID) func(round.ColumnSet) bool {
-	var columnsByCount [round.ColumnCount + 1]round.ColumnSet
-	for groupCount := range columnsByCount {
-		columnsByCount[groupCount] = GetColumns(id, groupCount)
-	}
-	return func(columns round.ColumnSet) bool { return columns == columnsByCount[columns.Len()] }
-}
-
 // GetStakeGroupCount returns the custody count that stake requires.
 func GetStakeGroupCount(stake, stakePerGroup uint64) int {
 	return int(min(max(stake/stakePerGroup, MinGroupCount), round.ColumnCount))

@@ -134,7 +134,7 @@ func (n *Node) loadPublisherKey() error {
 
 func (n *Node) openStore() error {
 	disk, err := store.Open(n.FS, filepath.Join(n.DataDirectory, StoreDirectoryName),
-		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds, IsOwnCustody: custody.NewMatcher(n.config.NodeID)})
+		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds, IsOwnCustody: custody.NewColumnCache(n.config.NodeID).IsCustodySet})
 	if err != nil {
 		return err
 	}

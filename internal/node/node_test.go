@@ -118,15 +118,13 @@ func TestVerdictsInCopiedSegmentsAreNotReported(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Create(t, 0, 2)
 	source, target := network.Nodes[1], network.Nodes[2]
-	_, stopPublisher := network.StartNode(network.GetOptions(0))
-	_, stopSource := network.StartNode(network.GetOptions(1))
-	_, stopTarget := network.StartNode(network.GetOptions(2))
+	stops := network.StartAll()
 	_, publication := network.Publish(1000)
 	devnettest.WaitForAcceptance(t, source, publication.Round)
 	expected := devnettest.WaitForAcceptance(t, target, publication.Round)
-	stopPublisher()
-	stopSource()
-	stopTarget()
+	for _, stop := range stops {
+		stop()
+	}
 	segments := filepath.Join(node.StoreDirectoryName, "segments")
 	require.NoError(t, os.RemoveAll(filepath.Join(target.DataDirectory, segments)))
 	require.NoError(t, os.CopyFS(filepath.Join(target.DataDirectory, segments), os.DirFS(filepath.Join(source.DataDirectory, segments))))
@@ -141,7 +139,7 @@ func TestVerdictsInCopiedSegmentsAreNotReported(t *testing.T) {
 	}
 	require.NotEqual(t, node.VerdictAccepted, readIsolatedStatus())
 
-	stops := network.StartAll()
+	stops = network.StartAll()
 	repaired := devnettest.WaitForAcceptance(t, target, publication.Round)
 	require.Equal(t, expected.CustodyColumns, repaired.CustodyColumns)
 	require.Equal(t, expected.SampledColumns, repaired.SampledColumns)

@@ -49,8 +49,7 @@ type Backfiller struct {
 	// announcers maps an old round to a member that recently announced its columns.
 	// An entry does not depend on a task, since the round may not be loaded.
 	announcers map[round.Number]identity.NodeID
-	// columnsByCount caches this node's custody columns for each count.
-	columnsByCount [round.ColumnCount + 1]round.ColumnSet
+	columns    *custody.ColumnCache
 }
 
 // NewBackfiller returns a backfiller that starts its survey with core.Started.
@@ -58,7 +57,7 @@ func NewBackfiller(context *core.Context, syncer *headers.Syncer, downloader *do
 	return &Backfiller{
 		context: context, syncer: syncer, downloader: downloader, rebuilder: rebuilder,
 		inventory: inventory{pages: map[uint64]*page{}}, tasks: map[round.Number][]*task{}, deadlines: map[round.Number]*core.Timer{},
-		announcers: map[round.Number]identity.NodeID{},
+		announcers: map[round.Number]identity.NodeID{}, columns: custody.NewColumnCache(context.Config.NodeID),
 	}
 }
 
@@ -102,16 +101,8 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	}
 }
 
-func (b *Backfiller) getColumns(groupCount int) round.ColumnSet {
-	groupCount = min(groupCount, round.ColumnCount)
-	if b.columnsByCount[groupCount].IsEmpty() {
-		b.columnsByCount[groupCount] = custody.GetColumns(b.context.Config.NodeID, groupCount)
-	}
-	return b.columnsByCount[groupCount]
-}
-
 func (b *Backfiller) getAdvertisedColumns(number round.Number) round.ColumnSet {
-	return b.getColumns(b.context.Custody.GetCount(number))
+	return b.columns.GetColumns(b.context.Custody.GetCount(number))
 }
 
 func (b *Backfiller) isRetained(number round.Number) bool {

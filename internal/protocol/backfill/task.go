@@ -109,13 +109,13 @@ func (b *Backfiller) needsVerdict(t *task) bool {
 func (b *Backfiller) getCustodyColumns(t *task) round.ColumnSet {
 	columns := b.getAdvertisedColumns(t.header.Number)
 	if b.needsVerdict(t) {
-		columns = columns.Union(b.getColumns(t.pinnedGroupCount))
+		columns = columns.Union(b.columns.GetColumns(t.pinnedGroupCount))
 	}
 	return columns
 }
 
 func (b *Backfiller) drawSamples(t *task) round.ColumnSet {
-	return sampling.DrawColumns(b.context.Config.PrivateKey, t.header.Hash, b.getColumns(t.pinnedGroupCount))
+	return sampling.DrawColumns(b.context.Config.PrivateKey, t.header.Hash, b.columns.GetColumns(t.pinnedGroupCount))
 }
 
 // getMissingColumns returns the custody and sampled columns still to be obtained.

@@ -59,7 +59,7 @@ func (b *Backfiller) writeColumn(t *task, chunks []commitment.VerifiedChunk) {
 // samples are verified.
 func (b *Backfiller) writeVerdict(t *task) {
 	t.isWritingVerdict = true
-	b.getBatch(t).Verdict = &store.Verdict{CustodyColumns: b.getColumns(t.pinnedGroupCount), SampledColumns: b.drawSamples(t)}
+	b.getBatch(t).Verdict = &store.Verdict{CustodyColumns: b.columns.GetColumns(t.pinnedGroupCount), SampledColumns: b.drawSamples(t)}
 }
 
 func (b *Backfiller) commitWrites() {
