@@ -5,6 +5,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/download"
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -18,9 +19,6 @@ const (
 	maxAnnouncedRounds = 256
 	// announcementIntervals is the lifetime of an entry of Backfiller.announcers.
 	announcementIntervals = 2
-	// minRelayFailingCount is the number of refused rounds that the serving component
-	// remembers for each member.
-	minRelayFailingCount = 64
 )
 
 // handleAnnouncement starts the download of a round that a member now has, whether
@@ -77,6 +75,6 @@ func (b *Backfiller) isAnnounced(number round.Number) bool {
 // an announced round while so many rounds fail that the serving component may have
 // forgotten which members asked for it.
 func (b *Backfiller) mustRelayAnnouncement(t *task) bool {
-	return b.budget.failingCount >= minRelayFailingCount && b.isAnnounced(t.header.Number) &&
+	return b.budget.failingCount >= serving.MaxAwaitedRounds && b.isAnnounced(t.header.Number) &&
 		t.stored.Union(t.writing).Contains(b.getCustodyColumns(t))
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// maxAwaitedRounds bounds the refusals that are remembered for one member.
-const maxAwaitedRounds = 64
+// MaxAwaitedRounds bounds the refusals that are remembered for one member.
+const MaxAwaitedRounds = 64
 
 // cursor is the position of the next column to read.
 type cursor struct {
@@ -206,7 +206,7 @@ func (s *Server) rememberRefusal(reader *reader, number round.Number, column int
 		s.awaitingReaders[number] = append(s.awaitingReaders[number], reader)
 	}
 	reader.awaited[number] = columns.Union(round.NewColumnSet(column))
-	if len(reader.awaited) > maxAwaitedRounds {
+	if len(reader.awaited) > MaxAwaitedRounds {
 		for other := range reader.awaited {
 			number = min(number, other)
 		}
