@@ -80,8 +80,10 @@ func (s *sourceTable) recordFailure(peer identity.NodeID) {
 // within failurePenaltyTime.
 func (d *Downloader) HasFailedRecently(peer identity.NodeID) bool {
 	load := d.sources.loads[peer]
-	return load != nil && load.penalizedUntil > d.context.Now
+	return load != nil && d.sources.isPenalized(load)
 }
+
+func (s *sourceTable) isPenalized(load *load) bool { return load.penalizedUntil > s.context.Now }
 
 func (t *transfer) recordTry(peer *core.Peer) {
 	t.tried = append(t.tried, peer.ID)
@@ -125,10 +127,7 @@ func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
 	if t.fetch.Rebuilder != nil {
 		return s.chooseFixedSource(t, t.fetch.Rebuilder)
 	}
-	if peer := s.context.Peers.Get(t.fetch.Announcer); peer != nil && !peer.IsSuspect && len(t.tried) == 0 &&
-		len(s.getLoad(peer.ID).requests) < maxSourceRequests &&
-		(s.getLoad(peer.ID).penalizedUntil <= s.context.Now || s.hasRoom(peer)) {
-		// An announcer that timed out gets one request at a time.
+	if peer := s.context.Peers.Get(t.fetch.Announcer); peer != nil && !peer.IsSuspect && len(t.tried) == 0 && s.mayAskAnnouncer(peer) {
 		return peer, sourceChosen
 	}
 	peer, connectedCount := s.findLeastLoaded(t)
@@ -154,6 +153,13 @@ func (s *sourceTable) chooseSource(t *transfer) (*core.Peer, sourceOutcome) {
 		return nil, sourceExhausted
 	}
 	return s.chooseFixedSource(t, publisher)
+}
+
+// mayAskAnnouncer reports whether peer may get another request. An announcer that
+// timed out gets one at a time.
+func (s *sourceTable) mayAskAnnouncer(peer *core.Peer) bool {
+	load := s.getLoad(peer.ID)
+	return len(load.requests) == 0 || !s.isPenalized(load) && len(load.requests) < maxSourceRequests
 }
 
 func (s *sourceTable) chooseFixedSource(t *transfer, record *membership.Record) (*core.Peer, sourceOutcome) {
@@ -190,7 +196,7 @@ func (s *sourceTable) hasRoom(peer *core.Peer) bool {
 	if load == nil || len(load.requests) == 0 {
 		return true
 	}
-	isTrusted := peer.Record != nil && load.penalizedUntil <= s.context.Now
+	isTrusted := peer.Record != nil && !s.isPenalized(load)
 	return isTrusted && len(load.requests) < maxSourceRequests &&
 		float64(load.requestedBytes) < float64(peer.Record.UplinkBitsPerSecond/8)*sourceWindow.Seconds()
 }
@@ -209,7 +215,7 @@ func (s *sourceTable) findLeastLoaded(t *transfer) (best *core.Peer, connectedCo
 		}
 		cost := 0
 		if load := s.loads[peer.ID]; load != nil {
-			if cost = load.requestedBytes; load.penalizedUntil > s.context.Now {
+			if cost = load.requestedBytes; s.isPenalized(load) {
 				cost += maxWindowBytes
 			}
 			if t.fetch.IsRetry && load.refusedRound == t.fetch.Header.Number {
