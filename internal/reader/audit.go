@@ -124,7 +124,7 @@ func (r *Reader) drawAuditHeaders(ctx context.Context, newest *round.Header) (he
 // cannot keep a round out of the audit by omitting its header.
 func (r *Reader) readHeaderPage(ctx context.Context, first round.Number, count int) ([]*round.Header, error) {
 	// The search waits for each silent node in turn.
-	ctx, cancel := withTimeout(ctx, max(r.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
+	ctx, cancel := r.withTimeout(ctx, max(r.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
 	defer cancel()
 	countVariants := func(headers []*round.Header) map[round.Number]int {
 		counts := map[round.Number]int{}
@@ -192,14 +192,14 @@ func (p auditPlan) listUnobtainableRounds() []round.Number {
 }
 
 func (r *Reader) isReachable(ctx context.Context, peer *membership.Record) bool {
-	ctx, cancel := withTimeout(ctx, r.timeout, "no reply")
+	ctx, cancel := r.withTimeout(ctx, r.timeout, "no reply")
 	defer cancel()
 	_, err := r.ReadHeadersFrom(ctx, peer, 0, 1)
 	return !errors.Is(err, errDialFailed)
 }
 
 func (r *Reader) checkCell(ctx context.Context, custodian *membership.Record, header *round.Header, cell coverage.Cell) coverage.Outcome {
-	ctx, cancel := withTimeout(ctx, r.timeout, "no reply")
+	ctx, cancel := r.withTimeout(ctx, r.timeout, "no reply")
 	defer cancel()
 	switch status, err := r.ReadColumnFrom(ctx, custodian, header, cell.Column, cell.GetRows()); {
 	case err == nil:

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -52,17 +50,18 @@ type ReferenceSample struct {
 // SampleReference is SampleHeader and ReadCertificate for every round of reference.
 func (r *Reader) SampleReference(ctx context.Context, reference round.Reference, sampleCount int) ([]ReferenceSample, error) {
 	return mapRounds(ctx, r, reference, parallelSampleCount, func(ctx context.Context, header *round.Header) (result ReferenceSample, err error) {
-		var group errgroup.Group
-		group.Go(func() error {
-			_, err := r.ReadCertificate(ctx, header)
+		err = r.RunConcurrently(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+			if index == 0 {
+				result.SampleResult, err = r.SampleHeader(ctx, header, sampleCount)
+				return err
+			}
+			_, err = r.ReadCertificate(ctx, header)
 			result.IsCertified = err == nil
 			if errors.Is(err, certificate.ErrNotCertified) || errors.Is(err, ErrUnavailable) {
 				return nil
 			}
 			return err
 		})
-		result.SampleResult, err = r.SampleHeader(ctx, header, sampleCount)
-		err = errors.Join(err, group.Wait())
 		return result, err
 	})
 }
@@ -83,13 +82,8 @@ func mapRounds[T any](ctx context.Context, r *Reader, reference round.Reference,
 		return nil, err
 	}
 	results := make([]T, len(headers))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCount)
-	for index, header := range headers {
-		group.Go(func() (err error) {
-			results[index], err = read(ctx, header)
-			return err
-		})
-	}
-	return results, group.Wait()
+	return results, r.RunConcurrently(ctx, len(headers), parallelCount, func(ctx context.Context, index int) (err error) {
+		results[index], err = read(ctx, headers[index])
+		return err
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
@@ -40,9 +39,9 @@ func (r *Reader) SearchCertificate(ctx context.Context, header *round.Header, re
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := withTimeout(ctx, r.timeout, fmt.Sprintf("no node supplied the certificate of round %d", header.Number))
+	ctx, cancel := r.withTimeout(ctx, r.timeout, fmt.Sprintf("no node supplied the certificate of round %d", header.Number))
 	defer cancel()
-	for startedAt := time.Now(); ; {
+	for startedAt := r.scheduler.getTime(); ; {
 		answers := r.askForCertificate(ctx, directory, header.ID)
 		if answers.found != nil {
 			return answers.found, nil
@@ -54,13 +53,11 @@ func (r *Reader) SearchCertificate(ctx context.Context, header *round.Header, re
 			}
 			return nil, err
 		}
-		if ctx.Err() == nil && time.Since(startedAt) >= retryDuration {
+		if ctx.Err() == nil && r.scheduler.getTime().Sub(startedAt) >= retryDuration {
 			return nil, fmt.Errorf("%w: no node supplied the certificate of round %d", ErrUnavailable, header.Number)
 		}
-		select {
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		case <-time.After(certificateHedgeDelay):
+		if err := r.Sleep(ctx, certificateHedgeDelay); err != nil {
+			return nil, err
 		}
 	}
 }
@@ -77,7 +74,7 @@ type certificateAnswers struct {
 
 // askForCertificate asks each source at most once, until one has the certificate.
 func (r *Reader) askForCertificate(ctx context.Context, directory *membership.Directory, id round.ID) certificateAnswers {
-	sources, holderCount := certificate.ListSources(directory, id.Number, rand.Shuffle)
+	sources, holderCount := certificate.ListSources(directory, id.Number, r.scheduler.newRandom().Shuffle)
 	result := certificateAnswers{holderCount: holderCount}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -91,13 +88,17 @@ func (r *Reader) askForCertificate(ctx context.Context, directory *membership.Di
 		for _, source := range sources[askedCount:min(len(sources), 2*askedCount+1)] {
 			index := askedCount
 			askedCount++
-			go func() {
+			r.scheduler.startTask(func() {
 				found, err := r.readCertificateFrom(ctx, source, id)
 				answers <- answer{index, found, err}
-			}()
+			})
 		}
-		select {
-		case next := <-answers:
+		hedge, stop := r.withTimeoutCause(context.WithoutCancel(ctx), certificateHedgeDelay, errNoReply)
+		next, err := receiveValue(hedge, r, answers)
+		stop()
+		if errors.Is(err, ErrClosed) {
+			break
+		} else if err == nil {
 			answerCount++
 			switch {
 			case next.err == nil:
@@ -109,14 +110,13 @@ func (r *Reader) askForCertificate(ctx context.Context, directory *membership.Di
 			case !errors.Is(next.err, errCertificatePending) && !sources[next.index].IsPublisher:
 				result.silentCount++
 			}
-		case <-time.After(certificateHedgeDelay):
 		}
 	}
 	return result
 }
 
 func (r *Reader) readCertificateFrom(ctx context.Context, source *membership.Record, id round.ID) (*certificate.Certificate, error) {
-	ctx, cancel := context.WithTimeout(ctx, certificateTimeout)
+	ctx, cancel := r.withTimeoutCause(ctx, certificateTimeout, context.DeadlineExceeded)
 	defer cancel()
 	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
 		return &wire.CertificateRequest{RequestId: requestID, Round: id.Number, HeaderHash: id.Hash[:]}

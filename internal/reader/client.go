@@ -40,12 +40,24 @@ type Options struct {
 
 // client is the host of a reader that is not a member.
 type client struct {
+	// The machine's context belongs to runLoop.
+	*clientMachine
 	transport *transport.Transport
-	network   atomic.Pointer[network.File]
-	// context belongs to runLoop.
+	inbox     chan core.Event
+	stopped   chan struct{}
+}
+
+// clientMachine is a client's protocol logic.
+type clientMachine struct {
 	context *core.Context
-	inbox   chan core.Event
-	stopped chan struct{}
+	network atomic.Pointer[network.File]
+}
+
+func newClientMachine(config *core.Config) *clientMachine {
+	c := &clientMachine{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
+	c.network.Store(config.Network)
+	c.context.AddComponents(c, configuration.NewFollower(c.context), fetch.NewEngine(c.context))
+	return c
 }
 
 // Open binds a socket with a temporary identity. It contacts no node.
@@ -55,8 +67,9 @@ func Open(options Options) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &client{inbox: make(chan core.Event), stopped: make(chan struct{})}
-	c.network.Store(file)
+	config := &core.Config{Parameters: file.Parameters, Network: file, ProofBytes: codec.ProofBytes(), CoreCount: runtime.GOMAXPROCS(0)}
+	rand.Read(config.Seed[:])
+	c := &client{clientMachine: newClientMachine(config), inbox: make(chan core.Event), stopped: make(chan struct{})}
 	c.transport, err = transport.Open(transport.Options{
 		NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), IsDialOnly: true, Logger: options.Logger,
 		PacketConn: options.PacketConn, ListenAddress: chooseListenAddress(file),
@@ -65,10 +78,6 @@ func Open(options Options) (*Reader, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open transport: %w", err)
 	}
-	config := &core.Config{Parameters: file.Parameters, Network: file, ProofBytes: codec.ProofBytes(), CoreCount: runtime.GOMAXPROCS(0)}
-	rand.Read(config.Seed[:])
-	c.context = core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})
-	c.context.AddComponents(c, configuration.NewFollower(c.context), fetch.NewEngine(c.context))
 	r := Attach(Host{Inject: c.injectEvent, GetNetwork: c.network.Load, Codec: codec})
 	r.client, r.timeout = c, cmp.Or(options.Timeout, DefaultTimeout)
 	go c.runLoop(r.lifetime, core.Resources{Codec: codec})
@@ -130,7 +139,7 @@ func (c *client) runLoop(ctx context.Context, resources core.Resources) {
 }
 
 // HandleEvent implements core.Component.
-func (c *client) HandleEvent(event core.Event) {
+func (c *clientMachine) HandleEvent(event core.Event) {
 	peers := c.context.Peers
 	switch event := event.(type) {
 	case core.ConfigurationChanged:

@@ -42,12 +42,12 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 	request.OnUnsourced = func() { r.startDirectoryDownload(failingDirectoryLifetime) }
 	request.OnRefusal = func(status wire.ColumnStatus) {
 		if status == wire.ColumnStatus_COLUMN_STATUS_EXPIRED && !isCheckingExpiry.Swap(true) {
-			go func() {
+			r.scheduler.startTask(func() {
 				if err := r.checkExpiry(ctx, request.Header.Number); err != nil {
 					cancel(err)
 				}
-				time.AfterFunc(time.Second, func() { isCheckingExpiry.Store(false) })
-			}()
+				r.scheduler.startTimer(time.Second, func() { isCheckingExpiry.Store(false) })
+			})
 		}
 	}
 	request.OnFinished = func() {

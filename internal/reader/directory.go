@@ -89,22 +89,22 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 	cache := &r.directory
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if latest := cache.latest; latest != nil && (latest.finishedAt.IsZero() || time.Since(latest.finishedAt) < maxAge) {
+	if latest := cache.latest; latest != nil && (latest.finishedAt.IsZero() || r.scheduler.getTime().Sub(latest.finishedAt) < maxAge) {
 		return latest
 	}
 	download, previous := &directoryDownload{finished: make(chan struct{})}, cache.source
 	cache.latest = download
-	go func() {
+	r.scheduler.startTask(func() {
 		defer close(download.finished)
 		snapshot, err := r.downloadDirectory(previous)
 		cache.mutex.Lock()
-		download.finishedAt, download.err = time.Now(), err
+		download.finishedAt, download.err = r.scheduler.getTime(), err
 		if err == nil {
 			cache.mergeSnapshot(snapshot)
 		}
 		cache.mutex.Unlock()
 		r.updateSources(nil)
-	}()
+	})
 	return download
 }
 
@@ -117,7 +117,7 @@ type directorySnapshot struct {
 // downloadFromAny runs download at one known node after another, until it succeeds.
 // The node avoided is left out of the first pass.
 func (r *Reader) downloadFromAny(avoided identity.NodeID, download func(context.Context, *connection) error) error {
-	ctx, cancel := withTimeout(r.lifetime, r.timeout, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
+	ctx, cancel := r.withTimeout(r.lifetime, r.timeout, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
 	defer cancel()
 	return r.tryPeers(ctx, func() []*membership.Record {
 		nodes := removeNode(r.listKnownNodes(), avoided)
@@ -151,17 +151,17 @@ func (r *Reader) prepareSources() <-chan struct{} {
 		return cache.hinted
 	}
 	cache.hinted = make(chan struct{})
-	go func() {
+	r.scheduler.startTask(func() {
 		defer close(cache.hinted)
 		if !hasDirectory {
 			_ = r.downloadFromAny(identity.NodeID{}, r.downloadHints) // Without hints, no column has a source.
 		}
-	}()
+	})
 	return cache.hinted
 }
 
 func (r *Reader) downloadHints(ctx context.Context, source *connection) error {
-	sample, err := remote.SampleRecords(ctx, source)
+	sample, err := remote.SampleRecords(ctx, r.scheduler.newRandom(), source)
 	records := map[identity.NodeID]*membership.Record{}
 	for _, record := range sample {
 		records[record.NodeID] = record

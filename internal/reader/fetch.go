@@ -140,13 +140,13 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 			part, next.rowCount = cutPart(extent, fallbackRows), 0
 		}
 		d.pending, d.pendingRows = append(d.pending, next), d.pendingRows+next.rowCount
-		go func() {
+		d.reader.scheduler.startTask(func() {
 			if payload, err := d.reader.readPart(d.ctx, &fetch.Request{Header: header, Priority: d.priority, Flow: &d.flow}, part); err != nil {
 				d.cancel(err)
 			} else {
 				next.payload <- payload
 			}
-		}()
+		})
 		extent = round.Extent{Offset: part.End(), Length: extent.Length - part.Length}
 	}
 	return nil

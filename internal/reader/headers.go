@@ -111,7 +111,7 @@ func (r *Reader) collectHeaders(ctx context.Context, first round.Number, count, 
 	// A commitment has the size of a proof.
 	query := fetch.Query{BuildMessage: buildHeadersRequest(first, count), ReplyBytes: count * r.GetNetwork().MaxRows * r.host.Codec.ProofBytes()}
 	err := r.tryPeers(ctx, r.listKnownNodes, func(remaining []*membership.Record) (identity.NodeID, error) {
-		queryContext, cancel := context.WithTimeoutCause(ctx, silentNodeDelay, errNoReply)
+		queryContext, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
 		defer cancel()
 		if len(answers.oldestRounds) == 0 {
 			queryContext = ctx
@@ -144,7 +144,7 @@ func (r *Reader) collectNewestHeaders(ctx context.Context, quorum int) (headerAn
 	if _, err := r.GetDirectory(ctx); err != nil {
 		return headerAnswers{}, err
 	}
-	ctx, cancel := withTimeout(ctx, r.timeout, "no node supplied its newest header")
+	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node supplied its newest header")
 	defer cancel()
 	return r.collectHeaders(ctx, 0, 1, quorum, nil)
 }

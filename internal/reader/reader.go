@@ -8,7 +8,6 @@ package reader
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -59,8 +58,9 @@ type Host struct {
 type Reader struct {
 	host Host
 	// client is nil on a node.
-	client  *client
-	timeout time.Duration
+	client    *client
+	timeout   time.Duration
+	scheduler scheduler
 	// lifetime ends, with cause ErrClosed, when the reader closes.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -73,7 +73,8 @@ type Reader struct {
 
 // Attach returns a reader that uses a node's identity, connections and store.
 func Attach(host Host) *Reader {
-	r := &Reader{host: host, timeout: DefaultTimeout, bufferedRows: semaphore.NewWeighted(maxBufferedRows)}
+	r := &Reader{host: host, timeout: DefaultTimeout, scheduler: systemScheduler{}}
+	r.bufferedRows = semaphore.NewWeighted(maxBufferedRows)
 	r.proven, _ = lru.New[round.ID, struct{}](maxProvenHeaders) // The size is positive.
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	return r
@@ -95,11 +96,6 @@ func (r *Reader) GetNetwork() *network.File { return r.host.GetNetwork() }
 // GetTimeout returns how long a call continues without progress.
 func (r *Reader) GetTimeout() time.Duration { return r.timeout }
 
-// withTimeout returns a context whose cause after timeout is ErrUnavailable.
-func withTimeout(ctx context.Context, timeout time.Duration, description string) (context.Context, context.CancelFunc) {
-	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("%w: %s within %s", ErrUnavailable, description, timeout))
-}
-
 // callEngine runs function on the event loop. If that has stopped, it closes the
 // reader, so that the caller's next wait fails.
 func (r *Reader) callEngine(function func(*fetch.Engine)) {
@@ -115,21 +111,9 @@ func inspectEngine[T any](ctx context.Context, r *Reader, function func(*fetch.E
 	return receiveValue(ctx, r, result)
 }
 
-func receiveValue[T any](ctx context.Context, r *Reader, values <-chan T) (value T, err error) {
-	select {
-	case value = <-values:
-		return value, nil
-	case <-ctx.Done():
-		return value, context.Cause(ctx)
-	case <-r.lifetime.Done():
-		return value, ErrClosed
-	}
-}
-
 // waitToRetry waits longer with each of failureCount failures.
 func (r *Reader) waitToRetry(ctx context.Context, failureCount int) error {
-	_, err := receiveValue(ctx, r, time.After(getRetryDelay(failureCount)))
-	return err
+	return r.Sleep(ctx, getRetryDelay(failureCount))
 }
 
 func getRetryDelay(failureCount int) time.Duration {

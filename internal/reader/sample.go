@@ -67,7 +67,7 @@ func (r *Reader) SampleHeader(ctx context.Context, header *round.Header, sampleC
 		return result, err
 	}
 	if result.Header.RowCount() > 0 {
-		result.Sampled = drawColumns(sampleCount)
+		result.Sampled = round.NewColumnSet(r.scheduler.newRandom().Perm(round.ColumnCount)[:sampleCount]...)
 		result.Missing, err = r.readSamples(ctx, result.Header, result.Sampled)
 		if err != nil {
 			return result, err
@@ -79,17 +79,13 @@ func (r *Reader) SampleHeader(ctx context.Context, header *round.Header, sampleC
 		}
 		return result, nil
 	}
-	ctx, cancel := withTimeout(ctx, r.timeout, "no node answered the check for equivocation")
+	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node answered the check for equivocation")
 	defer cancel()
 	variants, err := r.collectHeaders(ctx, result.Header.Number, 1, newestQuorum, nil)
 	result.HasEquivocation = slices.ContainsFunc(variants.headers, func(variant *round.Header) bool {
 		return variant.ID != header.ID && variant.Term == header.Term && !r.isUnproven(variant)
 	})
 	return result, err
-}
-
-func drawColumns(count int) round.ColumnSet {
-	return round.NewColumnSet(newSecretRandom().Perm(round.ColumnCount)[:count]...)
 }
 
 // newSecretRandom returns a generator that no peer can predict.

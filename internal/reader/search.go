@@ -70,7 +70,7 @@ func (r *Reader) searchHeaders(ctx context.Context, first round.Number, count in
 			return stored, nil
 		}
 	}
-	ctx, cancel := withTimeout(ctx, timeout, fmt.Sprintf("no member or bootstrap node supplied the header of round %d", first))
+	ctx, cancel := r.withTimeout(ctx, timeout, fmt.Sprintf("no member or bootstrap node supplied the header of round %d", first))
 	defer cancel()
 	hasSources := r.prepareSources()
 	for pass := 1; ; pass++ {

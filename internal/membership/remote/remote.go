@@ -113,7 +113,7 @@ func downloadDirectory(ctx context.Context, connection Connection, file *network
 		return nil, nil, err
 	}
 	download := directoryDownload{registry: registry, records: map[identity.NodeID]*membership.Record{}}
-	for buckets := shuffleBuckets(); len(buckets) > 0; {
+	for buckets := listBuckets(); len(buckets) > 0; {
 		countBefore := len(download.records)
 		buckets, err = download.requestBuckets(ctx, connection, buckets)
 		if err != nil {
@@ -169,8 +169,9 @@ func (d *directoryDownload) requestBuckets(ctx context.Context, connection Conne
 // SampleRecords returns a random part of the node's directory in one round trip.
 // Neither signatures nor membership are checked, so the records are good only for
 // finding data that the caller verifies, and never as evidence of its absence.
-func SampleRecords(ctx context.Context, connection Connection) (records []*membership.Record, err error) {
-	request := &wire.RecordsRequest{RequestId: RequestID, Buckets: shuffleBuckets(), MaxAnswerBytes: sampleBytes}
+func SampleRecords(ctx context.Context, random *rand.Rand, connection Connection) (records []*membership.Record, err error) {
+	request := &wire.RecordsRequest{RequestId: RequestID, Buckets: listBuckets(), MaxAnswerBytes: sampleBytes}
+	random.Shuffle(wire.BucketCount, func(i, j int) { request.Buckets[i], request.Buckets[j] = request.Buckets[j], request.Buckets[i] })
 	receivedBytes := 0
 	_, err = requestRecords(ctx, connection, request, func(record *membership.Record) error {
 		receivedBytes += len(record.Encode())
@@ -183,10 +184,10 @@ func SampleRecords(ctx context.Context, connection Connection) (records []*membe
 	return records, err
 }
 
-func shuffleBuckets() []byte {
+func listBuckets() []byte {
 	buckets := make([]byte, wire.BucketCount)
-	for index, bucket := range rand.Perm(wire.BucketCount) {
-		buckets[index] = byte(bucket)
+	for index := range buckets {
+		buckets[index] = byte(index)
 	}
 	return buckets
 }
