@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -38,39 +37,5 @@ func (r *Reader) readPart(ctx context.Context, request *fetch.Request, part roun
 		return nil, fmt.Errorf("%w: round %d: no custodian supplied columns %v for %s, and only %d of the %d columns needed to decode them arrived",
 			ErrUnavailable, request.Header.Number, missing.List(), r.timeout, request.Obtained.Len(), round.DataColumnCount)
 	}
-	payload, skippedBytes := make([]byte, 0, request.Rows.Count*request.Columns.Len()*round.CellPayloadBytes), part.Offset%round.RowPayloadBytes
-	columns := request.Obtained.List()
-	if missing.IsEmpty() {
-		columns = request.Columns.List()
-		skippedBytes -= columns[0] * round.CellPayloadBytes
-	}
-	known := make([]commitment.VerifiedChunk, len(columns))
-	for stripe := range request.Chunks[columns[0]] {
-		for index, column := range columns {
-			known[index] = request.Chunks[column][stripe]
-		}
-		if missing.IsEmpty() {
-			payload = appendCells(payload, known)
-			continue
-		}
-		rows, err := r.host.Codec.DecodeRows(known)
-		if err != nil {
-			return nil, fmt.Errorf("decode round %d: %w", request.Header.Number, err)
-		}
-		for _, row := range rows {
-			payload = round.AppendPayload(payload, row)
-		}
-	}
-	return payload[skippedBytes:][:part.Length], nil
-}
-
-// appendCells appends the payload of data columns, row by row.
-func appendCells(payload []byte, columns []commitment.VerifiedChunk) []byte {
-	for row := range columns[0].Chunk().Rows.Count {
-		for _, column := range columns {
-			cell, _ := column.Chunk().GetCell(row)
-			payload = round.AppendPayload(payload, cell)
-		}
-	}
-	return payload
+	return request.DecodePayload(r.host.Codec, part)
 }

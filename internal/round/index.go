@@ -10,6 +10,9 @@ import (
 const (
 	// DefaultNamespace holds what is published with the operator's token.
 	DefaultNamespace = "default"
+	// ReservedNamespace holds the publishers' own records. CheckNamespace refuses it, so
+	// nobody else can publish into it or list it. Its entry is the last of an index.
+	ReservedNamespace = ".publisher"
 	// VouchedRoundCount is the number of bits in Header.CertifiedAncestors.
 	VouchedRoundCount = 64
 	// AbandonmentRoundCount bounds the wait for a missing certificate. Once a later

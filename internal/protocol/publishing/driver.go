@@ -100,6 +100,11 @@ type QueueOpened struct {
 	Spool Spool
 	// Encoder is nil for the zero CodecEncoder.
 	Encoder Encoder
+	// ReadPayload, if not nil, replaces the decoding of fetched cells, for an Encoder
+	// whose cells hold no payload. Jobs call it concurrently.
+	ReadPayload func(*round.Header, round.Extent) []byte
+	// OperatorToken, if not empty, is a secret that the other publishers should admit too.
+	OperatorToken string
 	// Submissions are those that Spool holds, in ascending Sequence.
 	Submissions []Submission
 	// Acknowledgements are those that Spool recorded within RetryWindow, and the
@@ -128,6 +133,15 @@ type Delivered struct {
 	Acknowledgement
 }
 
+// RoundSigned is the notice of a header that is neither stored nor released yet.
+type RoundSigned struct {
+	core.EventMarker
+	Header *round.Header
+	// Trailer is the end of the payload before the padding: the record of
+	// round.ReservedNamespace, if there is one, and the index.
+	Trailer []byte
+}
+
 // Acknowledged is the notice of a submission whose rounds are all certified.
 type Acknowledged struct {
 	core.EventMarker
@@ -147,7 +161,11 @@ type EncodingFailed struct {
 	Err error
 }
 
-// GetRoundCapacity returns the length of the submission that fills rowCount rows by itself.
+// MaxOverheadBytes bounds what a round of one submission holds besides its bytes.
+const MaxOverheadBytes = 1000
+
+// GetRoundCapacity returns the length of the submission that fills rowCount rows by
+// itself, in a round without idempotency keys or tokens.
 func GetRoundCapacity(rowCount int, namespace string) int {
 	return max(0, rowCount*round.RowPayloadBytes-round.GetIndexEntryBytes(namespace))
 }

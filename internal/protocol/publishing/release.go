@@ -40,6 +40,7 @@ func (p *producer) signRound() {
 	if err != nil {
 		panic(fmt.Sprintf("the draft of round %d is invalid: %v", p.tip.Number+1, err))
 	}
+	context.Notify(RoundSigned{Header: header, Trailer: source.index})
 	signed := &signedRound{id: header.ID, releaseAt: releaseAt, headerTime: header.ReleasedAt, hasRows: header.RowCount() > 0, rowLimit: p.window.getRowLimit()}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
