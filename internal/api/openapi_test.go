@@ -37,7 +37,7 @@ func parseDescription(t *testing.T) (parsed description) {
 func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 	needsToken, describedNeedsToken := map[string]bool{}, map[string]bool{}
 	for _, route := range new(Server).listRoutes() {
-		needsToken[route.method+" "+strings.TrimSuffix(route.path, "{$}")] = route.method != http.MethodGet || route.path == TokensPath
+		needsToken[route.method+" "+strings.TrimSuffix(route.path, "{$}")] = route.method != http.MethodGet || route.path == TokensPath || route.path == profilePath
 	}
 	for path, operations := range parseDescription(t).Paths {
 		for method, operation := range operations {

@@ -42,17 +42,35 @@ func TestDataReads(t *testing.T) {
 		for text, bounds := range map[string][2]int{
 			"bytes=0-0": {0, 0}, "bytes=9000000-9000999": {9_000_000, 9_000_999}, "bytes=-5": {length - 5, length - 1},
 			"bytes=15999000-": {15_999_000, length - 1}, "Bytes=15999999-9223372036854775807": {length - 1, length - 1},
+			"bytes=15999999-99999999999999999999": {length - 1, length - 1}, "bytes=0-9,": {0, 9}, "bytes=16000000-, 0-9": {0, 9},
 		} {
 			statusCode, header, body := startRead(t, member, http.Header{"Range": {text}})
 			require.Equal(t, http.StatusPartialContent, statusCode, text)
 			require.Equal(t, fmt.Sprintf("bytes %d-%d/%d", bounds[0], bounds[1], length), header.Get("Content-Range"))
 			requireBody(t, data[bounds[0]:bounds[1]+1], body)
 		}
-		for _, text := range []string{"bytes=16000000-", "bytes=5-4", "bytes=-0", "bytes=0-1,5-6", "bytes=x", "bytes=7", "bytes="} {
+		for _, text := range []string{"bytes=16000000-", "bytes=5-4", "bytes=-0", "bytes=16000000-,5-4", "bytes=x", "bytes=7", "bytes="} {
 			requireRefusal(t, "416 invalid_range", member, http.MethodGet, path, "", "Range", text)
 		}
 		statusCode, _, _ := startRead(t, full, http.Header{"Range": {"bytes=0-0"}, "If-Range": {`"another"`}})
 		require.Equal(t, http.StatusOK, statusCode)
+	})
+	t.Run("several ranges give the whole body", func(t *testing.T) {
+		statusCode, _, body := startRead(t, full, http.Header{"Range": {"bytes=0-1,5-6"}})
+		require.Equal(t, http.StatusOK, statusCode)
+		requireBody(t, data, body)
+	})
+	t.Run("conditions", func(t *testing.T) {
+		_, header, _ := startRead(t, full, http.Header{"Range": {"bytes=0-0"}})
+		tag := header.Get("Etag")
+		for condition, expected := range map[[3]string]int{
+			{"GET", "If-None-Match", tag}: 304, {"HEAD", "If-None-Match", `"a", W/` + tag}: 304, {"GET", "If-None-Match", "*"}: 304,
+			{"GET", "If-None-Match", `"a"`}: 206, {"GET", "If-Match", `"a", ` + tag}: 206, {"GET", "If-Match", "*"}: 206,
+			{"GET", "If-Match", `"a"`}: 412, {"GET", "If-Match", "W/" + tag}: 412, {"HEAD", "If-Match", tag}: 200,
+		} {
+			statusCode, _ := sendRequest(t, full, condition[0], path, "", condition[1], condition[2], "Range", "bytes=0-9")
+			require.Equal(t, expected, statusCode, condition)
+		}
 	})
 	t.Run("stalled downloads block no other", func(t *testing.T) {
 		var stalled []io.Reader

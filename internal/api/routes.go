@@ -35,6 +35,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodDelete, TokensPath + "/{name}", s.deleteToken},
 		{http.MethodGet, "/v1/data/{reference}", limitNetworkReads(s.getData)},
 		{http.MethodGet, "/v1/coverage", s.getCoverage},
+		{http.MethodGet, profilePath, s.getProfile},
 		{http.MethodGet, "/v1/openapi.json", getOpenAPIDescription},
 		{http.MethodGet, "/metrics", s.getMetrics},
 		{http.MethodGet, "/healthz", s.getHealth},
