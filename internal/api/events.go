@@ -72,6 +72,7 @@ func (s *Server) writeEvent(ctx context.Context, writer io.Writer, notice core.E
 	case core.RoundAccepted:
 		name, data = "verdict", s.newRound(node.RoundState{
 			ID: notice.Header.ID, Status: node.VerdictAccepted, ReleasedAt: notice.Header.ReleasedAt, Verdict: notice.Verdict,
+			SampledAt: s.node.GetSamplingTime(notice),
 		})
 	case core.RoundUnavailable:
 		name, data = "verdict", s.newRound(node.RoundState{ID: notice.Header.ID, Status: node.VerdictUnavailable, ReleasedAt: notice.Header.ReleasedAt})

@@ -18,6 +18,7 @@ type Round struct {
 	Status         node.VerdictStatus `json:"status"`
 	HeaderHash     round.Hash         `json:"header_hash,omitzero"`
 	ReleasedAt     Timestamp          `json:"released_at,omitzero"`
+	SampledAt      Timestamp          `json:"sampled_at,omitzero"`
 	AcceptedAt     Timestamp          `json:"accepted_at,omitzero"`
 	CustodyColumns []int              `json:"custody_columns,omitzero"`
 	SampledColumns []int              `json:"sampled_columns,omitzero"`
@@ -34,6 +35,7 @@ func (r Round) GetLatency() time.Duration {
 
 func (s *Server) newRound(state node.RoundState) Round {
 	reply := Round{Round: state.Number, Status: state.Status, HeaderHash: state.Hash, ReleasedAt: Timestamp(state.ReleasedAt), Variants: state.Variants}
+	reply.SampledAt = Timestamp(state.SampledAt)
 	if state.Status == node.VerdictAccepted {
 		reply.AcceptedAt, reply.IsCatchUp = Timestamp(state.Verdict.AcceptedAt), s.node.IsCatchUp(state)
 		reply.CustodyColumns, reply.SampledColumns = state.Verdict.CustodyColumns.List(), state.Verdict.SampledColumns.List()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -46,6 +48,8 @@ type RoundState struct {
 	round.ID
 	Status     VerdictStatus
 	ReleasedAt time.Time
+	// SampledAt is when the node had its custody columns and samples, or zero.
+	SampledAt time.Time
 	// Verdict is set if Status is VerdictAccepted.
 	Verdict store.Verdict
 	// Variants lists the header hashes if there are several.
@@ -68,7 +72,8 @@ func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, e
 		return state, err
 	}
 	err = n.Inspect(ctx, func(machine *protocol.Machine) {
-		if len(state.Variants) > 1 || machine.Rounds.IsUnavailable(number) {
+		if len(state.Variants) > 1 || machine.Equivocated[number] ||
+			state.SampledAt.IsZero() && machine.Rounds.IsUnavailable(number) {
 			state.Status = VerdictUnavailable
 		}
 	})
@@ -82,7 +87,7 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 	if !isStored {
 		return state, err
 	}
-	state.Hash, state.ReleasedAt = variant.Hash, variant.ReleasedAt
+	state.Hash, state.ReleasedAt, state.SampledAt = variant.Hash, variant.ReleasedAt, variant.SampledAt
 	if stored.IsEquivocated() {
 		for _, other := range stored.Variants {
 			state.Variants = append(state.Variants, other.Hash)
@@ -91,12 +96,18 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 	if variant.IsAccepted {
 		state.Verdict, err = n.Store.ReadVerdict(state.ID)
 		if err == nil {
-			state.Status = VerdictAccepted
+			state.Status, state.SampledAt = VerdictAccepted, cmp.Or(state.SampledAt, state.Verdict.AcceptedAt)
 		} else {
 			n.requestRepair(number, err)
 		}
 	}
 	return state, nil
+}
+
+// GetSamplingTime returns RoundState.SampledAt of an accepted round.
+func (n *Node) GetSamplingTime(accepted core.RoundAccepted) time.Time {
+	_, variant, _ := store.FindVariant(n.Store, accepted.Header.ID)
+	return cmp.Or(variant.SampledAt, accepted.Verdict.AcceptedAt)
 }
 
 // findRound returns what is stored for number, which may be nothing, or ErrExpired.

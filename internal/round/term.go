@@ -10,6 +10,12 @@ import (
 // TermBytes is the size of an encoded Term.
 const TermBytes = 8 + 8 + 8 + 32 + 32
 
+const (
+	// sealingMarker is the high 24 bits of the nonce of a term whose rounds need seals.
+	sealingMarker   = 0x5ea1ed
+	randomNonceBits = 40
+)
+
 // Term identifies the period in which one publisher process may sign headers.
 // The zero value is term 0, the term of every version 1 header.
 //
@@ -20,7 +26,7 @@ type Term struct {
 	// registry key can raise it, so no publisher key can exhaust the terms.
 	Configuration uint64 `json:"configuration"`
 	Counter       uint64 `json:"counter"`
-	// Nonce is random, so that two processes never ask for the same term.
+	// Nonce is random, so that two processes never ask for the same term. See NewSealingNonce.
 	Nonce uint64 `json:"nonce,string"`
 	// Committee is the hash of the committee that certifies the term's rounds.
 	Committee Hash `json:"committee"`
@@ -30,6 +36,15 @@ type Term struct {
 
 // IsZero reports whether t is term 0.
 func (t Term) IsZero() bool { return t == Term{} }
+
+// NewSealingNonce returns a nonce with 40 bits of random, for which IsSealing is true.
+func NewSealingNonce(random uint64) uint64 {
+	return sealingMarker<<randomNonceBits | random&(1<<randomNonceBits-1)
+}
+
+// IsSealing reports whether the rounds of t are accepted only with a seal. It is false for the
+// terms of publishers from before seals, whose nonces have 64 random bits.
+func (t Term) IsSealing() bool { return t.Nonce>>randomNonceBits == sealingMarker }
 
 // Compare returns -1, 0 or 1 if t is lower than, equal to or higher than other.
 func (t Term) Compare(other Term) int {

@@ -19,8 +19,8 @@ type catalog struct {
 // damaged keeps its columns and verdict but is not listed.
 type storedVariant struct {
 	Variant
-	verdict             Verdict
-	header, certificate location
+	verdict                   Verdict
+	header, certificate, seal location
 	// hasLineage is set once Term and ParentHash are read from the header.
 	hasLineage bool
 	extents    []extent
@@ -80,13 +80,14 @@ func (c *catalog) applyEntry(entry *descriptor) {
 		variant.HasTerm = entry.hasFlag(flagTerm)
 	}
 	variant.applyRecord(entry)
-	if !entry.hasFlag(flagVerdict) {
-		return
-	}
-	if c.isOwnCustody == nil || c.isOwnCustody(entry.verdict.CustodyColumns) {
-		variant.IsAccepted, variant.verdict = true, entry.verdict
-	} else {
+	switch {
+	case !entry.hasFlag(flagVerdict | flagSampling):
+	case c.isOwnCustody != nil && !c.isOwnCustody(entry.verdict.CustodyColumns):
 		variant.PinnedGroupCount = 0 // The other node's count must not limit this node's verdict.
+	case entry.hasFlag(flagVerdict):
+		variant.IsAccepted, variant.verdict = true, entry.verdict
+	default:
+		variant.SampledAt, variant.PinnedGroupCount = entry.verdict.AcceptedAt, entry.verdict.CustodyColumns.Len()
 	}
 }
 
@@ -122,6 +123,8 @@ func (v *storedVariant) applyRecord(entry *descriptor) {
 	switch item := (location{entry.offset, entry.offset + descriptorBytes, entry.itemBytes}); {
 	case entry.hasFlag(flagCertificate):
 		v.certificate, v.IsCertified = item, true
+	case entry.hasFlag(flagSeal):
+		v.seal, v.IsSealed = item, true
 	case entry.itemBytes > 0:
 		v.header = item
 	}
@@ -139,6 +142,9 @@ func (v *storedVariant) applyTombstone(entry *descriptor) {
 	}
 	if entry.itemBytes > 0 && v.certificate.recordOffset == entry.offset {
 		v.certificate, v.IsCertified = location{}, false
+	}
+	if entry.itemBytes > 0 && v.seal.recordOffset == entry.offset {
+		v.seal, v.IsSealed = location{}, false
 	}
 	v.withdrawColumns(func(candidate *extent) round.ColumnSet {
 		if candidate.firstColumn.recordOffset == entry.offset {

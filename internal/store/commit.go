@@ -29,7 +29,7 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // record is a descriptor with the items that follow it.
 type record struct {
 	descriptor
-	// item is the encoded header or certificate.
+	// item is the encoded header or attachment.
 	item []byte
 	data [][]commitment.VerifiedChunk
 }
@@ -159,8 +159,8 @@ func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Nu
 	return records, refusals
 }
 
-// newRecords returns a record of the header, columns and verdict that plan
-// writes, if there are any, and then one of its certificate.
+// newRecords returns the records that plan writes: of the seal, of the header, columns and verdict
+// or sampling, and of the certificate. In that order, no torn write leaves a verdict without its seal.
 func newRecords(header *round.Header, plan Plan, needsHeader bool) (records []record) {
 	created := record{descriptor: descriptor{
 		id:               header.ID,
@@ -171,7 +171,8 @@ func newRecords(header *round.Header, plan Plan, needsHeader bool) (records []re
 	if plan.Variant.HasTerm {
 		created.flags = flagTerm
 	}
-	certified := created
+	base := created
+	records = appendAttachment(records, base, flagSeal, plan.Seal)
 	if needsHeader {
 		created.item, created.itemBytes = header.Encode(), len(header.Encode())+crc32.Size
 	}
@@ -186,15 +187,17 @@ func newRecords(header *round.Header, plan Plan, needsHeader bool) (records []re
 		// Reads return the same value before and after a restart.
 		created.verdict.AcceptedAt = decodeTime(appendTime(nil, plan.Verdict.AcceptedAt))
 	}
-	if needsHeader || len(plan.Columns) > 0 || plan.Verdict != nil {
+	if sampling := plan.Sampling; sampling != nil {
+		created.flags |= flagSampling
+		created.verdict = Verdict{
+			AcceptedAt:     decodeTime(appendTime(nil, sampling.SampledAt)),
+			CustodyColumns: sampling.CustodyColumns, SampledColumns: sampling.SampledColumns,
+		}
+	}
+	if needsHeader || len(plan.Columns) > 0 || created.hasFlag(flagVerdict|flagSampling) {
 		records = append(records, created)
 	}
-	if plan.Certificate != nil {
-		certified.flags |= flagCertificate
-		certified.item, certified.itemBytes = plan.Certificate, len(plan.Certificate)+crc32.Size
-		records = append(records, certified)
-	}
-	return records
+	return appendAttachment(records, base, flagCertificate, plan.Certificate)
 }
 
 // appendRecords makes records durable. The caller holds writeLock.
@@ -239,8 +242,8 @@ func (s *segment) writeRecords(log vfs.File, records []record) error {
 		next := &records[index]
 		buffer = appendDescriptor(buffer, &next.descriptor, s.seed)
 		seed := s.seed
-		if next.hasFlag(flagCertificate) {
-			seed = getCertificateSeed(next.id, seed)
+		if next.hasFlag(attachmentFlags) {
+			seed = getAttachmentSeed(next.id, seed)
 		}
 		if next.itemBytes > 0 {
 			buffer = appendChecksum(append(buffer, next.item...), len(buffer), seed)

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// formatVersion 2 adds terms and certificates. Its records are a superset of version 1's.
-	formatVersion = 2
+	// formatVersion 2 adds terms and certificates, and 3 samplings and seals. The records
+	// of each version are a superset of those of the version before.
+	formatVersion = 3
 
 	formatKey            = "format"
 	oldestKey            = "oldest"

@@ -1,4 +1,4 @@
-// Package store keeps headers, columns, verdicts, certificates and small state on
+// Package store keeps headers, columns, verdicts, seals, certificates and small state on
 // disk. docs/storage.md lists the files, and what each kind of damage loses.
 //
 // # Formats
@@ -7,26 +7,27 @@
 //
 // A small file holds its value twice, each copy followed by a CRC-32C that is seeded
 // with that of the file name, and is replaced atomically. The value of "format" is
-// the version (1 byte, now 2) and the network ID (32), and that of "oldest" a round
+// the version (1 byte, now 3) and the network ID (32), and that of "oldest" a round
 // number (8).
 //
 // A record of a log holds what one commit adds to one header's round:
 //
 //  1. the descriptor;
-//  2. the header, unless it is already stored, or the certificate, with a CRC-32C;
-//  3. each column in ascending order: cell and proof for every row, then an 8-byte seal.
+//  2. the header, unless it is already stored, or the seal or certificate, with a CRC-32C;
+//  3. each column in ascending order: cell and proof for every row, then an 8-byte checksum.
 //
-// Every CRC-32C of a record is seeded with that of the network ID, a certificate's also
-// with the header hash. The seal is the XXH64 of the round number (8 bytes), header
+// Every CRC-32C of a record is seeded with that of the network ID, a seal's or certificate's
+// also with the header hash. A column's checksum is the XXH64 of the round number (8 bytes), header
 // hash (32), column index (8), row count (8) and data. The descriptor is:
 //
 //	offset  bytes  field
 //	0       1      version, 1
-//	1       1      flags: 1 has a verdict, 2 starts a group, 4 is a tombstone, 8 has a certificate, 16 the term is not 0
+//	1       1      flags: 1 has a verdict, 2 starts a group, 4 is a tombstone, 8 has a certificate,
+//	               16 the term is not 0, 32 has a sampling in the verdict's fields, 64 has a seal
 //	2       2      row count
 //	4       2      custody group count pinned for the verdict
 //	6       2      size of one cell with its proof; 0 without columns
-//	8       4      size of the header or certificate with its checksum, or 0
+//	8       4      size of the header, seal or certificate with its checksum, or 0
 //	12      8      round number
 //	20      32     header hash
 //	52      8      offset of this record in the log

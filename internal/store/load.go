@@ -227,8 +227,8 @@ func (l *loader) findDamage(record *descriptor) (*descriptor, error) {
 			return nil, err
 		}
 		var err error
-		if record.hasFlag(flagCertificate) {
-			_, err = decodeStoredCertificate(record.id, encoded, l.seed)
+		if record.hasFlag(attachmentFlags) {
+			_, err = decodeAttachment(record.id, encoded, l.seed)
 		} else {
 			_, err = decodeStoredHeader(record.id, encoded, l.seed)
 		}

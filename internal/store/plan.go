@@ -36,8 +36,8 @@ func CheckBatches(batches []Batch) error {
 		if uint(batch.PinnedGroupCount) > round.ColumnCount {
 			return fmt.Errorf("batches[%d]: PinnedGroupCount %d is outside [0, %d]", index, batch.PinnedGroupCount, round.ColumnCount)
 		}
-		if len(batch.Certificate) > maxItemBytes-crc32.Size {
-			return fmt.Errorf("batches[%d]: certificate has %d bytes, expected at most %d", index, len(batch.Certificate), maxItemBytes-crc32.Size)
+		if size, limit := max(len(batch.Certificate), len(batch.Seal)), maxItemBytes-crc32.Size; size > limit {
+			return fmt.Errorf("batches[%d]: seal or certificate has %d bytes, expected at most %d", index, size, limit)
 		}
 		for _, chunks := range batch.Columns {
 			if err := commitment.CheckColumn(batch.Header, chunks); err != nil {
@@ -63,6 +63,10 @@ type Plan struct {
 	Verdict *Verdict
 	// Certificate is the certificate to write, or nil.
 	Certificate []byte
+	// Sampling is the sampling to write, or nil. It is nil if Verdict is not.
+	Sampling *Sampling
+	// Seal is the seal to write, or nil.
+	Seal []byte
 }
 
 // PlanBatch applies the rules of Store.Commit to a batch that passed
@@ -85,21 +89,40 @@ func PlanBatch(batch Batch, stored []Variant, oldest round.Number) (Plan, error)
 		if len(batch.Certificate) > 0 && !plan.Variant.IsCertified {
 			plan.Certificate, plan.Variant.IsCertified = batch.Certificate, true
 		}
+		if len(batch.Seal) > 0 && !plan.Variant.IsSealed {
+			plan.Seal, plan.Variant.IsSealed = batch.Seal, true
+		}
 	}
-	if batch.Verdict == nil || plan.Variant.IsAccepted {
-		return plan, nil
+	switch verdict, sampling := batch.Verdict, batch.Sampling; {
+	case plan.Variant.IsAccepted:
+	case verdict != nil:
+		if err := plan.checkEvidence(header.Number, stored, verdict.CustodyColumns); err != nil {
+			return plan, err
+		}
+		plan.Verdict, plan.Variant.IsAccepted = verdict, true
+	case sampling == nil:
+	case plan.Variant.SampledAt.IsZero() || sampling.CustodyColumns.Len() > plan.Variant.PinnedGroupCount:
+		if err := plan.checkEvidence(header.Number, stored, sampling.CustodyColumns); err != nil {
+			return plan, err
+		}
+		plan.Sampling, plan.Variant.SampledAt = sampling, sampling.SampledAt
+		plan.Variant.PinnedGroupCount = sampling.CustodyColumns.Len()
 	}
-	missing := batch.Verdict.CustodyColumns.Subtract(plan.Variant.Columns)
-	switch {
-	case Round{Variants: plan.UpdateVariants(slices.Clone(stored))}.IsEquivocated():
-		return plan, fmt.Errorf("%w: round %d has several headers of one term", ErrVerdictRefused, header.Number)
-	case plan.IsSkipped:
-		return plan, fmt.Errorf("%w: round %d is pruned or has %d variants", ErrVerdictRefused, header.Number, MaxVariants)
-	case !missing.IsEmpty():
-		return plan, fmt.Errorf("%w: round %d lacks custody columns %v", ErrVerdictRefused, header.Number, missing.List())
-	}
-	plan.Verdict, plan.Variant.IsAccepted = batch.Verdict, true
 	return plan, nil
+}
+
+// checkEvidence returns ErrVerdictRefused unless a verdict or sampling for custody may be written.
+func (p *Plan) checkEvidence(number round.Number, stored []Variant, custody round.ColumnSet) error {
+	switch missing := custody.Subtract(p.Variant.Columns); {
+	case Round{Variants: p.UpdateVariants(slices.Clone(stored))}.IsEquivocated():
+		return fmt.Errorf("%w: round %d has several headers of one term", ErrVerdictRefused, number)
+	case p.IsSkipped:
+		return fmt.Errorf("%w: round %d is pruned or has %d variants", ErrVerdictRefused, number, MaxVariants)
+	case !missing.IsEmpty():
+		return fmt.Errorf("%w: round %d lacks custody columns %v", ErrVerdictRefused, number, missing.List())
+	default:
+		return nil
+	}
 }
 
 func countVariants(variants []Variant, configuration uint64) (count int) {

@@ -32,6 +32,10 @@ const (
 	flagCertificate
 	// flagTerm marks a record of a header whose term is not 0.
 	flagTerm
+	// flagSampling marks a record whose verdict fields hold a Sampling.
+	flagSampling
+	// flagSeal marks a record whose item is the round's seal.
+	flagSeal
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -45,7 +49,7 @@ type descriptor struct {
 	pinnedGroupCount int
 	// rowBytes is the size of one cell with its proof; 0 without columns.
 	rowBytes int
-	// itemBytes is the size of the header or certificate with its checksum, or 0.
+	// itemBytes is the size of the header or attachment with its checksum, or 0.
 	itemBytes int
 	id        round.ID
 	// offset is the record's position in the log.

@@ -61,5 +61,5 @@ func TestOpenRefusesAnotherFormatVersion(t *testing.T) {
 	metadata := valueDirectory{fileSystem: faultfs.New(), path: t.TempDir()}
 	require.NoError(t, metadata.writeValue(formatKey, []byte{formatVersion + 1}))
 	_, err := Open(metadata.fileSystem, metadata.path, Options{})
-	require.ErrorContains(t, err, "format version is 3")
+	require.ErrorContains(t, err, "format version is 4")
 }

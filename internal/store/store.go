@@ -38,9 +38,11 @@ type Store interface {
 	ReadVerdict(id round.ID) (Verdict, error)
 	// ReadCertificate returns a stored certificate after checking its checksum.
 	ReadCertificate(id round.ID) ([]byte, error)
+	// ReadSeal returns a stored seal after checking its checksum.
+	ReadSeal(id round.ID) ([]byte, error)
 	// Commit writes all batches. If it returns nil, they and everything they
 	// refer to survive power loss. Items that are already stored are skipped, as
-	// are pruned rounds and variants beyond MaxVariants. A verdict is refused
+	// are pruned rounds and variants beyond MaxVariants. A verdict or sampling is refused
 	// unless its custody columns are stored and the round is not equivocated.
 	Commit(batches ...Batch) error
 	// PruneBefore deletes the rounds below number. Space is freed by segment.
@@ -70,6 +72,17 @@ type Batch struct {
 	Verdict *Verdict
 	// Certificate, if not empty, is the round's encoded and verified certificate.
 	Certificate []byte
+	// Sampling, if not nil, records that the verdict lacks only the seal.
+	Sampling *Sampling
+	// Seal, if not empty, is the round's verified seal.
+	Seal []byte
+}
+
+// Sampling is the durable evidence that a node had its custody columns and its samples.
+type Sampling struct {
+	SampledAt      time.Time
+	CustodyColumns round.ColumnSet
+	SampledColumns round.ColumnSet
 }
 
 // Verdict is the durable evidence that a round was accepted.
@@ -98,11 +111,31 @@ type Variant struct {
 	HasTerm bool
 	// IsCertified is set if the store holds the variant's certificate.
 	IsCertified bool
+	// IsSealed is set if the store holds the variant's seal.
+	IsSealed bool
+	// SampledAt is that of the stored Sampling, whose custody then determines PinnedGroupCount.
+	// It is zero if the variant is not sampled, or was accepted as soon as it was.
+	SampledAt time.Time
 	// IsSuperseded is set if the chain has another term's header, or none, at this number.
 	IsSuperseded bool
 	// Term and ParentHash are set only if the round has several variants.
 	Term       round.Term
 	ParentHash round.Hash
+}
+
+// FindVariant returns what source stores for the round and for the variant with this ID.
+// isFound is false if its header is not stored or the round cannot be listed.
+func FindVariant(source Store, id round.ID) (stored Round, variant Variant, isFound bool) {
+	rounds, err := source.ListRounds(id.Number, id.Number)
+	if err != nil || len(rounds) == 0 {
+		return Round{}, Variant{}, false
+	}
+	for _, variant := range rounds[0].Variants {
+		if variant.Hash == id.Hash {
+			return rounds[0], variant, true
+		}
+	}
+	return rounds[0], Variant{}, false
 }
 
 // IsMissingOrDamaged reports whether err means that the store has no valid copy, so

@@ -14,7 +14,12 @@ const (
 	CapabilityRelay Capabilities = 1 << iota
 	// CapabilityDatagrams is set by a node that accepts authenticated datagrams.
 	CapabilityDatagrams
+	// CapabilitySeals is set by a node that signs and relays attestations, and serves seals.
+	CapabilitySeals
 )
+
+// ProtocolCapabilities are the capabilities of every node of this version, whatever its transport.
+const ProtocolCapabilities = CapabilitySeals
 
 // Has reports whether c contains all of other.
 func (c Capabilities) Has(other Capabilities) bool { return c&other == other }

@@ -181,10 +181,10 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	return state
 }
 
-// deactivateSettledRounds ends the rounds whose custody is stored and that need no verdict.
+// deactivateSettledRounds ends the rounds whose custody is stored and that need no samples.
 func (c *Confirmer) deactivateSettledRounds() {
 	for _, state := range c.rounds {
-		if !state.record.NeedsVerdict() && state.record.GetStoredColumns().Contains(state.custody) {
+		if !state.record.NeedsSampling() && state.record.GetStoredColumns().Contains(state.custody) {
 			c.deactivateRound(state)
 		}
 	}

@@ -180,8 +180,8 @@ func (c *Context) NewHeaderBatch(header *round.Header) store.Batch {
 	return store.Batch{Header: header, PinnedGroupCount: c.Custody.GetCount(header.Number)}
 }
 
-// Commit stores batches and raises BatchCommitted and RoundAccepted, or
-// CommitFailed. onFinished may be nil.
+// Commit stores batches and raises BatchCommitted, RoundSampled, RoundSealed and
+// RoundAccepted, or CommitFailed. onFinished may be nil.
 func (c *Context) Commit(queue Queue, batches []store.Batch, onFinished func(error)) {
 	job := &commitJob{queue: queue, batches: batches}
 	c.StartJob(job, func() {
@@ -190,9 +190,7 @@ func (c *Context) Commit(queue Queue, batches []store.Batch, onFinished func(err
 		} else {
 			for _, batch := range batches {
 				c.Notify(BatchCommitted{Batch: batch})
-				if batch.Verdict != nil {
-					c.Notify(RoundAccepted{Header: batch.Header, Verdict: *batch.Verdict})
-				}
+				c.notifyVerdict(batch)
 			}
 		}
 		if onFinished != nil {

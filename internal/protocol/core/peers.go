@@ -44,6 +44,8 @@ type Peer struct {
 	// IsRelayed is PeerConnected.IsRelayed. Such a connection has a fraction of a
 	// third node's uplink, so it suits a live round only as the last resort.
 	IsRelayed bool
+	// Capabilities is PeerConnected.Capabilities.
+	Capabilities wire.Capabilities
 	// LeaseRenewedAt is when a component last called RenewLease.
 	LeaseRenewedAt time.Duration
 
@@ -232,6 +234,7 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 	peer := &Peer{
 		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer), IsRelayed: event.IsRelayed,
 		RoundTrip: min(event.RoundTrip, MaxRoundTrip), ConnectedAt: now, HeardAt: now, UsedAt: now, refusalCount: refusalCount,
+		Capabilities: event.Capabilities,
 	}
 	if peer.RoundTrip <= 0 {
 		peer.RoundTrip = defaultRoundTrip

@@ -47,6 +47,10 @@ type Round struct {
 	// stored is on disk, writing is on its way there, and verified passed AddColumn.
 	stored, writing, verified round.ColumnSet
 	isCertified               bool
+	// isSampled and isSealStored are set once the sampling and the seal are durable.
+	isSampled, isSealStored bool
+	// isNew is set by Open.
+	isNew bool
 	// relayTimer is pending while the verdict waits for the certificate.
 	relayTimer *core.Timer
 	write      pendingWrite
@@ -71,6 +75,7 @@ func (t *Table) applyRecoveredCustody() {
 	for _, r := range t.open {
 		if advertised := t.GetAdvertisedColumns(r.Header.Number); r.state == statePending && advertised.Len() > r.Custody.Len() {
 			r.Custody, r.Samples = advertised, sampling.DrawColumns(t.context.Config.PrivateKey, r.Header.Hash, advertised)
+			r.isSampled = false
 		}
 	}
 }
@@ -78,18 +83,19 @@ func (t *Table) applyRecoveredCustody() {
 // Open returns a new round, stores its header and starts its deadline. The caller must call Close.
 func (t *Table) Open(header *round.Header) *Round {
 	opened := t.acquireRound(header, 0)
-	t.requested[header.Number], opened.write.needsHeader = true, true
+	t.requested[header.Number], opened.write.needsHeader, opened.isNew = true, true, true
 	opened.StartDeadline()
 	opened.awaitRelaying()
 	opened.scheduleWrite()
 	return opened
 }
 
-// awaitRelaying delays a full-custody node's verdict on a new round. It has every
-// column before ordinary members have any, and no samples that show their progress.
+// awaitRelaying delays a full-custody node's verdict on a new round that gets no seal. It has
+// every column before ordinary members have any, and no samples that show their progress.
 // The certificate does. Without a quorum, half of the verdict timeout must suffice.
 func (r *Round) awaitRelaying() {
-	if !r.Samples.IsEmpty() || r.Header.Term.IsZero() || r.Header.RowCount() == 0 || r.relayTimer != nil {
+	term := r.Header.Term
+	if !r.Samples.IsEmpty() || term.IsZero() || term.IsSealing() || r.Header.RowCount() == 0 || r.relayTimer != nil {
 		return
 	}
 	r.referenceCount++
@@ -104,6 +110,11 @@ func (r *Round) awaitRelaying() {
 func (t *Table) Load(header *round.Header, stored store.Round, variant store.Variant) *Round {
 	loaded := t.acquireRound(header, variant.PinnedGroupCount)
 	loaded.stored, loaded.state, loaded.isCertified = variant.Columns, getState(stored, variant), variant.IsCertified
+	loaded.isSampled = !variant.SampledAt.IsZero() && variant.PinnedGroupCount == loaded.Custody.Len()
+	loaded.isSealStored = variant.IsSealed
+	if !variant.SampledAt.IsZero() && loaded.state == statePending {
+		t.requested[header.Number] = true // The request that caused the sampling may precede a restart.
+	}
 	loaded.scheduleWrite()
 	return loaded
 }
@@ -125,6 +136,9 @@ func (r *Round) NeedsVerdict() bool {
 	return r.state == statePending && r.table.isVerdictDue(r.Header.Number)
 }
 
+// NeedsSampling reports whether the round needs a verdict and is not yet sampled.
+func (r *Round) NeedsSampling() bool { return r.NeedsVerdict() && !r.isSampled }
+
 // GetStoredColumns returns the columns on disk. A round without rows has them all.
 func (r *Round) GetStoredColumns() round.ColumnSet {
 	if r.Header.RowCount() == 0 {
@@ -145,7 +159,7 @@ func (r *Round) getKeptColumns() round.ColumnSet {
 // GetMissingColumns returns the custody and sampled columns still to be added.
 func (r *Round) GetMissingColumns() round.ColumnSet {
 	needed := r.getKeptColumns()
-	if r.NeedsVerdict() {
+	if r.NeedsSampling() {
 		needed = needed.Union(r.Samples.Subtract(r.verified))
 	}
 	return needed.Subtract(r.GetStoredColumns()).Subtract(r.writing)
@@ -179,19 +193,35 @@ func (r *Round) MarkStored(columns round.ColumnSet) {
 	r.scheduleWrite()
 }
 
-// canAccept reports whether the next commit may carry the verdict. A publisher
-// also needs the certificate, since its own copy proves nothing.
-func (r *Round) canAccept() bool {
+// hasColumns reports whether the round needs a verdict, and has the custody columns and the
+// samples for it after the next commit.
+func (r *Round) hasColumns() bool {
 	stored := r.GetStoredColumns()
-	return r.NeedsVerdict() && stored.Union(r.writing).Contains(r.Custody) && stored.Union(r.verified).Contains(r.Samples) &&
-		(r.isCertified || !r.relayTimer.IsPending() && !r.table.context.NeedsCertificate(!r.Header.Term.IsZero()))
+	hasSamples := r.isSampled || stored.Union(r.verified).Contains(r.Samples)
+	return r.NeedsVerdict() && stored.Union(r.writing).Contains(r.Custody) && hasSamples
 }
 
-// StartDeadline makes the round unavailable unless it is accepted within the verdict
+// canAccept reports whether the next commit may carry the verdict. In a term without
+// seals a publisher needs the certificate, since its own copy proves nothing.
+func (r *Round) canAccept() bool {
+	term := r.Header.Term
+	if term.IsSealing() {
+		return r.hasColumns() && (r.isSealStored || r.write.seal != nil)
+	}
+	needsCertificate := r.relayTimer.IsPending() || r.table.context.NeedsCertificate(!term.IsZero())
+	return r.hasColumns() && (r.isCertified || !needsCertificate)
+}
+
+// canRecordSampling reports whether the next commit may carry the sampling.
+func (r *Round) canRecordSampling() bool {
+	return !r.isSampled && (r.Header.Term.IsSealing() && r.hasColumns() || r.canAccept())
+}
+
+// StartDeadline makes the round unavailable unless it is sampled within the verdict
 // timeout of its opening. An earlier deadline stays in force.
 func (r *Round) StartDeadline() {
 	t, header := r.table, r.Header
-	if t.deadlines[header.Number] == nil && r.NeedsVerdict() {
+	if t.deadlines[header.Number] == nil && r.NeedsSampling() {
 		t.deadlines[header.Number] = t.context.After(max(0, r.openedAt+t.context.Config.GetVerdictTimeout()-t.context.Now), func() {
 			if !t.context.Equivocated[header.Number] && header.Number >= t.syncer.GetFloorRound() {
 				t.context.Notify(core.RoundUnavailable{Header: header})

@@ -28,7 +28,7 @@ type Table struct {
 	joined  joinedRound
 	// requested holds rounds that need a verdict even if they precede the joined round.
 	requested map[round.Number]bool
-	// deadlines has a timer for each round that awaits its verdict. The round is
+	// deadlines has a timer for each round that is still to be sampled. The round is
 	// unavailable once that has expired.
 	deadlines map[round.Number]*core.Timer
 	// liveWriter commits the active rounds, so that they never wait for old ones.
@@ -70,6 +70,7 @@ func (t *Table) HandleEvent(event core.Event) {
 	case core.BatchCommitted:
 		if written := t.open[event.Batch.Header.ID]; written != nil {
 			written.isCertified = written.isCertified || len(event.Batch.Certificate) > 0
+			written.isSealStored = written.isSealStored || len(event.Batch.Seal) > 0
 			written.MarkStored(event.Batch.GetColumns())
 		}
 	case retention.RoundsPruned:
@@ -101,13 +102,20 @@ func (t *Table) IsRequested(number round.Number) bool { return t.requested[numbe
 // NeedsVerdict reports whether a stored variant should be loaded for its verdict. One
 // that waits for a certificate is loaded only to start its deadline.
 func (t *Table) NeedsVerdict(stored store.Round, variant store.Variant) bool {
-	lacksCertificate := t.context.NeedsCertificate(variant.HasTerm) && !variant.IsCertified
+	if !variant.SampledAt.IsZero() {
+		return getState(stored, variant) == statePending && variant.IsSealed && t.canDecide(stored.Number)
+	}
+	lacksCertificate := t.context.NeedsCertificate(variant.HasTerm) && !variant.IsCertified && !variant.IsSealed
 	return getState(stored, variant) == statePending && t.isVerdictDue(stored.Number) && (!lacksCertificate || !t.HasDeadline(stored.Number))
 }
 
 func (t *Table) isVerdictDue(number round.Number) bool {
 	joined := t.GetJoinedRound()
-	return (joined > 0 && number >= joined || t.requested[number]) && !t.context.Equivocated[number] && len(t.context.Custody) > 0
+	return (joined > 0 && number >= joined || t.requested[number]) && t.canDecide(number)
+}
+
+func (t *Table) canDecide(number round.Number) bool {
+	return !t.context.Equivocated[number] && len(t.context.Custody) > 0
 }
 
 // IsUnavailable reports, for a round that is not accepted, whether its deadline

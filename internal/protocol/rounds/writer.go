@@ -31,6 +31,8 @@ type pendingWrite struct {
 	timer       *core.Timer
 	needsHeader bool
 	columns     [][]commitment.VerifiedChunk
+	// seal is kept until a commit of it succeeds.
+	seal []byte
 }
 
 // writer groups the rounds that become due while its commit runs.
@@ -40,13 +42,21 @@ type writer struct {
 	isRunning bool
 }
 
+// needsWrite reports whether a commit is due. A seal that arrives before the samples
+// shares the fsync of the verdict.
+func (r *Round) needsWrite() bool {
+	return len(r.write.columns) > 0 || r.write.needsHeader || r.write.seal != nil && !r.NeedsSampling() ||
+		r.canRecordSampling() || r.canAccept()
+}
+
 func (r *Round) scheduleWrite() {
 	write, context := &r.write, r.table.context
-	if write.stage == stageCommitting || len(write.columns) == 0 && !write.needsHeader && !r.canAccept() {
+	if write.stage == stageCommitting || !r.needsWrite() {
 		return
 	}
 	target, delay := &r.table.backgroundWriter, writeDelay
-	if context.ActiveRounds[r.Header.ID] {
+	// A round is no longer active while it awaits its seal, but its verdict is still urgent.
+	if context.ActiveRounds[r.Header.ID] || r.isNew && r.isSampled && r.canAccept() {
 		target, delay = &r.table.liveWriter, max(0, r.openedAt+custodyWriteDelay-context.Now)
 		if write.needsHeader || r.stored.Union(r.writing).Contains(r.Custody) {
 			delay = 0
@@ -71,9 +81,12 @@ func (w *writer) commitRounds(context *core.Context) {
 	rounds, batches := w.due, make([]store.Batch, len(w.due))
 	w.due, w.isRunning = nil, true
 	for index, r := range rounds {
-		batches[index] = store.Batch{Header: r.Header, Columns: r.write.columns}
+		batches[index] = store.Batch{Header: r.Header, Columns: r.write.columns, Seal: r.write.seal}
 		if !context.IsCustodyUnconfirmed {
 			batches[index].PinnedGroupCount = r.Custody.Len()
+		}
+		if r.canRecordSampling() {
+			batches[index].Sampling = &store.Sampling{SampledAt: context.Wall, CustodyColumns: r.Custody, SampledColumns: r.Samples}
 		}
 		if r.canAccept() {
 			batches[index].Verdict = &store.Verdict{AcceptedAt: context.Wall, CustodyColumns: r.Custody, SampledColumns: r.Samples}
@@ -94,10 +107,18 @@ func (r *Round) finishWrite(batch store.Batch, err error) {
 	defer r.Close()
 	t, number := r.table, r.Header.Number
 	r.write.stage, r.writing = stageIdle, r.writing.Subtract(batch.GetColumns())
-	if err == nil && batch.Verdict != nil {
-		r.state = stateAccepted
+	if err == nil && batch.Seal != nil {
+		r.isSealStored, r.write.seal = true, nil
+	}
+	if err == nil && batch.Sampling != nil {
+		r.isSampled = batch.Sampling.CustodyColumns == r.Custody
+	}
+	if err == nil && (batch.Sampling != nil || batch.Verdict != nil) {
 		t.deadlines[number].Stop()
 		delete(t.deadlines, number)
+	}
+	if err == nil && batch.Verdict != nil {
+		r.state = stateAccepted
 		delete(t.requested, number)
 	}
 	if err == nil {

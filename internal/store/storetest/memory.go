@@ -37,6 +37,7 @@ type content struct {
 	columns     [][]commitment.VerifiedChunk
 	damaged     round.ColumnSet
 	certificate []byte
+	seal        []byte
 }
 
 // NewMemory returns an empty store.
@@ -61,7 +62,8 @@ func (m *Memory) Clone() *Memory {
 		clone.variants[number] = slices.Clone(variants)
 	}
 	for id, stored := range m.contents {
-		clone.contents[id] = &content{stored.header, stored.verdict, slices.Clone(stored.columns), stored.damaged, stored.certificate}
+		clone.contents[id] = new(*stored)
+		clone.contents[id].columns = slices.Clone(stored.columns)
 	}
 	return clone
 }
@@ -148,6 +150,16 @@ func (m *Memory) ReadCertificate(id round.ID) ([]byte, error) {
 		return stored.certificate, nil
 	}
 	return nil, fmt.Errorf("certificate of round %d: %w", id.Number, store.ErrNotFound)
+}
+
+// ReadSeal implements store.Store.
+func (m *Memory) ReadSeal(id round.ID) ([]byte, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if stored := m.contents[id]; stored != nil && stored.seal != nil {
+		return stored.seal, nil
+	}
+	return nil, fmt.Errorf("seal of round %d: %w", id.Number, store.ErrNotFound)
 }
 
 // listNumbers returns the stored rounds in [first, last], ascending, in time
@@ -248,6 +260,9 @@ func (m *Memory) applyPlan(header *round.Header, plan store.Plan) {
 	m.usedBytes += countBytes(plan.Columns)
 	if plan.Certificate != nil {
 		stored.certificate = plan.Certificate
+	}
+	if plan.Seal != nil {
+		stored.seal = plan.Seal
 	}
 	if plan.Verdict != nil {
 		stored.verdict = new(*plan.Verdict)

@@ -102,7 +102,10 @@ func (p *process) getPeerID(peer *netmodel.Host) identity.NodeID {
 
 // HandleConnected implements netmodel.Handler.
 func (p *process) HandleConnected(peer *netmodel.Host, roundTrip time.Duration) {
-	p.step(core.PeerConnected{Peer: p.getPeerID(peer), RoundTrip: roundTrip, IsRelayed: p.node.Host.NeedsRelay(peer)})
+	p.step(core.PeerConnected{
+		Peer: p.getPeerID(peer), RoundTrip: roundTrip, IsRelayed: p.node.Host.NeedsRelay(peer),
+		Capabilities: wire.ProtocolCapabilities,
+	})
 }
 
 // HandleDisconnected implements netmodel.Handler.

@@ -1,0 +1,111 @@
+package seal
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// largeColumnRatio is the ratio of a column's ordinary custodians to the full-custody nodes from
+// which it needs a majority of all its custodians. Below it, that majority would make a small
+// network depend on its full-custody nodes.
+const largeColumnRatio = 4
+
+// Tally counts the signers of one round against a directory. The custodians of a column are
+// the nodes that advertise it for that round, reachable or not, and include the publishers.
+// The ordinary ones are neither full-custody nodes nor publishers.
+type Tally struct {
+	number           round.Number
+	fullCustodyCount int
+	ordinary, all    signerCounts
+}
+
+type signerCounts struct{ custodians, signers custody.Coverage }
+
+func (c *signerCounts) hasMajority(column int) bool {
+	return 2*c.signers[column] > c.custodians[column]
+}
+
+// Outcome is the result of a Tally.
+type Outcome struct {
+	// Held are the columns that a signer still has after any half of their custodians is lost. More
+	// than half of their ordinary custodians have signed and, where those outnumber the full-custody
+	// nodes fourfold, more than half of all their custodians.
+	Held round.ColumnSet
+	// Reduced is empty unless some column has no ordinary custodian. It then has the other
+	// columns for which more than half of all custodians have signed.
+	Reduced round.ColumnSet
+	// Covered are the columns that have an ordinary custodian.
+	Covered round.ColumnSet
+}
+
+// CountColumns returns the number of columns that count toward a seal.
+func (o Outcome) CountColumns() int { return o.Held.Len() + o.Reduced.Len() }
+
+// CanSeal reports whether the signers justify a seal.
+func (o Outcome) CanSeal() bool { return o.CountColumns() >= round.DataColumnCount }
+
+// IsDurabilityReduced reports whether a seal would depend on the Reduced columns.
+func (o Outcome) IsDurabilityReduced() bool { return o.Held.Len() < round.DataColumnCount }
+
+// CountSigners returns the outcome for round number if exactly the nodes for which hasSigned
+// returns true attest all the columns that they advertise.
+func CountSigners(directory *membership.Directory, number round.Number, hasSigned func(*membership.Record) bool) Outcome {
+	tally := NewTally(directory, number)
+	for _, record := range directory.ListRecords() {
+		if hasSigned(record) {
+			tally.AddSigner(record, 0, round.ColumnCount)
+		}
+	}
+	return tally.GetOutcome()
+}
+
+// NewTally returns a tally without signers.
+func NewTally(directory *membership.Directory, number round.Number) *Tally {
+	t := &Tally{number: number, fullCustodyCount: len(directory.ListFullCustody())}
+	for _, record := range directory.ListRecords() {
+		columns := record.GetColumns(number)
+		t.all.custodians.Add(columns, 1)
+		if isOrdinary(record) {
+			t.ordinary.custodians.Add(columns, 1)
+		}
+	}
+	return t
+}
+
+func isOrdinary(record *membership.Record) bool {
+	return !record.IsPublisher && !record.IsFullCustody()
+}
+
+// AddSigner counts an attestation of groupCount columns by record, which is of the tally's
+// directory. previousGroupCount is the lower count last added for that node, or 0. Columns
+// that the node does not advertise are ignored.
+func (t *Tally) AddSigner(record *membership.Record, previousGroupCount, groupCount int) {
+	columns := record.GetColumns(t.number)
+	if groupCount < columns.Len() {
+		columns = custody.GetColumns(record.NodeID, groupCount)
+	}
+	columns = columns.Subtract(custody.GetColumns(record.NodeID, previousGroupCount))
+	t.all.signers.Add(columns, 1)
+	if isOrdinary(record) {
+		t.ordinary.signers.Add(columns, 1)
+	}
+}
+
+// GetOutcome applies the rule to the signers so far.
+func (t *Tally) GetOutcome() (outcome Outcome) {
+	hasUncoveredColumn := t.ordinary.custodians.GetMinimum() == 0
+	for column, ordinaryCount := range t.ordinary.custodians {
+		if ordinaryCount > 0 {
+			outcome.Covered.Add(column)
+		}
+		isSmall := ordinaryCount < largeColumnRatio*t.fullCustodyCount
+		switch {
+		case t.ordinary.hasMajority(column) && (isSmall || t.all.hasMajority(column)):
+			outcome.Held.Add(column)
+		case hasUncoveredColumn && t.all.hasMajority(column):
+			outcome.Reduced.Add(column)
+		}
+	}
+	return outcome
+}
