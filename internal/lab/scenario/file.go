@@ -135,6 +135,7 @@ type Event struct {
 	Delay      Duration `toml:"delay"`
 	ClockError Duration `toml:"clock_error"`
 	BitCount   int      `toml:"bits"`
+	RateFactor float64  `toml:"factor"`
 	// Side, if not empty, keeps the nodes of all partitions with this value connected.
 	Side string `toml:"side"`
 }
@@ -187,6 +188,7 @@ const (
 	EventBitFlip       EventAction = "bit_flip"
 	EventFullDisk      EventAction = "full_disk"
 	EventSlowDisk      EventAction = "slow_disk"
+	EventSlowLink      EventAction = "slow_link"
 	EventPartition     EventAction = "partition"
 	EventAddressChange EventAction = "address_change"
 	EventClockError    EventAction = "clock_error"

@@ -73,3 +73,12 @@ func TestRatesReachNodesOnlyIfConfigured(t *testing.T) {
 	plan = resolveText(t, "members = 8\nconfigure_rates = false", Overrides{AreRatesConfigured: new(true)})
 	require.Equal(t, core.LinkRates{Uplink: 1e9, Downlink: 1e9}, plan.GetRateCaps(plan.Nodes[PublisherIndex].Link))
 }
+
+func TestSlowLinkEventScalesOnlyItsTarget(t *testing.T) {
+	plan := resolveText(t, "[[event]]\naction = 'slow_link'\nclass = 'publisher'\nround = 2\nfactor = 0.25\nduration = '3s'", Overrides{MemberCount: 8})
+	changes := plan.Nodes[PublisherIndex].Link.Schedule.Changes
+	require.Len(t, changes, 2)
+	require.Equal(t, []time.Duration{12 * time.Second, 15 * time.Second}, []time.Duration{changes[0].At, changes[1].At})
+	require.Equal(t, []int64{250e6, 1e9}, []int64{changes[0].Uplink.BitsPerSecond, changes[1].Downlink.BitsPerSecond})
+	require.Empty(t, plan.Nodes[len(plan.Nodes)-1].Link.Schedule.Changes)
+}

@@ -32,6 +32,7 @@ func (f *File) resolveLinks(plan *Plan) error {
 	for index, link := range links {
 		builder := scheduleBuilder{file: f, plan: plan, profile: f.Links[link.Name], random: plan.NewRandom("link", index)}
 		link.NAT = builder.profile.NAT.drawKind(builder.random)
+		builder.addFaults(index)
 		link.Schedule.Changes = builder.buildChanges(link.Profile)
 		plan.HasNAT = plan.HasNAT || link.NAT != access.NATNone
 	}
@@ -93,6 +94,7 @@ type scheduleBuilder struct {
 	// The transitions write these fields.
 	uplink, downlink      directionState
 	rateFactor, burstLoss float64
+	faultFactor           float64
 }
 
 // buildChanges returns the changes of a link whose scaled rates are those of base.
@@ -107,7 +109,7 @@ func (b *scheduleBuilder) buildChanges(base access.Profile) (changes []access.Ch
 	}
 	getLoad := func(state directionState, baseBitsPerSecond int64, baseMbit float64) access.Load {
 		return access.Load{
-			BitsPerSecond:      max(1, int64(float64(baseBitsPerSecond)*state.mbit/baseMbit*b.rateFactor)),
+			BitsPerSecond:      max(1, int64(float64(baseBitsPerSecond)*state.mbit/baseMbit*b.rateFactor*b.faultFactor)),
 			BurstBitsPerSecond: state.burstBitsPerSecond, HasTCPFlow: state.flowCount > 0,
 		}
 	}
@@ -132,6 +134,16 @@ func (b *scheduleBuilder) addTransition(at time.Duration, apply func()) {
 
 func (b *scheduleBuilder) drawDuration(mean time.Duration) time.Duration {
 	return time.Duration(b.random.ExpFloat64() * float64(mean))
+}
+
+// addFaults adds the slow_link faults of a node.
+func (b *scheduleBuilder) addFaults(node int) {
+	b.faultFactor = 1
+	for _, fault := range b.plan.Faults {
+		if fault.Action == ActionSlowLink && slices.Contains(fault.Nodes, node) {
+			b.addTransition(fault.At, func() { b.faultFactor = fault.RateFactor })
+		}
+	}
 }
 
 func (b *scheduleBuilder) addRateTransitions() {

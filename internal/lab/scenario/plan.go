@@ -209,6 +209,9 @@ const (
 	ActionFreeDisk Action = "free_disk"
 	// ActionSlowDisk adds Fault.Delay to every read and sync; 0 ends the fault.
 	ActionSlowDisk Action = "slow_disk"
+	// ActionSlowLink multiplies both link rates by Fault.RateFactor. Link.Schedule has
+	// that change, so a driver only records it.
+	ActionSlowLink Action = "slow_link"
 	// ActionPartition separates Fault.Nodes, together, from all other nodes and
 	// from clients until ActionHeal.
 	ActionPartition Action = "partition"
@@ -237,6 +240,7 @@ type Fault struct {
 	Nodes      []int
 	GroupCount int
 	BitCount   int
+	RateFactor float64
 	// Side is equal, and not 0, for the partitioned nodes that stay connected.
 	Side       int
 	Delay      time.Duration

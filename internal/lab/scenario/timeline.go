@@ -171,6 +171,10 @@ func (e *Event) listSteps() []Fault {
 		return undo(Fault{Action: ActionFillDisk}, ActionFreeDisk)
 	case EventSlowDisk:
 		return undo(Fault{Action: ActionSlowDisk, Delay: e.Delay.Duration}, ActionSlowDisk)
+	case EventSlowLink:
+		steps := undo(Fault{Action: ActionSlowLink}, ActionSlowLink)
+		steps[len(steps)-1].RateFactor, steps[0].RateFactor = 1, e.RateFactor
+		return steps
 	case EventPartition:
 		return undo(Fault{Action: ActionPartition}, ActionHeal)
 	case EventClockError:

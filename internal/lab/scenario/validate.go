@@ -170,7 +170,8 @@ func (v validator) checkClass(class Class, previous []Class) {
 
 func (v validator) checkEvent(event Event) {
 	checkChoice(v, "action", event.Action, EventKill, EventPause, EventRestart, EventPowerLoss, EventWipeDisk, EventOldDisk,
-		EventBitFlip, EventFullDisk, EventSlowDisk, EventPartition, EventAddressChange, EventClockError, EventCustodyChange, EventJoin, EventLeave)
+		EventBitFlip, EventFullDisk, EventSlowDisk, EventSlowLink, EventPartition,
+		EventAddressChange, EventClockError, EventCustodyChange, EventJoin, EventLeave)
 	v.checkTime(event.Round, event.Offset)
 	v.checkTrigger(event)
 	v.require(event.Side == "" || event.Action == EventPartition, "side", "is allowed only for action %q", EventPartition)
@@ -189,6 +190,9 @@ func (v validator) checkEvent(event Event) {
 		v.require(event.Action == EventPause || event.Spread.Duration == 0, "spread", "is not allowed for action %q", event.Action)
 	case EventOldDisk:
 		checkRange(v, "age", event.Age.Duration, time.Millisecond, maxDuration)
+	case EventSlowLink:
+		checkRange(v, "factor", event.RateFactor, 0.001, 1)
+		v.require(event.Trigger == "", "trigger", "is not allowed for action %q", EventSlowLink)
 	case EventSlowDisk:
 		checkRange(v, "delay", event.Delay.Duration, time.Microsecond, time.Minute)
 	case EventBitFlip:

@@ -49,6 +49,7 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 	case scenario.ActionHeal:
 		n.isPartitioned = false
 		n.Host.SetPartition(0)
+	case scenario.ActionSlowLink:
 	case scenario.ActionChangeAddress:
 		n.ChangeAddress()
 	case scenario.ActionSetClock:

@@ -42,11 +42,11 @@ func newReplica(context *core.Context, initial core.InitialState) *replica {
 	}
 	r.publication = throttle{context: context, runAction: func() time.Duration {
 		r.publishDirectory()
-		return r.getPublishInterval()
+		return GetPublishInterval(r.recordCount, membership.MajorDifference)
 	}}
 	r.minorPublication = throttle{context: context, runAction: func() time.Duration {
 		r.publication.requestRun()
-		return minorIntervalRatio * r.getPublishInterval()
+		return GetPublishInterval(r.recordCount, membership.MinorDifference)
 	}}
 	r.minorWrite = throttle{context: context, runAction: func() time.Duration {
 		r.directoryWriter.requestRun()
@@ -63,8 +63,13 @@ func newReplica(context *core.Context, initial core.InitialState) *replica {
 	return r
 }
 
-func (r *replica) getPublishInterval() time.Duration {
-	return max(minPublishInterval, time.Duration(r.recordCount)*publishIntervalPerRecord)
+// GetPublishInterval returns how long a node batches changed records before its components see them.
+func GetPublishInterval(recordCount int, difference membership.Difference) time.Duration {
+	interval := max(minPublishInterval, time.Duration(recordCount)*publishIntervalPerRecord)
+	if difference == membership.MinorDifference {
+		return minorIntervalRatio * interval
+	}
+	return interval
 }
 
 func (r *replica) getWriteInterval() time.Duration {

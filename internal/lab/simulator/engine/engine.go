@@ -13,7 +13,7 @@
 //	verdict, err := network.Nodes[5].Store.ReadVerdict(header.ID)
 //
 // The engine holds the registry key. Unless Options.HasDirectoryExchange is set,
-// nodes share one registry and one directory of the records that they have signed.
+// nodes share one registry, and each gets the directory of all signed records after its own delay.
 package engine
 
 import (
@@ -74,7 +74,6 @@ type Engine struct {
 	firstRegistry     *membership.Registry
 	firstDirectory    *membership.Directory
 	isRegistryChanged bool
-	nextDirectoryAt   time.Duration
 }
 
 // New returns an engine without nodes.

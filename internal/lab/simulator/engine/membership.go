@@ -2,6 +2,7 @@ package engine
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -13,13 +14,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 )
 
-const (
-	// DirectoryDelay bounds the time from a change of a record until it is in
-	// Engine.Directory. Each further nodesPerDelay nodes add as much, as they do
-	// to the product's own batching of changes.
-	DirectoryDelay = time.Second
-	nodesPerDelay  = 5000
-)
+// DirectoryDelay bounds the time from a change of a record until it is in Engine.Directory.
+const DirectoryDelay = time.Second
 
 // must returns value. An error means that the caller of the engine broke its contract.
 func must[T any](value T, err error) T {
@@ -95,9 +91,7 @@ func (e *Engine) publishMembership() {
 	if e.isRegistryChanged {
 		e.publishRegistry()
 	}
-	if e.Now() >= e.nextDirectoryAt {
-		e.publishDirectory()
-	}
+	e.publishDirectory()
 	if e.firstRegistry == nil {
 		e.firstRegistry, e.firstDirectory = e.Registry, e.Directory
 	}
@@ -112,30 +106,55 @@ func (e *Engine) publishRegistry() {
 	}
 	e.isRegistryChanged = false
 	e.Registry = must(membership.SignRegistry(e.registryKey, e.file.NetworkID, e.Registry.GetHead().Version+1, members))
-	e.supplyEvent(discovery.RegistryChanged{Registry: e.Registry})
+	for _, node := range e.Nodes {
+		if node.isMembershipSupplied() {
+			node.Inject(discovery.RegistryChanged{Registry: e.Registry})
+		}
+	}
 }
 
 func (e *Engine) publishDirectory() {
 	var records []*membership.Record
-	isChanged := false
+	difference := membership.NoDifference
 	for _, node := range e.Nodes {
 		node.collectRecord()
-		isChanged, node.isRecordChanged = isChanged || node.isRecordChanged, false
 		if node.Record != nil {
 			records = append(records, node.Record)
 		}
+		if node.isRecordChanged && node.Record == nil {
+			difference = membership.MajorDifference
+		} else if node.isRecordChanged {
+			difference = max(difference, membership.MinorDifference, node.Record.CompareContent(e.Directory.GetRecord(node.ID)))
+		}
+		node.isRecordChanged = false
 	}
-	if isChanged {
-		e.Directory, e.nextDirectoryAt = membership.NewDirectory(records), e.Now()+time.Duration(len(records)/nodesPerDelay)*DirectoryDelay
-		e.supplyEvent(core.DirectoryChanged{Directory: e.Directory})
+	if difference == membership.NoDifference {
+		return
+	}
+	e.Directory = membership.NewDirectory(records)
+	for _, node := range e.Nodes {
+		if node.isMembershipSupplied() {
+			node.supplyDirectory(discovery.GetPublishInterval(len(records), difference))
+		}
 	}
 }
 
-// supplyEvent injects event into the clients, and into the members if they have no exchange.
-func (e *Engine) supplyEvent(event core.Event) {
-	for _, node := range e.Nodes {
-		if node.GroupCount == 0 || !e.options.HasDirectoryExchange {
-			node.Inject(event)
-		}
+// isMembershipSupplied is true for clients, and for members that have no exchange.
+func (n *Node) isMembershipSupplied() bool {
+	return n.GroupCount == 0 || !n.engine.options.HasDirectoryExchange
+}
+
+// supplyDirectory gives the machine the newest directory at the next multiple of period
+// after the node's own phase. So nodes disagree for as long as the product's batching makes them.
+func (n *Node) supplyDirectory(period time.Duration) {
+	p := n.process
+	if p == nil {
+		return
 	}
+	phase := time.Duration(binary.BigEndian.Uint64(n.ID[8:]) % uint64(period))
+	n.Host.After(period-(n.engine.Now()+phase)%period, func() {
+		if directory := n.engine.Directory; n.Machine == nil || n.Machine.Directory != directory {
+			p.step(core.DirectoryChanged{Directory: directory})
+		}
+	})
 }
