@@ -7,21 +7,23 @@ import (
 )
 
 // Encoder is the publishing.Encoder of simulated publishers. It charges the time
-// of the work. A column's bytes depend on the header hash, not on the payload.
+// of the work. The data columns hold the payload, and the others depend only on the header hash.
 type Encoder struct{}
 
 // EncodeRows implements publishing.Encoder.
 func (Encoder) EncodeRows(resources core.Resources, payload []byte) (rows []commitment.EncodedRow, err error) {
-	rows = make([]commitment.EncodedRow, round.CountRows(len(payload)))
+	packed := round.PackRows(payload)
+	rows = make([]commitment.EncodedRow, len(packed))
 	for index := 0; index < len(rows) && err == nil; index++ {
-		rows[index], err = resources.Codec.EncodeRow(nil)
+		rows[index], err = resources.Codec.EncodeRow(packed[index])
 	}
 	return rows, err
 }
 
 // AssembleColumns implements publishing.Encoder.
-func (Encoder) AssembleColumns(resources core.Resources, header *round.Header, _ []commitment.EncodedRow) ([]commitment.VerifiedChunk, error) {
+func (Encoder) AssembleColumns(resources core.Resources, header *round.Header, rows []commitment.EncodedRow) ([]commitment.VerifiedChunk, error) {
 	scheme := resources.Codec.Scheme.(modelScheme)
+	scheme.addPayload(header.ID, rows)
 	columns := scheme.buildColumns(header)
 	// The job is free: Costs.EncodeRow includes the verification, and an equivocator prepares its rows ahead.
 	*scheme.meter = meter{}

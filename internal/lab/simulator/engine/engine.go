@@ -20,6 +20,7 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -69,6 +70,8 @@ type Engine struct {
 	nodesByID                 map[identity.NodeID]*Node
 	// nodeIDs is Node.ID by index. It is compact because every event reads it.
 	nodeIDs []identity.NodeID
+	// payloads is modelScheme.payloads.
+	payloads sync.Map
 
 	// firstRegistry and firstDirectory are those of the first run.
 	firstRegistry     *membership.Registry

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -42,7 +41,7 @@ func TestModelSchemeRejectsWrongChunks(t *testing.T) {
 	require.NoError(t, err)
 	second, err := e.BuildRound(round.ID{}, 16, StartTime)
 	require.NoError(t, err)
-	codec := commitment.Codec{Scheme: modelScheme{costs: &e.options.Costs, meter: &meter{}}}
+	codec := e.NewCodec()
 	for name, test := range map[string]struct {
 		change  func(*round.Chunk)
 		isValid bool

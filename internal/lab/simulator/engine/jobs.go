@@ -34,7 +34,7 @@ func (p *process) startJobs(queue core.Queue) {
 		p.meter = meter{}
 		job.Job.Run(core.Resources{
 			Store: meteredStore{Store: p.node.Store, node: p.node, meter: &p.meter},
-			Codec: commitment.Codec{Scheme: modelScheme{costs: &p.node.Costs, meter: &p.meter}},
+			Codec: commitment.Codec{Scheme: p.node.engine.newScheme(&p.node.Costs, &p.meter)},
 		})
 		p.spendTime(p.meter, func() {
 			pool.runningCount--

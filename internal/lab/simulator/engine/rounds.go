@@ -46,12 +46,17 @@ func (e *Engine) BuildRound(parent round.ID, rowCount int, releasedAt time.Time)
 
 // GetRound returns the columns of any header. It may be called during a run.
 func (e *Engine) GetRound(header *round.Header) Round {
-	return Round{Header: header, Columns: modelScheme{costs: &e.options.Costs, meter: &meter{}}.buildColumns(header)}
+	return Round{Header: header, Columns: e.newScheme(&e.options.Costs, &meter{}).buildColumns(header)}
+}
+
+// NewCodec returns a codec for a client. Its work takes no virtual time.
+func (e *Engine) NewCodec() commitment.Codec {
+	return commitment.Codec{Scheme: e.newScheme(&e.options.Costs, &meter{})}
 }
 
 // IsReleasedData reports whether chunk holds the bytes of its round, column and rows.
 func (e *Engine) IsReleasedData(chunk round.Chunk) bool {
-	return chunk.Rows.End() <= round.RowCountLimit && modelScheme{costs: &e.options.Costs}.isValid(chunk)
+	return chunk.Rows.End() <= round.RowCountLimit && e.newScheme(&e.options.Costs, nil).isValid(chunk)
 }
 
 // GetPublisher returns the first node with IsPublisher, or nil.

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -37,14 +36,29 @@ type meter struct {
 // modelScheme is a commitment.Scheme that charges a meter in place of computing.
 // A column is the slice of the payload pool that the header hash and the column
 // index select, so nodes share all payload bytes, and a chunk with other bytes
-// or under another round, column or row fails verification.
+// or under another round, column or row fails verification. In a round that Encoder
+// assembled, the cells of the data columns hold the true payload instead.
 type modelScheme struct {
 	costs *Costs
 	meter *meter
+	// payloads maps the round.ID of each assembled round to its *dataColumns.
+	payloads *sync.Map
+}
+
+type dataColumns [round.DataColumnCount][]byte
+
+func (e *Engine) newScheme(costs *Costs, charged *meter) modelScheme {
+	return modelScheme{costs: costs, meter: charged, payloads: &e.payloads}
 }
 
 func (s modelScheme) getData(id round.ID, column int, rows round.RowRange) []byte {
 	rowBytes := round.CellBytes + s.costs.ProofBytes
+	if column < round.DataColumnCount {
+		if stored, isAssembled := s.payloads.Load(id); isAssembled {
+			data := stored.(*dataColumns)[column]
+			return data[min(len(data), rows.First*rowBytes):min(len(data), rows.End()*rowBytes)]
+		}
+	}
 	start := int(binary.LittleEndian.Uint32(id.Hash[:])%roundOffsetCount) + column*columnOffsetBytes
 	return getPayloadPool()[start+rows.First*rowBytes : start+rows.End()*rowBytes]
 }
@@ -57,9 +71,26 @@ func (s modelScheme) isValid(chunk round.Chunk) bool {
 func (modelScheme) Name() string      { return "model" }
 func (s modelScheme) ProofBytes() int { return s.costs.ProofBytes }
 
-func (s modelScheme) EncodeRow([]byte) (commitment.EncodedRow, error) {
+// EncodeRow returns only the data cells, without proofs.
+func (s modelScheme) EncodeRow(row []byte) (commitment.EncodedRow, error) {
 	s.meter.cpuTime += s.costs.EncodeRow
-	return commitment.EncodedRow{Commitment: make([]byte, s.costs.CommitmentBytes)}, nil
+	encoded := commitment.EncodedRow{Commitment: make([]byte, s.costs.CommitmentBytes)}
+	for column := range len(row) / round.CellBytes {
+		encoded.Cells[column] = row[column*round.CellBytes:][:round.CellBytes]
+	}
+	return encoded, nil
+}
+
+// addPayload must precede every other use of the round's columns.
+func (s modelScheme) addPayload(id round.ID, rows []commitment.EncodedRow) {
+	var columns dataColumns
+	for column := range columns {
+		columns[column] = bytes.Clone(s.getData(id, column, round.RowRange{Count: len(rows)}))
+		for index := range rows {
+			copy(columns[column][index*(round.CellBytes+s.costs.ProofBytes):], rows[index].Cells[column])
+		}
+	}
+	s.payloads.Store(id, &columns)
 }
 
 // buildColumns returns the whole columns of header, or nil if it has no rows.
@@ -74,8 +105,15 @@ func (s modelScheme) buildColumns(header *round.Header) []commitment.VerifiedChu
 	return commitment.Codec{Scheme: s}.VerifyEach(header, chunks)
 }
 
-func (modelScheme) RecoverRows([]round.Chunk) ([][]byte, error) {
-	return nil, fmt.Errorf("the simulator has no payload to decode: %w", errors.ErrUnsupported)
+func (s modelScheme) RecoverRows(known []round.Chunk) ([][]byte, error) {
+	rows := make([][]byte, known[0].Rows.Count)
+	for column := range round.DataColumnCount {
+		data := s.getData(known[0].Round, column, known[0].Rows)
+		for index := range rows {
+			rows[index] = append(rows[index], data[index*(round.CellBytes+s.costs.ProofBytes):][:round.CellBytes]...)
+		}
+	}
+	return rows, nil
 }
 
 func (s modelScheme) VerifyBatch(_ *round.Header, chunks []round.Chunk) (err error) {
