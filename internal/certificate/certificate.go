@@ -45,16 +45,9 @@ type Certificate struct {
 // Encode returns the certificate's encoding.
 func (c *Certificate) Encode() []byte {
 	var builder cryptobyte.Builder
-	addItem := func(item []byte) {
-		builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(item) })
-	}
 	builder.AddUint8(formatVersion)
-	addItem(c.Header.Encode())
-	addItem(c.Committee.Encode())
-	builder.AddUint8(uint8(len(c.Publishers)))
-	for _, record := range c.Publishers {
-		addItem(record.Encode())
-	}
+	addItem(&builder, c.Header.Encode())
+	builder.AddValue(c.getElectorate())
 	builder.AddUint8(uint8(len(c.Receipts)))
 	for index := range c.Receipts {
 		builder.AddBytes(c.Receipts[index][:])
@@ -63,7 +56,9 @@ func (c *Certificate) Encode() []byte {
 }
 
 // CountVoters returns the number of seats that count toward the quorum.
-func (c *Certificate) CountVoters() int { return len(c.Committee.Seats) - len(c.Publishers) }
+func (c *Certificate) CountVoters() int { return c.getElectorate().CountVoters() }
+
+func (c *Certificate) getElectorate() Electorate { return Electorate{c.Committee, c.Publishers} }
 
 // GetColumns returns the columns that the receipts cover.
 func (c *Certificate) GetColumns() (columns round.ColumnSet) {
@@ -91,11 +86,11 @@ func decodeSignedParts(file *network.File, encoded []byte) (c *Certificate, err 
 	input := cryptobyte.String(encoded)
 	errTruncated := fmt.Errorf("%d bytes are not a whole certificate of version %d", len(encoded), formatVersion)
 	var version, count uint8
-	var header, committee cryptobyte.String
+	var header cryptobyte.String
 	switch {
 	case input.ReadUint8(&version) && version > formatVersion:
 		return nil, fmt.Errorf("version %d %w", version, round.ErrUnverifiable)
-	case version == 0 || len(encoded) > MaxBytes || !input.ReadUint16LengthPrefixed(&header) || !input.ReadUint16LengthPrefixed(&committee) || !input.ReadUint8(&count):
+	case version == 0 || len(encoded) > MaxBytes || !input.ReadUint16LengthPrefixed(&header):
 		return nil, errTruncated
 	}
 	c = &Certificate{}
@@ -103,24 +98,11 @@ func decodeSignedParts(file *network.File, encoded []byte) (c *Certificate, err 
 	if err != nil {
 		return nil, err
 	}
-	c.Committee, err = VerifyCommittee(file, c.Header.Term, committee)
+	electorate, err := ReadElectorate(file, c.Header.Term, &input)
 	if err != nil {
 		return nil, err
 	}
-	for range count {
-		var item cryptobyte.String
-		if !input.ReadUint16LengthPrefixed(&item) {
-			return nil, errTruncated
-		}
-		record, err := membership.DecodeRecord(item)
-		if err == nil {
-			err = record.Verify(file.Parameters)
-		}
-		if err != nil {
-			return nil, err
-		}
-		c.Publishers = append(c.Publishers, record)
-	}
+	c.Committee, c.Publishers = electorate.Committee, electorate.Publishers
 	if !input.ReadUint8(&count) || len(input) != int(count)*ReceiptBytes {
 		return nil, errTruncated
 	}
@@ -147,36 +129,16 @@ func VerifyCommittee(file *network.File, term round.Term, encoded []byte) (*memb
 }
 
 func (c *Certificate) checkReceipts() error {
-	isListed := map[identity.NodeID]bool{}
-	takeSeat := func(id identity.NodeID) error {
-		if isListed[id] || !c.Committee.HasSeat(id) {
-			return fmt.Errorf("node %s has no seat or is listed twice", id)
-		}
-		isListed[id] = true
-		return nil
-	}
-	for _, record := range c.Publishers {
-		if !record.IsPublisher {
-			return fmt.Errorf("node %s is not a publisher", record.NodeID)
-		}
-		if err := takeSeat(record.NodeID); err != nil {
-			return err
-		}
-	}
-	if quorum := membership.GetQuorum(c.CountVoters()); len(c.Receipts) < quorum {
-		return fmt.Errorf("round %d has %d receipts, expected at least %d", c.Header.Number, len(c.Receipts), quorum)
-	}
 	if count := c.GetColumns().Len(); count < round.DataColumnCount {
 		return fmt.Errorf("receipts of round %d cover %d columns, expected at least %d", c.Header.Number, count, round.DataColumnCount)
 	}
+	var signers []identity.NodeID
 	for index := range c.Receipts {
 		receipt := &c.Receipts[index]
-		if err := takeSeat(receipt.GetSigner()); err != nil {
-			return err
-		}
+		signers = append(signers, receipt.GetSigner())
 		if !receipt.IsValidFor(c.Header) {
 			return fmt.Errorf("node %s did not sign its receipt for round %d", receipt.GetSigner(), c.Header.Number)
 		}
 	}
-	return nil
+	return c.getElectorate().CheckQuorum(signers, "receipts")
 }

@@ -168,6 +168,10 @@ func (c *Committee) ListVoters(directory *Directory) []identity.NodeID {
 // GetQuorum returns the least number that is more than half of voterCount.
 func GetQuorum(voterCount int) int { return voterCount/2 + 1 }
 
+// GetElectionQuorum returns the least number that is more than three fifths of
+// voterCount. From four voters on, it shares at least two with every quorum.
+func GetElectionQuorum(voterCount int) int { return voterCount*3/5 + 1 }
+
 // QuorumStatus describes how close a committee is to losing its quorum.
 type QuorumStatus struct {
 	VoterCount int `json:"voter_count"`
@@ -175,6 +179,10 @@ type QuorumStatus struct {
 	LiveCount  int `json:"live_count"`
 	// Margin is the number of live voters that may still fail. It is negative without a quorum.
 	Margin int `json:"margin"`
+	// ElectionQuorum and ElectionMargin are Quorum and Margin for the start of a
+	// publisher, and for the consent to another committee.
+	ElectionQuorum int `json:"election_quorum"`
+	ElectionMargin int `json:"election_margin"`
 	// ColumnCount is the number of columns that the live voters custody. A
 	// certificate needs round.DataColumnCount.
 	ColumnCount int `json:"column_count"`
@@ -192,5 +200,7 @@ func (c *Committee) GetQuorumStatus(directory *Directory, isLive func(*Record) b
 		}
 	}
 	status.Margin, status.ColumnCount = status.LiveCount-status.Quorum, columns.Len()
+	status.ElectionQuorum = GetElectionQuorum(len(voters))
+	status.ElectionMargin = status.LiveCount - status.ElectionQuorum
 	return status
 }

@@ -49,6 +49,9 @@ type Change struct {
 	// HasBase makes the chain continue from BaseHeader, or from round 1 if that is empty.
 	HasBase    bool   `json:"has_base,omitempty"`
 	BaseHeader []byte `json:"base_header,omitempty"`
+	// BaseCheckpoint is the encoded contents of the checkpoint from which the chain
+	// continues, if the network has one. It requires HasBase.
+	BaseCheckpoint []byte `json:"base_checkpoint,omitempty"`
 }
 
 // updateBody is the signed content of an update.
@@ -75,6 +78,8 @@ type Base struct {
 	Version uint64
 	// Header is nil if the chain continues with round 1.
 	Header *round.Header
+	// Checkpoint is Change.BaseCheckpoint; see checkpoint.GetBase.
+	Checkpoint []byte
 }
 
 // SelectParent returns the parent of a term's first round, given the newest
@@ -202,7 +207,7 @@ func (f *File) applyBase(change Change) (err error) {
 		}
 		return nil
 	}
-	f.Base = Base{Version: f.GetConfigurationVersion()}
+	f.Base = Base{Version: f.GetConfigurationVersion(), Checkpoint: change.BaseCheckpoint}
 	if len(change.Committee) > 0 {
 		f.CommitteeReplacement = CommitteeReplacement{Version: f.Base.Version, Committee: change.Committee}
 	}

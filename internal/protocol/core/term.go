@@ -1,6 +1,7 @@
 package core
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -17,6 +18,9 @@ type TermStarted struct {
 	Parent *round.Header
 	// Committee is the committee that Term names.
 	Committee *membership.Committee
+	// Checkpoint is already committed in Term. Its round is Parent or an ancestor,
+	// and the rounds after it, up to Parent, will never count.
+	Checkpoint *checkpoint.Checkpoint
 }
 
 // TermEnded reports that this publisher must sign no more headers of Term. A

@@ -1,0 +1,49 @@
+package wire
+
+import "github.com/cobalt-relay/colonnade/internal/round"
+
+// CapabilityCheckpoints is set by a node that answers a CheckpointRequest.
+const CapabilityCheckpoints Capabilities = 8
+
+func init() {
+	register[CheckpointProposal](73)
+	register[CheckpointVote](74)
+	register[CheckpointPush](75)
+	register[CheckpointStored](76)
+	register[CheckpointRequest](77)
+	register[CheckpointReply](78)
+}
+
+func (*CheckpointProposal) isControl() {}
+func (*CheckpointVote) isControl()     {}
+func (*CheckpointPush) isControl()     {}
+func (*CheckpointStored) isControl()   {}
+func (*CheckpointRequest) isControl()  {}
+func (*CheckpointReply) isControl()    {}
+
+// Validate implements Message.
+func (m *CheckpointProposal) Validate() error {
+	if len(m.CommittedHeaderHash) == 0 {
+		return nil
+	}
+	return checkLength("committed_header_hash", m.CommittedHeaderHash, len(round.Hash{}))
+}
+
+// Validate implements Message.
+func (m *CheckpointVote) Validate() error {
+	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
+}
+
+// Validate implements Message.
+func (*CheckpointPush) Validate() error { return nil }
+
+// Validate implements Message.
+func (m *CheckpointStored) Validate() error {
+	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
+}
+
+// Validate implements Message.
+func (*CheckpointRequest) Validate() error { return nil }
+
+// Validate implements Message.
+func (*CheckpointReply) Validate() error { return nil }
