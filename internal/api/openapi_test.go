@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/confirmation"
 )
 
 type description struct {
@@ -50,7 +51,7 @@ func TestOpenAPIDescribesExactlyTheRoutes(t *testing.T) {
 func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 	schemas := parseDescription(t).Components.Schemas
 	for name, reply := range map[string]any{
-		"Node": node.Status{}, "Problem": health.Problem{}, "Round": Round{}, "Header": Header{},
+		"Node": node.Status{}, "Problem": health.Problem{}, "Round": Round{}, "Header": Header{}, "Trace": confirmation.Trace{},
 		"Bundle": certificate.Bundle{}, "BundledRound": certificate.BundledRound{},
 		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": probeReply{},
 		"PublisherStatus": node.PublisherStatus{}, "NewToken": NewToken{}, "TokenList": TokenList{}, "TokenStatus": node.TokenStatus{},

@@ -23,6 +23,7 @@ func (s *Server) listRoutes() []route {
 	return []route{
 		{http.MethodGet, "/v1/node", s.getNode},
 		{http.MethodGet, "/v1/rounds/{number}", s.getRound},
+		{http.MethodGet, "/v1/rounds/{number}/trace", s.getTrace},
 		{http.MethodGet, "/v1/rounds/{number}/header", s.getHeader},
 		{http.MethodGet, "/v1/rounds/{number}/certificate", limitNetworkReads(s.getCertificate)},
 		{http.MethodGet, "/v1/rounds/{number}/columns/{index}", s.getColumn},

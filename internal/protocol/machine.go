@@ -42,6 +42,8 @@ type Stepper interface {
 // Machine is a node's protocol logic.
 type Machine struct {
 	*core.Context
+	Confirmation *confirmation.Confirmer
+
 	Discovery *discovery.Service
 	Overlay   *overlay.Overlay
 	Headers   *headers.Syncer
@@ -80,7 +82,8 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	}
 	context.AddComponents(link.NewQueueMonitor(context, scheduler))
 	context.AddComponents(scheduler, ratelimit.NewLimiter(context), keepalive.NewMonitor(context), m.Discovery)
-	context.AddComponents(m.Overlay, confirmation.NewConfirmer(context, m.Overlay, scheduler, m.Rounds, m.Fetch))
+	m.Confirmation = confirmation.NewConfirmer(context, m.Overlay, scheduler, m.Rounds, m.Fetch)
+	context.AddComponents(m.Overlay, m.Confirmation)
 	context.AddComponents(m.Headers, m.Serving, m.Fetch, m.Rounds, m.Backfill, m.Retention, m.Audit)
 	context.AddComponents(backfill.NewAnnouncer(context), rebuild.NewServer(context, scheduler, m.Fetch))
 	m.Publishing = publishing.NewPublisher(context)

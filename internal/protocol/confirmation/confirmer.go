@@ -43,6 +43,7 @@ type Confirmer struct {
 	engine    *fetch.Engine
 
 	rounds []*roundState
+	traces []*Trace
 	// lastArchivedRound is the highest round that is stored but not in memory.
 	lastArchivedRound round.Number
 	early             earlyMessages
@@ -155,6 +156,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	config := c.context.Config
 	state := &roundState{
 		header:      header,
+		trace:       c.startTrace(header),
 		releasedAt:  c.context.Now,
 		hopTime:     c.overlay.GetCapacity().HopTime,
 		plan:        c.overlay.GetPlan(),

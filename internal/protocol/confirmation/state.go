@@ -29,6 +29,7 @@ const (
 // roundState is one variant of a round in memory.
 type roundState struct {
 	header      *round.Header
+	trace       *Trace
 	stage       roundStage
 	startedAt   time.Duration
 	deadlineAt  time.Duration

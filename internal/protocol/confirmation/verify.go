@@ -51,6 +51,7 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 		return
 	}
 	target.senders = append(target.senders, peer)
+	c.traceChunk(state, target, peer)
 	if !target.hasArrived {
 		c.engine.RecordDelivery(peer, 0)
 		c.context.ExtendRound()
