@@ -14,13 +14,17 @@ var (
 	ErrNotCertified = certificate.ErrNotCertified
 	// ErrInvalidCertificate reports a document that VerifyCertificates rejects.
 	ErrInvalidCertificate = certificate.ErrInvalid
+	// ErrReferenceUnproven accompanies ErrInvalidCertificate for a document of version 1
+	// with a reference. It has no index, so it would also be valid for any other digest.
+	ErrReferenceUnproven = certificate.ErrReferenceUnproven
 )
 
 // Certification is what a certificate document proves.
 type Certification struct {
-	// Reference is zero if the document is that of one round, as a node's HTTP API
-	// returns it. Certificates do not prove its digest; Client.Fetch checks that.
+	// Reference, with its digest, is in its last round's index under Namespace. Both are
+	// zero if the document is that of one round, as a node's HTTP API returns it.
 	Reference Reference        `json:"reference,omitzero"`
+	Namespace string           `json:"namespace,omitempty"`
 	Rounds    []CertifiedRound `json:"rounds"`
 }
 
@@ -35,7 +39,8 @@ type CertifiedRound struct {
 }
 
 // GetCertificates returns a JSON document with the verified certificates of all
-// rounds of reference. It does not need the publisher.
+// rounds of reference, and the index that lists it. It does not need the publisher.
+// The error wraps ErrUnknown if the index does not list reference.
 func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]byte, error) {
 	bundle, err := c.reader.ReadBundle(ctx, reference.value)
 	if err != nil {
@@ -46,21 +51,21 @@ func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]by
 
 // VerifyCertificates checks a document against the network file at networkPath,
 // and contacts no node. The caller should compare the result's Reference with the
-// one that it expects.
+// one that it expects. With ErrReferenceUnproven, the result still has the certified Rounds.
 func VerifyCertificates(networkPath string, document []byte) (Certification, error) {
 	file, err := network.Load(networkPath)
 	if err != nil {
 		return Certification{}, err
 	}
 	bundle, err := certificate.VerifyBundle(file, document)
-	if err != nil {
+	if bundle == nil {
 		return Certification{}, err
 	}
-	result := Certification{Reference: Reference{bundle.Reference}}
+	result := Certification{Reference: Reference{bundle.Reference}, Namespace: bundle.Namespace}
 	for _, bundled := range bundle.Rounds {
 		if len(bundled.Certificate) > 0 {
 			result.Rounds = append(result.Rounds, CertifiedRound{bundled.Round, bundled.HeaderHash.String(), bundled.ReceiptCount, bundled.VoterCount, bundled.ColumnCount})
 		}
 	}
-	return result, nil
+	return result, err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -19,7 +20,7 @@ func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "certificate REFERENCE --network PATH --output FILE",
 		Short: "Save the proof that the network stored published data",
-		Long:  "Obtain the certificates of all rounds of REFERENCE from the members.\n'colonnade verify' checks FILE offline.",
+		Long:  "Obtain the certificates of all rounds of REFERENCE, and the index that lists it, from the members.\n'colonnade verify' checks FILE offline.",
 	}
 	addDownloadAction(command, func(reader *client.Client, reference client.Reference, outputPath string) error {
 		return writeOutput(command, outputPath, func(output io.Writer) error {
@@ -42,6 +43,7 @@ func newVerifyCommand() *cobra.Command {
 	}
 	networkPath := command.Flags().String("network", "", "path of the network file")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
+	isIndexOptional := command.Flags().Bool("rounds-only", false, "accept a document of version 1, which does not prove its reference's SHA-256")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *networkPath == "" {
 			return cli.NewUsageError("--network is required")
@@ -51,7 +53,12 @@ func newVerifyCommand() *cobra.Command {
 			return err
 		}
 		result, err := client.VerifyCertificates(*networkPath, document)
-		if err != nil {
+		switch isUnproven := errors.Is(err, client.ErrReferenceUnproven); {
+		case isUnproven && *isIndexOptional:
+			command.PrintErrf("Note: %v.\n", client.ErrReferenceUnproven)
+		case isUnproven:
+			return fmt.Errorf("%w; run 'colonnade certificate' again, or pass --rounds-only", client.ErrReferenceUnproven)
+		case err != nil:
 			return err
 		}
 		if *isJSON {
@@ -64,6 +71,8 @@ func newVerifyCommand() *cobra.Command {
 		}
 		if result.Reference != (client.Reference{}) {
 			fmt.Fprintf(&text, "Every round of %s is certified.\n", result.Reference)
+			fmt.Fprintf(&text, "The index lists it in namespace %q, with %d bytes and SHA-256 %x.\n",
+				result.Namespace, result.Reference.Length(), result.Reference.Digest())
 		}
 		_, err = io.WriteString(command.OutOrStdout(), text.String())
 		return err

@@ -6,11 +6,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -39,6 +41,20 @@ func TestAcknowledgedDataOutlivesThePublisherAndTheFullCustodyNode(t *testing.T)
 		changed[index] ^= 1
 		requireStatus(1, string(changed), "verify", "-")
 	}
+
+	forged, err := round.ParseReference(reference)
+	require.NoError(t, err)
+	forged.Digest[0]++
+	requireStatus(1, "", "certificate", forged.String(), "--output", "-")
+	requireStatus(1, "", "sample", forged.String())
+	requireStatus(1, strings.Replace(document, reference, forged.String(), 1), "verify", "-")
+	var earlier certificate.Bundle
+	require.NoError(t, json.Unmarshal([]byte(document), &earlier))
+	earlier.Version, earlier.Reference, earlier.IndexCells, earlier.Namespace = 1, forged, nil, ""
+	earlierDocument, err := json.Marshal(earlier)
+	require.NoError(t, err)
+	requireStatus(1, string(earlierDocument), "verify", "-")
+	require.NotContains(t, requireStatus(0, string(earlierDocument), "verify", "-", "--rounds-only"), forged.String())
 
 	var verdict client.ReferenceVerdict
 	require.NoError(t, json.Unmarshal([]byte(requireStatus(0, "", "sample", reference, "--json")), &verdict))
@@ -91,4 +107,11 @@ func TestReferenceOfTermZeroNeedsNoCertificate(t *testing.T) {
 	status, _, stderr = runWithInput("", "certificate", reference, "--network", n.File.Path, "--output", "-")
 	require.Equal(t, 1, status)
 	require.Contains(t, stderr, "before the network had certificates")
+}
+
+func TestSampleRefusesAWrongDigestInTermZero(t *testing.T) {
+	n := startMockNetwork(t)
+	forged := n.Publish(0, []byte("data"))
+	forged.Digest[0]++
+	requireExit(t, 1, "SHA-256", "sample", forged.String(), "--network", n.File.Path)
 }

@@ -22,7 +22,8 @@ func newSampleCommand() *cobra.Command {
 		Use:   "sample [REFERENCE | --round N] --network PATH",
 		Short: "Check that data or a round is available, without being a member",
 		Long: "Read and verify random columns of a round, and print the verdict and its confidence.\n" +
-			"With REFERENCE, do so for each of its rounds and verify their certificates.\nThe exit status is 1 if a round is not available.",
+			"With REFERENCE, do so for each of its rounds and verify their certificates and its index entry.\n" +
+			"The exit status is 1 if a round is not available.",
 		Args: cobra.MaximumNArgs(1),
 	}
 	flags := addClientFlags(command, defaultSampleTimeout)

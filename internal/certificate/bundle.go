@@ -7,11 +7,21 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-const bundleVersion = 1
+const (
+	// versionWithoutIndex is the version of a document without IndexCells.
+	versionWithoutIndex = 1
+	versionWithIndex    = 2
+)
+
+// ErrReferenceUnproven reports a document whose certificates are valid, but which lacks the index.
+var ErrReferenceUnproven = errors.New("the document proves that its rounds were stored, but not the reference's SHA-256, " +
+	"because an earlier version saved it without the round's index")
 
 // Bundle is the JSON document that holds the certificate of one round, or those
 // of all rounds of a reference. The original network file is enough to verify it.
@@ -24,6 +34,10 @@ type Bundle struct {
 	// Updates are the network's configuration updates.
 	Updates []byte         `json:"updates,omitempty"`
 	Rounds  []BundledRound `json:"rounds"`
+	// IndexCells are the cells that hold the last round's index, each with its proof.
+	// That index lists Reference under Namespace.
+	IndexCells [][]byte `json:"index_cells,omitempty"`
+	Namespace  string   `json:"namespace,omitempty"`
 }
 
 // BundledRound has a certificate, or only a header if the round lies between two
@@ -53,16 +67,30 @@ func (b *Bundle) AddCertificate(c *Certificate) {
 
 func (b *Bundle) addRound(added BundledRound) {
 	b.Rounds = append(b.Rounds, added)
-	b.Version, b.Round, b.HeaderHash = bundleVersion, b.Rounds[0].Round, b.Rounds[0].HeaderHash
+	b.Version, b.Round, b.HeaderHash = versionWithoutIndex, b.Rounds[0].Round, b.Rounds[0].HeaderHash
 }
 
-// VerifyBundle parses a bundle and checks every field of it. With a reference,
-// each round that holds any of its bytes must have a certificate.
+// AddIndex completes a bundle with the cells of the index of last, its last round.
+// The error wraps ErrNotIndexed if that index does not list b.Reference.
+func (b *Bundle) AddIndex(codec commitment.Codec, last *round.Header, cells [][]byte) (err error) {
+	b.Version, b.IndexCells = versionWithIndex, cells
+	b.Namespace, err = VerifyIndexEntry(codec, last, cells, b.Reference)
+	return err
+}
+
+// VerifyBundle parses a bundle and checks every field of it. With a reference, each
+// round that holds any of its bytes must have a certificate, and the last round's index
+// must list it. If only the index is absent, it returns the bundle without the reference,
+// and an error that wraps ErrReferenceUnproven.
 func VerifyBundle(file *network.File, text []byte) (*Bundle, error) {
 	var claimed Bundle
 	err := json.Unmarshal(text, &claimed)
 	if err == nil {
 		err = claimed.verify(file, text)
+	}
+	if err == nil && claimed.Version == versionWithoutIndex && claimed.Reference != (round.Reference{}) {
+		claimed.Reference = round.Reference{}
+		return &claimed, fmt.Errorf("%w: %w", ErrInvalid, ErrReferenceUnproven)
 	}
 	if err == nil {
 		return &claimed, nil
@@ -75,8 +103,9 @@ func VerifyBundle(file *network.File, text []byte) (*Bundle, error) {
 
 // verify builds the bundle again from its signed parts, and compares the result with text.
 func (b *Bundle) verify(file *network.File, text []byte) (err error) {
-	if b.Version != bundleVersion || len(b.Rounds) == 0 {
-		return fmt.Errorf("document has version %d and %d rounds, expected version %d and at least one round", b.Version, len(b.Rounds), bundleVersion)
+	if b.Version < versionWithoutIndex || b.Version > versionWithIndex || len(b.Rounds) == 0 {
+		return fmt.Errorf("document has version %d and %d rounds, expected version %d or %d and at least one round",
+			b.Version, len(b.Rounds), versionWithoutIndex, versionWithIndex)
 	}
 	file, err = file.ApplyUpdates(b.Updates)
 	if err != nil {
@@ -100,11 +129,23 @@ func (b *Bundle) verify(file *network.File, text []byte) (err error) {
 		headers[index] = verified.Header
 		expected.AddCertificate(verified)
 	}
+	if err := b.checkCoverage(headers); err != nil {
+		return err
+	}
+	if b.Version == versionWithIndex {
+		codec, err := schemes.New(file.Scheme)
+		if err == nil {
+			err = expected.AddIndex(codec, headers[len(headers)-1], b.IndexCells)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	expectedText, err := json.Marshal(expected)
 	if err != nil || !reflect.DeepEqual(parseJSON(text), parseJSON(expectedText)) {
 		return errors.New("a field of the document differs from the signed data")
 	}
-	return b.checkCoverage(headers)
+	return nil
 }
 
 func parseJSON(text []byte) (value any) {

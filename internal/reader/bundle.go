@@ -3,9 +3,12 @@ package reader
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -15,7 +18,7 @@ const (
 	parallelSampleCount      = 2
 )
 
-// ReadBundle returns the certificates of all rounds of reference.
+// ReadBundle returns the certificates of all rounds of reference, and the index that lists it.
 func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*certificate.Bundle, error) {
 	certificates, err := mapRounds(ctx, r, reference, parallelCertificateCount, r.ReadCertificate)
 	if err != nil {
@@ -37,7 +40,54 @@ func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*ce
 		next = found.Header.Number + 1
 	}
 	bundle.Updates = r.GetNetwork().EncodeUpdates()
+	if err := r.addIndex(ctx, bundle, certificates[len(certificates)-1].Header); err != nil {
+		return nil, err
+	}
 	return bundle, nil
+}
+
+// addIndex reads the index of last into bundle. It returns ErrUnknown unless that lists bundle.Reference.
+func (r *Reader) addIndex(ctx context.Context, bundle *certificate.Bundle, last *round.Header) error {
+	columnsByRow := make([]round.ColumnSet, last.RowCount())
+	for _, cell := range certificate.ListIndexCells(last) {
+		columnsByRow[cell.Rows.First].Add(cell.Column)
+	}
+	var cells [][]byte
+	for row, columns := range columnsByRow {
+		if columns.IsEmpty() {
+			continue
+		}
+		read, err := r.readCells(ctx, last, row, columns)
+		if err != nil {
+			return err
+		}
+		cells = append(cells, read...)
+	}
+	if err := bundle.AddIndex(r.host.Codec, last, cells); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnknown, err)
+	}
+	return nil
+}
+
+// readCells returns cells of one row with their proofs, and rebuilds those that no custodian supplies.
+func (r *Reader) readCells(ctx context.Context, header *round.Header, row int, columns round.ColumnSet) (cells [][]byte, _ error) {
+	request := &fetch.Request{Header: header, Columns: columns, Rows: round.RowRange{First: row, Count: 1}}
+	if err := r.readOrDecode(ctx, request); err != nil {
+		return nil, err
+	}
+	if missing := columns.Subtract(request.Obtained); !missing.IsEmpty() {
+		rebuilt, err := r.host.Codec.Rebuild(header, slices.Concat(request.Chunks[:]...), missing)
+		if err != nil {
+			return nil, err
+		}
+		for index, column := range missing.List() {
+			request.Chunks[column] = rebuilt[index : index+1]
+		}
+	}
+	for column := range columns.All() {
+		cells = append(cells, request.Chunks[column][0].Chunk().Data)
+	}
+	return cells, nil
 }
 
 // ReferenceSample is the result for one round of a reference.
@@ -47,8 +97,25 @@ type ReferenceSample struct {
 	IsCertified bool
 }
 
-// SampleReference is SampleHeader and ReadCertificate for every round of reference.
+// SampleReference is SampleHeader and ReadCertificate for every round of reference. If all
+// pass, it returns ErrUnknown unless the last round's index lists reference.
 func (r *Reader) SampleReference(ctx context.Context, reference round.Reference, sampleCount int) ([]ReferenceSample, error) {
+	samples, err := r.sampleRounds(ctx, reference, sampleCount)
+	if err != nil || slices.ContainsFunc(samples, ReferenceSample.hasFailed) {
+		return samples, err
+	}
+	last := samples[len(samples)-1].Header
+	if last.Term.IsZero() {
+		return samples, r.Fetch(ctx, reference, io.Discard) // Term 0 has no index, so only the bytes prove the digest.
+	}
+	return samples, r.addIndex(ctx, &certificate.Bundle{Reference: reference}, last)
+}
+
+func (s ReferenceSample) hasFailed() bool {
+	return !s.IsAvailable() || !s.IsCertified && !s.Header.Term.IsZero()
+}
+
+func (r *Reader) sampleRounds(ctx context.Context, reference round.Reference, sampleCount int) ([]ReferenceSample, error) {
 	return mapRounds(ctx, r, reference, parallelSampleCount, func(ctx context.Context, header *round.Header) (result ReferenceSample, err error) {
 		err = r.RunConcurrently(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
 			if index == 0 {

@@ -28,14 +28,20 @@ func cutPart(extent round.Extent, rowCount int) round.Extent {
 // readPart returns the bytes of a part, from the data cells that hold them
 // or else from any 64 columns of the same rows.
 func (r *Reader) readPart(ctx context.Context, request *fetch.Request, part round.Extent) ([]byte, error) {
-	request.Columns, request.Rows, request.Mode = part.GetColumns(), part.GetRows(), fetch.ModeDecode
-	if err := r.completeRequest(ctx, request); err != nil {
+	request.Columns, request.Rows = part.GetColumns(), part.GetRows()
+	if err := r.readOrDecode(ctx, request); err != nil {
 		return nil, err
 	}
-	missing := request.Columns.Subtract(request.Obtained)
-	if !request.IsComplete() {
-		return nil, fmt.Errorf("%w: round %d: no custodian supplied columns %v for %s, and only %d of the %d columns needed to decode them arrived",
-			ErrUnavailable, request.Header.Number, missing.List(), r.timeout, request.Obtained.Len(), round.DataColumnCount)
-	}
 	return request.DecodePayload(r.host.Codec, part)
+}
+
+// readOrDecode obtains request.Columns or else any 64 columns, or fails with ErrUnavailable.
+func (r *Reader) readOrDecode(ctx context.Context, request *fetch.Request) error {
+	request.Mode = fetch.ModeDecode
+	if err := r.completeRequest(ctx, request); err != nil || request.IsComplete() {
+		return err
+	}
+	return fmt.Errorf("%w: round %d: no custodian supplied columns %v for %s, and only %d of the %d columns needed to decode them arrived",
+		ErrUnavailable, request.Header.Number, request.Columns.Subtract(request.Obtained).List(), r.timeout,
+		request.Obtained.Len(), round.DataColumnCount)
 }
