@@ -18,6 +18,8 @@ type receivedPackets struct {
 	// firstUnacked is the lowest packet number that awaits an acknowledgment, or 0.
 	firstUnacked uint32
 	isAckDue     bool
+	// largestReported is the Ack.Largest that was last sent.
+	largestReported uint32
 	// tailDeadline is when the rest of the current burst is overdue, or never.
 	tailDeadline time.Duration
 	// spacing is the recent peak of the time between two packets of a burst.
@@ -51,7 +53,8 @@ func (r *receivedPackets) recordPacket(now time.Duration, packet *Packet) {
 		r.firstUnacked = packet.Number
 	}
 	if isReordered {
-		r.isAckDue = true
+		// If the sender has been told that the packet is missing, its loss timer is running.
+		r.isAckDue = r.isAckDue || packet.RequestsAck || !r.isInBurst || packet.Number < r.largestReported
 		return
 	}
 	if isConsecutive := r.ack.Missing&2 == 0; r.isInBurst && isConsecutive {
@@ -72,7 +75,7 @@ func (r *receivedPackets) reportMissingTail() {
 // takeAck returns the acknowledgment for the next packet, or the zero value if none is needed.
 func (r *receivedPackets) takeAck() (ack Ack) {
 	if r.isAckDue || r.firstUnacked != 0 {
-		ack = r.ack
+		ack, r.largestReported = r.ack, r.ack.Largest
 	}
 	r.firstUnacked, r.isAckDue, r.ack.IsTailMissing = 0, false, false
 	return ack

@@ -150,6 +150,7 @@ func TestBlockedPathFallsBackToTheStreamAndReturns(t *testing.T) {
 func TestSilentPeerGetsOnlyPingsAndResumesWithinASecond(t *testing.T) {
 	network, sender, receiver := newProbedPair(t)
 	sender.dropPackets(dropAll)
+	sender.lossyAt = network.now
 	sender.sendMessages(LaneBulk, 1, chunkBytes)
 	network.runFor(time.Second)
 	require.Zero(t, sender.endpoint.flightBytes, "a stalled peer must not occupy the node's window")

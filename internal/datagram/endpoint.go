@@ -30,7 +30,7 @@ type Endpoint struct {
 	// those that wait for the node's window, in order of arrival.
 	unflushed, blocked []*Connection
 	deadlines          deadlineHeap
-	window             nodeWindow
+	window             uplinkWindow
 	speculation        speculation
 	queueDelay         queueDelayEstimator
 	// flightBytes is the sum of the connections' chargedBytes.
@@ -72,13 +72,15 @@ func (e *Endpoint) GetDeadline() (deadline time.Duration, ok bool) {
 	return e.deadlines[0].deadline, true
 }
 
-func (e *Endpoint) hasCapacity(now time.Duration) bool { return e.flightBytes < e.window.getBytes(now) }
+func (e *Endpoint) hasCapacity(now time.Duration) bool {
+	return e.window.hasCapacity(now, e.flightBytes)
+}
 
 // updateEndpoint publishes the connection's deadline and bytes in flight.
 func (c *Connection) updateEndpoint() {
 	e := c.endpoint
 	chargedBytes := 0
-	if c.state == stateOpen && !c.isStalled() {
+	if c.state == stateOpen && !c.isStalled() && c.isLossy() {
 		chargedBytes = c.flightBytes[LaneBulk]
 	}
 	e.flightBytes += chargedBytes - c.chargedBytes

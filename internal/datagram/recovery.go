@@ -7,10 +7,6 @@ import (
 )
 
 const (
-	// reorderingThreshold is the packet threshold of RFC 9002, section 6.1.1.
-	reorderingThreshold = 3
-	// reorderingDelay is how long a packet within that threshold may arrive after a later one.
-	reorderingDelay = 2 * time.Millisecond
 	// maxTailPackets is the longest missing tail that is sent again without proof of its loss.
 	maxTailPackets = 2
 	// A connection is stalled after stallTimeoutCount timeouts in a row.
@@ -36,7 +32,9 @@ type sentPacket struct {
 	isOverdue bool
 	bytes     int
 	sentAt    time.Duration
-	spans     []span
+	// overtakenAt is when a later packet was first acknowledged, or 0.
+	overtakenAt time.Duration
+	spans       []span
 }
 
 // recovery is the part of a Connection that detects losses.
@@ -47,8 +45,11 @@ type recovery struct {
 	flightBytes [LaneCount]int
 	roundTrip   roundTripEstimator
 	window      window
-	lossMarks   lossMarks
-	// At lossAt, the unresolved packets below largestAcked are lost.
+	reordering  reordering
+	// lossyAt is when a flight last lost more than a radio link does, or 0.
+	lossyAt   time.Duration
+	sendMarks peerMarks
+	// At lossAt, the oldest unresolved packet below largestAcked is lost.
 	largestAcked uint32
 	lossAt       time.Duration
 	// lastTailReport is the Ack.Largest of the last report of a missing tail.
@@ -86,7 +87,9 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 	for ; index < len(c.inFlight) && c.inFlight[index].number <= ack.Largest; index++ {
 		if sent := &c.inFlight[index]; !sent.isResolved && ^ack.Missing>>(ack.Largest-sent.number)&1 != 0 {
 			newest = *sent
-			c.resolveAcked(sent)
+			c.resolveAcked(now, sent)
+		} else if sent.overtakenAt == 0 {
+			sent.overtakenAt = now
 		}
 	}
 	if ack.IsTailMissing && ack.Largest > c.lastTailReport {
@@ -101,14 +104,18 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 		c.endpoint.queueDelay.addSample(now - newest.sentAt - c.roundTrip.minimum)
 	}
 	c.largestAcked = max(c.largestAcked, ack.Largest)
-	c.resolveLosses(now, reorderingThreshold, priorFlightBytes)
+	c.undoSpuriousLosses(now, ack)
+	c.resolveLosses(now, priorFlightBytes)
 	if newest.number != 0 && len(c.inFlight) > 0 {
 		// A packet is not overdue while the acknowledgments of its predecessors still arrive.
 		c.timerStartedAt = max(c.inFlight[0].sentAt, now-c.roundTrip.smoothed)
 	}
 }
 
-func (c *Connection) resolveAcked(acked *sentPacket) {
+func (c *Connection) resolveAcked(now time.Duration, acked *sentPacket) {
+	if acked.hasData(LaneBulk) {
+		c.recordOutcome(now, acked, false)
+	}
 	c.sizer.recordAcked(acked)
 	c.endpoint.speculation.recordOutcome(acked, false)
 	for _, span := range acked.spans {
@@ -122,15 +129,27 @@ func (c *Connection) resolveAcked(acked *sentPacket) {
 	acked.isResolved, acked.spans = true, nil
 }
 
-// resolveLosses queues the data of the packets that are threshold or more below largestAcked.
-func (c *Connection) resolveLosses(now time.Duration, threshold uint32, priorFlightBytes int) {
+// undoSpuriousLosses handles the packets in ack that were declared lost, but only reordered.
+func (c *Connection) undoSpuriousLosses(now time.Duration, ack Ack) {
+	if spuriousBytes := c.reordering.takeSpuriousCount(ack) * c.sizer.bytes; spuriousBytes > 0 {
+		c.reordering.raiseThresholds(now, c.roundTrip.minimum)
+		c.window.undoLoss(spuriousBytes)
+		period := &c.endpoint.window.period
+		period.lostBytes = max(0, period.lostBytes-spuriousBytes)
+	}
+}
+
+// resolveLosses queues the data of the packets that were overtaken by more than a reordering threshold.
+func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
+	c.lossAt = never
 	resolvedCount := 0
 	for ; resolvedCount < len(c.inFlight); resolvedCount++ {
 		sent := &c.inFlight[resolvedCount]
 		if sent.isResolved {
 			continue
 		}
-		if sent.number+threshold > c.largestAcked || sent.getEarliestLossTime() > now {
+		if lossAt := c.getLossTime(now, sent); lossAt > now {
+			c.lossAt = lossAt
 			break
 		}
 		sent.countReportedLoss()
@@ -138,16 +157,25 @@ func (c *Connection) resolveLosses(now time.Duration, threshold uint32, priorFli
 		isProbe := c.sizer.recordLost(now, sent)
 		if !isProbe && len(sent.spans) > 0 {
 			c.window.recordLoss(now, sent.sentAt, sent.bytes, priorFlightBytes)
-			c.window.reduceIfCongested(now)
-			c.endpoint.window.recordPeerLoss(now, sent, c.endpoint.flightBytes, &c.lossMarks)
 		}
+		if !isProbe && sent.hasData(LaneBulk) {
+			c.recordOutcome(now, sent, true)
+		}
+		c.reordering.recordLost(sent.number)
 		c.requeueSpans(sent)
 	}
 	c.inFlight = dropFront(c.inFlight, resolvedCount)
-	if len(c.inFlight) > 0 && c.inFlight[0].number < c.largestAcked {
-		c.lossAt = max(min(c.lossAt, now+reorderingDelay), c.inFlight[0].getEarliestLossTime())
-	} else {
-		c.lossAt = never
+}
+
+// getLossTime returns when an unresolved packet counts as lost, or never.
+func (c *Connection) getLossTime(now time.Duration, sent *sentPacket) time.Duration {
+	switch packetCount, delay := c.reordering.getThresholds(now); {
+	case sent.number >= c.largestAcked:
+		return never
+	case sent.number+packetCount <= c.largestAcked:
+		return sent.getEarliestLossTime()
+	default:
+		return max(sent.overtakenAt+delay, sent.getEarliestLossTime())
 	}
 }
 
@@ -165,8 +193,8 @@ func (p *sentPacket) countReportedLoss() {
 	}
 }
 
-func (p *sentPacket) hasControlData() bool {
-	return slices.ContainsFunc(p.spans, func(s span) bool { return s.message.Lane == LaneControl })
+func (p *sentPacket) hasData(lane Lane) bool {
+	return slices.ContainsFunc(p.spans, func(s span) bool { return s.message.Lane == lane })
 }
 
 // requeueSpans takes a packet's data out of flight, to be sent again.
@@ -221,7 +249,7 @@ func (c *Connection) handleDeadline(now time.Duration) {
 	case c.received.tailDeadline <= now:
 		c.received.reportMissingTail()
 	case c.lossAt <= now:
-		c.resolveLosses(now, 1, c.countFlightBytes())
+		c.resolveLosses(now, c.countFlightBytes())
 	default:
 		c.handleTimeout(now)
 	}
@@ -245,7 +273,7 @@ func (c *Connection) handleTimeout(now time.Duration) {
 		return
 	}
 	c.isPingDue = true
-	if index := slices.IndexFunc(c.inFlight, func(sent sentPacket) bool { return sent.hasControlData() }); index >= 0 {
+	if index := slices.IndexFunc(c.inFlight, func(sent sentPacket) bool { return sent.hasData(LaneControl) }); index >= 0 {
 		c.probeOverdue(&c.inFlight[index])
 	}
 }

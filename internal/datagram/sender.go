@@ -92,9 +92,6 @@ func (c *Connection) writePackets(now time.Duration) {
 	for limits := c.getFlightLimits(now); c.isPingDue || c.findSendableQueue(limits) != nil; limits = c.getFlightLimits(now) {
 		c.writeBurst(now, limits)
 		c.updateEndpoint()
-		if c.chargedBytes > 0 {
-			c.endpoint.window.recordFlight(now, c.endpoint.flightBytes, &c.lossMarks)
-		}
 	}
 	if c.received.isAckDue {
 		c.writeAck()
@@ -103,13 +100,13 @@ func (c *Connection) writePackets(now time.Duration) {
 
 // getFlightLimits returns the bytes that each lane may have in flight during the next
 // burst. The peer's window applies to each lane separately, and the node's only to LaneBulk, so
-// no control message waits for a chunk. If the node's window is full, the connection is queued for it.
+// no control message waits for a chunk. If the node's window is full, a lossy connection is queued for it.
 func (c *Connection) getFlightLimits(now time.Duration) (limits [LaneCount]int) {
 	limits[LaneControl] = min(maxFlightBytes, c.window.getBytes(now))
 	if c.queues[LaneBulk].isEmpty() || c.isStalled() || c.isBlocked {
 		return limits
 	}
-	if c.endpoint.hasCapacity(now) {
+	if !c.isLossy() || c.endpoint.hasCapacity(now) {
 		limits[LaneBulk] = limits[LaneControl]
 	} else {
 		c.isBlocked = true

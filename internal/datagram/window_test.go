@@ -45,22 +45,72 @@ func TestRandomLossDoesNotReduceTheRate(t *testing.T) {
 	require.Len(t, receiver.delivered, 800)
 }
 
-func TestLossyMinorityDoesNotReduceTheNodeWindow(t *testing.T) {
-	network, senders := connectPeers(t, 10)
-	for _, sender := range senders[:4] {
-		sender.dropPackets(func(p *Packet) bool { return p.Number%3 != 0 })
+func TestLossyPeersDoNotDelayAnother(t *testing.T) {
+	for _, lossyCount := range []int{4, 9} {
+		network, senders := connectPeers(t, 10)
+		for _, sender := range senders[:lossyCount] {
+			sender.dropPackets(func(p *Packet) bool { return p.Number%3 != 0 })
+		}
+		network.saturateSenders(200*time.Millisecond, senders...)
+		// Between rounds the lossy peers are the only active ones.
+		network.saturateSenders(5*time.Second, senders[:lossyCount]...)
+		require.NotZero(t, senders[0].window.reducedBytes)
+		healthy := senders[9]
+		healthy.remote.delivered = nil
+		healthy.sendMessages(LaneBulk, 100, chunkBytes)
+		network.runFor(oneWayDelay)
+		require.Len(t, healthy.remote.delivered, 100, "%d lossy peers", lossyCount)
 	}
-	network.saturateSenders(200*time.Millisecond, senders...)
-	// Between rounds the lossy peers are the only active ones.
-	network.saturateSenders(5*time.Second, senders[:4]...)
-	require.Zero(t, senders[0].endpoint.window.reducedBytes)
-	require.NotZero(t, senders[0].window.reducedBytes)
+}
+
+// Other senders fill each receiver's queue, so the losses do not depend on this node's rate.
+func TestLossAtEveryReceiverLeavesEachItsOwnWindow(t *testing.T) {
+	countChunksPerPeer := func(peerCount int) float64 {
+		network, senders := connectPeers(t, peerCount)
+		random := rand.New(rand.NewPCG(1, 1))
+		for _, sender := range senders {
+			sender.dropPackets(func(*Packet) bool { return random.Float64() < 0.3 })
+		}
+		network.saturateSenders(10*time.Second, senders...)
+		chunkCount := 0
+		for _, sender := range senders {
+			chunkCount += len(sender.remote.delivered)
+		}
+		return float64(chunkCount) / float64(peerCount)
+	}
+	require.Greater(t, countChunksPerPeer(20), 0.8*countChunksPerPeer(minLossyPeerCount-1))
+}
+
+func TestReorderingIsNotCongestion(t *testing.T) {
+	const chunkCount, chunkSpacing = 48, 5 * time.Millisecond
+	for _, jitter := range []time.Duration{time.Millisecond, 3 * time.Millisecond, 8 * time.Millisecond} {
+		network, sender, receiver := newProbedPair(t)
+		random := rand.New(rand.NewPCG(1, 1))
+		sender.getDelays = func(*Packet) []time.Duration {
+			return []time.Duration{oneWayDelay + time.Duration(random.Int64N(int64(jitter)))}
+		}
+		sendChunks := func() (lostCount uint64) {
+			startedAt, priorCount := network.now, sender.endpoint.Counters.LostPacketCount
+			for range chunkCount {
+				sender.sendMessages(LaneBulk, 1, chunkBytes)
+				network.runFor(chunkSpacing)
+			}
+			network.runFor(10 * time.Second)
+			sender.checkDelivery()
+			require.Less(t, receiver.lastDeliveredAt-startedAt, chunkCount*chunkSpacing+2*oneWayDelay, "jitter %v", jitter)
+			require.Zero(t, sender.window.reducedBytes, "jitter %v", jitter)
+			return sender.endpoint.Counters.LostPacketCount - priorCount
+		}
+		require.NotZero(t, sendChunks(), "jitter %v", jitter)
+		require.Zero(t, sendChunks(), "jitter %v", jitter)
+	}
 }
 
 func TestControlMessagesPassFullWindows(t *testing.T) {
 	network, sender, receiver := newTestPair(t)
-	sender.window = window{reducedBytes: minWindowBytes, reducedAt: network.now}
-	sender.endpoint.window.window = sender.window
+	sender.window = window{reduction: reduction{minWindowBytes, network.now}}
+	sender.lossyAt = network.now
+	sender.endpoint.window = uplinkWindow{bytes: minWindowBytes, activeAt: network.now}
 	sender.sendMessages(LaneBulk, 10, chunkBytes)
 	network.runFor(0)
 	sender.sendMessages(LaneControl, 1, 10)

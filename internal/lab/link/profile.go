@@ -54,6 +54,7 @@ type Profile struct {
 	Jitter time.Duration
 	// LossProbability applies to each packet in each direction.
 	LossProbability float64
+	Reordering      access.Reordering
 	// Schedule begins at Conn.StartSchedule.
 	Schedule access.Schedule
 	// HasVirtualAddresses replaces every address by that of GetVirtualAddress. All links of
@@ -77,7 +78,8 @@ func (p *Profile) getDelayFrom(source Position) time.Duration {
 func (p *Profile) getAccessProfile() access.Profile {
 	return access.Profile{
 		UplinkBitsPerSecond: p.UplinkBitsPerSecond, DownlinkBitsPerSecond: p.DownlinkBitsPerSecond,
-		QueueDelay: cmp.Or(p.QueueDelay, DefaultQueueDelay), Jitter: p.Jitter, LossProbability: p.LossProbability, Schedule: p.Schedule,
+		QueueDelay: cmp.Or(p.QueueDelay, DefaultQueueDelay), Jitter: p.Jitter, LossProbability: p.LossProbability,
+		Reordering: p.Reordering, Schedule: p.Schedule,
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"net"
 	"net/netip"
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -216,7 +218,8 @@ func (c *Conn) shapeDownlink(now time.Duration) {
 			arrived.dueAt, isAdmitted = c.downlink.shapePacket(&c.profile, arrived.dueAt, arrived.length)
 		}
 		if isAdmitted {
-			r.queued = append(r.queued, arrived)
+			index := sort.Search(len(r.queued), func(index int) bool { return r.queued[index].dueAt > arrived.dueAt })
+			r.queued = slices.Insert(r.queued, index, arrived)
 		} else {
 			packetPool.Put(arrived)
 		}

@@ -27,11 +27,18 @@ type LinkProfile struct {
 	Jitter Duration `toml:"jitter"`
 	Loss   float64  `toml:"loss"`
 
+	Reordering    Reordering     `toml:"reordering"`
 	NAT           NATShares      `toml:"nat"`
 	BurstLoss     *BurstLoss     `toml:"burst_loss"`
 	RateVariation *RateVariation `toml:"rate_variation"`
 	RateChanges   []RateChange   `toml:"rate_change"`
 	CrossTraffic  []CrossTraffic `toml:"cross_traffic"`
+}
+
+// Reordering holds Share of the packets back for a random time of up to Delay.
+type Reordering struct {
+	Share float64  `toml:"share"`
+	Delay Duration `toml:"delay"`
 }
 
 // NATShares are the probabilities that a node on a link is behind each kind of NAT.
@@ -106,6 +113,7 @@ func (f *File) scaleLink(name string) Link {
 	return Link{Name: name, Profile: access.Profile{
 		UplinkBitsPerSecond: f.scaleRate(profile.UplinkMbit), DownlinkBitsPerSecond: f.scaleRate(profile.DownlinkMbit),
 		QueueDelay: cmp.Or(profile.Queue.Duration, defaultQueue), Jitter: profile.Jitter.Duration, LossProbability: profile.Loss,
+		Reordering: access.Reordering{Probability: profile.Reordering.Share, MaxDelay: profile.Reordering.Delay.Duration},
 	}}
 }
 
@@ -117,6 +125,8 @@ func (v validator) checkLink(link LinkProfile) {
 	checkRange(v, "queue", link.Queue.Duration, 0, 10*time.Second)
 	checkRange(v, "jitter", link.Jitter.Duration, 0, 10*time.Second)
 	checkRange(v, "loss", link.Loss, 0, 1)
+	checkRange(v, "reordering.share", link.Reordering.Share, 0, 1)
+	checkRange(v, "reordering.delay", link.Reordering.Delay.Duration, 0, 10*time.Second)
 	checkRange(v, "nat.port_preserving", link.NAT.PortPreserving, 0, 1)
 	checkRange(v, "nat.symmetric", link.NAT.Symmetric, 0, 1)
 	natShare := link.NAT.PortPreserving + link.NAT.Symmetric

@@ -62,7 +62,8 @@ func (e Endpoint) Listen() (*link.Conn, error) {
 			return e.Geography.GetDelay(scenario.Position(a), scenario.Position(b))
 		},
 		UplinkBitsPerSecond: e.Link.UplinkBitsPerSecond, DownlinkBitsPerSecond: e.Link.DownlinkBitsPerSecond,
-		QueueDelay: e.Link.QueueDelay, Jitter: e.Link.Jitter, LossProbability: e.Link.LossProbability, Schedule: e.Link.Schedule,
+		QueueDelay: e.Link.QueueDelay, Jitter: e.Link.Jitter, LossProbability: e.Link.LossProbability,
+		Reordering: e.Link.Reordering, Schedule: e.Link.Schedule,
 		HasVirtualAddresses: e.HasVirtualAddresses, NAT: e.Link.NAT,
 	}, e.Seed)
 }

@@ -72,7 +72,7 @@ func (c *Confirmer) seedChunks(state *roundState) {
 // copy of each chunk leaves.
 func (c *Confirmer) seedHalf(state *roundState, order []*chunkState, half int, onSent func()) {
 	for _, chunk := range order[half*len(order)/2:][:len(order)/2] {
-		item := upload.Item{Class: upload.ClassRelay + upload.Class(half), OnSent: onSent}
+		item := upload.Item{Class: upload.ClassSeed, OnSent: onSent}
 		for _, peer := range c.listSeedReceivers(chunk) {
 			item.Peer = peer.ID
 			c.addDelivery(state, chunk, &delivery{item: item})

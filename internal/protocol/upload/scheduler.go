@@ -16,8 +16,10 @@ type Class int
 
 // The classes, in order of priority; the last two take turns. Small control messages bypass the scheduler.
 const (
+	// ClassSeed is the publisher's first copy of a chunk.
+	ClassSeed Class = iota
 	// ClassRelay is a chunk that its receiver forwards.
-	ClassRelay Class = iota
+	ClassRelay
 	// ClassLeaf is a custody chunk that its receiver does not forward.
 	ClassLeaf
 	// ClassSample is a chunk for a sampler, or a second copy from the publisher.
@@ -49,6 +51,11 @@ const (
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
+	// maxUnsentSeeds replaces that bound for ClassSeed, because a core.ChunkSent
+	// waits behind one event of every other peer.
+	maxUnsentSeeds = 32
+	// No other class takes a share of the last maxExclusiveTime of ClassSeed's backlog.
+	maxExclusiveTime = 250 * time.Millisecond
 	// Each chunkEquivalentBytes of messages count as one such chunk. A message is
 	// charged messageOverheadBytes beyond its size, for its memory.
 	chunkEquivalentBytes = 64 << 10
@@ -278,6 +285,11 @@ func (s *Scheduler) updateCredits(sentClass Class, messageBytes int) {
 }
 
 func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
+	if len(s.rotation[ClassSeed]) > 0 && s.GetBacklog() <= maxExclusiveTime {
+		if queue, item := s.takeFromClass(ClassSeed); item != nil {
+			return queue, item
+		}
+	}
 	for _, class := range s.guaranteed {
 		if waiting := s.rotation[class]; len(waiting) == 0 || s.credits[class] < waiting[0].items[class][0].messageBytes {
 			continue
@@ -287,7 +299,7 @@ func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
 			return queue, item
 		}
 	}
-	for _, class := range [...]Class{ClassRelay, ClassLeaf, ClassSample, ClassRebuild, s.guaranteed[0], s.guaranteed[1]} {
+	for _, class := range [...]Class{ClassSeed, ClassRelay, ClassLeaf, ClassSample, ClassRebuild, s.guaranteed[0], s.guaranteed[1]} {
 		queue, item := s.takeFromClass(class)
 		if item != nil {
 			return queue, item
@@ -297,11 +309,15 @@ func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
 }
 
 func (s *Scheduler) takeFromClass(class Class) (*peerQueue, *Item) {
+	maxUnsentCount := maxUnsentChunks
+	if class == ClassSeed {
+		maxUnsentCount = maxUnsentSeeds
+	}
 	for len(s.rotation[class]) > 0 {
 		queue := s.rotation[class][0]
 		s.rotation[class] = s.rotation[class][1:]
 		queue.isScheduled[class] = false
-		for queue.unsentCount < maxUnsentChunks && len(queue.items[class]) > 0 {
+		for queue.unsentCount < maxUnsentCount && len(queue.items[class]) > 0 {
 			item := queue.items[class][0]
 			queue.items[class][0] = nil
 			queue.items[class] = queue.items[class][1:]

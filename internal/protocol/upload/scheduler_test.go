@@ -3,6 +3,7 @@ package upload
 import (
 	"crypto/ed25519"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 	"weak"
@@ -171,4 +172,17 @@ func TestRemoveCanceledItemsKeepsTheOthersInOrder(t *testing.T) {
 	h.enqueue(1, ClassClient, 3)
 	h.runUntilIdle()
 	require.Equal(t, []uint64{1, 2, 3}, h.sent)
+}
+
+func TestSeedsWaitNeitherForOtherClassesNorForReports(t *testing.T) {
+	const seedCount = 10
+	h := newHarness(t)
+	h.stalledPeer, h.scheduler.credits[ClassClient] = identity.NodeID{1}, 1<<20
+	h.enqueue(2, ClassClient, 3)
+	h.enqueue(3, ClassRelay, 2)
+	for range seedCount {
+		h.enqueue(1, ClassSeed, 1)
+	}
+	h.runUntilIdle()
+	require.Equal(t, append(slices.Repeat([]uint64{1}, seedCount), 3, 2), h.sent)
 }

@@ -87,6 +87,9 @@ func (d *Direction) AdmitPacket(enterAt time.Duration, payloadBytes int) (time.D
 		exitAt += time.Duration(d.random.Int64N(int64(d.profile.Jitter)))
 	}
 	d.lastExitAt = max(d.lastExitAt, exitAt)
+	if reordering := d.profile.Reordering; reordering.MaxDelay > 0 && d.random.Float64() < reordering.Probability {
+		return d.lastExitAt + time.Duration(d.random.Int64N(int64(reordering.MaxDelay))), Delivered
+	}
 	return d.lastExitAt, Delivered
 }
 

@@ -26,8 +26,17 @@ type Profile struct {
 	Jitter time.Duration
 	// LossProbability applies to each packet of the node in each direction.
 	LossProbability float64
+	Reordering      Reordering
 	NAT             NAT
 	Schedule        Schedule
+}
+
+// Reordering holds packets back after the queue, so that later ones overtake them.
+type Reordering struct {
+	// Probability applies to each packet of the node in each direction.
+	Probability float64
+	// MaxDelay bounds the uniformly random time for which a packet is held.
+	MaxDelay time.Duration
 }
 
 // Schedule is what happens to a link. Times are relative to the origin given to Link.Start.

@@ -96,6 +96,6 @@ func (h *Host) enterDownlink(received packet) {
 	}
 	exitAt, isReceived := shapePacket(&h.link.Downlink, &h.Counters.Downlink, enterAt, received.bytes)
 	if isReceived {
-		h.socket.push(exitAt, received)
+		h.socket.insertByTime(exitAt, received)
 	}
 }

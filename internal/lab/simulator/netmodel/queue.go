@@ -85,6 +85,14 @@ func (f *eventFIFO[T]) push(at time.Duration, value T) {
 	f.entries = append(f.entries, timed[T]{at: at, value: value})
 }
 
+// insertByTime is push for a value that overtakes the entries that are due after it.
+func (f *eventFIFO[T]) insertByTime(at time.Duration, value T) {
+	f.push(at, value)
+	for index := len(f.entries) - 1; index > f.head && f.entries[index-1].at > at; index-- {
+		f.entries[index-1], f.entries[index] = f.entries[index], f.entries[index-1]
+	}
+}
+
 func (f *eventFIFO[T]) pop() T {
 	value := f.entries[f.head].value
 	f.entries[f.head] = timed[T]{}

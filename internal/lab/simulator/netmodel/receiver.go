@@ -51,7 +51,11 @@ type receiver struct {
 
 func (e *endpoint) recordPacketNumber(number uint32) {
 	distance := number - e.received.largest
-	e.received.largest, e.received.bitmap = number, e.received.bitmap<<distance|1
+	if number < e.received.largest {
+		e.received.bitmap |= 1 << (e.received.largest - number)
+	} else {
+		e.received.largest, e.received.bitmap = number, e.received.bitmap<<distance|1
+	}
 	e.ackAt = min(e.ackAt, e.host.now+maxAckDelay)
 	e.unackedCount++
 	if e.unackedCount >= packetsPerAck || distance > 1 || e.state == stateHandshake {

@@ -108,7 +108,7 @@ func (e *endpoint) receiveAck(ack *ackFrame) {
 	if ack.largest < first {
 		return
 	}
-	e.largestAcked, e.timeoutCount = ack.largest, 0
+	e.largestAcked, e.timeoutCount = max(e.largestAcked, ack.largest), 0
 	if largest := &e.inFlight[ack.largest-first]; largest.bytes > 0 {
 		e.recordRoundTrip(e.host.now-largest.sentAt, time.Duration(ack.delay))
 	}
