@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -90,6 +91,10 @@ func (s *script) drawBytes(name string) []byte {
 		return s.revealHeader(s.drawRound())
 	case isPlausible && strings.Contains(name, "columns"):
 		return s.drawColumns()
+	case isPlausible && name == "attestations":
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.AttestationBytes)
+	case isPlausible && name == "seals":
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.Bytes)
 	default:
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), choose(s, 0, 1, 8, 16, 32, round.TermBytes, s.drawIndex(256)))
 	}

@@ -29,6 +29,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sealing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
@@ -54,6 +55,7 @@ type Machine struct {
 	Backfill  *backfill.Backfiller
 	Retention *retention.Keeper
 	Audit     *audit.Auditor
+	Sealing   *sealing.Service
 	// Candidate is nil unless the node is a publisher.
 	Candidate  *election.Candidate
 	Publishing *publishing.Publisher
@@ -89,5 +91,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Publishing = publishing.NewPublisher(context)
 	context.AddComponents(m.Publishing)
 	m.addTermComponents(scheduler)
+	m.Sealing = sealing.NewService(context, m.Overlay, m.Rounds, m.Candidate, m.Discovery)
+	context.AddComponents(m.Sealing)
 	return m
 }

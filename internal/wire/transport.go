@@ -23,6 +23,8 @@ func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {
 	switch message := message.(type) {
 	case *HeaderPush, *HeaderQuery, *Subscribe, *SubscribeReply, *ChunkControl, *Ping, *Pong, *ProbeRequest, *ProbeReport, *Receipt:
 		return datagram.LaneControl, true
+	case *Attestations, *AttestationRequest, *Seals, *SealRequest:
+		return datagram.LaneControl, true
 	case *Probe:
 		return datagram.LaneBulk, true
 	case *Chunk:

@@ -60,6 +60,12 @@ type Job interface {
 	Run(Resources)
 }
 
+// SignatureJob is a Job whose cost is its Ed25519 verifications. The simulator charges for them.
+type SignatureJob interface {
+	Job
+	CountSignatures() int
+}
+
 // VerifyJob verifies chunks of one round in a batch.
 type VerifyJob struct {
 	Queue  Queue

@@ -12,7 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// A minority accepts rounds 2 to 5. The publisher's old disk then signs 2 and 3 again.
+// A minority samples rounds 2 to 5. The publisher's old disk then signs 2 and 3 again.
 func TestSupersededRoundsStayReadableByHashAndAreNoEquivocation(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 7, 2)
 	publisher := network.NewSigner(network.Publisher)
@@ -38,7 +38,7 @@ func TestSupersededRoundsStayReadableByHashAndAreNoEquivocation(t *testing.T) {
 		view := member.Machine.Serving.GetView()
 		for index, header := range superseded {
 			column := member.Record.Columns.List()[0]
-			require.True(t, member.HasAccepted(header.ID))
+			require.True(t, protocoltest.IsAwaitingSeal(member, header.ID))
 			require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, view.ReadColumn(member.Store, header.ID, column).Status)
 			byNumber := view.ReadColumn(member.Store, round.ID{Number: header.Number}, column)
 			if index < len(chain) {

@@ -69,7 +69,7 @@ func getCost(message wire.Message) int {
 			return packetCost
 		}
 		return 0
-	case *wire.Ping, *wire.ProbeRequest, *wire.HeaderQuery:
+	case *wire.Ping, *wire.ProbeRequest, *wire.HeaderQuery, *wire.AttestationRequest, *wire.SealRequest:
 		return packetCost
 	case *wire.ChunkControl:
 		// A reply repeats these entries, at about 2 bytes each.

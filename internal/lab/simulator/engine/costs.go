@@ -18,6 +18,8 @@ type Costs struct {
 	// GetRecoveryTime returns the cost of recovering missingCount cells of one row.
 	GetRecoveryTime func(missingCount int) time.Duration
 
+	// VerifySignature is the cost of each signature of a core.SignatureJob.
+	VerifySignature time.Duration
 	// Step is the cost of one event of the machine.
 	Step      time.Duration
 	Transport netmodel.TransportCosts
@@ -31,7 +33,7 @@ type Costs struct {
 // journal/simulator-agreement.md says how they were measured.
 func GetCosts(scheme string) (Costs, error) {
 	costs := Costs{
-		Step: 22 * time.Microsecond,
+		Step: 22 * time.Microsecond, VerifySignature: 70 * time.Microsecond,
 		Transport: netmodel.TransportCosts{
 			SocketCosts: netmodel.SocketCosts{Burst: 65 * time.Microsecond, SentPacket: 2 * time.Microsecond, Read: 220 * time.Microsecond, ReceivedPacket: 12 * time.Microsecond},
 			Datagram:    netmodel.SocketCosts{Burst: 18 * time.Microsecond, SentPacket: 3 * time.Microsecond, Read: 55 * time.Microsecond, ReceivedPacket: 6 * time.Microsecond},

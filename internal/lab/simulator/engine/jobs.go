@@ -32,6 +32,9 @@ func (p *process) startJobs(queue core.Queue) {
 		pool.waiting = pool.waiting[1:]
 		pool.runningCount++
 		p.meter = meter{}
+		if signatures, isMetered := job.Job.(core.SignatureJob); isMetered {
+			p.meter.cpuTime = time.Duration(signatures.CountSignatures()) * p.node.Costs.VerifySignature
+		}
 		job.Job.Run(core.Resources{
 			Store: meteredStore{Store: p.node.Store, node: p.node, meter: &p.meter},
 			Codec: commitment.Codec{Scheme: p.node.engine.newScheme(&p.node.Costs, &p.meter)},

@@ -1,0 +1,90 @@
+package sealing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+)
+
+const (
+	// The newest recentRoundCount rounds are attested without a request.
+	recentRoundCount = 8
+	// maxCollectionCount has room for those and for the rounds of two requests.
+	maxCollectionCount = recentRoundCount + 2*seal.MaxRequestRounds
+	maxHeaderSenders   = 8
+)
+
+// collection is what a node knows about the attestations and the seal of a recent or requested round.
+type collection struct {
+	id        round.ID
+	startedAt time.Duration
+	// seal is nil until the node has verified or signed it.
+	seal *seal.Seal
+	// recipients get the seal once it is known. isRecipient also holds the peers that have it.
+	recipients  []*core.Peer
+	isRecipient map[*core.Peer]bool
+	// unsealedState is zero once seal is set.
+	unsealedState
+}
+
+type unsealedState struct {
+	// encodedHeader is nil for a round that is known only from a request.
+	encodedHeader []byte
+	// headerSenders have pushed the header, in this order.
+	headerSenders []*core.Peer
+	// requester is the first sender of the last attestation request.
+	requester *core.Peer
+	// parent is the peer to which attestations were last sent.
+	parent *core.Peer
+	// own is this node's attestation, or nil. It was sent over resendCount further paths.
+	own         *seal.Attestation
+	resendCount int
+	unverified  []receivedAttestation
+	// groupCounts holds the highest verified count of each signer.
+	groupCounts map[identity.NodeID]int
+	count       signerCount
+}
+
+func (s *Service) isRecent(number round.Number) bool {
+	return number+recentRoundCount > s.context.GetChainHeight()
+}
+
+// findCollection returns the collection of a round, or nil.
+func (s *Service) findCollection(id round.ID) *collection {
+	for _, c := range slices.Backward(s.collections) {
+		if c.id == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// findSeal returns the seal of a round if it is in memory, or nil.
+func (s *Service) findSeal(id round.ID) *seal.Seal {
+	if c := s.findCollection(id); c != nil {
+		return c.seal
+	}
+	return nil
+}
+
+// ensureCollection returns the collection of a round, and makes it the last to be evicted.
+func (s *Service) ensureCollection(id round.ID) *collection {
+	c := s.findCollection(id)
+	if c == nil {
+		c = &collection{id: id, startedAt: s.context.Now, isRecipient: map[*core.Peer]bool{}}
+		c.groupCounts = map[identity.NodeID]int{}
+	}
+	s.collections = slices.DeleteFunc(s.collections, func(other *collection) bool {
+		return other == c || other.seal != nil && !s.isRecent(other.id.Number)
+	})
+	if len(s.collections) >= maxCollectionCount {
+		index := max(0, slices.IndexFunc(s.collections, func(other *collection) bool { return !s.isRecent(other.id.Number) }))
+		s.collections = slices.Delete(s.collections, index, index+1)
+	}
+	s.collections = append(s.collections, c)
+	return c
+}

@@ -1,0 +1,204 @@
+package sealing
+
+import (
+	"container/list"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// minPollPeriod keeps seal requests within a peer's rate limit.
+	minPollPeriod = 100 * time.Millisecond
+	// pushTimeout is how long a recent round waits for a pushed seal, and the first backoff.
+	pushTimeout = 250 * time.Millisecond
+	// maxPrefetchCount bounds the unsampled rounds in missingSeals. The store bounds the sampled ones.
+	maxPrefetchCount = 4096
+	// An unsampled round is given up after prefetchPollCount requests and a verdict timeout.
+	prefetchPollCount = 3
+)
+
+// missingSeal is a round that may be stored without its seal. Each poll checks the store first.
+type missingSeal struct {
+	id round.ID
+	// renewedAt is when an event last named the round.
+	addedAt, renewedAt time.Duration
+	pollCount          int
+	// requestedAt is when this publisher last requested the round's attestations, or 0.
+	requestedAt time.Duration
+	element     *list.Element
+}
+
+// missingSeals holds the rounds whose seals this node asks its peers for.
+type missingSeals struct {
+	byID map[round.ID]*missingSeal
+	// queue holds each round.ID: new ones first, then the least recently polled.
+	queue *list.List
+	// timer starts the next poll at dueAt.
+	timer                    *core.Timer
+	dueAt, polledAt, backoff time.Duration
+	isPolling                bool
+}
+
+func newMissingSeals() missingSeals {
+	return missingSeals{byID: map[round.ID]*missingSeal{}, queue: list.New()}
+}
+
+func (m *missingSeals) remove(id round.ID) {
+	if entry := m.byID[id]; entry != nil {
+		m.queue.Remove(entry.element)
+		delete(m.byID, id)
+	}
+	if len(m.byID) == 0 {
+		m.timer.Stop()
+	}
+}
+
+func (s *Service) inspectStoredRound(stored store.Round) {
+	for _, variant := range stored.Variants {
+		if !variant.SampledAt.IsZero() && !variant.IsSealed {
+			s.awaitSeal(round.ID{Number: stored.Number, Hash: variant.Hash})
+		}
+	}
+}
+
+// prefetchSeal is awaitSeal for a round that may not be sampled.
+func (s *Service) prefetchSeal(id round.ID) {
+	if entry := s.missing.byID[id]; entry != nil {
+		entry.renewedAt = s.context.Now
+	} else if len(s.missing.byID) < maxPrefetchCount {
+		s.awaitSeal(id)
+	}
+}
+
+// awaitSeal puts a round into the next poll.
+func (s *Service) awaitSeal(id round.ID) {
+	m, now := &s.missing, s.context.Now
+	if m.byID[id] == nil {
+		m.byID[id] = &missingSeal{id: id, addedAt: now, element: m.queue.PushFront(id)}
+	}
+	m.byID[id].renewedAt = now
+	m.queue.MoveToFront(m.byID[id].element)
+	if c := s.findCollection(id); c != nil && c.seal == nil {
+		s.resetBackoff(pushTimeout)
+	} else {
+		s.resetBackoff(0)
+	}
+}
+
+// resetBackoff also schedules a poll within delay.
+func (s *Service) resetBackoff(delay time.Duration) {
+	s.missing.backoff = pushTimeout
+	s.schedulePoll(delay)
+}
+
+func (s *Service) schedulePoll(delay time.Duration) {
+	m := &s.missing
+	if dueAt := max(s.context.Now+delay, m.polledAt+minPollPeriod); !m.timer.IsPending() || dueAt < m.dueAt {
+		m.timer.Stop()
+		m.timer, m.dueAt = s.context.After(dueAt-s.context.Now, s.startPoll), dueAt
+	}
+}
+
+// increaseBackoff returns the next delay between two polls, or two attestation requests.
+func (s *Service) increaseBackoff(backoff time.Duration) time.Duration {
+	return min(2*max(backoff, pushTimeout), s.context.Config.GetVerdictTimeout()/4)
+}
+
+// startPoll reads the state of the first rounds of the queue, and requests the seals that they lack.
+func (s *Service) startPoll() {
+	m := &s.missing
+	if len(m.byID) == 0 {
+		return
+	}
+	m.polledAt = s.context.Now
+	s.schedulePoll(m.backoff)
+	if m.isPolling {
+		return
+	}
+	job := &stateJob{ids: make([]round.ID, min(len(m.byID), wire.MaxSealCount))}
+	for index := range job.ids {
+		job.ids[index], _ = m.queue.Front().Value.(round.ID)
+		m.queue.MoveToBack(m.queue.Front())
+	}
+	m.isPolling, m.backoff = true, s.increaseBackoff(m.backoff)
+	s.context.StartJob(job, func() {
+		m.isPolling = false
+		s.requestSeals(s.selectUnsealed(job))
+	})
+}
+
+// stateJob reads the stored variant of each round, or nil if it is missing or equivocated.
+type stateJob struct {
+	ids      []round.ID
+	variants []*store.Variant
+}
+
+func (*stateJob) GetQueue() core.Queue { return core.QueueRead }
+
+func (j *stateJob) Run(resources core.Resources) {
+	j.variants = make([]*store.Variant, len(j.ids))
+	for index, id := range j.ids {
+		if stored, variant, isFound := store.FindVariant(resources.Store, id); isFound && !stored.IsEquivocated() {
+			j.variants[index] = &variant
+		}
+	}
+}
+
+// selectUnsealed removes the rounds of job that need no seal, and returns those to request.
+func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
+	var known []seal.Seal
+	for index, id := range job.ids {
+		entry, variant := s.missing.byID[id], job.variants[index]
+		if entry == nil {
+			continue
+		}
+		isStale := s.context.Now-entry.renewedAt > s.context.Config.GetVerdictTimeout()
+		switch {
+		case variant == nil && !isStale: // The listing may have failed.
+		case variant == nil || variant.IsSealed,
+			variant.SampledAt.IsZero() && isStale && (variant.IsSuperseded || entry.pollCount >= prefetchPollCount):
+			s.missing.remove(id)
+		case s.findSeal(id) != nil:
+			known = append(known, *s.findSeal(id))
+		case variant.IsSuperseded: // A later term may still continue from it.
+			entry.pollCount = 0
+		default:
+			unsealed = append(unsealed, entry)
+		}
+	}
+	s.table.AddSeals(known)
+	return unsealed
+}
+
+// requestSeals asks one peer: a hub first, and in turn any member and the publisher.
+func (s *Service) requestSeals(entries []*missingSeal) {
+	if len(entries) == 0 {
+		return
+	}
+	peers := s.context.Peers.List()
+	sources := [][]*core.Peer{s.overlay.ListFullCustody(), peers, {s.overlay.GetPublisher()}}
+	c := s.findCollection(entries[0].id)
+	peer := s.choosePeer(sources[entries[0].pollCount%len(sources)], func(peer *core.Peer) bool {
+		return c == nil || peer != c.parent || peer.Record.IsPublisher
+	})
+	if peer == nil {
+		peer = s.choosePeer(peers, nil)
+	}
+	request := &wire.SealRequest{}
+	for _, entry := range entries {
+		entry.pollCount++
+		request.AddRound(entry.id)
+	}
+	if peer == nil {
+		return
+	}
+	s.context.Send(peer.ID, request)
+	for _, entry := range entries {
+		s.resendAttestation(entry.id, peer)
+	}
+}

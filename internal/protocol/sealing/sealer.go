@@ -1,0 +1,178 @@
+package sealing
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	tickPeriod = 100 * time.Millisecond
+	// A round is overdue after requestDelay without a seal. Its attestations are requested
+	// once none has arrived for progressTimeout.
+	requestDelay    = time.Second
+	progressTimeout = 500 * time.Millisecond
+	// A request names as many rounds as cause about requestAttestationCount attestations,
+	// and at least minRequestRounds.
+	requestAttestationCount = 16384
+	minRequestRounds        = 4
+)
+
+// sealer is the part of the Service that only publishers have. It needs no term, so a standby
+// seals as well.
+type sealer struct {
+	*Service
+	candidate  *election.Candidate
+	membership election.Membership
+	isLeading  bool
+	// isReconciled is set once this process has compared its directory with a quorum of voters.
+	isReconciled bool
+	// The next attestation request waits for nextRequestAt and, unless isLeading, for deferredUntil.
+	nextRequestAt, deferredUntil, backoff time.Duration
+	// requested holds the rounds of the last request that are not yet sealed.
+	requested []round.ID
+}
+
+// signerCount is the tally of a collection. Only a publisher creates it.
+type signerCount struct {
+	tally     *seal.Tally
+	directory *membership.Directory
+	// changedAt is when the last new attestation was verified.
+	changedAt time.Duration
+}
+
+func (c *signerCount) addSigner(signer identity.NodeID, previousGroupCount, groupCount int) {
+	if c.tally == nil {
+		return
+	}
+	if record := c.directory.GetRecord(signer); record != nil {
+		c.tally.AddSigner(record, previousGroupCount, groupCount)
+	}
+}
+
+// getOutcome counts the signers of an unsealed collection against directory.
+func (c *collection) getOutcome(directory *membership.Directory) seal.Outcome {
+	if c.count.directory != directory {
+		c.count.tally, c.count.directory = seal.NewTally(directory, c.id.Number), directory
+		for signer, groupCount := range c.groupCounts {
+			c.count.addSigner(signer, 0, groupCount)
+		}
+	}
+	return c.count.tally.GetOutcome()
+}
+
+func (s *sealer) handleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started:
+		s.context.Every(tickPeriod, s.handleTick)
+	case core.TermStarted:
+		s.isLeading, s.isReconciled = true, true
+	case core.TermEnded:
+		s.isLeading = false
+	case core.RoundSealed:
+		if index := slices.Index(s.requested, event.Header.ID); index >= 0 {
+			s.requested = slices.Delete(s.requested, index, index+1)
+			s.backoff, s.nextRequestAt = 0, s.context.Now+min(time.Duration(len(s.requested))*tickPeriod, progressTimeout)
+		}
+	}
+}
+
+func (s *sealer) handleTick() {
+	if !s.isReconciled {
+		committee := s.candidate.GetStatus().Committee
+		s.isReconciled = committee.Quorum > 0 && committee.Margin >= 0 && !s.membership.IsDirectoryBehind()
+	}
+	for _, c := range s.collections {
+		// A later change of the directory takes effect with the round's next request.
+		if c.seal == nil && (s.isRecent(c.id.Number) || slices.Contains(s.requested, c.id)) {
+			s.sealIfHeld(c)
+		}
+	}
+	if now := s.context.Now; s.canSign() && now >= s.nextRequestAt && (s.isLeading || now >= s.deferredUntil) {
+		s.requestAttestations()
+	}
+}
+
+func (s *sealer) canSign() bool {
+	return s.isReconciled && s.context.Config.HasPublisherKey() && !s.isSuspended()
+}
+
+// isProgressing reports whether attestations for c, which may be nil, are still arriving.
+func (s *sealer) isProgressing(c *collection) bool {
+	return c != nil && s.context.Now-c.count.changedAt < progressTimeout
+}
+
+func (s *sealer) sealIfHeld(c *collection) {
+	outcome := c.getOutcome(s.context.Directory)
+	if !outcome.CanSeal() || !s.canSign() || s.membership.IsDirectoryBehind() {
+		return
+	}
+	// Full-custody nodes attest first. Ordinary members get the time to give the round full durability.
+	mayImprove := outcome.Covered.Len() >= round.DataColumnCount &&
+		(s.isProgressing(c) || s.context.Now-c.startedAt < requestDelay)
+	if outcome.IsDurabilityReduced() && mayImprove {
+		return
+	}
+	config := s.context.Config
+	signed := seal.Sign(config.Parameters, config.PublisherPrivateKey, c.id, outcome.IsDurabilityReduced())
+	s.spreadSeal(c, &signed)
+	s.table.AddSeals([]seal.Seal{signed})
+}
+
+// deferToOtherPublisher keeps a standby from repeating the requests of a publisher that is alive.
+func (s *sealer) deferToOtherPublisher() {
+	s.deferredUntil = s.context.Now + s.context.Config.GetVerdictTimeout()/2
+}
+
+// listOverdue returns the rounds whose seals have been missing for delay and that a poll
+// did not supply, the highest first.
+func (s *Service) listOverdue(delay time.Duration) (overdue []*missingSeal) {
+	for _, entry := range s.missing.byID {
+		if entry.pollCount > 0 && s.context.Now-entry.addedAt >= delay && s.findSeal(entry.id) == nil {
+			overdue = append(overdue, entry)
+		}
+	}
+	slices.SortFunc(overdue, func(a, b *missingSeal) int {
+		return cmp.Or(cmp.Compare(b.id.Number, a.id.Number), bytes.Compare(a.id.Hash[:], b.id.Hash[:]))
+	})
+	return overdue
+}
+
+// requestAttestations floods a request for the highest overdue round, and for those of the
+// others that were requested least recently.
+func (s *sealer) requestAttestations() {
+	context, delay := s.context, requestDelay
+	if !s.isLeading {
+		delay = context.Config.GetVerdictTimeout() / 3 // A standby does not see the leader's progress.
+	}
+	overdue := slices.DeleteFunc(s.listOverdue(delay), func(entry *missingSeal) bool {
+		return s.isProgressing(s.findCollection(entry.id))
+	})
+	if len(overdue) == 0 {
+		return
+	}
+	slices.SortStableFunc(overdue[1:], func(a, b *missingSeal) int { return cmp.Compare(a.requestedAt, b.requestedAt) })
+	roundCount := max(minRequestRounds, requestAttestationCount/max(1, len(context.Directory.ListRecords())))
+	request := seal.Request{Nonce: context.Random.Uint64(), ChainHeight: context.GetChainHeight()}
+	for _, entry := range overdue[:min(len(overdue), roundCount, seal.MaxRequestRounds)] {
+		entry.requestedAt, request.Rounds = context.Now, append(request.Rounds, entry.id)
+	}
+	s.backoff = s.increaseBackoff(s.backoff)
+	s.requested, s.nextRequestAt = request.Rounds, context.Now+s.backoff
+	message := &wire.AttestationRequest{Request: request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)}
+	for _, peer := range context.Peers.List() {
+		if s.isUsable(peer) {
+			context.Send(peer.ID, message)
+		}
+	}
+	s.answerRequest(nil, request)
+}

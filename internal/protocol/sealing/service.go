@@ -1,0 +1,158 @@
+// Package sealing gathers attestations, and signs, spreads and fetches seals.
+//
+// Every node attests a new round once its custody columns are durable. Attestations
+// travel to the publisher through the hubs, and each hop verifies and batches them. The
+// publisher signs the seal when seal.Tally allows it, and the seal returns along those
+// paths and along the hubs' header subscriptions.
+//
+// Two mechanisms repair that. A node that stores a round without its seal asks changing
+// peers for it. A publisher that does not get a seal that way floods a request, and the paths
+// of that flood carry the attestations back. Both work for rounds of any term and age.
+package sealing
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Service is the sealing component.
+type Service struct {
+	context *core.Context
+	overlay *overlay.Overlay
+	table   *rounds.Table
+
+	// collections is ordered by last use.
+	collections []*collection
+	// seenNonces holds the nonces of the latest attestation requests.
+	seenNonces []uint64
+	verifier   verifier
+	missing    missingSeals
+	// sealer is nil unless the node is a publisher.
+	sealer *sealer
+}
+
+// NewService returns the component. candidate is nil unless the node is a publisher.
+func NewService(
+	context *core.Context, overlay *overlay.Overlay, table *rounds.Table,
+	candidate *election.Candidate, membership election.Membership,
+) *Service {
+	s := &Service{context: context, overlay: overlay, table: table, missing: newMissingSeals()}
+	if candidate != nil {
+		s.sealer = &sealer{Service: s, candidate: candidate, membership: membership}
+	}
+	return s
+}
+
+// HandleEvent implements core.Component.
+func (s *Service) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.MessageReceived:
+		s.handleMessage(event)
+	case core.Started:
+		s.context.ScanRounds(s.inspectStoredRound)
+	case core.HeaderVerified:
+		if header := event.Header; header.Term.IsSealing() && s.isRecent(header.Number) {
+			s.ensureCollection(header.ID).encodedHeader = header.Encode()
+		}
+	case core.RoundReleased:
+		s.attestRound(event.Header.ID)
+	case core.BatchCommitted:
+		s.handleCommit(event.Batch)
+	case core.RoundSampled:
+		if event.Header.Term.IsSealing() {
+			s.awaitSeal(event.Header.ID)
+		}
+	case core.RoundSealed:
+		s.missing.remove(event.Header.ID)
+	}
+	if s.sealer != nil {
+		s.sealer.handleEvent(event)
+	}
+}
+
+func (s *Service) handleMessage(event core.MessageReceived) {
+	switch event.Message.(type) {
+	case *wire.HeaderPush, *wire.Attestations, *wire.AttestationRequest, *wire.Seals, *wire.SealRequest:
+	default:
+		return
+	}
+	peer := s.context.Peers.Get(event.Peer)
+	if peer.Record == nil {
+		return
+	}
+	switch message := event.Message.(type) {
+	case *wire.HeaderPush:
+		// HeaderVerified, which starts the collection, is delivered before this timer.
+		s.context.After(0, func() { s.addHeaderSender(peer, message.Header) })
+	case *wire.Attestations:
+		s.handleAttestations(peer, message)
+	case *wire.AttestationRequest:
+		s.handleAttestationRequest(peer, message)
+	case *wire.Seals:
+		s.handleSeals(peer, message)
+	case *wire.SealRequest:
+		s.handleSealRequest(peer, message)
+	}
+}
+
+func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
+	for _, c := range slices.Backward(s.collections) {
+		if len(encoded) > 0 && bytes.Equal(c.encodedHeader, encoded) {
+			if len(c.headerSenders) < maxHeaderSenders && !slices.Contains(c.headerSenders, peer) {
+				c.headerSenders = append(c.headerSenders, peer)
+			}
+			return
+		}
+	}
+}
+
+func (s *Service) handleCommit(batch store.Batch) {
+	header := batch.Header
+	if !header.Term.IsSealing() || len(batch.Seal) > 0 || batch.Verdict != nil || s.findSeal(header.ID) != nil {
+		return
+	}
+	if len(batch.Columns) > 0 || header.RowCount() == 0 {
+		s.attestRound(header.ID)
+	}
+	if !s.context.ActiveRounds[header.ID] {
+		s.prefetchSeal(header.ID)
+	}
+}
+
+// isUsable reports whether peer, which may be nil, is a connected member that knows seals.
+func (s *Service) isUsable(peer *core.Peer) bool {
+	return peer != nil && peer.Record != nil && peer.Capabilities.Has(wire.CapabilitySeals) && s.context.Peers.IsOpen(peer)
+}
+
+func (s *Service) isResponsive(peer *core.Peer) bool { return s.isUsable(peer) && !peer.IsSuspect }
+
+// choosePeer returns the first responsive one of peers, from a random index on, for which
+// isEligible is true. It returns nil if there is none. A nil isEligible accepts all.
+func (s *Service) choosePeer(peers []*core.Peer, isEligible func(*core.Peer) bool) *core.Peer {
+	if len(peers) == 0 {
+		return nil
+	}
+	start := s.context.Random.IntN(len(peers))
+	for offset := range peers {
+		if peer := peers[(start+offset)%len(peers)]; s.isResponsive(peer) && (isEligible == nil || isEligible(peer)) {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (s *Service) isFullCustody() bool {
+	return s.context.Custody.GetCurrentCount() == round.ColumnCount
+}
+
+// isSuspended reports whether the registry key is choosing the last round of a publisher key.
+// A round that was sealed meanwhile could be revoked after its acceptance.
+func (s *Service) isSuspended() bool { return s.context.Config.Network.IsSuspended }

@@ -1,0 +1,42 @@
+package sealing
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// Status describes the stored rounds whose seals have been missing for half a verdict timeout.
+// It is zero if there are none.
+type Status struct {
+	UnsealedCount int
+	// Round is the highest of those rounds, and WaitTime how long its seal has been missing.
+	Round    round.Number
+	WaitTime time.Duration
+	// HeldColumnCount, which must reach 64, and MissingSigners describe the attestations of
+	// Round. They are set only on a publisher that has requested those.
+	HeldColumnCount int
+	MissingSigners  []identity.NodeID
+}
+
+// GetStatus returns the current status.
+func (s *Service) GetStatus() Status {
+	overdue := s.listOverdue(s.context.Config.GetVerdictTimeout() / 2)
+	if len(overdue) == 0 {
+		return Status{}
+	}
+	highest := overdue[0]
+	status := Status{UnsealedCount: len(overdue), Round: highest.id.Number, WaitTime: s.context.Now - highest.addedAt}
+	c := s.findCollection(highest.id)
+	if c == nil || highest.requestedAt == 0 {
+		return status
+	}
+	status.HeldColumnCount = c.getOutcome(s.context.Directory).CountColumns()
+	for _, record := range s.context.Directory.ListRecords() {
+		if c.groupCounts[record.NodeID] < record.Custody.GetCount(c.id.Number) {
+			status.MissingSigners = append(status.MissingSigners, record.NodeID)
+		}
+	}
+	return status
+}
