@@ -31,7 +31,7 @@ type Contents struct {
 	Round round.ID
 	// FirstRound is the first round that is described, 1 or more. It rises when a gap is deleted.
 	FirstRound round.Number
-	// FirstSealedRound is the first round that needs a seal, 1 or more.
+	// FirstSealedRound is the first round that needs a seal to count, 1 or more.
 	FirstSealedRound round.Number
 	// Gaps is ascending, and lies between FirstRound and Round. No two gaps are adjacent.
 	Gaps []Gap
@@ -109,6 +109,11 @@ func (c Contents) AddRound(parameters round.Parameters, id round.ID) Contents {
 		c.Gaps = append(slices.Clip(c.Gaps), Gap{Previous: c.Round, Last: id.Number - 1})
 	}
 	c.Round = id
+	return c.PruneGaps(parameters)
+}
+
+// PruneGaps returns c without the gaps that have expired or exceed MaxGapCount.
+func (c Contents) PruneGaps(parameters round.Parameters) Contents {
 	for len(c.Gaps) > MaxGapCount || len(c.Gaps) > 0 && c.isExpired(parameters, c.Gaps[0].Last) {
 		c.FirstRound, c.Gaps = c.Gaps[0].Last+1, c.Gaps[1:]
 	}
@@ -125,7 +130,7 @@ func (c Contents) isExpired(parameters round.Parameters, number round.Number) bo
 func (c Contents) Truncate(id round.ID) Contents {
 	c.Round = c.SkipGap(id)
 	c.Gaps = c.listGaps(1, c.Round.Number)
-	c.FirstRound, c.FirstSealedRound = min(c.FirstRound, c.Round.Number+1), min(c.FirstSealedRound, id.Number+1)
+	c.FirstRound, c.FirstSealedRound = min(c.FirstRound, c.Round.Number+1), min(c.FirstSealedRound, c.Round.Number+1)
 	return c
 }
 

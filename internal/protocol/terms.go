@@ -8,13 +8,17 @@ import (
 
 // addTermComponents adds the components that elect a publisher and certify its rounds.
 func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
-	keeper := certification.NewKeeper(m.Context)
-	m.AddComponents(keeper, certification.NewServer(m.Context, scheduler, keeper))
+	var voter *election.Voter
+	if !m.Config.IsPublisher {
+		voter = election.NewVoter(m.Context, m.Discovery)
+	}
+	keeper, proofs := certification.NewKeeper(m.Context), certification.NewProofKeeper(m.Context)
+	m.AddComponents(keeper, proofs, certification.NewServer(m.Context, scheduler, keeper, proofs, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context, m.Candidate))
+		m.AddComponents(certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers))
 		return
 	}
-	voter := election.NewVoter(m.Context, m.Discovery)
 	m.AddComponents(voter, certification.NewSigner(m.Context, voter))
 }

@@ -22,12 +22,7 @@ func (*CheckpointRequest) isControl()  {}
 func (*CheckpointReply) isControl()    {}
 
 // Validate implements Message.
-func (m *CheckpointProposal) Validate() error {
-	if len(m.CommittedHeaderHash) == 0 {
-		return nil
-	}
-	return checkLength("committed_header_hash", m.CommittedHeaderHash, len(round.Hash{}))
-}
+func (*CheckpointProposal) Validate() error { return nil }
 
 // Validate implements Message.
 func (m *CheckpointVote) Validate() error {

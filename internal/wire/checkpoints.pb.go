@@ -25,13 +25,10 @@ const (
 
 // CheckpointProposal asks a voter for its vote. A voter that refuses does not answer.
 type CheckpointProposal struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// The round of the last checkpoint that the term has committed. The hash is empty if there is none.
-	CommittedRound      uint64 `protobuf:"varint,2,opt,name=committed_round,json=committedRound,proto3" json:"committed_round,omitempty"`
-	CommittedHeaderHash []byte `protobuf:"bytes,3,opt,name=committed_header_hash,json=committedHeaderHash,proto3" json:"committed_header_hash,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointProposal) Reset() {
@@ -67,20 +64,6 @@ func (*CheckpointProposal) Descriptor() ([]byte, []int) {
 func (x *CheckpointProposal) GetCheckpoint() []byte {
 	if x != nil {
 		return x.Checkpoint
-	}
-	return nil
-}
-
-func (x *CheckpointProposal) GetCommittedRound() uint64 {
-	if x != nil {
-		return x.CommittedRound
-	}
-	return 0
-}
-
-func (x *CheckpointProposal) GetCommittedHeaderHash() []byte {
-	if x != nil {
-		return x.CommittedHeaderHash
 	}
 	return nil
 }
@@ -366,13 +349,11 @@ var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
 	"\n" +
-	"\x11checkpoints.proto\x12\fcolonnade.v1\"\x91\x01\n" +
+	"\x11checkpoints.proto\x12\fcolonnade.v1\"4\n" +
 	"\x12CheckpointProposal\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpoint\x12'\n" +
-	"\x0fcommitted_round\x18\x02 \x01(\x04R\x0ecommittedRound\x122\n" +
-	"\x15committed_header_hash\x18\x03 \x01(\fR\x13committedHeaderHash\"M\n" +
+	"checkpoint\"M\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\fR\x04vote\"&\n" +

@@ -30,6 +30,9 @@ type KnownState struct {
 	NewestTerm      []byte   `protobuf:"bytes,1,opt,name=newest_term,json=newestTerm,proto3" json:"newest_term,omitempty"`
 	NewestRound     uint64   `protobuf:"varint,2,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
 	CommitteeHashes [][]byte `protobuf:"bytes,3,rep,name=committee_hashes,json=committeeHashes,proto3" json:"committee_hashes,omitempty"`
+	// The term and round of the sender's newest checkpoint.
+	CheckpointTerm  []byte `protobuf:"bytes,4,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
+	CheckpointRound uint64 `protobuf:"varint,5,opt,name=checkpoint_round,json=checkpointRound,proto3" json:"checkpoint_round,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -83,6 +86,20 @@ func (x *KnownState) GetCommitteeHashes() [][]byte {
 		return x.CommitteeHashes
 	}
 	return nil
+}
+
+func (x *KnownState) GetCheckpointTerm() []byte {
+	if x != nil {
+		return x.CheckpointTerm
+	}
+	return nil
+}
+
+func (x *KnownState) GetCheckpointRound() uint64 {
+	if x != nil {
+		return x.CheckpointRound
+	}
+	return 0
 }
 
 // TermPoll asks a member for its VoterState, and changes nothing.
@@ -161,9 +178,11 @@ type TermClaim struct {
 	RecoveryNonce uint64 `protobuf:"fixed64,4,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	NewestHeader  []byte `protobuf:"bytes,5,opt,name=newest_header,json=newestHeader,proto3" json:"newest_header,omitempty"`
 	// Set while the sender is working, so that no standby should replace it.
-	RenewsLease   bool `protobuf:"varint,6,opt,name=renews_lease,json=renewsLease,proto3" json:"renews_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RenewsLease bool `protobuf:"varint,6,opt,name=renews_lease,json=renewsLease,proto3" json:"renews_lease,omitempty"`
+	// Like newest_header, for checkpoints.
+	NewestCheckpoint []byte `protobuf:"bytes,7,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TermClaim) Reset() {
@@ -238,6 +257,13 @@ func (x *TermClaim) GetRenewsLease() bool {
 	return false
 }
 
+func (x *TermClaim) GetNewestCheckpoint() []byte {
+	if x != nil {
+		return x.NewestCheckpoint
+	}
+	return nil
+}
+
 // Grant is the last claim that a member granted for one committee.
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -305,9 +331,11 @@ type VoterState struct {
 	IsLeased       bool `protobuf:"varint,5,opt,name=is_leased,json=isLeased,proto3" json:"is_leased,omitempty"`
 	NeedsCommittee bool `protobuf:"varint,6,opt,name=needs_committee,json=needsCommittee,proto3" json:"needs_committee,omitempty"`
 	// Set until the member's process has received a live round. Its volume may have been rolled back.
-	IsRestarted   bool `protobuf:"varint,7,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestarted bool `protobuf:"varint,7,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"`
+	// The newest checkpoint that the member has signed or has a proof of.
+	NewestCheckpoint []byte `protobuf:"bytes,8,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -387,6 +415,13 @@ func (x *VoterState) GetIsRestarted() bool {
 		return x.IsRestarted
 	}
 	return false
+}
+
+func (x *VoterState) GetNewestCheckpoint() []byte {
+	if x != nil {
+		return x.NewestCheckpoint
+	}
+	return nil
 }
 
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
@@ -722,27 +757,30 @@ var File_terms_proto protoreflect.FileDescriptor
 
 const file_terms_proto_rawDesc = "" +
 	"\n" +
-	"\vterms.proto\x12\fcolonnade.v1\"{\n" +
+	"\vterms.proto\x12\fcolonnade.v1\"\xcf\x01\n" +
 	"\n" +
 	"KnownState\x12\x1f\n" +
 	"\vnewest_term\x18\x01 \x01(\fR\n" +
 	"newestTerm\x12!\n" +
 	"\fnewest_round\x18\x02 \x01(\x04R\vnewestRound\x12)\n" +
-	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\"n\n" +
+	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\x12'\n" +
+	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
+	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\"n\n" +
 	"\bTermPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x19\n" +
 	"\bown_term\x18\x02 \x01(\fR\aownTerm\x12.\n" +
-	"\x05known\x18\x03 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\"\xde\x01\n" +
+	"\x05known\x18\x03 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\"\x8b\x02\n" +
 	"\tTermClaim\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12.\n" +
 	"\x05known\x18\x02 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1c\n" +
 	"\tcommittee\x18\x03 \x01(\fR\tcommittee\x12%\n" +
 	"\x0erecovery_nonce\x18\x04 \x01(\x06R\rrecoveryNonce\x12#\n" +
 	"\rnewest_header\x18\x05 \x01(\fR\fnewestHeader\x12!\n" +
-	"\frenews_lease\x18\x06 \x01(\bR\vrenewsLease\";\n" +
+	"\frenews_lease\x18\x06 \x01(\bR\vrenewsLease\x12+\n" +
+	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\x87\x02\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xb4\x02\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -751,7 +789,8 @@ const file_terms_proto_rawDesc = "" +
 	"\x0erecovery_nonce\x18\x04 \x01(\x06R\rrecoveryNonce\x12\x1b\n" +
 	"\tis_leased\x18\x05 \x01(\bR\bisLeased\x12'\n" +
 	"\x0fneeds_committee\x18\x06 \x01(\bR\x0eneedsCommittee\x12!\n" +
-	"\fis_restarted\x18\a \x01(\bR\visRestarted\"(\n" +
+	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
+	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"Z\n" +
 	"\aReceipt\x12\x14\n" +

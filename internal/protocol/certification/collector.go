@@ -31,7 +31,8 @@ type pendingRound struct {
 	// signedColumns holds the columns of each receipt, by signer.
 	signedColumns map[identity.NodeID]round.ColumnSet
 	// distribution is nil until the certificate exists.
-	distribution *distribution
+	distribution        *distribution
+	isDurabilityReduced bool
 }
 
 func (p *pendingRound) hasReceipt(signer identity.NodeID) bool {
@@ -144,11 +145,9 @@ func (c *Collector) addReceipt(pending *pendingRound, peer identity.NodeID, enco
 
 // certifyIfReady forms and distributes the certificate if the receipts suffice.
 func (c *Collector) certifyIfReady(pending *pendingRound) {
-	formed := certificate.Certificate{Header: pending.header, Committee: c.tenure.Committee, Receipts: pending.receipts}
-	for _, record := range c.context.Directory.ListPublishers() {
-		if formed.Committee.HasSeat(record.NodeID) && !pending.hasReceipt(record.NodeID) {
-			formed.Publishers = append(formed.Publishers, record)
-		}
+	electorate := certificate.NewElectorate(c.tenure.Committee, c.context.Directory, pending.hasReceipt)
+	formed := certificate.Certificate{
+		Header: pending.header, Committee: electorate.Committee, Publishers: electorate.Publishers, Receipts: pending.receipts,
 	}
 	if len(formed.Receipts) < membership.GetQuorum(formed.CountVoters()) || formed.GetColumns().Len() < round.DataColumnCount {
 		return
@@ -157,6 +156,41 @@ func (c *Collector) certifyIfReady(pending *pendingRound) {
 	if coverage.majority.Len() >= round.DataColumnCount || coverage.reachable.Len() < round.DataColumnCount || c.isOverdue(pending) {
 		c.startDistribution(pending, formed.Encode(), coverage.majority.Len() < round.DataColumnCount)
 	}
+}
+
+func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isDurabilityReduced bool) {
+	pending.distribution = &distribution{
+		context: c.context, push: &wire.CertificatePush{Certificate: encoded}, number: pending.header.Number,
+		releasedAt: pending.releasedAt, deadline: getDistributionDeadline(c.context, isDurabilityReduced),
+	}
+	pending.receipts, pending.signedColumns, pending.isDurabilityReduced = nil, nil, isDurabilityReduced
+	// Once a member has the certificate, a restarted publisher must find the round's
+	// tentative acknowledgements. Their write is ahead of this job in the queue.
+	c.context.RunFunction(core.QueueCommit, func(core.Resources) {}, pending.distribution.start)
+	// A failed commit must not delay acknowledgements, which are what frees a full
+	// disk. The keeper fetches the certificate later.
+	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(error) {
+		pending.distribution.isWritten = true
+		c.finishIfDistributed(pending)
+	})
+}
+
+// finishIfDistributed raises core.RoundCertified if enough nodes store the
+// certificate, and reports whether the round is no longer pending.
+func (c *Collector) finishIfDistributed(pending *pendingRound) bool {
+	index := slices.Index(c.pending, pending)
+	if index < 0 || !pending.distribution.isFinished() {
+		return index < 0
+	}
+	c.pending, c.certifiedReleaseAt = slices.Delete(c.pending, index, index+1), max(c.certifiedReleaseAt, pending.releasedAt)
+	c.context.Notify(core.RoundCertified{
+		Header: pending.header, IsDurabilityReduced: pending.isDurabilityReduced || pending.distribution.isDurabilityReduced(),
+	})
+	pending.distribution.pushToFullCustody()
+	if c.hasDroppedRounds {
+		c.candidate.EndTerm()
+	}
+	return true
 }
 
 // isOverdue reports whether a round has waited long enough for members that are
@@ -214,8 +248,8 @@ func (c *Collector) retryRounds() {
 	for _, pending := range late {
 		if pending.distribution == nil {
 			c.certifyIfReady(pending)
-		} else {
-			c.retryDistribution(pending)
+		} else if !c.finishIfDistributed(pending) {
+			pending.distribution.repeatPushes()
 		}
 	}
 	if len(late) > 0 && now-c.requestedAt >= retryPeriod {

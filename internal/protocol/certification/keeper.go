@@ -184,15 +184,15 @@ func (k *Keeper) deleteSearch(id round.ID) {
 
 // chooseSource alternates between the nodes that retain every certificate and a
 // growing set of holders. If none of them is connected, it dials one and returns nil.
-func (k *Keeper) chooseSource(current *search) *core.Peer {
-	directory, peers := k.context.Directory, k.context.Peers
+func chooseSource(context *core.Context, number round.Number, attemptCount int) *core.Peer {
+	directory, peers := context.Directory, context.Peers
 	sources := slices.Concat(directory.ListPublishers(), directory.ListFullCustody())
-	if publisher := k.context.GetPublisher(); publisher != nil && current.attemptCount == 0 && k.context.Custody.GetCurrentCount() == round.ColumnCount && peers.Get(publisher.NodeID) != nil {
+	if publisher := context.GetPublisher(); publisher != nil && attemptCount == 0 && context.Custody.GetCurrentCount() == round.ColumnCount && peers.Get(publisher.NodeID) != nil {
 		sources = []*membership.Record{publisher}
-	} else if current.attemptCount%2 == 1 {
-		sources = certificate.ListHolders(directory, current.id.Number, certificate.MinHolderCount*(1+current.attemptCount/4), nil)
+	} else if attemptCount%2 == 1 {
+		sources = certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/4), nil)
 	}
-	order := k.context.Random.Perm(len(sources))
+	order := context.Random.Perm(len(sources))
 	for _, index := range order {
 		if peer := peers.Get(sources[index].NodeID); peer != nil && !peer.IsSuspect {
 			return peer
@@ -205,7 +205,7 @@ func (k *Keeper) chooseSource(current *search) *core.Peer {
 }
 
 func (k *Keeper) sendRequest(current *search) {
-	source := k.chooseSource(current)
+	source := chooseSource(k.context, current.id.Number, current.attemptCount)
 	if source == nil {
 		k.finishAttempt(current, false)
 		return

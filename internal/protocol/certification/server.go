@@ -5,29 +5,38 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// maxQueuedRequests bounds the unanswered certificate requests of one peer. A peer
+// maxQueuedRequests bounds the unanswered requests of one peer. A peer
 // above it is disconnected.
 const maxQueuedRequests = 1024
 
-// Server is the component that answers requests for certificates, one at a time
-// for each peer.
+// Server is the component that answers requests for certificates and for the proofs
+// of checkpoints, one at a time for each peer.
 type Server struct {
 	context   *core.Context
 	scheduler *upload.Scheduler
 	keeper    *Keeper
+	proofs    *ProofKeeper
+	// voter is nil on a publisher.
+	voter *election.Voter
 	// queues holds the unanswered requests. The first of each peer is in progress.
-	queues map[identity.NodeID][]*wire.CertificateRequest
+	queues map[identity.NodeID][]wire.Message
 }
 
 // NewServer returns a server that reports damage to keeper.
-func NewServer(context *core.Context, scheduler *upload.Scheduler, keeper *Keeper) *Server {
-	return &Server{context: context, scheduler: scheduler, keeper: keeper, queues: map[identity.NodeID][]*wire.CertificateRequest{}}
+func NewServer(
+	context *core.Context, scheduler *upload.Scheduler, keeper *Keeper, proofs *ProofKeeper, voter *election.Voter,
+) *Server {
+	return &Server{
+		context: context, scheduler: scheduler, keeper: keeper, proofs: proofs, voter: voter,
+		queues: map[identity.NodeID][]wire.Message{},
+	}
 }
 
 // HandleEvent implements core.Component.
@@ -36,20 +45,49 @@ func (s *Server) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		delete(s.queues, event.Peer)
 	case core.MessageReceived:
-		request, isRequest := event.Message.(*wire.CertificateRequest)
-		if !isRequest {
-			return
-		}
-		s.queues[event.Peer] = append(s.queues[event.Peer], request)
-		if count := len(s.queues[event.Peer]); count == 1 {
-			s.answerRequest(s.context.Peers.Get(event.Peer), request)
-		} else if count > maxQueuedRequests {
-			s.context.Peers.Disconnect(event.Peer, "certificate requests exceed the limit")
+		switch event.Message.(type) {
+		case *wire.CertificateRequest, *wire.CheckpointRequest:
+			s.enqueueRequest(event.Peer, event.Message)
 		}
 	}
 }
 
-func (s *Server) answerRequest(peer *core.Peer, request *wire.CertificateRequest) {
+func (s *Server) enqueueRequest(peer identity.NodeID, request wire.Message) {
+	s.queues[peer] = append(s.queues[peer], request)
+	if count := len(s.queues[peer]); count == 1 {
+		s.answerRequest(s.context.Peers.Get(peer), request)
+	} else if count > maxQueuedRequests {
+		s.context.Peers.Disconnect(peer, "certificate requests exceed the limit")
+	}
+}
+
+func (s *Server) answerRequest(peer *core.Peer, request wire.Message) {
+	switch request := request.(type) {
+	case *wire.CertificateRequest:
+		s.sendCertificate(peer, request)
+	case *wire.CheckpointRequest:
+		s.sendProof(peer, request)
+	}
+}
+
+func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
+	reply := &wire.CheckpointReply{RequestId: request.RequestId}
+	if s.context.Proof.GetCheckpoint().IsAfter(round.DecodeTerm(request.KnownTerm), request.KnownRound) {
+		reply.Proof = s.proofs.encoded
+	}
+	if request.IncludesSigned && s.voter != nil {
+		reply.SignedCheckpoint = s.voter.GetNewestCheckpoint().Encode()
+	}
+	s.sendReply(peer, reply)
+}
+
+func (s *Server) sendReply(peer *core.Peer, reply wire.Control) {
+	s.scheduler.Enqueue(&upload.Item{
+		Peer: peer.ID, Class: upload.ClassClient, Message: reply, OnSent: func() { s.advanceQueue(peer) },
+	})
+}
+
+func (s *Server) sendCertificate(peer *core.Peer, request *wire.CertificateRequest) {
 	id, reply := round.ID{Number: request.Round, Hash: round.Hash(request.HeaderHash)}, &wire.CertificateReply{RequestId: request.RequestId}
 	var err, headerErr error
 	s.context.RunFunction(core.QueueRead, func(resources core.Resources) {
@@ -65,7 +103,7 @@ func (s *Server) answerRequest(peer *core.Peer, request *wire.CertificateRequest
 			return
 		}
 		reply.IsAbsent = errors.Is(err, store.ErrNotFound) && headerErr == nil && !s.keeper.isExpected(id)
-		s.scheduler.Enqueue(&upload.Item{Peer: peer.ID, Class: upload.ClassClient, Message: reply, OnSent: func() { s.advanceQueue(peer) }})
+		s.sendReply(peer, reply)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -60,6 +61,9 @@ type Context struct {
 	// NewestHeader is the verified or stored header with the highest term, and the
 	// highest number in it, or nil. Rounds above it are superseded.
 	NewestHeader *round.Header
+	// Proof is the newest proof of a checkpoint that this node has, or nil. Its writer
+	// raises CheckpointLearned. An ordinary member's may be several rounds old.
+	Proof *checkpoint.Proof
 	// NewestRoundSeenAt is when the newest header arrived.
 	NewestRoundSeenAt time.Duration
 	// ActiveRounds holds the rounds between RoundActivated and RoundDeactivated.

@@ -67,8 +67,11 @@ func (c *Candidate) HandleEvent(event core.Event) {
 		c.observeHeader(event.Header)
 	case core.RoundReleased:
 		c.lastReleased, c.progressAt = event.Header, c.context.Now
-	case core.RoundCertified:
-		c.certifiedRound, c.certifiedAt = max(c.certifiedRound, event.Header.Number), c.context.Now
+	case core.CheckpointCommitted:
+		c.committedRound, c.committedAt = event.Checkpoint.Round.Number, c.context.Now
+	case core.CheckpointLearned:
+		c.knowledge.addTerm(event.Proof.Checkpoint.Term)
+		c.yieldToHigherTerm()
 	case core.PeerDisconnected:
 		c.removePeer(event.Peer)
 	case core.MessageReceived:
@@ -99,6 +102,10 @@ func (c *Candidate) EndTerm() { c.setPhase(phaseWaiting) }
 
 func (c *Candidate) setPhase(next phase) {
 	if c.phase == phaseLeading {
+		c.context.Notify(TermLost{})
+	}
+	if c.isStarted {
+		c.isStarted = false
 		c.context.Notify(core.TermEnded{Term: c.claim.getTerm()})
 	}
 	if c.phase == phaseLeading || next == phaseLeading {

@@ -6,17 +6,20 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// knowledge is what a candidate has learned from signed headers and claims.
+// knowledge is what a candidate has learned from signed headers, checkpoints and claims.
 type knowledge struct {
 	context      *core.Context
 	newestHeader *round.Header
 	highestTerm  round.Term
+	// signed is the newest checkpoint that a voter reported or this process proposed.
+	signed *checkpoint.Checkpoint
 	// committees holds the latest wire.MaxKnownCommittees, in the order of learning.
 	committees []*knownCommittee
 }
@@ -32,6 +35,33 @@ type knownCommittee struct {
 // getParent returns the header from which a term would continue, or nil.
 func (k *knowledge) getParent() *round.Header {
 	return k.context.Config.Network.Base.SelectParent(k.newestHeader)
+}
+
+// getCheckpoint returns the checkpoint that a term would commit again, or nil if it
+// must compute the network's first one.
+func (k *knowledge) getCheckpoint() *checkpoint.Checkpoint {
+	newest, parent := selectCheckpoint(k.context, k.signed), k.getParent()
+	// A publisher from before checkpoints wins a later term only if newest was never committed.
+	if newest != nil && parent != nil && !parent.Term.IsSealing() && parent.Term.Compare(newest.Term) > 0 {
+		return nil
+	}
+	return newest
+}
+
+// addCheckpoint verifies and adds a reported checkpoint, which may be empty.
+func (k *knowledge) addCheckpoint(encoded []byte) error {
+	if len(encoded) == 0 || slices.Equal(encoded, k.signed.Encode()) {
+		return nil
+	}
+	reported, err := checkpoint.Verify(k.context.Config.Network, encoded)
+	if err != nil && !errors.Is(err, checkpoint.ErrReplaced) {
+		return err
+	}
+	if reported.IsNewerThan(k.signed) {
+		k.signed = reported
+		k.addTerm(reported.Term)
+	}
+	return nil
 }
 
 func (k *knowledge) addTerm(term round.Term) {
@@ -74,6 +104,9 @@ func (k *knowledge) applyConfiguration() {
 	file := k.context.Config.Network
 	replacement, _ := membership.DecodeCommittee(file.CommitteeReplacement.Committee) // It is nil without a replacement.
 	k.addCommittee(replacement)
+	if k.signed != nil && k.signed.IsReplaced(file) {
+		k.signed = nil
+	}
 	for _, known := range k.committees {
 		known.isSigned = known.Verify(file.NetworkID, file.RegistryKey) == nil
 	}
@@ -108,7 +141,7 @@ func (k *knowledge) addState(state *wire.VoterState) error {
 		}
 		k.addClaim(claimed)
 	}
-	return nil
+	return k.addCheckpoint(state.NewestCheckpoint)
 }
 
 func (k *knowledge) addClaim(claimed claim) {
@@ -175,6 +208,9 @@ func (k *knowledge) describe() *wire.KnownState {
 	known := &wire.KnownState{}
 	if parent := k.getParent(); parent != nil {
 		known.NewestTerm, known.NewestRound = parent.Term.Encode(), parent.Number
+	}
+	if newest := k.getCheckpoint(); newest != nil {
+		known.CheckpointTerm, known.CheckpointRound = newest.Term.Encode(), newest.Round.Number
 	}
 	for _, committee := range k.committees {
 		known.CommitteeHashes = append(known.CommitteeHashes, committee.Hash[:])

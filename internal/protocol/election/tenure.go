@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -14,6 +15,21 @@ import (
 
 // maxChangeDelayIntervals bounds how long unfinished submissions delay a change of committee.
 const maxChangeDelayIntervals = 64
+
+// TermWon is the notice that this publisher is elected. The term starts once its first
+// checkpoint is committed: see Candidate.StartTerm.
+type TermWon struct {
+	core.EventMarker
+	// Term, Parent and Committee are those of core.TermStarted.
+	Term      round.Term
+	Parent    *round.Header
+	Committee *membership.Committee
+	// Checkpoint is the newest that the grants reported, or nil if the network has none.
+	Checkpoint *checkpoint.Checkpoint
+}
+
+// TermLost is the notice that the term of the last TermWon is over, started or not.
+type TermLost struct{ core.EventMarker }
 
 // tenure is the state of a candidate's last claim. It is zero before the first.
 type tenure struct {
@@ -31,12 +47,14 @@ type tenure struct {
 	// isWorking is set while the heartbeats renew the lease. A publisher that lacks a
 	// quorum or has stopped releasing keeps its term, but lets a standby take over.
 	isWorking bool
-	// progressAt is the time of the claim or of the last release.
+	// isStarted is set once core.TermStarted is raised.
+	isStarted bool
+	// progressAt is the time of the claim, of the last release or of RecordProgress.
 	progressAt   time.Duration
 	lastReleased *round.Header
-	// certifiedRound is the highest certified round, which became so at certifiedAt.
-	certifiedRound round.Number
-	certifiedAt    time.Duration
+	// committedRound is the round of the last checkpoint, which was committed at committedAt.
+	committedRound round.Number
+	committedAt    time.Duration
 }
 
 // claimTerm ends any current term and asks for a higher one.
@@ -52,7 +70,7 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	c.setPhase(phaseClaiming)
 	c.tenure = tenure{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
-		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{}, progressAt: now, certifiedAt: now,
+		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{}, progressAt: now, committedAt: now,
 	}
 	c.incumbents, _ = c.knowledge.listIncumbents()
 	c.knowledge.addTerm(term)
@@ -114,6 +132,9 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 	if parent := c.knowledge.getParent(); parent != nil && message.RecoveryNonce != 0 {
 		message.NewestHeader = parent.Encode()
 	}
+	if message.RecoveryNonce != 0 {
+		message.NewestCheckpoint = c.knowledge.getCheckpoint().Encode()
+	}
 	if hasCommittee {
 		message.Committee = c.committee.Encode()
 	}
@@ -138,11 +159,35 @@ func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterStat
 		if parent != nil {
 			c.context.ObserveHeader(parent)
 		}
-		c.context.Notify(core.TermStarted{Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee})
+		c.context.Notify(TermWon{
+			Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: c.knowledge.getCheckpoint(),
+		})
 	}
 }
 
+// StartTerm raises core.TermStarted for the term that was won with parent, and has
+// now committed its first checkpoint.
+func (c *Candidate) StartTerm(parent *round.Header, committed *checkpoint.Checkpoint) {
+	c.isStarted, c.progressAt = true, c.context.Now
+	c.context.Notify(core.TermStarted{
+		Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: committed,
+	})
+}
+
+// AddProposal records a checkpoint of the current term, which recovering voters must adopt.
+func (c *Candidate) AddProposal(proposed *checkpoint.Checkpoint) {
+	c.knowledge.signed = checkpoint.SelectNewest(c.knowledge.signed, proposed)
+}
+
+// RecordProgress keeps the lease during long work before the term's start.
+func (c *Candidate) RecordProgress() { c.progressAt = c.context.Now }
+
 func (c *Candidate) isElected() bool {
+	// Only the loss of several disks leaves a checkpoint without its header. Its numbers must not be reused.
+	if newest, parent := c.knowledge.getCheckpoint(), c.knowledge.getParent(); newest != nil && newest.Round.Number > 0 &&
+		(parent == nil || parent.Number < newest.Round.Number) {
+		return false
+	}
 	directory := c.context.Directory
 	incumbents, isComplete := c.knowledge.listIncumbents()
 	return isComplete && c.grants.countVotes(c.committee, directory).hasQuorum() && !slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
@@ -154,11 +199,11 @@ func (c *Candidate) isElected() bool {
 // submission start again, or waiting for that is pointless.
 func (c *Candidate) isBetweenSubmissions() bool {
 	last := c.lastReleased
-	if last == nil || c.context.Now-c.certifiedAt > 2*c.context.Config.GetVerdictTimeout() {
+	if last == nil || c.context.Now-c.committedAt > 2*c.context.Config.GetVerdictTimeout() {
 		return true
 	}
 	isOverdue := c.context.Now-c.successorSeenAt > maxChangeDelayIntervals*c.context.Config.Interval
-	return c.certifiedRound == last.Number &&
+	return c.committedRound == last.Number &&
 		(isOverdue || !slices.ContainsFunc(last.Fragments, func(fragment round.Fragment) bool { return fragment.RemainingBytes > 0 }))
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -19,6 +20,12 @@ type vote struct {
 	Grants []grant
 	// RecoveredHeader is the newest header at the end of the last recovery.
 	RecoveredHeader []byte
+	// Checkpoint is the encoding of signed, the newest checkpoint that the node has
+	// voted for or adopted. signed is known to be committed up to CommittedRound.
+	Checkpoint     []byte    `json:",omitempty"`
+	CommittedRound *round.ID `json:",omitempty"`
+
+	signed *checkpoint.Checkpoint
 }
 
 type grant struct{ Claim, Committee []byte }
@@ -56,6 +63,10 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 		return vote{}, false, err
 	}
 	isValid := json.Unmarshal(encoded, &stored) == nil
+	if isValid && len(stored.Checkpoint) > 0 {
+		stored.signed, err = checkpoint.Decode(stored.Checkpoint)
+		isValid = err == nil
+	}
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
@@ -64,6 +75,7 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 
 func writeVote(target store.Store, written vote) error {
 	written.InstanceID = target.GetInstanceID()
+	written.Checkpoint = written.signed.Encode()
 	encoded, err := json.Marshal(written)
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ type Membership interface {
 	IsDirectoryBehind() bool
 }
 
-// Voter is the component that grants terms. Every node but a publisher has one.
+// Voter is the component that grants terms and votes for checkpoints. Every node but a publisher has one.
 type Voter struct {
 	context    *core.Context
 	membership Membership
@@ -30,6 +30,8 @@ type Voter struct {
 	// promised is ahead of durable while a write is in progress or has failed.
 	promised, durable vote
 	isWriting         bool
+	// isChecking is set while the headers of a proposal are read.
+	isChecking bool
 	// hasSeat is set if the committee of the durable claim has this node.
 	hasSeat bool
 	// recoveryNonce is not 0 while the node is recovering.
@@ -72,6 +74,8 @@ func (v *Voter) HandleEvent(event core.Event) {
 			if v.canAnswer(event.Peer) {
 				v.handleClaim(event.Peer, message)
 			}
+		case *wire.CheckpointProposal:
+			v.handleProposal(event.Peer, message)
 		}
 	}
 }
@@ -118,7 +122,16 @@ func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll) {
 	isHolder := peer == holder.getNodeID() && (ownTerm.IsZero() || ownTerm.Compare(holder.getTerm()) >= 0)
 	state := v.describeState(poll.Known)
 	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt && v.isCurrent(holder.getTerm())
+	// A publisher from before checkpoints must not start a claim, which would end the current term.
+	state.IsLeased = state.IsLeased || !v.context.Peers.Get(peer).Capabilities.Has(wire.CapabilityCheckpoints) && v.needsSealingTerm()
 	v.context.Send(peer, state)
+}
+
+// needsSealingTerm reports whether the network has a checkpoint. No later one would
+// count the rounds that a publisher from before checkpoints acknowledges.
+func (v *Voter) needsSealingTerm() bool {
+	newest := v.GetNewestCheckpoint()
+	return newest != nil && (newest.Term.IsSealing() || newest.Term.Counter == 0)
 }
 
 func (v *Voter) isCurrent(term round.Term) bool {
@@ -137,11 +150,15 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	}
 	term := claimed.getTerm()
 	if claimed.getNodeID() != peer || !v.isCurrent(term) || v.context.Config.Network.IsSuspended ||
+		!term.IsSealing() && v.needsSealingTerm() ||
 		term.Compare(v.promised.getClaim().getTerm()) < 0 || v.recoveryNonce != 0 && v.recoveryNonce != message.RecoveryNonce {
 		v.context.Send(peer, v.describeState(message.Known))
 		return
 	}
-	if claimed != v.promised.getClaim() && !v.promiseTerm(claimed, message) || v.recoveryNonce != 0 && !v.adoptHeader(peer, message.NewestHeader) {
+	if claimed != v.promised.getClaim() && !v.promiseTerm(claimed, message) {
+		return
+	}
+	if v.recoveryNonce != 0 && (!v.adoptHeader(peer, message.NewestHeader) || !v.adoptCheckpoint(peer, message.NewestCheckpoint)) {
 		return
 	}
 	if message.RenewsLease {
@@ -191,8 +208,8 @@ func (v *Voter) adoptHeader(peer identity.NodeID, encoded []byte) bool {
 	return true
 }
 
-// storeVote makes the promised vote durable and answers its claim. After an
-// error, the next heartbeat repeats the write.
+// storeVote makes the promised vote durable, and answers its claim and its proposal.
+// After an error, the next heartbeat or proposal repeats the write.
 func (v *Voter) storeVote(known *wire.KnownState) {
 	if v.isWriting {
 		return
@@ -207,25 +224,32 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 			return
 		}
 		granted := written.getClaim()
+		isNewGrant := granted != v.durable.getClaim() || v.recoveryNonce != 0
 		v.setDurable(written)
-		v.recoveryNonce, v.context.IsVoteIntact = 0, true
-		v.context.ObserveTerm(granted.getTerm())
-		v.context.Notify(TermGranted{})
-		if granted == v.promised.getClaim() {
-			v.context.Send(granted.getNodeID(), v.describeState(known))
-		} else {
-			v.storeVote(nil)
+		if isNewGrant {
+			v.recoveryNonce, v.context.IsVoteIntact = 0, true
+			v.context.ObserveTerm(granted.getTerm())
+			v.context.Notify(TermGranted{})
 		}
+		if granted != v.promised.getClaim() {
+			v.storeVote(nil)
+		} else if isNewGrant {
+			v.context.Send(granted.getNodeID(), v.describeState(known))
+		}
+		v.voteIfDurable()
 	})
 }
 
-// describeState returns the durable vote and the newest header, without what is
-// known, which may be nil.
+// describeState returns the durable vote and the newest header and checkpoint, without
+// what is known, which may be nil.
 func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	state := &wire.VoterState{RecoveryNonce: v.recoveryNonce, IsRestarted: !v.hasSeenLiveRound}
 	knownHeader := &round.Header{ID: round.ID{Number: known.GetNewestRound()}, Term: round.DecodeTerm(known.GetNewestTerm())}
 	if v.context.NewestHeader.IsNewerThan(knownHeader) {
 		state.NewestHeader = v.context.NewestHeader.Encode()
+	}
+	if newest := v.GetNewestCheckpoint(); newest.IsAfter(round.DecodeTerm(known.GetCheckpointTerm()), known.GetCheckpointRound()) {
+		state.NewestCheckpoint = newest.Encode()
 	}
 	for _, granted := range v.durable.Grants {
 		term := claim(granted.Claim).getTerm()

@@ -1,0 +1,119 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxMigrationSearches keeps the requests to one peer below maxQueuedRequests.
+const maxMigrationSearches = 64
+
+// certificateSearch asks every node that may have it for the certificate of an inherited round.
+type certificateSearch struct {
+	round     *inheritedRound
+	requestID uint64
+	// askedOn holds the connection on which each source was asked. askedAt is when
+	// the last source was first asked.
+	askedOn    map[identity.NodeID]*core.Peer
+	askedAt    time.Duration
+	hasReplied map[identity.NodeID]bool
+	// jobCount counts the copies that are being verified.
+	jobCount int
+}
+
+func (m *migration) startSearches() {
+	for index := range m.rounds {
+		if inherited := &m.rounds[index]; inherited.hasRows && !inherited.isCertified {
+			m.searches = append(m.searches, &certificateSearch{
+				round: inherited, requestID: m.context.AllocateID(),
+				askedOn: map[identity.NodeID]*core.Peer{}, hasReplied: map[identity.NodeID]bool{},
+			})
+		}
+	}
+	if len(m.searches) == 0 {
+		m.onFinished(m.buildContents())
+	}
+	m.advanceSearches()
+}
+
+func (m *migration) advanceSearches() {
+	if m == nil || len(m.searches) == 0 {
+		return
+	}
+	activeCount := min(len(m.searches), maxMigrationSearches)
+	remaining := slices.DeleteFunc(m.searches[:activeCount], m.advanceSearch)
+	if len(remaining) < activeCount {
+		m.candidate.RecordProgress()
+	}
+	m.searches = append(remaining, m.searches[activeCount:]...)
+	if len(m.searches) == 0 {
+		m.onFinished(m.buildContents())
+	}
+}
+
+// advanceSearch asks the sources that have not replied, and reports whether the search
+// has ended. Silent sources are awaited for requestTimeout, and until most of the
+// connected ones have replied.
+func (m *migration) advanceSearch(search *certificateSearch) bool {
+	if search.round.isCertified || search.jobCount > 0 {
+		return search.round.isCertified
+	}
+	context, id := m.context, search.round.ID
+	sources, _ := certificate.ListSources(context.Directory, id.Number, context.Random.Shuffle)
+	var silentCount, connectedSilentCount int
+	for _, source := range sources {
+		if search.hasReplied[source.NodeID] || source.NodeID == context.Config.NodeID {
+			continue
+		}
+		silentCount++
+		peer, earlier := context.Peers.Get(source.NodeID), search.askedOn[source.NodeID]
+		if peer == nil {
+			if context.Peers.HasDialCapacity() {
+				context.Peers.Connect(source)
+			}
+			continue
+		}
+		connectedSilentCount++
+		if earlier == nil {
+			search.askedAt = context.Now
+		}
+		if peer != earlier {
+			search.askedOn[peer.ID] = peer
+			context.Send(peer.ID, &wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
+		}
+	}
+	return silentCount == 0 ||
+		context.Now-search.askedAt >= requestTimeout && len(search.hasReplied) > connectedSilentCount && m.isConnected()
+}
+
+func (m *migration) handleReply(peer identity.NodeID, reply *wire.CertificateReply) {
+	if m == nil {
+		return
+	}
+	index := slices.IndexFunc(m.searches, func(search *certificateSearch) bool { return search.requestID == reply.RequestId })
+	if index < 0 || m.searches[index].askedOn[peer] == nil || m.searches[index].hasReplied[peer] {
+		return
+	}
+	search, file := m.searches[index], m.context.Config.Network
+	search.hasReplied[peer] = true
+	if len(reply.Certificate) == 0 || search.round.isCertified {
+		return
+	}
+	var found *certificate.Certificate
+	search.jobCount++
+	m.context.StartTask(core.QueueRead, func(core.Resources) (err error) {
+		found, err = certificate.Verify(file, reply.Certificate)
+		return err
+	}, func(err error) {
+		search.jobCount--
+		if err == nil && found.Header.ID == search.round.ID && !search.round.isCertified {
+			search.round.isCertified = true
+			commitCertificate(m.context, core.QueueCommit, found.Header, reply.Certificate, nil)
+		}
+	})
+}

@@ -1,0 +1,271 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// undecidedRound is a released round that no proposal covers yet.
+type undecidedRound struct {
+	id                                         round.ID
+	releasedAt                                 time.Duration
+	isCertified, isSealed, isDurabilityReduced bool
+	// newestAtCompletion is the newest round when this one was both certified and sealed, or 0.
+	newestAtCompletion round.Number
+}
+
+// proposal is a checkpoint from its signing until enough nodes store its proof.
+type proposal struct {
+	checkpoint.Proof
+	hasVoted map[identity.NodeID]bool
+	// releasedAt is the release of its round, or the start of the term.
+	releasedAt, sentAt  time.Duration
+	isDurabilityReduced bool
+	// distribution is nil until a quorum has voted.
+	distribution *distribution
+}
+
+// proposerTerm is the state of a Proposer within one term.
+type proposerTerm struct {
+	election.TermWon
+	// migration is not nil while the first checkpoint of an older network is computed.
+	migration *migration
+	// committed is nil until the term's first checkpoint is committed.
+	committed *checkpoint.Checkpoint
+	// Voters rely on there being one proposal at a time: the next one tells them
+	// that the last is committed.
+	proposal *proposal
+	// undecided is ordered by round number.
+	undecided []*undecidedRound
+}
+
+// Proposer is the component with which a publisher commits checkpoints.
+type Proposer struct {
+	context   *core.Context
+	candidate *election.Candidate
+	proofs    *ProofKeeper
+	headers   HeaderSource
+	// proposerTerm is zero between terms.
+	proposerTerm
+}
+
+// NewProposer returns a proposer for the terms of candidate.
+func NewProposer(context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource) *Proposer {
+	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers}
+}
+
+// HandleEvent implements core.Component.
+func (p *Proposer) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.Started:
+		p.context.Every(checkPeriod, p.retryProposal)
+	case election.TermWon:
+		p.startTerm(event)
+	case election.TermLost:
+		p.migration.stop()
+		p.proposerTerm = proposerTerm{}
+	case core.RoundReleased:
+		p.addRound(event.Header)
+	case core.RoundCertified:
+		p.updateRound(event.Header.ID, func(updated *undecidedRound) {
+			updated.isCertified, updated.isDurabilityReduced = true, event.IsDurabilityReduced
+		})
+	case core.RoundSealed:
+		p.updateRound(event.Header.ID, func(updated *undecidedRound) { updated.isSealed = true })
+	case core.MessageReceived:
+		switch message := event.Message.(type) {
+		case *wire.CheckpointVote:
+			if p.isProposed(message.CheckpointHash) && p.proposal.distribution == nil {
+				p.addVote(event.Peer, message.Vote)
+			}
+		case *wire.CheckpointStored:
+			if p.isProposed(message.CheckpointHash) && p.proposal.distribution != nil {
+				p.proposal.distribution.markStored(event.Peer)
+				p.finishIfDistributed()
+			}
+		case *wire.CertificateReply:
+			p.migration.handleReply(event.Peer, message)
+		}
+	}
+}
+
+// startTerm proposes the newest signed checkpoint again, in the new term. No header
+// is signed before that is committed, so a header also proves that its term's
+// committee has taken over every earlier decision.
+func (p *Proposer) startTerm(won election.TermWon) {
+	p.TermWon = won
+	propose := func(contents checkpoint.Contents) {
+		contents.Term = won.Term
+		// Dead members that still seem connected must not delay a failover for an interval.
+		p.proposeContents(contents, &proposal{releasedAt: p.context.Now, isDurabilityReduced: true})
+	}
+	if won.Checkpoint != nil {
+		propose(won.Checkpoint.Contents)
+		return
+	}
+	p.migration = &migration{context: p.context, candidate: p.candidate, headers: p.headers, onFinished: propose}
+	p.migration.start(won.Parent)
+}
+
+func (p *Proposer) addRound(header *round.Header) {
+	if p.committed == nil || header.Term != p.Term || header.Number <= p.getNewestRound() {
+		return
+	}
+	added := &undecidedRound{id: header.ID, releasedAt: p.context.Now, isSealed: !header.Term.IsSealing()}
+	p.undecided = core.AppendBounded(p.undecided, core.MaxUncertifiedRounds, added)
+}
+
+// getNewestRound returns the last round that is undecided, proposed or committed.
+func (p *Proposer) getNewestRound() round.Number {
+	switch {
+	case len(p.undecided) > 0:
+		return p.undecided[len(p.undecided)-1].id.Number
+	case p.proposal != nil:
+		return p.proposal.Checkpoint.Round.Number
+	default:
+		return p.committed.Round.Number
+	}
+}
+
+func (p *Proposer) updateRound(id round.ID, update func(*undecidedRound)) {
+	index := slices.IndexFunc(p.undecided, func(listed *undecidedRound) bool { return listed.id == id })
+	if index < 0 {
+		return
+	}
+	updated := p.undecided[index]
+	update(updated)
+	if updated.isCertified && updated.isSealed && updated.newestAtCompletion == 0 {
+		updated.newestAtCompletion = p.getNewestRound()
+		p.proposeRounds()
+	}
+}
+
+// proposeRounds proposes the complete rounds up to the first stalled one that cannot be given up yet.
+func (p *Proposer) proposeRounds() {
+	if p.proposal != nil || p.committed == nil {
+		return
+	}
+	contents, next, decidedCount := p.committed.Contents, &proposal{}, 0
+	for index, current := range p.undecided {
+		if current.newestAtCompletion == 0 {
+			continue
+		}
+		if index > decidedCount && !p.canGiveUp(p.undecided[index-1], current) {
+			break
+		}
+		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
+		next.releasedAt = current.releasedAt
+		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
+	}
+	if decidedCount > 0 {
+		p.undecided = slices.Delete(p.undecided, 0, decidedCount)
+		p.proposeContents(contents, next)
+	}
+}
+
+// canGiveUp reports whether complete has waited long enough for the stalled round before it.
+func (p *Proposer) canGiveUp(stalled, complete *undecidedRound) bool {
+	return p.getNewestRound() >= complete.newestAtCompletion+round.AbandonmentRoundCount &&
+		p.context.Now-stalled.releasedAt >= round.MinAbandonmentDelay
+}
+
+func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal) {
+	config := p.context.Config
+	next.Checkpoint, next.hasVoted = contents.Sign(config.PublisherPrivateKey, config.NetworkID), map[identity.NodeID]bool{}
+	p.proposal, p.migration = next, nil
+	p.candidate.AddProposal(next.Checkpoint)
+	p.sendProposal()
+}
+
+func (p *Proposer) sendProposal() {
+	message := &wire.CheckpointProposal{Checkpoint: p.proposal.Checkpoint.Encode()}
+	p.proposal.sentAt = p.context.Now
+	for _, id := range p.Committee.ListVoters(p.context.Directory) {
+		peer := p.context.Peers.Get(id)
+		if peer != nil && peer.Capabilities.Has(wire.CapabilityCheckpoints) && !p.proposal.hasVoted[id] {
+			p.context.Send(id, message)
+		}
+	}
+}
+
+func (p *Proposer) retryProposal() {
+	switch current := p.proposal; {
+	case current == nil:
+		p.migration.advanceSearches()
+		p.proposeRounds()
+	case current.distribution == nil:
+		if p.context.Now-current.sentAt >= checkPeriod {
+			p.sendProposal()
+		}
+	case !p.finishIfDistributed():
+		current.distribution.repeatPushes()
+	}
+}
+
+func (p *Proposer) isProposed(hash []byte) bool {
+	return p.proposal != nil && p.proposal.Checkpoint.Hash == round.Hash(hash)
+}
+
+func (p *Proposer) addVote(peer identity.NodeID, encoded []byte) {
+	current := p.proposal
+	if !p.Committee.HasSeat(peer) || current.hasVoted[peer] || len(encoded) != checkpoint.VoteBytes {
+		return
+	}
+	vote := checkpoint.Vote(encoded)
+	if vote.GetSigner() != peer || !vote.IsValidFor(p.context.Config.NetworkID, current.Checkpoint.Hash) {
+		p.context.Peers.Ban(peer, "checkpoint vote has an invalid signature")
+		return
+	}
+	current.Votes, current.hasVoted[peer] = append(current.Votes, vote), true
+	current.Electorate = certificate.NewElectorate(p.Committee, p.context.Directory, func(id identity.NodeID) bool {
+		return current.hasVoted[id]
+	})
+	if len(current.Votes) >= membership.GetQuorum(current.CountVoters()) {
+		p.distributeProof(current)
+	}
+}
+
+func (p *Proposer) distributeProof(current *proposal) {
+	proof := new(current.Proof)
+	encoded := proof.Encode()
+	current.distribution = &distribution{
+		context: p.context, push: &wire.CheckpointPush{Proof: encoded}, number: proof.Checkpoint.Round.Number,
+		capabilities: wire.CapabilityCheckpoints, releasedAt: current.releasedAt,
+		deadline: getDistributionDeadline(p.context, current.isDurabilityReduced),
+	}
+	current.distribution.start()
+	p.proofs.storeProof(proof, encoded, func(error) {
+		current.distribution.isWritten = true
+		if p.proposal == current {
+			p.finishIfDistributed()
+		}
+	})
+}
+
+// finishIfDistributed ends the proposal if enough nodes store its proof, and reports whether they do.
+func (p *Proposer) finishIfDistributed() bool {
+	current := p.proposal
+	if !current.distribution.isFinished() {
+		return false
+	}
+	if p.committed == nil {
+		p.candidate.StartTerm(p.Parent, current.Checkpoint)
+	} else {
+		p.context.Notify(core.CheckpointCommitted{
+			Checkpoint: current.Checkpoint, IsDurabilityReduced: current.distribution.isDurabilityReduced(),
+		})
+	}
+	p.committed, p.proposal = current.Checkpoint, nil
+	p.proposeRounds()
+	current.distribution.pushToFullCustody()
+	return true
+}

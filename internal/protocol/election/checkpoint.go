@@ -1,0 +1,136 @@
+package election
+
+import (
+	"bytes"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// GetNewestCheckpoint returns the newest checkpoint that this node has signed, is about
+// to sign, or knows to be committed, or nil.
+func (v *Voter) GetNewestCheckpoint() *checkpoint.Checkpoint {
+	return selectCheckpoint(v.context, v.promised.signed)
+}
+
+// selectCheckpoint returns the newest of signed, which may be nil, and the checkpoints
+// that the node's proof and the configuration commit.
+func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *checkpoint.Checkpoint {
+	file := context.Config.Network
+	if signed != nil && signed.IsReplaced(file) {
+		signed = nil
+	}
+	return checkpoint.SelectNewest(checkpoint.GetBase(file), context.Proof.GetCheckpoint(), signed)
+}
+
+// handleProposal votes for a checkpoint of the granted term. The publisher repeats a
+// proposal that this node cannot check yet.
+func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
+	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking {
+		return
+	}
+	if v.promised.signed != nil && bytes.Equal(message.Checkpoint, v.promised.signed.Encode()) {
+		v.voteIfDurable()
+		return
+	}
+	proposed, err := checkpoint.Verify(v.context.Config.Network, message.Checkpoint)
+	if err != nil {
+		v.context.RejectInput(peer, err)
+		return
+	}
+	committed := v.getCommittedContents(proposed.Term)
+	if committed == nil {
+		v.signCheckpoint(proposed, nil)
+		return
+	}
+	if !proposed.Extends(v.context.Config.Parameters, *committed) {
+		return
+	}
+	newest, isValid := v.context.NewestHeader, false
+	v.isChecking = true
+	v.context.RunFunction(core.QueueRead, func(resources core.Resources) {
+		isValid = hasAncestor(resources.Store, newest, proposed.Contents, committed.Round)
+	}, func() {
+		v.isChecking = false
+		if isValid {
+			v.signCheckpoint(proposed, &committed.Round)
+		}
+	})
+}
+
+// getCommittedContents returns the decisions that a proposal of term must keep, or nil.
+// A publisher makes a proposal only once its last one is committed.
+func (v *Voter) getCommittedContents(term round.Term) *checkpoint.Contents {
+	proven, newest := selectCheckpoint(v.context, nil), v.GetNewestCheckpoint()
+	switch last := v.promised.CommittedRound; {
+	case newest != nil && newest.Term == term:
+		return &newest.Contents
+	case newest != proven && last != nil && (proven == nil || last.Number > proven.Round.Number):
+		return new(newest.Truncate(*last))
+	case proven != nil:
+		return &proven.Contents
+	default:
+		return nil
+	}
+}
+
+// hasAncestor reports whether the retained rounds that proposed counts descend from
+// ancestor. newest, which may be nil, need not be stored yet.
+func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.Contents, ancestor round.ID) bool {
+	oldest, _ := source.GetBounds()
+	id := proposed.Round
+	for id.Number > ancestor.Number {
+		if id.Number < max(oldest, proposed.FirstRound) {
+			return true
+		}
+		header, err := newest, error(nil)
+		if newest == nil || newest.ID != id {
+			header, err = source.ReadHeader(id)
+		}
+		if err != nil {
+			return false
+		}
+		id = proposed.SkipGap(header.GetParentID())
+	}
+	return id == ancestor
+}
+
+func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committedRound *round.ID) {
+	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
+		v.promised.signed, v.promised.CommittedRound = proposed, committedRound
+		v.voteIfDurable()
+	}
+}
+
+// voteIfDurable sends the vote for the promised checkpoint, or first stores that. After
+// the grant of a higher term it sends nothing.
+func (v *Voter) voteIfDurable() {
+	signed, config := v.promised.signed, v.context.Config
+	switch term, publisher, ok := v.GetReceiptTerm(); {
+	case !ok || signed == nil || signed.Term != term:
+	case signed != v.durable.signed:
+		v.storeVote(nil)
+	default:
+		vote := checkpoint.SignVote(config.PrivateKey, config.NetworkID, signed.Hash)
+		v.context.Send(publisher, &wire.CheckpointVote{CheckpointHash: signed.Hash[:], Vote: vote[:]})
+	}
+}
+
+// adoptCheckpoint adds the checkpoint that ends a recovery to the promised vote, in
+// place of those that the node has forgotten, and reports whether it is valid.
+func (v *Voter) adoptCheckpoint(peer identity.NodeID, encoded []byte) bool {
+	if len(encoded) == 0 {
+		return true
+	}
+	adopted, err := checkpoint.Verify(v.context.Config.Network, encoded)
+	if err != nil {
+		v.context.RejectInput(peer, err)
+		return false
+	}
+	v.promised.signed = checkpoint.SelectNewest(v.promised.signed, adopted)
+	return true
+}
