@@ -56,6 +56,9 @@ type Context struct {
 	FullRoundTime time.Duration
 	// IsVoteIntact is set by the voter while it is not recovering from a lost disk.
 	IsVoteIntact bool
+	// IsPublisherStalled is set by the publishing component while submissions make no
+	// progress. The publisher then keeps its term only until a standby asks for one.
+	IsPublisherStalled bool
 	// NewestRound is the highest round number of a verified or stored header.
 	NewestRound round.Number
 	// NewestHeader is the verified or stored header with the highest term, and the

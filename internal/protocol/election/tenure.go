@@ -45,7 +45,7 @@ type tenure struct {
 	// isReadmitting is set once claims may end the recovery of voters.
 	isReadmitting bool
 	// isWorking is set while the heartbeats renew the lease. A publisher that lacks a
-	// quorum or has stopped releasing keeps its term, but lets a standby take over.
+	// quorum, is stalled or has stopped releasing keeps its term, but lets a standby take over.
 	isWorking bool
 	// isStarted is set once core.TermStarted is raised.
 	isStarted bool
@@ -108,7 +108,7 @@ func (c *Candidate) sendClaims() {
 			peers = append(peers, peer)
 		}
 	}
-	c.isWorking = c.phase == phaseClaiming ||
+	c.isWorking = c.phase == phaseClaiming || !c.context.IsPublisherStalled &&
 		c.getQuorumStatus(c.committee).Margin >= 0 && c.context.Now-c.progressAt < 2*c.context.Config.GetVerdictTimeout()
 	for _, peer := range peers {
 		period := getHeartbeatPeriod(c.context.Config)
