@@ -1,5 +1,5 @@
 # Use: docs/install.md.
-FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+FROM --platform=$BUILDPLATFORM golang:1.26.12 AS build
 WORKDIR /source
 COPY go.mod go.sum ./
 RUN go mod download

@@ -2,6 +2,8 @@ module github.com/cobalt-relay/colonnade
 
 go 1.26.8
 
+toolchain go1.26.12
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/cespare/xxhash/v2 v2.3.0

@@ -6,6 +6,15 @@
 set -euo pipefail
 umask 022
 repository="$(cd "$(dirname "$0")/.." && pwd)"
+
+# Earlier toolchains have known vulnerabilities, and GOTOOLCHAIN=local ignores go.mod's toolchain line.
+required_toolchain="$(sed -n 's/^toolchain //p' "$repository/go.mod")"
+toolchain="$(go -C "$repository" env GOVERSION)"
+if ! printf '%s\n' "$required_toolchain" "$toolchain" | sort --version-sort --check=quiet; then
+  echo "The toolchain is $toolchain, but a release needs $required_toolchain or later." >&2
+  exit 1
+fi
+
 mkdir -p "${1:-$repository/dist}"
 output_directory="$(cd "${1:-$repository/dist}" && pwd)"
 cd "$repository"
@@ -47,7 +56,8 @@ write_debian_package() {
   local binary="$1" architecture="${2/%arm/armhf}" root="$staging_directory/debian-$2" name
   name="colonnade_$(get_debian_version)_$architecture.deb"
   install -D "$binary" "$root/usr/bin/colonnade"
-  install -D -m 644 -t "$root/lib/systemd/system" deploy/colonnade.service
+  install -D -m 644 -t "$root/usr/lib/systemd/system" deploy/colonnade.service
+  install -D -m 644 -t "$root/usr/lib/sysctl.d" deploy/30-colonnade.conf
   install -D -m 644 -t "$root/usr/share/doc/colonnade" deploy/debian/copyright docs/*.md docs/*.png
   gzip -9 --no-name <CHANGELOG.md >"$root/usr/share/doc/colonnade/NEWS.gz"
   install -D -t "$root/DEBIAN" deploy/debian/{postinst,prerm,postrm}

@@ -40,6 +40,10 @@ type Symptoms struct {
 	HasInboundPeer         bool
 	// HasParameterMismatch is set if a peer refused a dial because its network file differs.
 	HasParameterMismatch bool
+	// ProtocolVersion is this node's, and IncompatibleVersion that of a peer that refused it, or 0.
+	ProtocolVersion, IncompatibleVersion int
+	// MissingFamily is "IPv4" or "IPv6" if a dial failed because this node has no such address.
+	MissingFamily string
 	// NeedsRelay is set for a node behind NAT or a firewall that has no relay that answers.
 	NeedsRelay    bool
 	AddressChange AddressChange
@@ -71,7 +75,7 @@ type Symptoms struct {
 
 // Diagnose returns a node's state, and its problems with the most severe first.
 func Diagnose(s Symptoms) (State, []Problem) {
-	problems := slices.Concat(s.Reported, s.diagnoseConnection(), s.diagnoseDisk(), s.diagnoseHistory())
+	problems := slices.Concat(s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(), s.diagnoseDisk(), s.diagnoseHistory())
 	// A critical problem is the cause of a stall, and says more than the stall itself.
 	if !hasSeverity(problems, SeverityCritical) {
 		problems = append(problems, s.diagnoseStall()...)
@@ -103,6 +107,7 @@ func (s Symptoms) diagnoseConnection() (problems []Problem) {
 		}
 		problems = append(problems, problem)
 	case s.Uptime <= connectGrace:
+	case s.PeerCount == 0 && s.IncompatibleVersion != 0: // diagnoseMismatch names the cause.
 	case s.PeerCount == 0 && s.HasParameterMismatch:
 		problems = append(problems, NetworkMismatch.NewProblem("Peers refuse this node, because its network file differs from theirs."))
 	case s.PeerCount == 0:
@@ -123,6 +128,29 @@ func (s Symptoms) diagnoseConnection() (problems []Problem) {
 			direction = "ahead of"
 		}
 		problems = append(problems, ClockOffset.NewProblem("The local clock is %s %s the publisher's.", s.ClockOffset.Abs().Round(time.Second), direction))
+	}
+	return problems
+}
+
+// diagnoseMismatch reports the known causes of failed dials.
+func (s Symptoms) diagnoseMismatch() (problems []Problem) {
+	// One member that lags behind is no problem of this node.
+	if s.IncompatibleVersion > s.ProtocolVersion || s.IncompatibleVersion != 0 && s.PeerCount == 0 {
+		age := "an older"
+		if s.IncompatibleVersion > s.ProtocolVersion {
+			age = "a newer"
+		}
+		problem := VersionMismatch.NewProblem(
+			"Peers answer, but run %s, incompatible release: their protocol version is %d, and this node's is %d.",
+			age, s.IncompatibleVersion, s.ProtocolVersion)
+		if s.PeerCount > 0 || s.Uptime <= connectGrace {
+			problem.Severity = SeverityWarning
+		}
+		problems = append(problems, problem)
+	}
+	if s.MissingFamily != "" {
+		problems = append(problems, AddressFamily.NewProblem(
+			"This node has no %[1]s address, so it cannot dial the members that have only %[1]s.", s.MissingFamily))
 	}
 	return problems
 }

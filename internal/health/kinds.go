@@ -6,6 +6,10 @@ var (
 		"Check the Internet connection, that outgoing UDP is allowed, and that the network file is current."}
 	NetworkMismatch = Kind{"network_mismatch", SeverityCritical,
 		"Get the cooperative's network file, and run 'colonnade init' with it on a new data directory that holds only identity.key."}
+	VersionMismatch = Kind{"version_mismatch", SeverityCritical,
+		"Install the release that the cooperative runs. CHANGELOG.md says which releases can be mixed."}
+	AddressFamily = Kind{"address_family", SeverityWarning,
+		"Give this host both IPv4 and IPv6, and keep the wildcard in listen_address."}
 	Unreachable = Kind{"unreachable", SeverityWarning,
 		"Open the UDP port of listen_address in the firewall and forward it on the router, or set port_mapping = true."}
 	AddressChanged = Kind{"address_changed", SeverityWarning,

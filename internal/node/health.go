@@ -55,6 +55,8 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 func (n *Node) diagnoseNode(status *Status, symptoms health.Symptoms, connections transport.Status) {
 	symptoms.HasInboundPeer = connections.InboundMemberCount+connections.InboundClientCount > 0
 	symptoms.HasParameterMismatch = connections.ParameterMismatchCount > 0
+	symptoms.ProtocolVersion, symptoms.IncompatibleVersion = transport.ProtocolVersion, connections.IncompatibleVersion
+	symptoms.MissingFamily = connections.MissingFamily
 	symptoms.NeedsRelay = connections.Reachability == transport.ReachabilityUnreachable
 	symptoms.AddressChange, symptoms.DuplicateAddress = health.AddressChange(connections.AddressChange), connections.DuplicateAddress
 	symptoms.CommitDelay, symptoms.VerifyDelay = n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVerify].getBusyDuration()

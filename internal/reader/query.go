@@ -9,7 +9,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
-	"github.com/cobalt-relay/colonnade/internal/transport"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -70,8 +69,8 @@ func (r *Reader) tryPeers(ctx context.Context, listPeers func() []*membership.Re
 			remaining, lastError, err = removeNode(remaining, sender), fmt.Errorf("node %.10s: %w", sender, err), nil
 		case len(r.listKnownNodes()) == 0:
 			err = fmt.Errorf("%w: the network file lists no bootstrap node", ErrUnavailable)
-		case r.client != nil && r.GetTransportStatus().ConnectionCount == 0 && r.GetTransportStatus().ParameterMismatchCount > 0:
-			err = fmt.Errorf("%w: %w", ErrUnavailable, transport.ErrParameterMismatch)
+		case r.client != nil && r.GetTransportStatus().ConnectionCount == 0 && r.GetTransportStatus().GetRefusal() != nil:
+			err = fmt.Errorf("%w: %w", ErrUnavailable, r.GetTransportStatus().GetRefusal())
 		default:
 			failureCount++
 			err = r.waitToRetry(ctx, failureCount)

@@ -82,7 +82,7 @@ func (m *addressManager) refreshSocketAddresses() {
 func (m *addressManager) pollObservers() {
 	var polled []observation
 	for index, observed := range m.transport.listObservations() {
-		if index < polledObserverCount || m.hasReservation[observed.session] {
+		if index < polledObserverCount || m.reservations[observed.session] != nil {
 			polled = append(polled, observed)
 		}
 	}

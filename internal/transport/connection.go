@@ -110,6 +110,7 @@ func (t *Transport) removeConnection(_ network.Network, conn network.Conn) {
 	if c := t.connections[conn]; c != nil {
 		delete(t.connections, conn)
 		c.sessionTimer.Stop()
+		t.endpoint.recordContact(c.getRemoteAddress().Addr())
 		t.releaseSlotIfUnusedLocked(c)
 		if state := t.peers[c.nodeID]; state != nil && state.dial != nil {
 			sendSignal(state.dial.connectionClosed)

@@ -20,11 +20,16 @@ const (
 	// protocolAddress replies with the caller's address, followed by the request.
 	protocolAddress protocol.ID = "/colonnade/address/1"
 	// protocolReserve makes the callee a relay for the caller until their session ends.
+	// The reply is the callee's public IPv4 address, or empty.
 	protocolReserve protocol.ID = "/colonnade/reserve/1"
 	// protocolDuplicate carries the address of another process with the callee's identity.
 	protocolDuplicate protocol.ID = "/colonnade/duplicate/1"
 	// protocolDialBack carries a nonce, which the callee sends back from another port.
 	protocolDialBack protocol.ID = "/colonnade/dial-back/1"
+	// protocolDelegate carries a nonce, which a third node sends back. The reply is that node's address.
+	protocolDelegate protocol.ID = "/colonnade/delegate/1"
+	// protocolDelegatedDialBack carries that nonce and its destination to the third node.
+	protocolDelegatedDialBack protocol.ID = "/colonnade/delegated-dial-back/1"
 
 	controlTimeout = 5 * time.Second
 	// maxControlBytes bounds a request and a reply. It exceeds the largest packet.
@@ -35,6 +40,7 @@ func (t *Transport) registerControlHandlers() {
 	for id, handleCall := range map[protocol.ID]func(*session, []byte) (reply []byte, ok bool){
 		protocolAddress: (*session).handleAddressCall, protocolReserve: (*session).handleReserveCall,
 		protocolDuplicate: (*session).handleDuplicateCall, protocolDialBack: (*session).handleDialBackCall,
+		protocolDelegate: (*session).handleDelegateCall, protocolDelegatedDialBack: (*session).handleDelegatedDialBackCall,
 	} {
 		t.host.SetStreamHandler(id, func(stream network.Stream) {
 			if err := t.answerCall(stream, handleCall); err != nil {
@@ -106,26 +112,6 @@ func (s *session) queryAddress(paddingBytes int) (netip.AddrPort, error) {
 		s.observedAddress = decodeAddress(reply)
 	}
 	return s.observedAddress, err
-}
-
-// handleReserveCall gives reservations only to members.
-func (s *session) handleReserveCall([]byte) ([]byte, bool) {
-	t := s.transport
-	if !t.isRelay.Load() || s.connection.isRelayed || !t.options.IsMember(s.state.id) || !t.relay.addReservation(s) {
-		return nil, false
-	}
-	context.AfterFunc(s.connection.quic.Context(), func() { t.relay.removeReservation(s) })
-	s.pin()
-	return nil, true
-}
-
-// reserveRelay asks the peer of s to relay for this node.
-func (s *session) reserveRelay() error {
-	_, err := s.callPeer(protocolReserve, nil)
-	if err == nil {
-		s.pin()
-	}
-	return err
 }
 
 // pin tells the machine not to close s for being idle.

@@ -59,6 +59,7 @@ func (p *datagramPath) openSession(s *session) (*datagramSession, error) {
 	d := &datagramSession{path: p, session: s, sealer: client, opener: server, isServer: getConnectionState(conn).isInbound}
 	if d.isServer {
 		d.sealer, d.opener = server, client
+		d.sourceControl = s.transport.endpoint.encodeSourceIP(s.connection.getLocalIP())
 	}
 	bufferBytes := datagram.UntrustedBufferBytes
 	if getConnectionState(conn).isTrusted.Load() {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
 
 	"github.com/cobalt-relay/colonnade/internal/datagram"
 )
@@ -85,18 +84,4 @@ func (s *sharedBatchSocket) ReadBatch(messages []ipv4.Message, flags int) (keptC
 func isDatagram(payload []byte) bool {
 	_, ok := datagram.ParseConnectionID(payload)
 	return ok
-}
-
-// encodeSourceAddress returns the control message that sends from the local address
-// at which a packet with the control messages received arrived, or nil if they lack it.
-func encodeSourceAddress(received []byte) []byte {
-	var version4 ipv4.ControlMessage
-	if version4.Parse(received) == nil && version4.Dst != nil {
-		return (&ipv4.ControlMessage{Src: version4.Dst}).Marshal()
-	}
-	var version6 ipv6.ControlMessage
-	if version6.Parse(received) == nil && version6.Dst != nil {
-		return (&ipv6.ControlMessage{Src: version6.Dst, IfIndex: version6.IfIndex}).Marshal()
-	}
-	return nil
 }

@@ -50,6 +50,7 @@ func (t *Transport) startDial(action core.Dial) {
 			answer = core.RelayRequired{Peer: action.Peer}
 		}
 		if t.failDial(state, dial, peerID, answer) {
+			t.recordFamilyMismatch(action.Peer, dial.addresses)
 			t.options.Logger.Debug("dial failed", "peer", action.Peer, "error", err)
 		}
 	})

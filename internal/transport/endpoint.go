@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p/p2p/transport/quicreuse"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/quic-go/quic-go"
@@ -41,9 +42,12 @@ type endpoint struct {
 	datagrams    *datagramPath
 	admission    *admission
 	// relayed has the connections through relays, on relaySocket.
-	relayed     *quic.Transport
-	relaySocket *relaySocket
-	isOwnRelay  func(netip.AddrPort) bool
+	relayed         *quic.Transport
+	relaySocket     *relaySocket
+	isOwnRelay      func(netip.AddrPort) bool
+	findRelaySource func(circuitToken, netip.AddrPort) netip.Addr
+	// contactTimes has the last dial, punch, handshake or end of a connection for each public address.
+	contactTimes *lru.Cache[netip.Addr, time.Time]
 	// rendezvous maps a placeholder address to its *rendezvous.
 	rendezvous sync.Map
 }
@@ -64,8 +68,8 @@ func getConnectionState(conn *quic.Conn) *connectionState {
 	return conn.Context().Value(connectionStateKey{}).(*connectionState)
 }
 
-func openEndpoint(options Options, admission *admission, isOwnRelay func(netip.AddrPort) bool) (*endpoint, error) {
-	socket := options.PacketConn
+func (t *Transport) openEndpoint() (*endpoint, error) {
+	options, socket := t.options, t.options.PacketConn
 	if socket == nil {
 		var err error
 		socket, err = ListenUDP(options.ListenAddress)
@@ -73,17 +77,26 @@ func openEndpoint(options Options, admission *admission, isOwnRelay func(netip.A
 			return nil, err
 		}
 	}
-	e := &endpoint{datagrams: newDatagramPath(socket, options.IsFlushExplicit), localAddress: toAddrPort(socket.LocalAddr()), admission: admission, isOwnRelay: isOwnRelay}
+	e := &endpoint{
+		datagrams: newDatagramPath(socket, options.IsFlushExplicit), localAddress: toAddrPort(socket.LocalAddr()),
+		admission: t.admission, isOwnRelay: t.isOwnRelay, findRelaySource: t.findRelaySource,
+	}
 	e.relaySocket = newRelaySocket(e)
 	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e.datagrams)), e.newQUICTransport(e.relaySocket)
-	// With a key that survives restarts, the first packet of an old connection
-	// gets a stateless reset, and the peer need not wait for a timeout.
-	resetKey, err := hkdf.Key(sha256.New, options.PrivateKey.Seed(), nil, "colonnade/stateless-reset/v1", len(quic.StatelessResetKey{}))
+	// With a key that survives restarts, the first packet of an old connection gets a stateless
+	// reset, and the peer need not wait for a timeout. Each transport has its own: with a shared
+	// key, one would give out the reset token of the other's connection (RFC 9000, section 21.11).
+	const keyBytes = len(quic.StatelessResetKey{})
+	resetKeys, err := hkdf.Key(sha256.New, options.PrivateKey.Seed(), nil, "colonnade/stateless-reset/v1", 2*keyBytes)
 	if err != nil {
 		return e, err
 	}
-	e.StatelessResetKey = (*quic.StatelessResetKey)(resetKey)
-	e.relayed.StatelessResetKey = e.StatelessResetKey
+	e.StatelessResetKey = (*quic.StatelessResetKey)(resetKeys)
+	e.relayed.StatelessResetKey = (*quic.StatelessResetKey)(resetKeys[keyBytes:])
+	e.contactTimes, err = lru.New[netip.Addr, time.Time](maxContactCount)
+	if err != nil {
+		return e, err
+	}
 	return e, e.lendToLibp2p()
 }
 
@@ -96,6 +109,7 @@ func (e *endpoint) admitHandshake(ctx context.Context, client *quic.ClientInfo) 
 	if path, isRelayed := parseCircuit(client.RemoteAddr); isRelayed && !e.isOwnRelay(path.relay) {
 		return nil, fmt.Errorf("%s is not a relay of this node", path.relay)
 	}
+	e.recordContact(toAddrPort(client.RemoteAddr).Addr())
 	release, err := e.admission.handshakes.acquire(toAddrPort(client.RemoteAddr).Addr())
 	if err != nil {
 		return nil, err
@@ -106,17 +120,14 @@ func (e *endpoint) admitHandshake(ctx context.Context, client *quic.ClientInfo) 
 	return context.WithValue(ctx, connectionStateKey{}, state), nil
 }
 
-// writePacket sends a relayPacket. Like a router, it reports no drop.
-func (e *endpoint) writePacket(encoded []byte, destination netip.AddrPort) {
-	_, _ = e.WriteTo(encoded, net.UDPAddrFromAddrPort(destination))
-}
-
-func newQUICConfig(isRelayed bool) *quic.Config {
+// newQUICConfig keeps packets at minPacketBytes. quic-go never lowers a packet size that it
+// has discovered, so the stream would stall if the path MTU fell; see journal/path-faults.md.
+func newQUICConfig() *quic.Config {
 	return &quic.Config{
 		Versions:                       []quic.Version{quic.Version1},
 		MaxIdleTimeout:                 idleTimeout,
 		KeepAlivePeriod:                keepAlivePeriod,
-		DisablePathMTUDiscovery:        isRelayed,
+		DisablePathMTUDiscovery:        true,
 		InitialPacketSize:              minPacketBytes,
 		MaxIncomingStreams:             maxStreamCount,
 		MaxIncomingUniStreams:          -1,
@@ -173,17 +184,17 @@ func (e *endpoint) Dial(ctx context.Context, address net.Addr, tlsConfig *tls.Co
 		return nil, err
 	}
 	dialer := e.Transport
-	_, isRelayed := parseCircuit(path)
-	if isRelayed {
+	if _, isRelayed := parseCircuit(path); isRelayed {
 		dialer = e.relayed
 	}
-	return dialer.Dial(context.WithValue(ctx, connectionStateKey{}, &connectionState{}), path, tlsConfig, newQUICConfig(isRelayed))
+	e.recordContact(toAddrPort(path).Addr())
+	return dialer.Dial(context.WithValue(ctx, connectionStateKey{}, &connectionState{}), path, tlsConfig, newQUICConfig())
 }
 
 // Listen implements quicreuse.QUICTransport.
 func (e *endpoint) Listen(tlsConfig *tls.Config, _ *quic.Config) (quicreuse.QUICListener, error) {
-	direct, directError := e.Transport.Listen(tlsConfig, newQUICConfig(false))
-	relayed, relayedError := e.relayed.Listen(tlsConfig, newQUICConfig(true))
+	direct, directError := e.Transport.Listen(tlsConfig, newQUICConfig())
+	relayed, relayedError := e.relayed.Listen(tlsConfig, newQUICConfig())
 	if err := errors.Join(directError, relayedError); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", e.localAddress, err)
 	}

@@ -66,8 +66,8 @@ func (s *narrowSocket) WriteMsgUDP(payload, control []byte, address *net.UDPAddr
 }
 
 func TestPacketSizeFollowsThePathMTU(t *testing.T) {
-	for mtu, expectedBytes := range map[int64]int64{1280: minPacketBytes, 1500: 1400} {
-		for _, hasDatagrams := range []bool{false, true} {
+	for mtu, datagramBytes := range map[int64]int64{1280: minPacketBytes, 1500: 1400} {
+		for hasDatagrams, expectedBytes := range map[bool]int64{false: minPacketBytes, true: datagramBytes} {
 			t.Run(fmt.Sprintf("MTU %d, datagrams %t", mtu, hasDatagrams), func(t *testing.T) {
 				socket := listenWithMTU(t, mtu)
 				sender := openTestTransport(t, 1, Options{PacketConn: socket, EnableDatagrams: hasDatagrams})
@@ -80,6 +80,7 @@ func TestPacketSizeFollowsThePathMTU(t *testing.T) {
 					expectEvent[core.MessageReceived](t, receiver)
 					expectEvent[core.ChunkSent](t, sender)
 				}
+				require.True(t, hasDatagrams || socket.largestSentBytes.Load() == minPacketBytes, "QUIC packets must not grow")
 			})
 		}
 	}
@@ -91,11 +92,8 @@ func TestVerificationClosesOnlyTheSessionWhoseMTUFell(t *testing.T) {
 	node, narrowed, healthy := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{PacketConn: socket}), openTestTransport(t, 3, Options{})
 	connectPair(t, node, narrowed)
 	connectPair(t, node, healthy)
-	for deadline := time.Now().Add(eventTimeout); socket.largestSentBytes.Load() < 1400; {
-		require.True(t, time.Now().Before(deadline), "packets do not grow")
-		exchangePings(t, node, narrowed)
-	}
-	socket.maxPayloadBytes.Store(minPacketBytes)
+	exchangePings(t, node, narrowed)
+	socket.maxPayloadBytes.Store(minPacketBytes - 1)
 	manager := &addressManager{transport: node, mapper: newPortMapper(node), changeDetector: changeDetector{isVerificationDue: true}}
 	require.True(t, manager.verifySessionsIfDue())
 	require.Equal(t, narrowed.nodeID, expectEvent[core.PeerDisconnected](t, node).Peer)

@@ -77,6 +77,8 @@ func (t *Transport) runSession(connection *connection, stream network.Stream, ne
 		} else if isParameterMismatch(err) {
 			code = codeParameterMismatch
 			t.recordParameterMismatch(connection)
+		} else if isProtocolRefused(err) && !getConnectionState(connection.quic).isInbound {
+			t.probeProtocolVersion(connection)
 		}
 		t.closeConnection(connection.Conn, code, err)
 		return
@@ -140,6 +142,8 @@ func (s *session) activate(isDeciding bool) error {
 	}
 	s.observedAddress = s.peerHello.observedAddress
 	s.connection.sessionTimer.Stop()
+	t.versionMismatch.clearForPeer(s.state.id)
+	t.familyMismatch.clearForPeer(s.state.id)
 	s.state.current, s.openedAt, s.connection.hasEvents = s, time.Now(), true
 	if s.state.dial != nil {
 		s.state.dial.cancel()

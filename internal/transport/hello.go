@@ -55,6 +55,9 @@ func (s *session) newHello() hello {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if t.isRelay.Load() && t.location.ipv4Address.IsValid() {
+		own.capabilities |= wire.CapabilityIPv4Relay
+	}
 	own.hasDuplicate = t.getDuplicateAddressLocked().IsValid()
 	return own
 }

@@ -32,6 +32,7 @@ type liveness struct {
 	mutex            sync.Mutex
 	packetCount      uint64
 	silentCheckCount int
+	blackHole        blackHoleDetector
 }
 
 func (t *Transport) monitorSessions() {
@@ -79,7 +80,9 @@ func (s *session) checkLiveness() {
 		keepAliveCount, maxSilentCount = relayedKeepAliveCheckCount, maxRelayedSilentCheckCount
 	}
 	l.silentCheckCount++
-	switch packetCount := s.countReceivedPackets(); {
+	packetCount := s.countReceivedPackets()
+	s.checkBlackHoleLocked(packetCount != l.packetCount)
+	switch {
 	case packetCount != l.packetCount:
 		l.packetCount, l.silentCheckCount = packetCount, 0
 	case l.silentCheckCount >= maxSilentCount:

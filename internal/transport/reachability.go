@@ -1,13 +1,11 @@
 package transport
 
 import (
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // Reachability says how other nodes can connect to this one.
@@ -38,10 +36,13 @@ const (
 type location struct {
 	addresses    []string
 	reachability Reachability
-	// publicIPs are the elected ones, and relays those with a reservation for this node.
-	publicIPs []netip.Addr
-	relays    []netip.AddrPort
-	change    AddressChange
+	// publicIPs are the elected ones. routableIPs adds those of the interfaces.
+	publicIPs, routableIPs []netip.Addr
+	// ipv4Address is the first public one of the direct addresses, or the zero value.
+	ipv4Address netip.AddrPort
+	// relaySources maps each relay with a reservation for this node to the local address of that session.
+	relaySources map[netip.AddrPort]netip.Addr
+	change       AddressChange
 }
 
 func (t *Transport) setLocation(current location) {
@@ -57,7 +58,8 @@ func (t *Transport) setLocation(current location) {
 func (t *Transport) isOwnRelay(address netip.AddrPort) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Contains(t.location.relays, address)
+	_, isReserved := t.location.relaySources[address]
+	return isReserved
 }
 
 // addressManager derives the location. Only its goroutine uses it.
@@ -68,17 +70,17 @@ type addressManager struct {
 	socketAddresses []netip.AddrPort
 	// elected and translated outlive the sessions that reported them, so that an outage changes
 	// no address. translated are those of elected that are neither on an interface nor configured.
-	elected, translated       []electedAddress
-	hasReservation, refusedBy map[*session]bool
-	mapper                    *portMapper
-	// failedDialBackCount is the number of consecutive checks in which no dial-back arrived.
-	failedDialBackCount int
+	elected, translated []electedAddress
+	reservations        map[*session]*reservation
+	refusedBy           map[*session]bool
+	mapper              *portMapper
+	firewall            firewallState
 	changeDetector
 }
 
 // startAddressManager reports the first addresses and keeps them current.
 func (t *Transport) startAddressManager() (err error) {
-	m := &addressManager{transport: t, hasReservation: map[*session]bool{}, refusedBy: map[*session]bool{}, mapper: newPortMapper(t)}
+	m := &addressManager{transport: t, reservations: map[*session]*reservation{}, refusedBy: map[*session]bool{}, mapper: newPortMapper(t)}
 	m.configured, err = parseAdvertisedAddresses(t.options.AdvertisedAddresses)
 	if err != nil {
 		return err
@@ -130,13 +132,17 @@ func (m *addressManager) updateLocation() {
 	}
 	m.updateReservations(observations)
 	current := location{reachability: m.getReachability(observations), publicIPs: listElectedIPs(m.elected), change: m.getChange()}
-	for s := range m.hasReservation {
-		relay := s.connection.getRemoteAddress()
-		current.relays = append(current.relays, relay)
-		current.addresses = append(current.addresses, FormatAddress(relay)+"/p2p/"+s.connection.RemotePeer().String()+relaySuffix)
+	current.relaySources = map[netip.AddrPort]netip.Addr{}
+	for s := range m.reservations {
+		current.relaySources[s.connection.getRemoteAddress()] = s.connection.getLocalIP()
 	}
-	slices.Sort(current.addresses)
-	current.addresses = slices.Concat(m.listDirectAddresses(), current.addresses)
+	direct := m.listDirectAddresses()
+	current.addresses = slices.Concat(direct, m.listRelayAddresses())
+	current.ipv4Address = findPublicIPv4(parseAddressSet(direct).literals)
+	current.routableIPs = slices.Clone(current.publicIPs)
+	for _, address := range m.socketAddresses {
+		current.routableIPs = append(current.routableIPs, address.Addr())
+	}
 	m.transport.setLocation(current)
 	if m.isAdvertisedAddressBlocked() {
 		m.transport.relay.closeReservations()
@@ -174,12 +180,15 @@ func (m *addressManager) listDirectAddresses() []string {
 }
 
 func (m *addressManager) getReachability(observations []observation) Reachability {
+	hasRelay := slices.ContainsFunc(observations, func(observed observation) bool {
+		return m.reservations[observed.session] != nil && !observed.isUnresponsive
+	})
 	switch {
 	case len(m.configured) > 0 && !m.isAdvertisedAddressBlocked():
 		return ReachabilityPublic
-	case slices.ContainsFunc(observations, func(observed observation) bool { return m.hasReservation[observed.session] && !observed.isUnresponsive }):
+	case m.isFiltered() && hasRelay:
 		return ReachabilityRelayed
-	case m.needsRelays():
+	case m.isFiltered():
 		return ReachabilityUnreachable
 	case slices.ContainsFunc(m.socketAddresses, func(own netip.AddrPort) bool { return isPublicAddress(own.Addr()) }):
 		return ReachabilityPublic
@@ -188,32 +197,5 @@ func (m *addressManager) getReachability(observations []observation) Reachabilit
 	}
 }
 
-func (m *addressManager) needsRelays() bool { return len(m.translated) > 0 || m.isFirewalled() }
-
-// updateReservations keeps relayCount reservations while the node needs them.
-func (m *addressManager) updateReservations(observations []observation) {
-	if !m.needsRelays() {
-		clear(m.hasReservation)
-		return
-	}
-	maps.DeleteFunc(m.hasReservation, func(s *session, _ bool) bool {
-		return !slices.ContainsFunc(observations, func(observed observation) bool { return observed.session == s })
-	})
-	startedAt := time.Now()
-	for _, observed := range observations {
-		s := observed.session
-		// After a timeout, the next update has newer observations.
-		if len(m.hasReservation) == relayCount || time.Since(startedAt) >= controlTimeout {
-			return
-		}
-		if m.hasReservation[s] || m.refusedBy[s] || !s.peerHello.capabilities.Has(wire.CapabilityRelay) {
-			continue
-		}
-		if err := s.reserveRelay(); err != nil {
-			m.transport.options.Logger.Debug("relay reservation failed", "peer", s.state.id, "error", err)
-			m.refusedBy[s] = true
-		} else {
-			m.hasReservation[s] = true
-		}
-	}
-}
+// isFiltered reports whether the node is known to be behind NAT or a firewall.
+func (m *addressManager) isFiltered() bool { return len(m.translated) > 0 || m.firewall.isFirewalled() }

@@ -89,11 +89,16 @@ func (r *relayServer) removeReservation(s *session) {
 	}
 }
 
-// findMemberAddress follows a member whose address changes, because QUIC does.
-func (r *relayServer) findMemberAddress(id reservationID) (netip.AddrPort, bool) {
+// findReservation returns the member's session, or nil.
+func (r *relayServer) findReservation(id reservationID) *session {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if s := r.reservations[id]; s != nil {
+	return r.reservations[id]
+}
+
+// findMemberAddress follows a member whose address changes, because QUIC does.
+func (r *relayServer) findMemberAddress(id reservationID) (netip.AddrPort, bool) {
+	if s := r.findReservation(id); s != nil {
 		return s.connection.getRemoteAddress(), true
 	}
 	return netip.AddrPort{}, false

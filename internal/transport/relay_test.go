@@ -100,7 +100,8 @@ func TestRelayGivesReservationsToMembersUpToItsLimit(t *testing.T) {
 			peer.Perform(newDial(relay))
 			expectEvent[core.PeerConnected](t, peer)
 			waitUntil(t, "relay has the session", func() bool { return len(relay.listSessions()) == index+1 })
-			isGranted = append(isGranted, peer.getReportedSession(relay.nodeID).reserveRelay() == nil)
+			_, err := peer.getReportedSession(relay.nodeID).reserveRelay()
+			isGranted = append(isGranted, err == nil)
 		}
 		require.Equal(t, []bool{name == "limit", false}, isGranted, name)
 	}

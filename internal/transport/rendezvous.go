@@ -101,6 +101,7 @@ func (r *rendezvous) findPath(ctx context.Context, e *endpoint) (net.Addr, error
 	request := relayPacket{kind: kindRequest, payload: slices.Concat(r.nonce[:], r.member[:])}.encode()
 	startedAt, nextRequest, timeout := time.Now(), time.After(0), time.After(rendezvousTimeout)
 	var fallback net.Addr
+	e.recordContact(r.relay.Addr())
 	for {
 		select {
 		case <-ctx.Done():
@@ -150,6 +151,7 @@ func (g *rendezvousGroup) claimDirectPath(address netip.AddrPort) (net.Addr, err
 // sendPunch ignores a private address, so that no peer directs packets into this node's network.
 func (e *endpoint) sendPunch(dial nonce, address netip.AddrPort) {
 	if isPublicAddress(address.Addr()) {
+		e.recordContact(address.Addr())
 		e.writePacket(relayPacket{kind: kindPunch, payload: dial[:]}.encode(), address)
 	}
 }

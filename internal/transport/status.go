@@ -32,6 +32,10 @@ type Status struct {
 	RefusedCount uint64 `json:"refused_count"`
 	// ParameterMismatchCount is the number of dials that ended with ErrParameterMismatch.
 	ParameterMismatchCount uint64 `json:"parameter_mismatch_count"`
+	// IncompatibleVersion is the ProtocolVersion of a peer that recently refused this node's, or 0.
+	IncompatibleVersion int `json:"incompatible_version,omitzero"`
+	// MissingFamily is "IPv4" or "IPv6" if a recent dial failed because this node has no such address.
+	MissingFamily string `json:"missing_family,omitzero"`
 	// Traffic is keyed by wire.GetTypeName. Other libp2p protocols, such as
 	// gossipsub, are keyed by protocol ID and count reads and writes as frames.
 	Traffic   map[string]Traffic `json:"traffic"`
@@ -99,6 +103,7 @@ func (t *Transport) GetStatus() Status {
 		Addresses: t.location.addresses, Reachability: t.location.reachability, AddressChange: t.location.change,
 		DuplicateAddress: t.getDuplicateAddressLocked(), ConnectionCount: len(t.connections),
 		InboundMemberCount: memberCount, InboundClientCount: clientCount, ParameterMismatchCount: t.parameterMismatchCount.Load(),
+		IncompatibleVersion: t.versionMismatch.getValue(), MissingFamily: t.familyMismatch.getValue(),
 		RefusedCount: refusedHandshakeCount + refusedMemberCount + refusedClientCount,
 		Traffic:      make(map[string]Traffic, len(t.traffic.byType)), Datagrams: datagrams,
 	}

@@ -18,7 +18,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -74,6 +73,9 @@ type Transport struct {
 	// duplicateAddress is the latest report of another process with this identity.
 	duplicateAddress    netip.AddrPort
 	duplicateReportedAt time.Time
+	// versionMismatch is Status.IncompatibleVersion, and familyMismatch is Status.MissingFamily.
+	versionMismatch mismatch[int]
+	familyMismatch  mismatch[string]
 }
 
 // Open binds the socket and starts accepting connections. Unless the transport
@@ -85,7 +87,7 @@ func Open(options Options) (*Transport, error) {
 	t := &Transport{
 		options:             options,
 		nodeID:              identity.DeriveNodeID(options.PrivateKey.Public().(ed25519.PublicKey)),
-		protocolID:          protocol.ID(fmt.Sprintf("/colonnade/%x/2", options.NetworkID[:])),
+		protocolID:          formatProtocolID(options.NetworkID, ProtocolVersion),
 		incarnation:         rand.Uint64(),
 		admission:           newAdmission(options.Limits),
 		peers:               map[identity.NodeID]*peerState{},
@@ -106,7 +108,7 @@ func Open(options Options) (*Transport, error) {
 }
 
 func (t *Transport) startServices() (err error) {
-	t.endpoint, err = openEndpoint(t.options, t.admission, t.isOwnRelay)
+	t.endpoint, err = t.openEndpoint()
 	if err != nil {
 		return err
 	}

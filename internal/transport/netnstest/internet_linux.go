@@ -39,6 +39,12 @@ table ip router {
 table ip firewall {
 	chain filter_input { type filter hook input priority filter; iifname "uplink" ct state new drop; }
 }`
+	addressFilterRules = `
+table ip firewall {
+	set contacted { type ipv4_addr; flags dynamic,timeout; timeout 2m; }
+	chain record_output { type filter hook output priority filter; oifname "uplink" update @contacted { ip daddr }; }
+	chain filter_input { type filter hook input priority filter; iifname "uplink" ip saddr != @contacted drop; }
+}`
 	counterRules = `
 table ip private {
 	chain count_output { type filter hook output priority filter; ip daddr 192.168.0.0/16 counter; }
@@ -123,7 +129,7 @@ func (h *Host) AddLANHost() *Host {
 // ChangeAddress gives a public host or a router the next public address. A router loses its mappings.
 func (n *Internet) ChangeAddress(host *Host) {
 	n.hostCount++
-	host.runCommand("", "ip address delete %s/24 dev uplink", host.Address)
+	host.DisableIPv4()
 	host.Address = netip.AddrFrom4([4]byte{203, 0, 113, n.hostCount})
 	host.runCommand("", "ip address add %s/24 dev uplink", host.Address)
 }
@@ -136,6 +142,34 @@ func (h *Host) SetInterfaceMTU(mtu int) {
 
 // EnableFirewall makes a public host admit only replies.
 func (h *Host) EnableFirewall() { h.runCommand(firewallRules, "nft -f -") }
+
+// EnableAddressFilter makes a public host admit any port of the hosts that it has contacted, and no other host.
+func (h *Host) EnableAddressFilter() { h.runCommand(addressFilterRules, "nft -f -") }
+
+// AddSecondAddress gives a public host an address that the kernel does not choose as a source.
+func (n *Internet) AddSecondAddress(host *Host) netip.Addr {
+	n.hostCount++
+	address := netip.AddrFrom4([4]byte{203, 0, 113, n.hostCount})
+	host.runCommand("", "ip address add %s/32 dev uplink", address)
+	return address
+}
+
+// EnableIPv6 gives a public host an address in the documentation range 3fff::/64, and returns it.
+func (h *Host) EnableIPv6() netip.Addr {
+	address := netip.AddrFrom16([16]byte{0x3f, 0xff, 15: h.Address.As4()[3]})
+	h.runCommand("", "ip address add %s/64 dev uplink nodad", address)
+	return address
+}
+
+// DisableIPv4 removes Address from a public host.
+func (h *Host) DisableIPv4() { h.runCommand("", "ip address delete %s/24 dev uplink", h.Address) }
+
+// SetPathMTU makes the bridge drop larger packets to and from a public host, without an ICMP message.
+func (n *Internet) SetPathMTU(host *Host, mtu int) {
+	// A veth passes a segmented write whole, whatever its MTU.
+	host.runCommand("", "ip link set uplink gso_max_segs 1")
+	n.bridge.runCommand("", "ip link set %s gso_max_segs 1 mtu %d", host.bridgePort, mtu)
+}
 
 // CountPrivatePackets gives a public host a default route, and returns a function
 // that counts the packets that it has since sent to 192.168.0.0/16.

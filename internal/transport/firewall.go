@@ -1,0 +1,113 @@
+package transport
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"github.com/libp2p/go-libp2p/core/network"
+)
+
+const (
+	// dialBackPeerCount peers repeat a dial-back that failed, because one can lie or filter its output.
+	dialBackPeerCount = 8
+	// firewallCheckCount consecutive checks must fail, so that a burst of loss changes no record.
+	firewallCheckCount = 2
+	// proofCheckCount checks outlast the firewall state of an earlier process, which can give a false proof.
+	proofCheckCount = int(contactLifetime / addressCheckInterval)
+)
+
+var errFirewalled = errors.New("this relay is behind a firewall")
+
+// firewallState is what dial-backs have shown about a node without NAT. The zero value precedes the first check.
+type firewallState struct {
+	// checkCount counts the checks in which a dial-back was sent.
+	checkCount int
+	// failedCheckCount is the number of consecutive checks that found a firewall.
+	failedCheckCount int
+	// provenUntil is the checkCount at which the last dial-back from an uncontacted host expires.
+	provenUntil int
+}
+
+func (f *firewallState) isFirewalled() bool { return f.failedCheckCount >= firewallCheckCount }
+
+// isUnproven is true in a network so small that the node has contacted every sender.
+func (f *firewallState) isUnproven() bool {
+	return f.checkCount >= max(firewallCheckCount, f.provenUntil)
+}
+
+// isSufficient reports whether a check can end after its first dial-back.
+func (f *firewallState) isSufficient(first dialBack) bool {
+	isSettled := f.failedCheckCount == 0 && f.checkCount+1 != max(firewallCheckCount, f.provenUntil)
+	return !first.sender.IsValid() || first.hasArrived && (!first.wasContacted || isSettled)
+}
+
+func (f *firewallState) recordCheck(results []dialBack) {
+	isSent, hasArrived, isProven, blockedSenders := false, false, false, map[netip.Addr]bool{}
+	for _, result := range results {
+		isSent, hasArrived = isSent || result.sender.IsValid(), hasArrived || result.hasArrived
+		switch {
+		case !result.sender.IsValid() || result.wasContacted:
+		case result.hasArrived:
+			isProven = true
+		default:
+			blockedSenders[result.sender] = true
+		}
+	}
+	if !isSent {
+		return
+	}
+	f.checkCount++
+	switch {
+	case isProven:
+		f.failedCheckCount, f.provenUntil = 0, f.checkCount+proofCheckCount
+	case !hasArrived || len(blockedSenders) > 1:
+		f.failedCheckCount++
+	default:
+		f.failedCheckCount = 0
+	}
+	if f.isFirewalled() {
+		f.provenUntil = 0
+	}
+}
+
+// checkFirewall tests whether a node without NAT receives packets that it did not solicit.
+func (m *addressManager) checkFirewall() {
+	if len(m.translated) > 0 {
+		m.firewall = firewallState{}
+		return
+	}
+	observations := m.transport.listObservations()
+	if len(observations) == 0 {
+		return
+	}
+	rand.Shuffle(len(observations), func(i, j int) { observations[i], observations[j] = observations[j], observations[i] })
+	results := []dialBack{observations[0].session.requestDialBack()}
+	if !m.firewall.isSufficient(results[0]) {
+		results = make([]dialBack, min(len(observations), dialBackPeerCount))
+		var calls sync.WaitGroup
+		for index := range results {
+			calls.Go(func() { results[index] = observations[index].session.requestDialBack() })
+		}
+		calls.Wait()
+	}
+	m.firewall.recordCheck(results)
+}
+
+// isAdvertisedAddressBlocked is false for a configured address that dial-backs do not test, such as a load balancer's.
+func (m *addressManager) isAdvertisedAddressBlocked() bool {
+	literals := parseAddressSet(m.configured).literals
+	isTested := len(m.configured) == 0 || slices.ContainsFunc(m.elected, func(elected electedAddress) bool { return slices.Contains(literals, elected.address) })
+	return m.firewall.isFirewalled() && isTested
+}
+
+// closeReservations makes the members choose another relay.
+func (r *relayServer) closeReservations() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, s := range r.reservations {
+		s.close(network.ConnNoError, errFirewalled)
+	}
+}

@@ -1,0 +1,103 @@
+package transport
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// openOnWildcard opens a transport on the product's default socket in host, with a responder.
+// Without advertised addresses it is a client.
+func openOnWildcard(t *testing.T, host *netnstest.Host, keyIndex int, advertised ...netip.Addr) (*Transport, <-chan core.Event) {
+	options := Options{IsMember: acceptAllMembers, IsDialOnly: len(advertised) == 0, EnableDatagrams: true}
+	for _, ip := range advertised {
+		options.AdvertisedAddresses = append(options.AdvertisedAddresses, netip.AddrPortFrom(ip, 7594).String())
+	}
+	host.Enter(func() {
+		socket, err := ListenUDP(":7594")
+		require.NoError(t, err)
+		options.PacketConn = socket
+	})
+	transport := openTestTransport(t, keyIndex, options)
+	return transport, startResponder(transport)
+}
+
+func TestRelayRepliesFromTheDialedAddress(t *testing.T) {
+	internet := netnstest.NewInternet(t)
+	host := internet.AddHost(netnstest.NoNAT)
+	relay, _ := openOnWildcard(t, host, 1, internet.AddSecondAddress(host))
+	member, memberEvents := openInNamespace(t, internet.AddHost(netnstest.PortRestrictedNAT), 2, Options{})
+	checkReachable(t, member, memberEvents, relay)
+	waitUntil(t, "member has a relay", func() bool { return len(listRelayAddresses(member)) == 1 })
+	for index, nat := range []netnstest.NAT{netnstest.NoNAT, netnstest.PortRestrictedNAT, netnstest.SymmetricNAT} {
+		client, clientEvents := openOnWildcard(t, internet.AddHost(nat), 3+index)
+		checkReachable(t, client, clientEvents, member)
+	}
+}
+
+func TestFirstDatagramLeavesFromTheDialedAddress(t *testing.T) {
+	internet := netnstest.NewInternet(t)
+	host := internet.AddHost(netnstest.NoNAT)
+	server, serverEvents := openOnWildcard(t, host, 1, internet.AddSecondAddress(host))
+	client, clientEvents := openOnWildcard(t, internet.AddHost(netnstest.PortRestrictedNAT), 2)
+	client.Perform(newDial(server))
+	waitForMatch(t, serverEvents, func(core.PeerConnected) bool { return true })
+	server.Perform(core.Send{Peer: client.nodeID, Message: &wire.Pong{}})
+	waitForMatch(t, clientEvents, func(event core.MessageReceived) bool { return !isProbe(event) })
+	require.Zero(t, server.GetStatus().Traffic[wire.GetTypeName(&wire.Diverted{})].SentCount)
+	require.NotZero(t, client.GetStatus().Datagrams.ReceivedPacketCount)
+}
+
+func TestIPv4ClientReachesAnIPv6OnlyMember(t *testing.T) {
+	internet := netnstest.NewInternet(t)
+	openIPv6Only := func(keyIndex int) (*Transport, <-chan core.Event) {
+		host := internet.AddHost(netnstest.NoNAT)
+		host.DisableIPv4()
+		return openOnWildcard(t, host, keyIndex, host.EnableIPv6())
+	}
+	member, memberEvents := openIPv6Only(0)
+	for index := range relayCount {
+		relay, _ := openIPv6Only(1 + index)
+		checkReachable(t, member, memberEvents, relay)
+	}
+	waitUntil(t, "member has IPv6 relays", func() bool { return len(listRelayAddresses(member)) == relayCount })
+	host := internet.AddHost(netnstest.NoNAT)
+	dualStack, _ := openOnWildcard(t, host, 8, host.EnableIPv6(), internet.AddSecondAddress(host))
+	checkReachable(t, member, memberEvents, dualStack)
+	waitUntil(t, "member has an IPv4 relay", func() bool { return findPublicIPv4(parseAddressSet(member.GetAddresses()).relays).IsValid() })
+	require.Len(t, listRelayAddresses(member), relayCount)
+	client, clientEvents := openOnWildcard(t, internet.AddHost(netnstest.PortRestrictedNAT), 9)
+	checkReachable(t, client, clientEvents, member)
+}
+
+func TestSessionCarriesDataOrEndsAfterThePathMTUFalls(t *testing.T) {
+	t.Parallel()
+	internet := netnstest.NewInternet(t)
+	senderHost, receiverHost := internet.AddHost(netnstest.NoNAT), internet.AddHost(netnstest.NoNAT)
+	sender, senderEvents := openOnWildcard(t, senderHost, 1)
+	receiver, receiverEvents := openOnWildcard(t, receiverHost, 2, receiverHost.Address)
+	checkReachable(t, sender, senderEvents, receiver)
+	requested := core.SendChunk{Peer: receiver.nodeID, Chunk: buildChunk(t), RequestID: 1}
+	transferChunk := func() {
+		sender.Perform(requested)
+		waitForMatch(t, receiverEvents, func(event core.MessageReceived) bool { return !isProbe(event) })
+	}
+	for range 100 { // Path MTU discovery would finish during these.
+		transferChunk()
+	}
+	internet.SetPathMTU(senderHost, 1280)
+	transferChunk()
+
+	internet.SetPathMTU(senderHost, 1000)
+	sender.Perform(requested)
+	require.Eventually(t, func() bool {
+		sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{}})
+		return len(sender.listSessions()) == 0
+	}, writeTimeout-livenessCheckPeriod, 100*time.Millisecond, "the session ends although pings pass")
+}
