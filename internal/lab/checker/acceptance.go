@@ -21,11 +21,11 @@ const (
 
 // checkAcceptance verifies promise 1.
 func (c *checker) checkAcceptance() {
-	for _, acceptance := range c.Acceptances {
+	for _, acceptance := range slices.Concat(c.Samplings, c.Acceptances) {
 		node := c.nodes[acceptance.Node]
 		released, _ := c.findRound(acceptance.Round, acceptance.HeaderHash, acceptance.At)
 		if released == nil || acceptance.HeaderHash != (round.Hash{}) && released.findVariant(acceptance.HeaderHash) == nil {
-			c.addViolation(promiseAcceptance, node, acceptance.Round, acceptance.At, "accepted a round that was never released")
+			c.addViolation(promiseAcceptance, node, acceptance.Round, acceptance.At, "sampled or accepted a round that was never released")
 		} else if node.isHonest() {
 			c.checkPreconditions(node, released, acceptance.At, c.getPinnedColumns(node, released))
 		}
@@ -38,7 +38,8 @@ func (c *checker) checkAcceptance() {
 		}
 		accepted := c.checkVerdicts(node)
 		for _, released := range c.roundList {
-			c.checkAcceptanceDeadline(node, released)
+			c.checkSamplingDeadline(node, released)
+			c.checkSealDeadline(node, released)
 			verdict, isAccepted := accepted[released]
 			if samples, isValid := parseColumns(verdict.SampledColumns); isAccepted && isValid && len(verdict.CustodyColumns) <= maxComparedGroupCount {
 				draws[released] = append(draws[released], samples)
@@ -127,10 +128,10 @@ func (c *checker) checkPreconditions(node *nodeModel, released *roundModel, at h
 		return
 	}
 	if withheld := columns.Subtract(released.getObtainableColumns(at)); !withheld.IsEmpty() {
-		c.addViolation(promiseAcceptance, node, released.Round, at, "accepted although columns %v had not left the publisher", withheld.List())
+		c.addViolation(promiseAcceptance, node, released.Round, at, "sampled although columns %v had not left the publisher", withheld.List())
 	}
 	if filledAt := node.findLastFault(at, scenario.ActionFillDisk); filledAt > node.findLastFault(at, scenario.ActionFreeDisk) && filledAt < released.At {
-		c.addViolation(promiseAcceptance, node, released.Round, at, "accepted although every write since the release failed")
+		c.addViolation(promiseAcceptance, node, released.Round, at, "sampled although every write since the release failed")
 	}
 }
 
@@ -151,11 +152,22 @@ func (c *checker) checkVerdictUnchanged(node *nodeModel, released *roundModel, p
 
 // checkOpenVerdict verifies a "pending" or "unavailable", of which the first ended at firstRequestAt.
 func (c *checker) checkOpenVerdict(node *nodeModel, released *roundModel, verdict history.Verdict, firstRequestAt history.Time) {
-	if _, isAccepted := node.getStoredColumns(released, round.Hash{}, span{verdict.At, verdict.End}); isAccepted {
-		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "status is %q after it was accepted, with an intact disk", verdict.Status)
-		return
+	addViolation := func(format string) {
+		c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, format, verdict.Status)
 	}
-	if len(released.variants) > 1 {
+	switch _, reached := node.getStoredColumns(released, round.Hash{}, span{verdict.At, verdict.End}); {
+	case reached == stageAccepted:
+		addViolation("status is %q after it was accepted, with an intact disk")
+		return
+	case len(released.variants) > 1:
+		return
+	case verdict.SampledAt != 0:
+		if verdict.Status != "pending" {
+			addViolation("status of a sampled round is %q, expected pending")
+		}
+		return
+	case reached == stageSampled:
+		addViolation("status is %q without sampled_at after it was sampled, with an intact disk")
 		return
 	}
 	if deadline, isMissed := c.findMissedDeadline(node, released, round.Hash{}, span{max(firstRequestAt, released.At), verdict.At}); isMissed {
@@ -163,13 +175,14 @@ func (c *checker) checkOpenVerdict(node *nodeModel, released *roundModel, verdic
 	}
 }
 
-// checkAcceptanceDeadline covers the rounds from the node's join on, which need no request.
-func (c *checker) checkAcceptanceDeadline(node *nodeModel, released *roundModel) {
-	isBeforeJoin := node.IsAbsent && node.stopped[0].end >= released.At
-	if released.isPreloaded || len(released.variants) > 1 || node.isPublisher() || isBeforeJoin {
+// checkSamplingDeadline covers the rounds from the node's join on, which need no request.
+func (c *checker) checkSamplingDeadline(node *nodeModel, released *roundModel) {
+	// Before seals, a publisher had a verdict only on the rounds whose certificate it saw.
+	isExempt := node.isPublisher() && !released.Term.IsSealing()
+	if released.isPreloaded || len(released.variants) > 1 || isExempt || !node.hasJoined(released.At-1) {
 		return
 	}
-	period := span{released.At, min(node.getAcceptanceTime(released), c.end)}
+	period := span{released.At, min(node.getSamplingTime(released), c.end)}
 	for _, fault := range node.faults {
 		// A node with an empty disk joins again.
 		if fault.Action == scenario.ActionWipeDisk && node.findLastFault(released.At, scenario.ActionStart) < fault.At {
@@ -177,8 +190,8 @@ func (c *checker) checkAcceptanceDeadline(node *nodeModel, released *roundModel)
 		}
 	}
 	if deadline, isMissed := c.findMissedDeadline(node, released, round.Hash{}, period); isMissed {
-		c.addViolation(promiseAcceptance, node, released.Round, deadline, "not accepted %v after the release, although the node was healthy and the round fetchable",
-			deadline.Sub(released.At))
+		c.addViolation(promiseAcceptance, node, released.Round, deadline,
+			"not sampled %v after the release, although the node was healthy and the round fetchable", deadline.Sub(released.At))
 	}
 }
 

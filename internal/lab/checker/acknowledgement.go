@@ -29,6 +29,7 @@ func (c *checker) checkAcknowledgement() {
 	}
 	for _, released := range c.roundList {
 		c.checkSignature(released)
+		c.checkMemberCopies(promiseAcknowledgement, released, released.certifiedAt, "certified")
 	}
 	for _, report := range c.Equivocations {
 		isEquivocated := slices.ContainsFunc(c.rounds[report.Round], func(released *roundModel) bool { return len(released.variants) > 1 })
@@ -49,6 +50,9 @@ func (c *checker) checkReference(submission history.Submission) {
 	for _, release := range rounds {
 		if released, _ := c.findRound(release.Round, release.HeaderHash, release.At); released.certifiedAt > submission.End {
 			c.addViolation(promiseAcknowledgement, publisher, release.Round, submission.End, "acknowledged submission %d without a certificate", submission.Number)
+		} else if released.Term.IsSealing() && released.sealedAt > submission.End {
+			c.addViolation(promiseAcknowledgement, publisher, release.Round, submission.End,
+				"acknowledged submission %d without a seal", submission.Number)
 		}
 	}
 }
@@ -94,14 +98,9 @@ func (c *checker) checkSignature(released *roundModel) {
 	if released.certifiedAt != maxTime && released.getObtainableColumns(released.certifiedAt).Len() < round.DataColumnCount {
 		c.addViolation(promiseAcknowledgement, publisher, released.Round, released.certifiedAt, "certified with fewer than %d columns released", round.DataColumnCount)
 	}
-	if (released.certifiedAt != maxTime || released.isPreloaded) && released.supersededAt != maxTime && !c.hasLyingVoter() {
+	if (released.certifiedAt != maxTime || released.isPreloaded) && released.supersededAt != maxTime {
 		c.addViolation(promiseAcknowledgement, publisher, released.Round, released.supersededAt, "a higher term superseded this certified round")
 	}
-}
-
-// hasLyingVoter reports whether two quorums may share no truthful member.
-func (m *model) hasLyingVoter() bool {
-	return slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isVoter() && node.Behavior == scenario.BehaviorLie })
 }
 
 func (c *checker) checkAcknowledgedRecovery(recovery history.Recovery) {

@@ -90,6 +90,10 @@ func TestAcknowledgementRules(t *testing.T) {
 		{"permanent error", "retryable error", func(f *fixture) { f.refuseSubmission(history.OutcomeError, 101) }},
 		{"next term continues", "", func(f *fixture) { f.addTerm(2, acknowledgedRound, 118) }},
 		{"certified round is superseded", "superseded this certified", func(f *fixture) { f.addTerm(2, lastFixtureRound, 118) }},
+		{"a voter lies", "superseded this certified", func(f *fixture) {
+			f.Nodes[memberIndex].Behavior = scenario.BehaviorLie
+			f.addTerm(2, lastFixtureRound, 118)
+		}},
 		{"uncertified round is superseded", "", func(f *fixture) { f.refuseSubmission("not_certified", 117); f.addTerm(2, lastFixtureRound, 118) }},
 		{"two headers in one term", "signed two headers", func(f *fixture) { f.addTerm(1, lastFixtureRound, 118).HeaderHash[2]++ }},
 		{"replacement is called equivocation", "no term has two", func(f *fixture) {
@@ -101,10 +105,16 @@ func TestAcknowledgementRules(t *testing.T) {
 		{"withheld round is certified", "fewer than 64", func(f *fixture) { f.Releases[8].Behavior = scenario.ReleaseWithhold }},
 		{"quorum never certifies", "no certificate", func(f *fixture) { f.extendRun(); f.refuseSubmission("not_certified", 136) }},
 		{"no certificate without a quorum", "", func(f *fixture) { f.extendRun(); f.refuseSubmission("not_certified", 136); f.killMembers(17) }},
-		{"rounds stop", "no round was released", func(f *fixture) { stopRounds(f, 16) }},
-		{"rounds stop without a quorum", "", func(f *fixture) { stopRounds(f, 17) }},
+		{"rounds stop", "no round was released", func(f *fixture) { stopRounds(f, 13) }},
+		{"rounds stop without a quorum", "", func(f *fixture) { stopRounds(f, 14) }},
+		{"leader stops with a bare majority", "no round was released", func(f *fixture) {
+			f.Run.LiveRoundCount = 10
+			f.extendRun()
+			f.killMembers(16)
+			f.addOlderTermRelease(8, 110)
+		}},
 		{"older term releases after the last round", "", func(f *fixture) { f.Run.LiveRoundCount = 9; f.extendRun(); f.addOlderTermRelease(8, 110) }},
-		{"older term releases during a gap", "no round was released", func(f *fixture) { stopRounds(f, 16); f.addOlderTermRelease(8, 150) }},
+		{"older term releases during a gap", "no round was released", func(f *fixture) { stopRounds(f, 13); f.addOlderTermRelease(8, 150) }},
 	})
 }
 
@@ -139,7 +149,7 @@ func TestSupersededRoundRules(t *testing.T) {
 		}
 	}
 	runAcknowledgedCases(t, promiseAcceptance, []historyCase{
-		{"replacement is not confirmed", "not accepted", replaceRound},
+		{"replacement is not confirmed", "not sampled", replaceRound},
 		{"replacement is pending and then accepted", "", func(f *fixture) {
 			replaceRound(f)
 			f.addVerdict(memberIndex, 9, 110).HeaderHash = acknowledgedRound.Hash

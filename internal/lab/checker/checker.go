@@ -55,6 +55,7 @@ func checkHistory(recorded *history.History, roundTime time.Duration) ([]history
 	c.checkRecovery()
 	c.checkAcknowledgement()
 	c.checkProgress()
+	c.checkInventories()
 	for index, key := range c.keys {
 		if count := c.repeatCounts[key]; count > 1 {
 			c.violations[index].Message += fmt.Sprintf(" (%d occurrences)", count)

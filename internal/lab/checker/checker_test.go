@@ -60,6 +60,10 @@ func TestRunRules(t *testing.T) {
 		{"no recoveries", "no recovery", func(f *fixture) { f.Recoveries = nil }},
 		{"missing releases", "8 live rounds were released, expected 9", func(f *fixture) { f.Run.LiveRoundCount++ }},
 		{"empty run", "no live round", func(f *fixture) { f.History = &history.History{Run: f.Run, Nodes: f.Nodes} }},
+		{"publisher is lost before any acceptance", "", func(f *fixture) {
+			f.History = &history.History{Run: f.Run, Nodes: f.Nodes, Releases: f.Releases[:1]}
+			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 12)
+		}},
 		{"simulation without probes", "", func(f *fixture) {
 			f.Run.Mode, f.Statuses, f.Verdicts, f.Recoveries, f.Reads[0].SHA256 = history.ModeSimulation, nil, nil, nil, round.Hash{}
 		}},
@@ -141,11 +145,11 @@ func TestAcceptanceRules(t *testing.T) {
 			f.addOpenVerdict("unavailable", 40)
 			f.addOpenVerdict("unavailable", 110)
 		}},
-		{"unavailable is final", "not accepted", func(f *fixture) { f.withholdRound(f.getColumns(0, 63)); f.Releases[1].RevealAt = convertSecond(60) }},
-		{"never accepted", "not accepted 36s", func(f *fixture) { f.removeAcceptance(memberIndex) }},
+		{"unavailable is final", "not sampled", func(f *fixture) { f.withholdRound(f.getColumns(0, 63)); f.Releases[1].RevealAt = convertSecond(60) }},
+		{"never accepted", "not sampled 36s", func(f *fixture) { f.removeAcceptance(memberIndex) }},
 		{"accepted just in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 59) }},
-		{"missed round is never accepted", "not accepted", func(f *fixture) { f.restartMember(23.5, scenario.ActionKill); f.removeAcceptance(memberIndex) }},
-		{"resumed node does not accept", "not accepted", func(f *fixture) {
+		{"missed round is never accepted", "not sampled", func(f *fixture) { f.restartMember(23.5, scenario.ActionKill); f.removeAcceptance(memberIndex) }},
+		{"resumed node does not accept", "not sampled", func(f *fixture) {
 			f.addFault(memberIndex, scenario.ActionPause, 23)
 			f.addFault(memberIndex, scenario.ActionResume, 26)
 			f.removeAcceptance(memberIndex)
@@ -192,6 +196,8 @@ func TestCustodyRules(t *testing.T) {
 			f.restartMember(28, scenario.ActionPowerLoss)
 			f.addStatus(memberIndex, 8, 30)
 		}},
+		{"set shrinks with the disk", "expected at least 16", func(f *fixture) { shrinkAfterWipe(f) }},
+		{"provisional set after a disk loss", "", func(f *fixture) { shrinkAfterWipe(f).IsCustodyProvisional = true }},
 		{"stake is ignored", "expected at least 16", func(f *fixture) { f.addFault(memberIndex, scenario.ActionSetStake, 26).GroupCount = 16 }},
 		{"fall within the window", "expected at least 16", func(f *fixture) { addRiseAndFall(f); f.addStatus(memberIndex, 8, 60) }},
 		{"fall after the window", "", func(f *fixture) { addRiseAndFall(f) }},
@@ -253,6 +259,12 @@ func TestCustodyRules(t *testing.T) {
 		cases = append(cases, historyCase{outcome, outcome, func(f *fixture) { f.addRefusal(2, outcome, 30) }})
 	}
 	runHistoryCases(t, promiseCustody, cases)
+}
+
+func shrinkAfterWipe(f *fixture) *history.Status {
+	f.raiseCustody(26)
+	f.restartMember(28, scenario.ActionKill, scenario.ActionWipeDisk)
+	return f.addStatus(memberIndex, 8, 30)
 }
 
 // addRiseAndFall makes the member require 16 groups until second 28, with a window of 36 s.
@@ -317,10 +329,11 @@ func TestRecoveryRules(t *testing.T) {
 			f.moveAcceptance(scenario.PublisherIndex, 24.1)
 			f.addRecovery(2, history.OutcomeError, 24.5)
 		}},
-		{"failure after an acceptance in the publisher's partition", "", func(f *fixture) {
+		{"failure after an acceptance in the publisher's partition", "recovery failed", func(f *fixture) {
 			f.addFault(scenario.PublisherIndex, scenario.ActionPartition, 23)
 			f.addFault(memberIndex, scenario.ActionPartition, 23)
 			f.moveAcceptance(memberIndex, 24.1)
+			f.addFault(memberIndex, scenario.ActionHeal, 24.2)
 			f.addRecovery(2, history.OutcomeError, 24.5)
 		}},
 		{"failure after the window", "", func(f *fixture) { f.Run.RetentionRounds = 3; f.addRecovery(2, "expired", 61) }},
@@ -333,7 +346,7 @@ func TestRecoveryRules(t *testing.T) {
 		{"column is stored late", "live custodian lacks", func(f *fixture) { f.moveAcceptance(memberIndex, 45); f.addRefusal(2, outcomeBackfilling, 38) }},
 		{"column is stored in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 45); f.addRefusal(2, outcomeBackfilling, 36) }},
 		{"one false acceptance is plausible", "", func(f *fixture) { f.withholdRound(f.getColumns(memberIndex, 63)); f.addAcceptance(memberIndex, 2, 25) }},
-		{"false acceptances exceed the bound", "2 nodes accepted", func(f *fixture) {
+		{"false acceptances exceed the bound", "2 nodes sampled", func(f *fixture) {
 			f.withholdRound(f.getColumns(memberIndex, 16).Union(f.getColumns(3, 8)))
 			f.addAcceptance(memberIndex, 2, 25)
 			f.addAcceptance(3, 2, 25)

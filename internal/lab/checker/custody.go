@@ -44,7 +44,9 @@ func (c *checker) checkStatuses(node *nodeModel) {
 		}
 		// After a disk loss only peers know a count that the configuration does not have.
 		lostAt := node.findLastDiskLoss(status.End)
-		if lostAt != minTime && (status.At.Sub(lostAt) < c.getLivenessLimit() || !node.isReachable(span{status.At.Add(-c.roundTime), status.At})) {
+		isRecovering := status.At.Sub(lostAt) < c.getLivenessLimit() ||
+			!node.isReachable(span{status.At.Add(-c.roundTime), status.At})
+		if lostAt != minTime && isRecovering && status.IsCustodyProvisional {
 			expectedCount = status.RequiredGroupCount
 		} else {
 			previousCount = advertised.Len()
@@ -132,11 +134,11 @@ func (c *checker) checkBackfillSize(node *nodeModel, backfill history.Backfill) 
 		if released.At > backfill.End {
 			continue
 		}
-		stored, isAccepted := node.getStoredColumns(released, round.Hash{}, span{stoppedAt, backfill.End})
+		stored, reached := node.getStoredColumns(released, round.Hash{}, span{stoppedAt, backfill.End})
 		// The later time includes a rise that the node learned of during the backfill.
 		advertised := c.getAdvertisedColumns(node, released, backfill.End.Add(c.getLivenessLimit()))
 		columnCount += advertised.Subtract(stored).Len() + advertised.Len()*(len(released.variants)-1)
-		if !isAccepted {
+		if reached < stageSampled {
 			columnCount += sampleCount
 		}
 		if released.isRestricted() {

@@ -93,16 +93,16 @@ func (m *model) getBacklogTime(node *nodeModel, released *roundModel, at history
 }
 
 // visitLateRefusals calls visit for each "backfilling" after a round's deadline
-// from a custodian that was healthy from the release on. getDeadline returns
+// from a custodian that was healthy from the release on. deadlines has
 // maxTime for a round without one.
-func (m *model) visitLateRefusals(getDeadline func(*roundModel) history.Time, visit func(*nodeModel, history.Read, history.Time)) {
+func (m *model) visitLateRefusals(deadlines map[*roundModel]history.Time, visit func(*nodeModel, history.Read, history.Time)) {
 	for _, node := range m.nodes {
 		for _, read := range node.reads {
 			released, isUnique := m.findRound(read.Round, read.HeaderHash, read.End)
 			if !isUnique || !node.isHonest() || read.Outcome != outcomeBackfilling {
 				continue
 			}
-			deadline := getDeadline(released)
+			deadline := deadlines[released]
 			if read.At > deadline && m.isRetained(released, read.End) && m.isLiveCustodian(node, released, read.End) &&
 				m.getPinnedColumns(node, released).Has(read.Column) {
 				visit(node, read, deadline)

@@ -21,6 +21,9 @@ type variantModel struct {
 	history.Release
 	// columnDigests is nil unless a column of the round was served.
 	columnDigests []round.Hash
+	// stores has the inventories of the honest nodes that were reachable.
+	stores                   []storedRound
+	isAccepted, isSuperseded bool
 }
 
 // roundModel is one round number in one term. The embedded release is that of its first variant.
@@ -28,12 +31,19 @@ type roundModel struct {
 	history.Release
 	variants    []*variantModel
 	disclosures []history.Disclosure
-	// The times are maxTime for what never happened. firstAcceptedAt excludes the publishers.
-	firstAcceptedAt, publisherAcceptedAt, certifiedAt, supersededAt history.Time
-	isPreloaded                                                     bool
+	// The times are maxTime for what never happened.
+	firstAcceptedAt, sealedAt, certifiedAt, supersededAt history.Time
+	// isDurabilityReduced is set if a seal of the round says so.
+	isPreloaded, isDurabilityReduced bool
+	// sealable caches canSeal.
+	sealable map[span]bool
 }
 
 func (r *roundModel) isRestricted() bool { return r.Behavior.IsRestricting() && r.RowCount > 0 }
+
+func (r *roundModel) isEquivocated() bool {
+	return len(r.variants) > 1 || r.Behavior == scenario.ReleaseEquivocate
+}
 
 // isCurrent reports whether every node owed the round a verdict until a time.
 func (r *roundModel) isCurrent(until history.Time) bool {
@@ -75,13 +85,18 @@ type model struct {
 	roundList []*roundModel
 	// end is the last time at which the network is known to have run.
 	end history.Time
+	// inventoryAt is the time of the inventories.
+	inventoryAt history.Time
+	// faultTimes has the distinct times at which faults began or had taken effect, in order.
+	faultTimes []history.Time
 }
 
 func newModel(recorded *history.History, roundTime time.Duration) *model {
 	m := &model{History: recorded, roundTime: roundTime, rounds: map[round.Number][]*roundModel{}}
 	for _, node := range m.Nodes {
 		m.nodes = append(m.nodes, &nodeModel{
-			Node: node, groups: listCustodyGroups(node.NodeID), acceptedAt: map[*roundModel]history.Time{}, holdings: map[*roundModel][]holding{},
+			Node: node, groups: listCustodyGroups(node.NodeID), holdings: map[*roundModel][]holding{},
+			sampledAt: map[*roundModel]history.Time{}, acceptedAt: map[*roundModel]history.Time{},
 		})
 	}
 	// Transfer times use the lowest rates that a link ever had.
@@ -97,6 +112,7 @@ func newModel(recorded *history.History, roundTime time.Duration) *model {
 		node.addRequirements(m.Run.StakePerGroup, m.getLivenessLimit())
 	}
 	m.addHoldings()
+	m.addInventories()
 	return m
 }
 
@@ -107,7 +123,8 @@ func (m *model) addRounds() {
 		index := slices.IndexFunc(m.rounds[release.Round], func(other *roundModel) bool { return other.Term == release.Term })
 		if index < 0 {
 			added := &roundModel{
-				Release: release, firstAcceptedAt: maxTime, publisherAcceptedAt: maxTime, certifiedAt: maxTime, supersededAt: cmp.Or(supersededAt[release.HeaderHash], maxTime),
+				Release: release, firstAcceptedAt: maxTime, sealedAt: maxTime, certifiedAt: maxTime,
+				sealable: map[span]bool{}, supersededAt: cmp.Or(supersededAt[release.HeaderHash], maxTime),
 			}
 			index, m.rounds[release.Round], m.roundList = len(m.rounds[release.Round]), append(m.rounds[release.Round], added), append(m.roundList, added)
 		}
@@ -115,7 +132,8 @@ func (m *model) addRounds() {
 		if release.Variant < released.Variant { // An unreleased second variant has the earlier time of its signing.
 			released.Release, released.supersededAt = release, cmp.Or(supersededAt[release.HeaderHash], maxTime)
 		}
-		released.variants, m.end = append(released.variants, &variantModel{Release: release}), max(m.end, release.At)
+		variant := &variantModel{Release: release, isSuperseded: supersededAt[release.HeaderHash] != 0}
+		released.variants, m.end = append(released.variants, variant), max(m.end, release.At)
 		if release.Round <= m.Run.PreloadedRounds && release.Term.IsZero() {
 			released.isPreloaded, released.firstAcceptedAt = true, release.At
 		}
@@ -133,6 +151,22 @@ func (m *model) addRounds() {
 			released.certifiedAt = min(released.certifiedAt, certificate.At)
 		}
 	}
+	for _, seal := range m.Seals {
+		if released, _ := m.findRound(seal.Round, seal.HeaderHash, seal.At); released != nil {
+			released.sealedAt = min(released.sealedAt, seal.At)
+			released.isDurabilityReduced = released.isDurabilityReduced || seal.IsDurabilityReduced
+		}
+	}
+}
+
+// findVariant returns nil for a header that was not signed.
+func (m *model) findVariant(id round.ID) (*roundModel, *variantModel) {
+	for _, released := range m.rounds[id.Number] {
+		if variant := released.findVariant(id.Hash); variant != nil {
+			return released, variant
+		}
+	}
+	return nil, nil
 }
 
 // findRound returns the round that has headerHash, or else the last one with that
@@ -160,7 +194,10 @@ func (m *model) addFaults() {
 	slices.SortStableFunc(faults, func(a, b history.Fault) int { return cmp.Compare(a.At, b.At) })
 	for _, fault := range faults {
 		m.nodes[fault.Node].faults = append(m.nodes[fault.Node].faults, fault)
+		m.faultTimes = append(m.faultTimes, fault.At, fault.End)
 	}
+	slices.Sort(m.faultTimes)
+	m.faultTimes = slices.Compact(m.faultTimes)
 }
 
 func (m *model) addRequests() {
@@ -179,70 +216,15 @@ func (m *model) addRequests() {
 	}
 }
 
-func (m *model) addHoldings() {
-	for _, acceptance := range m.Acceptances {
-		m.end = max(m.end, acceptance.At)
-		node := m.nodes[acceptance.Node]
-		if released, _ := m.findRound(acceptance.Round, acceptance.HeaderHash, acceptance.At); released != nil {
-			m.addAcceptance(node, released, holding{at: acceptance.At, columns: m.getPinnedColumns(node, released), headerHash: acceptance.HeaderHash})
-		}
-	}
-	for _, node := range m.nodes {
-		for _, verdict := range node.verdicts {
-			if released, _ := m.findRound(verdict.Round, verdict.HeaderHash, verdict.End); released != nil && verdict.Status == statusAccepted {
-				columns, _ := parseColumns(verdict.CustodyColumns) // checkAcceptance reports an invalid list.
-				m.addAcceptance(node, released, holding{at: verdict.End, columns: columns, headerHash: verdict.HeaderHash})
-			}
-		}
-		for _, read := range node.reads {
-			if released, isUnique := m.findRound(read.Round, read.HeaderHash, read.End); isUnique && read.Outcome == history.OutcomeOK {
-				node.holdings[released] = append(node.holdings[released], holding{at: read.End, columns: round.NewColumnSet(read.Column), headerHash: read.HeaderHash})
-			}
-		}
-	}
-}
-
-func (m *model) addAcceptance(n *nodeModel, released *roundModel, accepted holding) {
-	accepted.isDurable = true
-	n.holdings[released] = append(n.holdings[released], accepted)
-	n.acceptedAt[released] = min(accepted.at, n.getAcceptanceTime(released))
-	// A node that was cut off together with the publisher cannot tell that nobody else has the round.
-	period := span{released.At, accepted.at}
-	if n.isPublisher() {
-		released.publisherAcceptedAt = min(released.publisherAcceptedAt, accepted.at)
-	} else if n.isHonest() && (!n.partitioned.hasOverlap(period) || !m.nodes[released.Node].partitioned.hasOverlap(period)) {
-		released.firstAcceptedAt = min(released.firstAcceptedAt, accepted.at)
-	}
-}
-
-// getAcceptanceTime returns maxTime if the node never accepted the round.
-func (n *nodeModel) getAcceptanceTime(released *roundModel) history.Time {
-	if released.isPreloaded && !n.IsAbsent {
-		return released.At
-	}
-	return cmp.Or(n.acceptedAt[released], maxTime)
-}
-
-// getStoredColumns returns the columns of a variant (of any, if headerHash is zero)
-// that the node had stored before period and that no fault could destroy until its end.
-func (n *nodeModel) getStoredColumns(released *roundModel, headerHash round.Hash, period span) (columns round.ColumnSet, isAccepted bool) {
-	if n.findLastFault(period.end, scenario.ActionFlipBits) >= released.At {
-		return columns, false
-	}
-	lostAt, powerLostAt := n.findLastDiskLoss(period.end), n.findLastFault(period.end, scenario.ActionPowerLoss)
-	if released.isPreloaded && !n.IsAbsent && lostAt == minTime {
-		columns, isAccepted = n.getColumns(n.GroupCount), true
-	}
-	for _, held := range n.holdings[released] {
-		isSameVariant := len(released.variants) == 1 || held.headerHash == headerHash || headerHash == round.Hash{} && held.isDurable
-		if isSameVariant && lostAt < held.at && held.at <= period.start && (held.isDurable || powerLostAt < held.at) {
-			columns, isAccepted = columns.Union(held.columns), isAccepted || held.isDurable
-		}
-	}
-	return columns, isAccepted
-}
-
 func (m *model) isSimulated() bool { return m.Run.Mode == history.ModeSimulation }
+
+// getClockError bounds the error of the order of two nodes' records.
+func (m *model) getClockError() time.Duration {
+	if m.isSimulated() {
+		return 0
+	}
+	return clockTolerance
+}
 
 func (m *model) getLivenessLimit() time.Duration { return livenessRoundCount * m.roundTime }
 

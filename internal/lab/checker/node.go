@@ -44,14 +44,23 @@ type requirement struct {
 	groupCount int
 }
 
+// stage is how far a node has come with a round. All but stageServed must survive a power loss.
+type stage int
+
+const (
+	stageServed stage = iota
+	stageStored
+	stageSampled
+	stageAccepted
+)
+
 // holding is evidence that a node had stored columns of a round at a time.
 type holding struct {
 	at      history.Time
 	columns round.ColumnSet
 	// headerHash is zero if the evidence names no variant.
 	headerHash round.Hash
-	// isDurable is set for an acceptance, which must survive a power loss.
-	isDurable bool
+	stage      stage
 }
 
 // nodeModel is what the history shows about one node.
@@ -60,15 +69,15 @@ type nodeModel struct {
 	groups []uint8
 	faults []history.Fault
 	// stopped includes pauses.
-	stopped, partitioned, diskFull, diskSlow spans
-	requirements                             []requirement
+	stopped, partitioned, diskFull, diskSlow, unregistered spans
+	requirements                                           []requirement
 	// statuses and verdicts have only the requests that succeeded.
 	statuses []history.Status
 	verdicts []history.Verdict
 	reads    []history.Read
-	// acceptedAt has the time by which each live round was first accepted.
-	acceptedAt map[*roundModel]history.Time
-	holdings   map[*roundModel][]holding
+	// sampledAt and acceptedAt have the times by which each live round first reached those stages.
+	sampledAt, acceptedAt map[*roundModel]history.Time
+	holdings              map[*roundModel][]holding
 }
 
 // isHonest reports whether the promises bind the node.
@@ -77,6 +86,12 @@ func (n *nodeModel) isHonest() bool { return n.Behavior == scenario.BehaviorHone
 func (n *nodeModel) isPublisher() bool { return n.Role == scenario.RolePublisher }
 
 func (n *nodeModel) isVoter() bool { return n.HasSeat && !n.isPublisher() }
+
+// hasJoined reports whether the node had run by a time.
+func (n *nodeModel) hasJoined(at history.Time) bool { return !n.IsAbsent || n.stopped[0].end <= at }
+
+// isRegistered reports whether the node was in the newest registry throughout period.
+func (n *nodeModel) isRegistered(period span) bool { return !n.unregistered.hasOverlap(period) }
 
 // getColumns returns the custody set for groupCount.
 func (n *nodeModel) getColumns(groupCount int) (columns round.ColumnSet) {

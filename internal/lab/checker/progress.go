@@ -51,7 +51,7 @@ func (c *checker) checkReleaseGap(last history.Release, gap span) {
 	limit := c.getLivenessLimit() + takeoverRoundCount*c.roundTime
 	for start := gap.start; start.Add(limit) <= gap.end; start = start.Add(c.roundTime / 2) {
 		window := span{start, start.Add(limit)}
-		if slices.ContainsFunc(c.nodes, func(node *nodeModel) bool { return node.isPublisher() && node.isHealthy(window) }) && c.hasHealthyQuorum(window) {
+		if c.canPublish(window) {
 			c.addViolation(promiseAcknowledgement, nil, last.Round+1, window.end, "no round was released for %v, although a publisher and a quorum were healthy", limit)
 			return
 		}
@@ -63,13 +63,38 @@ func (m *model) isCertificateDue(released *roundModel, window span) bool {
 		return term.At <= window.end && (term.Term.Compare(released.Term) > 0 || term.IsEnd && term.Term == released.Term)
 	})
 	return !released.Term.IsZero() && released.Behavior == scenario.ReleaseHonest && !isTermOver && m.isRetained(released, window.end) &&
-		m.nodes[released.Node].isHealthy(window) && m.hasHealthyQuorum(window)
+		m.nodes[released.Node].isHealthy(window) && m.countHealthyVoters(window).isMajority()
 }
 
-// hasHealthyQuorum reports whether most of the committee, with 64 columns among
-// them, was honest and healthy throughout period. Unless all were, a member that
+// canPublish reports whether a publisher could have or win a term, and certify rounds, throughout period.
+func (m *model) canPublish(period span) bool {
+	return m.canElect(period) || m.hasHealthyLeader(period) && m.countHealthyVoters(period).isMajority()
+}
+
+// hasHealthyLeader reports whether one process held the newest term, and was healthy, throughout period.
+func (m *model) hasHealthyLeader(period span) bool {
+	var newest history.Term
+	for _, term := range m.Terms {
+		if term.At <= period.end && term.Term.Compare(newest.Term) >= 0 {
+			newest = term
+		}
+	}
+	leader := m.nodes[newest.Node]
+	return !newest.Term.IsZero() && !newest.IsEnd && newest.At <= period.start && leader.isHealthy(period) &&
+		leader.findLastFault(period.end, scenario.ActionStart) <= newest.At
+}
+
+// canElect reports whether a publisher and more than three fifths of the voters were healthy throughout period.
+func (m *model) canElect(period span) bool {
+	voters := m.countHealthyVoters(period)
+	return 5*voters.matching > 3*voters.total &&
+		slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isPublisher() && node.isHealthy(period) })
+}
+
+// countHealthyVoters counts the voters that were honest and healthy throughout period,
+// or none if they have fewer than 64 columns among them. Unless all were, a member that
 // lost its disk counts only once a later certificate shows that it could recover.
-func (m *model) hasHealthyQuorum(period span) bool {
+func (m *model) countHealthyVoters(period span) (voters fraction) {
 	recoveredAt := minTime
 	for _, certificate := range m.Certificates {
 		if certificate.At <= period.start {
@@ -79,17 +104,19 @@ func (m *model) hasHealthyQuorum(period span) bool {
 	isWorking := func(node *nodeModel) bool { return node.isHonest() && node.isHealthy(period) }
 	isComplete := !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isVoter() && !isWorking(node) })
 	var columns round.ColumnSet
-	margin := 0
 	for _, node := range m.nodes {
 		lostAt, recovery := node.findLastDiskLoss(period.end), span{recoveredAt.Add(-m.roundTime), recoveredAt}
 		canVote := isComplete || lostAt == minTime && !node.IsAbsent || lostAt < recovery.start && node.isHealthy(recovery)
 		switch {
 		case !node.isVoter():
 		case canVote && isWorking(node):
-			margin, columns = margin+1, columns.Union(node.getColumns(node.GroupCount))
+			voters, columns = fraction{voters.matching + 1, voters.total + 1}, columns.Union(node.getColumns(node.GroupCount))
 		default:
-			margin--
+			voters.total++
 		}
 	}
-	return margin > 0 && columns.Len() >= round.DataColumnCount
+	if columns.Len() < round.DataColumnCount {
+		voters.matching = 0
+	}
+	return voters
 }

@@ -24,9 +24,24 @@ func (c *checker) checkRebuilding() {
 			c.checkAllColumnsStored(released, deadline)
 		}
 	}
-	c.visitLateRefusals(func(released *roundModel) history.Time { return deadlines[released] }, func(node *nodeModel, read history.Read, deadline history.Time) {
+	c.checkDecodableRounds()
+	c.visitLateRefusals(deadlines, func(node *nodeModel, read history.Read, deadline history.Time) {
 		c.addViolation(promiseRebuilding, node, read.Round, read.At, "custodian lacks column %d %v after the rebuild deadline", read.Column, read.At.Sub(deadline))
 	})
+}
+
+// checkDecodableRounds applies the deadline from the exact arrival of a 64th column, which only a simulation records.
+func (c *checker) checkDecodableRounds() {
+	isChecked := map[round.Hash]bool{}
+	for _, decodable := range c.Decodables {
+		released, _ := c.findRound(decodable.Round, decodable.HeaderHash, decodable.At)
+		deadline := decodable.At.Add(c.getCommitLimit(rebuildRoundCount))
+		node, hash := c.nodes[decodable.Node], decodable.HeaderHash
+		if released != nil && !isChecked[hash] && c.isLiveCustodian(node, released, deadline) {
+			isChecked[hash] = true
+			c.checkCommitDeadline(promiseRebuilding, released, hash, deadline, "a full-custody node had 64 columns")
+		}
+	}
 }
 
 // getRebuildDeadline returns the time by which all columns must be fetchable, or maxTime.
@@ -49,7 +64,7 @@ func (c *checker) getRebuildDeadline(released *roundModel) history.Time {
 		if !publisher.isReachable(span{released.At, receivedAt}) {
 			receivedAt = maxTime
 		}
-		candidate := min(receivedAt, node.getAcceptanceTime(released)).Add(rebuildRoundCount * c.roundTime)
+		candidate := min(receivedAt, node.getSamplingTime(released)).Add(rebuildRoundCount * c.roundTime)
 		if c.isLiveCustodian(node, released, candidate) && released.isCurrent(candidate) {
 			deadline = min(deadline, candidate)
 		}
@@ -67,7 +82,7 @@ func (c *checker) checkAllColumnsStored(released *roundModel, deadline history.T
 			continue
 		}
 		if pinned.Len() == round.ColumnCount {
-			if node.getAcceptanceTime(released) > deadline {
+			if node.getSamplingTime(released) > deadline {
 				c.addViolation(promiseRebuilding, node, released.Round, deadline, "full-custody node lacks columns %v after the release", deadline.Sub(released.At))
 			}
 			continue

@@ -25,13 +25,18 @@ func (c *checker) checkRecovery() {
 				recovery.End.Sub(recovery.At), recovery.Outcome, recovery.Error)
 		}
 	}
-	c.visitLateRefusals(c.getStorageDeadline, func(node *nodeModel, read history.Read, deadline history.Time) {
+	deadlines := map[*roundModel]history.Time{}
+	for _, released := range c.roundList {
+		deadlines[released] = c.getStorageDeadline(released)
+		c.checkCommitDeadline(promiseRecovery, released, released.HeaderHash, deadlines[released], "the first acceptance")
+		c.checkSealEvidence(released)
+		c.checkMemberCopies(promiseRecovery, released, c.nodes[released.Node].getAcceptanceTime(released), "accepted")
+		c.checkFalseSamplings(released)
+	}
+	c.visitLateRefusals(deadlines, func(node *nodeModel, read history.Read, deadline history.Time) {
 		c.addViolation(promiseRecovery, node, read.Round, read.At, "live custodian lacks column %d %v after the first acceptance",
 			read.Column, read.At.Sub(deadline)+c.roundTime)
 	})
-	for _, released := range c.roundList {
-		c.checkFalseAcceptances(released)
-	}
 }
 
 func (c *checker) checkRecoveredBytes(recovery history.Recovery) {
@@ -49,79 +54,59 @@ func (c *checker) checkRecoveredBytes(recovery history.Recovery) {
 	c.addViolation(promiseRecovery, nil, recovery.Round, recovery.At, "recovered %d bytes with SHA-256 %v, which are not the published bytes", recovery.ByteCount, recovery.SHA256)
 }
 
-// getStorageDeadline returns the time by which every live custodian must have its columns, or maxTime.
-func (m *model) getStorageDeadline(released *roundModel) history.Time {
-	deadline := released.firstAcceptedAt.Add(m.roundTime)
-	if released.isPreloaded || released.Behavior != scenario.ReleaseHonest || released.firstAcceptedAt == maxTime ||
-		m.nodes[released.Node].partitioned.hasOverlap(span{released.At, released.firstAcceptedAt}) {
-		return maxTime
-	}
-	return deadline
-}
-
 // isRecoveryPromised reports whether the promise's conditions held during a recovery.
 func (m *model) isRecoveryPromised(recovery history.Recovery) bool {
 	released, _ := m.findRound(recovery.Round, recovery.HeaderHash, recovery.At)
 	if released == nil || !m.isRetained(released, recovery.End) {
 		return false
 	}
-	isAccepted := min(released.firstAcceptedAt, released.publisherAcceptedAt) <= recovery.At
+	isAccepted := released.firstAcceptedAt <= recovery.At
 	isDisclosed := released.Behavior != scenario.ReleaseStarve && released.getObtainableColumns(recovery.At) == round.AllColumns()
+	// The lab's publisher withholds, but never forges a seal.
+	isDisclosed = isDisclosed || released.Term.IsSealing()
 	if isAcknowledged := recovery.Reference != (round.Reference{}); !isAcknowledged && (!isAccepted || !isDisclosed) {
 		return false
 	}
-	// Either reading suffices: half of the members, or half of all custodians.
-	return m.hasHalfOfCustodians(released, span{recovery.At, recovery.End}, func(*nodeModel) bool { return true }) ||
-		m.hasHalfOfCustodians(released, span{recovery.At, recovery.End}, func(node *nodeModel) bool { return node.Role == scenario.RoleMember })
+	return m.hasHalfOfCustodians(released, span{recovery.At, recovery.End})
 }
 
-// hasHalfOfCustodians reports whether, of each column's custodians for which isCounted
-// holds, at least half were honest and reachable throughout period.
-func (m *model) hasHalfOfCustodians(released *roundModel, period span, isCounted func(*nodeModel) bool) bool {
-	var margins [round.ColumnCount]int
-	var custodied round.ColumnSet
+// hasHalfOfCustodians reports whether the nodes that were honest and reachable
+// throughout period meet the condition of promise 5.
+func (m *model) hasHalfOfCustodians(released *roundModel, period span) bool {
+	var counts census
 	for _, node := range m.nodes {
-		if !isCounted(node) || node.IsAbsent && node.stopped[0].end > period.start {
-			continue
-		}
-		increment := -1
+		var available round.ColumnSet
 		if node.isHonest() && node.isReachable(period) {
-			increment = 1
+			available = round.AllColumns()
 		}
-		for column := range m.getAdvertisedColumns(node, released, period.start).All() {
-			margins[column] += increment
-			custodied.Add(column)
-		}
-	}
-	for _, margin := range margins {
-		if margin < 0 {
-			return false
+		if node.hasJoined(period.start) {
+			counts.addNode(node, m.getAdvertisedColumns(node, released, period.start), available)
 		}
 	}
-	return custodied.Len() >= round.DataColumnCount
+	return counts.hasHalfOfEachColumn(released.isDurabilityReduced)
 }
 
-// checkFalseAcceptances compares the acceptances of an unrecoverable round with the sampling bound.
-func (c *checker) checkFalseAcceptances(released *roundModel) {
+// checkFalseSamplings compares the samplings of an unrecoverable round with the sampling bound.
+func (c *checker) checkFalseSamplings(released *roundModel) {
 	if released.Behavior != scenario.ReleaseWithhold || !released.isRestricted() || len(released.Columns) >= round.DataColumnCount {
 		return
 	}
 	var expectedCount float64
-	var acceptedCount int
+	var sampledCount int
 	for _, node := range c.nodes {
 		if !node.isHonest() || node.isPublisher() {
 			continue
 		}
 		expectedCount += getAcceptanceProbability(c.getPinnedColumns(node, released), round.NewColumnSet(released.Columns...))
-		if at := node.getAcceptanceTime(released); at != maxTime && (released.RevealAt == 0 || at.Add(clockTolerance) < released.RevealAt) {
-			acceptedCount++
+		if at := node.getSamplingTime(released); at != maxTime && (released.RevealAt == 0 || at.Add(clockTolerance) < released.RevealAt) {
+			sampledCount++
 		}
 	}
 	// For independent events with a mean count of m, P(count >= k) <= m^k / k!.
-	count := float64(acceptedCount)
+	count := float64(sampledCount)
 	if math.Pow(expectedCount, count)/math.Gamma(count+1) < minPlausibleProbability {
-		c.addViolation(promiseRecovery, nil, released.Round, released.At, "%d nodes accepted with %d columns released, expected %.2g",
-			acceptedCount, len(released.Columns), expectedCount)
+		c.addViolation(promiseRecovery, nil, released.Round, released.At, "%d nodes sampled with %d columns released, expected %.2g",
+			sampledCount, len(released.Columns), expectedCount)
 	}
 }
 

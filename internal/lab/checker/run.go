@@ -44,7 +44,9 @@ func (c *checker) checkAnswered(node *nodeModel, request history.Request, route 
 func (c *checker) checkTraffic() {
 	firstLiveIndex := slices.IndexFunc(c.roundList, func(released *roundModel) bool { return !released.isPreloaded })
 	if firstLiveIndex < 0 || len(c.Acceptances) == 0 {
-		c.addViolation(promiseNone, nil, 0, c.end, "insufficient traffic: no live round was released and accepted")
+		if !c.hasLostPublishersAtOnce(firstLiveIndex) {
+			c.addViolation(promiseNone, nil, 0, c.end, "insufficient traffic: no live round was released and accepted")
+		}
 		return
 	}
 	period := span{c.roundList[firstLiveIndex].At, c.end}
@@ -66,4 +68,18 @@ func (c *checker) checkTraffic() {
 				len(node.statuses), len(node.verdicts), len(node.reads))
 		}
 	}
+}
+
+// hasLostPublishersAtOnce reports whether faults stopped every publisher for good before the first
+// live round, at firstLiveIndex or -1, had to be accepted. No node need then accept anything.
+func (m *model) hasLostPublishersAtOnce(firstLiveIndex int) bool {
+	deadline := maxTime
+	if firstLiveIndex >= 0 {
+		deadline = m.roundList[firstLiveIndex].At.Add(m.getLivenessLimit())
+	}
+	return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool {
+		return node.isPublisher() && !slices.ContainsFunc(node.stopped, func(stopped span) bool {
+			return stopped.start < deadline && stopped.end == maxTime
+		})
+	})
 }

@@ -26,7 +26,12 @@ type History struct {
 	Verdicts      []Verdict
 	Reads         []Read
 	Recoveries    []Recovery
+	Commits       []Commit
+	Decodables    []Transition
+	Samplings     []Transition
+	Seals         []Seal
 	Acceptances   []Acceptance
+	Inventories   []Inventory
 	Equivocations []Equivocation
 	Bans          []Ban
 	Traffic       []Traffic
@@ -54,6 +59,11 @@ type Record struct {
 	Verdict      *Verdict               `json:"verdict,omitempty"`
 	Read         *Read                  `json:"read,omitempty"`
 	Recovery     *Recovery              `json:"recovery,omitempty"`
+	Commit       *Commit                `json:"commit,omitempty"`
+	Decodable    *Transition            `json:"decodable,omitempty"`
+	Sampling     *Transition            `json:"sampling,omitempty"`
+	Seal         *Seal                  `json:"seal,omitempty"`
+	Inventory    *Inventory             `json:"inventory,omitempty"`
 	Acceptance   *Acceptance            `json:"acceptance,omitempty"`
 	Equivocation *Equivocation          `json:"equivocation,omitempty"`
 	Ban          *Ban                   `json:"ban,omitempty"`
@@ -134,7 +144,12 @@ func (h *History) getLists() []list {
 		newList(&h.Verdicts, func(r *Record) **Verdict { return &r.Verdict }, func(v *Verdict) (Time, int) { return v.At, v.Node }),
 		newList(&h.Reads, func(r *Record) **Read { return &r.Read }, func(v *Read) (Time, int) { return v.At, v.Node }),
 		newList(&h.Recoveries, func(r *Record) **Recovery { return &r.Recovery }, func(v *Recovery) (Time, int) { return v.At, 0 }),
-		newList(&h.Acceptances, func(r *Record) **Acceptance { return &r.Acceptance }, func(v *Acceptance) (Time, int) { return v.At, v.Node }),
+		newList(&h.Commits, func(r *Record) **Commit { return &r.Commit }, (*Commit).getKey),
+		newList(&h.Decodables, func(r *Record) **Transition { return &r.Decodable }, (*Transition).getKey),
+		newList(&h.Samplings, func(r *Record) **Transition { return &r.Sampling }, (*Transition).getKey),
+		newList(&h.Seals, func(r *Record) **Seal { return &r.Seal }, (*Seal).getKey),
+		newList(&h.Inventories, func(r *Record) **Inventory { return &r.Inventory }, (*Inventory).getKey),
+		newList(&h.Acceptances, func(r *Record) **Acceptance { return &r.Acceptance }, (*Acceptance).getKey),
 		newList(&h.Equivocations, func(r *Record) **Equivocation { return &r.Equivocation }, func(v *Equivocation) (Time, int) { return v.At, v.Node }),
 		newList(&h.Bans, func(r *Record) **Ban { return &r.Ban }, func(v *Ban) (Time, int) {
 			if v.Peer >= len(h.Nodes) {
@@ -169,6 +184,15 @@ func New(plan *scenario.Plan, mode Mode, proofBytes, hostCount int) *History {
 		})
 	}
 	return h
+}
+
+// AddRecords appends records to their lists. Call Sort afterwards.
+func (h *History) AddRecords(records ...*Record) {
+	for _, list := range h.getLists() {
+		for _, record := range records {
+			list.addFrom(record)
+		}
+	}
 }
 
 // Sort puts every list in order.

@@ -6,14 +6,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// Acceptance is the moment at which a node's "accepted" became visible.
-type Acceptance struct {
-	At         Time         `json:"at"`
-	Node       int          `json:"node"`
-	Round      round.Number `json:"round"`
-	HeaderHash round.Hash   `json:"header_hash,omitzero"`
-}
-
 // Equivocation is the moment at which a node reported two headers for Round.
 type Equivocation struct {
 	At    Time         `json:"at"`

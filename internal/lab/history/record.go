@@ -215,13 +215,14 @@ type Request struct {
 // Status is one GET /v1/node.
 type Status struct {
 	Request
-	Node                int             `json:"node"`
-	NodeID              identity.NodeID `json:"node_id,omitzero"`
-	LatestRound         round.Number    `json:"latest_round"`
-	RequiredGroupCount  int             `json:"required_group_count"`
-	AdvertisedColumns   []int           `json:"advertised_columns"`
-	MissingColumnCount  int64           `json:"missing_column_count"`
-	ReceivedColumnBytes int64           `json:"received_column_bytes"`
+	Node                 int             `json:"node"`
+	NodeID               identity.NodeID `json:"node_id,omitzero"`
+	LatestRound          round.Number    `json:"latest_round"`
+	RequiredGroupCount   int             `json:"required_group_count"`
+	AdvertisedColumns    []int           `json:"advertised_columns"`
+	IsCustodyProvisional bool            `json:"is_custody_provisional,omitempty"`
+	MissingColumnCount   int64           `json:"missing_column_count"`
+	ReceivedColumnBytes  int64           `json:"received_column_bytes"`
 }
 
 // Verdict is one GET /v1/rounds/{number}.
@@ -231,7 +232,8 @@ type Verdict struct {
 	Round      round.Number `json:"round"`
 	Status     string       `json:"status,omitempty"`
 	HeaderHash round.Hash   `json:"header_hash,omitzero"`
-	// AcceptedAt is on the node's own clock, and Merge does not correct it.
+	// SampledAt and AcceptedAt are on the node's own clock, and Merge does not correct them.
+	SampledAt      Time  `json:"sampled_at,omitempty" clock:"node"`
 	AcceptedAt     Time  `json:"accepted_at,omitempty" clock:"node"`
 	CustodyColumns []int `json:"custody_columns,omitempty"`
 	SampledColumns []int `json:"sampled_columns,omitempty"`

@@ -79,6 +79,7 @@ func (r *run) newNode(planned *scenario.Node, flooders []identity.NodeID) *node 
 	}
 	config.GroupCount, config.Dissemination, config.CoreCount = planned.OfferedGroupCount, r.plan.Design, min(planned.CoreCount, r.host.CoreCount)
 	n.spec = worker.Spec{
+		Index:         planned.Index,
 		DataDirectory: filepath.Join(r.Directory, "nodes", planned.Name), Config: config, Behavior: planned.Behavior, UncountedNodes: flooders,
 		Endpoint: worker.Endpoint{Link: planned.Link, Position: planned.Position, Geography: r.plan.Geography, HasVirtualAddresses: r.plan.HasNAT},
 	}
@@ -182,12 +183,12 @@ func (n *node) handleEvent(source *process, event worker.Event) {
 		n.mutex.Unlock()
 	case event.IsApplied:
 		offer(source.applied, struct{}{})
-	case event.Accepted != nil:
-		write(history.Record{Acceptance: &history.Acceptance{At: event.At, Node: n.Index, Round: event.Accepted.Number, HeaderHash: event.Accepted.Hash}})
-		n.run.addAcceptance(n, event.Accepted.Number, event.At)
-		offer(n.acceptedRounds, event.Accepted.Number)
-	case event.Equivocated != 0:
-		write(history.Record{Equivocation: &history.Equivocation{At: event.At, Node: n.Index, Round: event.Equivocated}})
+	case event.Record != nil:
+		write(*event.Record)
+		if acceptance := event.Record.Acceptance; acceptance != nil {
+			n.run.addAcceptance(n, acceptance.Round, acceptance.At)
+			offer(n.acceptedRounds, acceptance.Round)
+		}
 	case event.HasGranted:
 		n.run.triggers.observeSignal(scenario.SignalGrant, 0, event.At)
 	case event.Disclosure != nil:

@@ -90,7 +90,7 @@ func TestEachCheckFiresOnABrokenNode(t *testing.T) {
 				m.Send(event.Peer, &wire.ColumnsRequest{RequestId: m.AllocateID(), FirstRound: 2, RoundCount: 1, Columns: round.AllColumns().Encode()})
 			})
 		}},
-		"never accepted": {1, "", func(_ *simulation, node *nodeState) {
+		"never sampled": {1, "", func(_ *simulation, node *nodeState) {
 			hideChunks(node, forever, func(chunk *wire.Chunk) bool { return !node.planned.Columns.Has(int(chunk.Column)) })
 		}},
 		"bytes that differ":  {2, "", func(_ *simulation, node *nodeState) { addBehavior(node, scenario.BehaviorCorrupt) }},

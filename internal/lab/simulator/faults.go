@@ -16,14 +16,18 @@ import (
 const freeDiskBytes = 1 << 50
 
 func (s *simulation) applyFault(fault scenario.Fault) {
-	s.recordOutages()
 	now := convertTime(s.engine.Now())
 	_, signal := s.triggers.GetDueTime(fault)
 	for _, index := range fault.Nodes {
 		node := s.nodes[index]
 		node.applyFault(fault)
 		node.isDisturbed, node.lastFaultAt = true, s.engine.Now()
-		s.history.Faults = append(s.history.Faults, history.NewFault(fault, signal, index, now, now))
+		record := history.NewFault(fault, signal, index, now, now)
+		if s.faultCount++; fault.Action == scenario.ActionStart {
+			node.pendingStart = &record
+		} else {
+			node.addRecord(&history.Record{Fault: &record})
+		}
 	}
 }
 
@@ -65,6 +69,14 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 	}
 }
 
+// recordStart records the fault that started the node, at the time at which it succeeded.
+func (n *nodeState) recordStart() {
+	if start := n.pendingStart; start != nil {
+		start.At, start.End, n.pendingStart = convertTime(n.Host.Now()), convertTime(n.Host.Now()), nil
+		n.addRecord(&history.Record{Fault: start})
+	}
+}
+
 // retryFailedStarts acts as a service manager. A disk that is both empty and full
 // is the only acceptable reason for a failed start.
 func (s *simulation) retryFailedStarts() {
@@ -93,7 +105,7 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 		}
 		n.forgetPinnedCounts()
 	case scenario.ActionFlipBits:
-		n.damageColumns(fault.BitCount, n.simulation.plan.NewRandom("bit flip", len(n.simulation.history.Faults)))
+		n.damageColumns(fault.BitCount, n.simulation.plan.NewRandom("bit flip", n.simulation.faultCount))
 	case scenario.ActionFillDisk, scenario.ActionFreeDisk:
 		n.isDiskFull = fault.Action == scenario.ActionFillDisk
 	case scenario.ActionSlowDisk:

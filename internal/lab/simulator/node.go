@@ -13,7 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -55,12 +54,12 @@ type nodeState struct {
 	storedAtStart  map[round.Number]round.ColumnSet
 	verifiedRounds map[round.Number]bool
 
-	received      []messageCount
-	traces        map[round.ID]*roundTrace
-	acceptances   []history.Acceptance
-	equivocations []history.Equivocation
-	disclosures   []history.Disclosure
-	bans          []history.Ban
+	received []messageCount
+	traces   map[round.ID]*roundTrace
+	// pendingStart is the fault that started the node, until a start succeeds.
+	pendingStart *history.Fault
+	// records are not yet in the history.
+	records []*history.Record
 	violationLog
 }
 
@@ -79,16 +78,8 @@ type roundTrace struct {
 	// pinnedCount is the lowest required custody count at which the node saw the header.
 	pinnedCount int
 	verdict     store.Verdict
-	// wasPartitioned is set if the node accepted while it and a publisher were partitioned.
-	wasPartitioned bool
 	// chunks holds every received chunk with the right bytes, in order of arrival.
-	chunks  []chunkArrival
-	commits []columnCommit
-}
-
-type columnCommit struct {
-	at      time.Duration
-	columns round.ColumnSet
+	chunks []chunkArrival
 }
 
 type chunkArrival struct {
@@ -149,6 +140,8 @@ func (n *nodeState) isHonestMember() bool {
 	return n.isHonest() && n.planned.Role == scenario.RoleMember
 }
 
+func (n *nodeState) addRecord(record *history.Record) { n.records = append(n.records, record) }
+
 func (n *nodeState) getTrace(id round.ID) *roundTrace {
 	trace := n.traces[id]
 	if trace == nil {
@@ -159,6 +152,7 @@ func (n *nodeState) getTrace(id round.ID) *roundTrace {
 }
 
 func (n *nodeState) observeStep(step engine.Step) {
+	n.recordStart()
 	if !n.isHonest() {
 		if event, ok := step.Event.(core.MessageReceived); ok {
 			n.observeMessage(step, event)
@@ -231,6 +225,9 @@ func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 	if n.IsPublisher {
 		n.publisher.observeNotice(notice)
 	}
+	if record := history.ConvertNotice(notice, n.Index, convertTime(now)); record != nil {
+		n.addRecord(record)
+	}
 	switch notice := notice.(type) {
 	case core.HeaderVerified:
 		n.verifiedRounds[notice.Header.Number] = true
@@ -241,9 +238,6 @@ func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 		}
 	case core.BatchCommitted:
 		id := notice.Batch.Header.ID
-		if columns := notice.Batch.GetColumns(); !columns.IsEmpty() {
-			n.getTrace(id).commits = append(n.getTrace(id).commits, columnCommit{now, columns})
-		}
 		if stored := n.getStoredVariant(id); n.getTrace(id).storedAt == 0 && stored.Columns.Contains(n.Machine.GetCustodyColumns(id.Number)) {
 			n.getTrace(id).storedAt = now
 		}
@@ -251,16 +245,13 @@ func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 		n.raiseSignal(scenario.SignalGrant, 0)
 	case core.CustodyChanged:
 		n.checkAdvertisement()
-	case headers.EquivocationRecorded:
-		n.equivocations = append(n.equivocations, history.Equivocation{At: convertTime(now), Node: n.Index, Round: notice.First.Number})
 	case core.RoundAccepted:
 		n.checkVerdict(notice.Header, notice.Verdict)
 		if !n.IsPublisher {
 			n.raiseSignal(scenario.SignalAcceptance, notice.Header.Number)
 		}
-		n.acceptances = append(n.acceptances, history.Acceptance{At: convertTime(now), Node: n.Index, Round: notice.Header.Number, HeaderHash: notice.Header.Hash})
 		if trace := n.getTrace(notice.Header.ID); trace.acceptedAt == 0 {
-			trace.acceptedAt, trace.verdict, trace.wasPartitioned = now, notice.Verdict, n.isPartitioned && n.simulation.hasPartitionedPublisher()
+			trace.acceptedAt, trace.verdict = now, notice.Verdict
 		}
 	}
 }
@@ -274,7 +265,7 @@ func (n *nodeState) observeDisconnect(now time.Duration, action core.Disconnect)
 	if peer != nil {
 		ban.Peer = peer.Index
 	}
-	n.bans = append(n.bans, ban)
+	n.addRecord(&history.Record{Ban: &ban})
 	if peer == nil || peer.isHonest() {
 		n.addViolation(0, 0, "banned honest peer %d: %s", ban.Peer, action.Reason)
 	}

@@ -54,7 +54,8 @@ func (p *publisherState) wrapMachine(machine *protocol.Machine) protocol.Stepper
 		}
 	}
 	return behavior.WrapPublisher(machine, restrictions, func(id round.ID, column int) {
-		p.node.disclosures = append(p.node.disclosures, history.Disclosure{At: p.getTime(), Round: id.Number, HeaderHash: id.Hash, Column: column})
+		disclosure := history.Disclosure{At: p.getTime(), Round: id.Number, HeaderHash: id.Hash, Column: column}
+		p.node.addRecord(&history.Record{Disclosure: &disclosure})
 	})
 }
 

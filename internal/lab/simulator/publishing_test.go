@@ -79,7 +79,7 @@ func TestCheckerCatchesAPublisherThatAcceptsAtTheRelease(t *testing.T) {
 	violations := checkWithDefect(t, "publisher-acceptance", func(machine *protocol.Machine, event core.RoundReleased) {
 		machine.Notify(core.RoundAccepted{Header: event.Header})
 	})
-	requireViolation(t, violations, 5, "recovery failed")
+	requireViolation(t, violations, 5, "accepted round is lost")
 }
 
 func TestStalePublisherSupersedesOnlyUncertifiedRounds(t *testing.T) {
@@ -153,10 +153,16 @@ func TestFullCustodyNodesAcceptOnlyOnceMembersStoreTheRound(t *testing.T) {
 	id := round.ID{Number: certificate.Round, Hash: certificate.HeaderHash}
 	for _, node := range s.listUndisturbed(scenario.RoleFull) {
 		acceptedAt := convertTime(node.getTrace(id).acceptedAt)
-		s.checkStoredBy(id, acceptedAt, 5, node.planned.Name+" accepted")
+		var stored round.ColumnSet
+		for _, commit := range result.History.Commits {
+			if commit.HeaderHash == id.Hash && commit.At <= acceptedAt && s.nodes[commit.Node].planned.Role == scenario.RoleMember {
+				stored = stored.Union(commit.Columns.ColumnSet)
+			}
+		}
+		require.GreaterOrEqual(t, stored.Len(), round.DataColumnCount)
 		require.Less(t, acceptedAt.Sub(certificate.At), time.Second, "the certificate was not pushed")
 	}
-	require.Empty(t, s.nodes[scenario.PublisherIndex].violations)
+	require.Empty(t, result.Report.Violations)
 }
 
 // After a failover, the clients of two publishers can give one number two lengths.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
@@ -126,6 +127,9 @@ func (n *nodeState) recordStoredColumns() {
 		n.verifiedRounds[stored.Number] = true
 		for _, variant := range stored.Variants {
 			id := round.ID{Number: stored.Number, Hash: variant.Hash}
+			if stored.Number > n.simulation.plan.PreloadedRounds {
+				n.recordStoredVariant(id, variant)
+			}
 			if variant.IsAccepted && stored.Number > n.simulation.plan.PreloadedRounds && n.getTrace(id).acceptedAt == 0 {
 				// The process ended between the verdict's write and its notice.
 				header, _ := n.Store.ReadHeader(id) // Both are listed, so both are readable.
@@ -134,6 +138,16 @@ func (n *nodeState) recordStoredColumns() {
 			}
 			n.storedAtStart[stored.Number] = variant.Columns.Subtract(n.damaged[id])
 		}
+	}
+}
+
+// recordStoredVariant records what a new process finds, since the last one may have ended before its notices.
+func (n *nodeState) recordStoredVariant(id round.ID, variant store.Variant) {
+	transition := history.NewTransition(id, n.Index, convertTime(n.Host.Now()))
+	commit := history.Commit{Transition: *transition, Columns: history.Columns{ColumnSet: variant.Columns}}
+	n.addRecord(&history.Record{Commit: &commit})
+	if !variant.SampledAt.IsZero() {
+		n.addRecord(&history.Record{Sampling: transition})
 	}
 }
 

@@ -92,7 +92,8 @@ type simulation struct {
 	triggers     *scenario.Triggers
 	// triggeredFaults are the faults with a trigger that are yet to be applied.
 	triggeredFaults []scenario.Fault
-	outages         outageLog
+	// faultCount is the number of faults applied so far, one for each node.
+	faultCount int
 }
 
 // Run executes plan and checks the promises. Equal plans give equal results.
@@ -123,8 +124,13 @@ func (s *simulation) run(ctx context.Context) (*Result, error) {
 	if err := s.waitForLastRound(advance); err != nil {
 		return nil, err
 	}
-	if err := s.checkLiveness(advance); err != nil {
+	if err := s.waitForStores(advance); err != nil {
 		return nil, err
+	}
+	for _, node := range s.nodes {
+		if node.IsPublisher {
+			node.publisher.endProcess(history.OutcomeTimeout)
+		}
 	}
 	return s.buildResult()
 }
@@ -261,16 +267,13 @@ func convertTime(at time.Duration) history.Time { return history.NewTime(engine.
 func (s *simulation) buildResult() (*Result, error) {
 	var violations []history.Violation
 	for _, node := range s.nodes {
-		s.history.Acceptances = append(s.history.Acceptances, node.acceptances...)
-		s.history.Equivocations = append(s.history.Equivocations, node.equivocations...)
-		s.history.Disclosures = append(s.history.Disclosures, node.disclosures...)
-		s.history.Bans = append(s.history.Bans, node.bans...)
 		violations = append(violations, node.violations...)
 	}
 	for _, reader := range s.clients {
 		s.history.Reads, violations = append(s.history.Reads, reader.reads...), append(violations, reader.violations...)
 	}
-	s.history.Sort()
+	s.recordDecodableRounds()
+	s.collectRecords()
 	checked, err := checker.Check(s.history)
 	if err != nil {
 		return nil, fmt.Errorf("check history: %w", err)
@@ -280,4 +283,14 @@ func (s *simulation) buildResult() (*Result, error) {
 	result := &Result{History: s.history, Report: report.Build(s.history, violations), Figures: &s.figures}
 	result.Report.Simulation = result.Figures
 	return result, nil
+}
+
+// findRelease returns nil for a header that is not released.
+func (s *simulation) findRelease(id round.ID) *history.Release {
+	for index := len(s.history.Releases) - 1; index >= 0; index-- {
+		if release := &s.history.Releases[index]; release.GetID() == id {
+			return release
+		}
+	}
+	return nil
 }

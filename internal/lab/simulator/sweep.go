@@ -17,19 +17,7 @@ const (
 // GenerateScenario returns the text of a small scenario with a random network and
 // fault schedule. At its end, half of each column's custodians are up.
 func GenerateScenario(seed uint64) string {
-	return addTermFaults(seed, postponePublisherLoss(generateBaseScenario(seed)))
-}
-
-// postponePublisherLoss moves a permanent kill of the publisher out of round 1,
-// where it can leave a run without any accepted round.
-func postponePublisherLoss(text string) string {
-	tables := strings.Split(text, "\n\n")
-	for index, table := range tables {
-		if strings.Contains(table, `action = "kill"`) && strings.Contains(table, targetPublisher) && !strings.Contains(table, "duration") {
-			tables[index] = strings.Replace(table, "round = 1\n", "round = 3\n", 1)
-		}
-	}
-	return strings.Join(tables, "\n\n")
+	return addTermFaults(seed, generateBaseScenario(seed))
 }
 
 func generateBaseScenario(seed uint64) string {

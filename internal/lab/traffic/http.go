@@ -111,11 +111,15 @@ func (a API) GetStatus(ctx context.Context) history.Status {
 func (a API) GetVerdict(ctx context.Context, number round.Number) history.Verdict {
 	var reply struct {
 		history.Verdict
+		SampledAt  time.Time `json:"sampled_at"`
 		AcceptedAt time.Time `json:"accepted_at"`
 	}
 	request := a.getJSON(ctx, fmt.Sprintf("/v1/rounds/%d", number), &reply)
 	verdict := reply.Verdict
 	verdict.Request, verdict.Node, verdict.Round = request, a.Node, number
+	if !reply.SampledAt.IsZero() {
+		verdict.SampledAt = history.NewTime(reply.SampledAt)
+	}
 	if !reply.AcceptedAt.IsZero() {
 		verdict.AcceptedAt = history.NewTime(reply.AcceptedAt)
 	}

@@ -23,6 +23,8 @@ import (
 
 // Spec describes the node that a worker runs.
 type Spec struct {
+	// Index is that of the node in the plan.
+	Index         int
 	DataDirectory string
 	Config        node.Config
 	Endpoint      Endpoint
@@ -100,8 +102,7 @@ type Event struct {
 	APIURL      string               `json:",omitempty"`
 	Addresses   []string             `json:",omitempty"`
 	IsApplied   bool                 `json:",omitempty"`
-	Accepted    *round.ID            `json:",omitempty"`
-	Equivocated round.Number         `json:",omitempty"`
+	Record      *history.Record      `json:",omitempty"`
 	HasGranted  bool                 `json:",omitempty"`
 	IsQueueOpen bool                 `json:",omitempty"`
 	Term        *TermChange          `json:",omitempty"`

@@ -24,7 +24,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
@@ -217,13 +216,10 @@ func (o observer) Step(clock core.Clock, event core.Event) []core.Action {
 	for _, action := range actions {
 		switch action := action.(type) {
 		case core.Notice:
-			switch notice := action.Event.(type) {
-			case core.RoundAccepted:
-				o.worker.emit(Event{Accepted: &notice.Header.ID})
-			case election.TermGranted:
+			if record := history.ConvertNotice(action.Event, o.worker.spec.Index, history.Now()); record != nil {
+				o.worker.emit(Event{Record: record})
+			} else if _, isGrant := action.Event.(election.TermGranted); isGrant {
 				o.worker.emit(Event{HasGranted: true})
-			case headers.EquivocationRecorded:
-				o.worker.emit(Event{Equivocated: notice.First.Number})
 			}
 		case core.Disconnect:
 			if action.IsBan {

@@ -1,0 +1,108 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// checkSealEvidence verifies that, at a round's first acceptance, any half of
+// each column's custodians had stored enough to rebuild it.
+func (c *checker) checkSealEvidence(released *roundModel) {
+	acceptedAt := released.firstAcceptedAt
+	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime || !c.hasAllCommits() {
+		return
+	}
+	var counts census
+	for _, node := range c.nodes {
+		stored := node.listCommittedColumns(released, round.Hash{}, acceptedAt.Add(c.getClockError()))
+		// The publisher need not know of a node that joined, or of a count that rose.
+		custody := c.getPinnedColumns(node, released).Intersect(node.getColumns(node.GroupCount))
+		if node.IsAbsent || !node.isRegistered(span{released.At, acceptedAt}) {
+			custody = round.ColumnSet{}
+		}
+		// A process may end before it reports a commit.
+		isUnreported := !c.isSimulated() && node.stopped.hasOverlap(span{released.At, acceptedAt.Add(storageTime)})
+		if !node.isHonest() || isUnreported {
+			stored = round.AllColumns()
+		}
+		advertised := c.getAdvertisedColumns(node, released, acceptedAt.Add(c.getLivenessLimit()))
+		counts.addNode(node, custody.Union(stored.Intersect(advertised)), stored)
+	}
+	if count := counts.countSealableColumns(released.isDurabilityReduced); count < round.DataColumnCount {
+		c.addViolation(promiseRecovery, nil, released.Round, acceptedAt,
+			"accepted while most custodians of only %d columns had stored them", count)
+	}
+}
+
+// checkSealDeadline verifies that a node that has sampled a round accepts it once
+// most custodians and a publisher are within reach.
+func (c *checker) checkSealDeadline(node *nodeModel, released *roundModel) {
+	sampledAt, end := node.getSamplingTime(released), min(node.getAcceptanceTime(released), c.end)
+	if sampledAt == maxTime || len(released.variants) > 1 {
+		return
+	}
+	// All nodes share the windows, so that canSeal is computed once for each.
+	step := c.roundTime / 4
+	first := released.At.Add(sampledAt.Sub(released.At).Truncate(step) + step)
+	for start := first; start.Add(c.getLivenessLimit()) <= end; start = start.Add(step) {
+		window := span{start, start.Add(c.getSealLimit(start))}
+		if window.end <= end && released.isCurrent(window.end) && c.isRetained(released, window.end) &&
+			node.isHealthy(window) && node.findLastDamage(window.end) < released.At && c.canSeal(released, window) {
+			c.addViolation(promiseAcceptance, node, released.Round, window.end,
+				"sampled but still pending after most custodians and a publisher were healthy for %v", window.end.Sub(start))
+			return
+		}
+	}
+}
+
+// getSealLimit adds the time of a takeover to the liveness limit, unless a leader stays healthy from start on.
+func (m *model) getSealLimit(start history.Time) time.Duration {
+	if m.hasHealthyLeader(span{start, start.Add(m.getLivenessLimit())}) {
+		return m.getLivenessLimit()
+	}
+	return m.getLivenessLimit() + takeoverRoundCount*m.roundTime
+}
+
+// canSeal reports whether, throughout period, a publisher could work, and enough
+// honest and healthy custodians had stored the round.
+func (m *model) canSeal(released *roundModel, period span) bool {
+	if result, isKnown := released.sealable[period]; isKnown {
+		return result
+	}
+	var counts census
+	for _, node := range m.nodes {
+		if !node.hasJoined(period.end) {
+			continue
+		}
+		var stored round.ColumnSet
+		if node.isHonest() && node.isHealthy(period) {
+			stored, _ = node.getStoredColumns(released, round.Hash{}, period)
+		}
+		counts.addNode(node, node.getColumns(node.getHighestCount(period.end)), stored)
+	}
+	released.sealable[period] = counts.countSealableColumns(counts.hasUncoveredColumn()) >= round.DataColumnCount &&
+		(m.hasHealthyLeader(period) || m.canElect(period))
+	return released.sealable[period]
+}
+
+// getHighestCount bounds the custody count that the node can have advertised by until.
+func (n *nodeModel) getHighestCount(until history.Time) int {
+	groupCount := n.GroupCount
+	for _, fault := range n.faults {
+		if fault.At <= until {
+			groupCount = max(groupCount, fault.GroupCount)
+		}
+	}
+	return groupCount
+}
+
+// hasAllCommits reports whether the history has every node's commits.
+func (m *model) hasAllCommits() bool {
+	return len(m.Commits) > 0 && !slices.ContainsFunc(m.Faults, func(fault history.Fault) bool {
+		return fault.Cause == history.CauseHostFailure && fault.Action != scenario.ActionStart
+	})
+}

@@ -1,0 +1,166 @@
+package checker
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func newTransition(node int, second float64) history.Transition {
+	return *history.NewTransition(acknowledgedRound, node, convertSecond(second))
+}
+
+// sealRound gives acknowledgedRound a sealing term. All nodes store it at second 108.4,
+// sample it at 108.6 and accept it at 109.
+func (f *fixture) sealRound() {
+	f.extendRun()
+	f.Terms[0].Term.Nonce = round.NewSealingNonce(1)
+	f.Releases[8].Term = f.Terms[0].Term
+	f.Seals = []history.Seal{{Transition: newTransition(scenario.PublisherIndex, 108.8)}}
+	for _, node := range f.plan.Nodes {
+		columns := history.Columns{ColumnSet: node.Columns}
+		f.Commits = append(f.Commits, history.Commit{Transition: newTransition(node.Index, 108.4), Columns: columns})
+		f.Samplings = append(f.Samplings, newTransition(node.Index, 108.6))
+	}
+	for _, acceptance := range f.Acceptances[:fixtureRoundCount*len(f.Nodes)] {
+		acceptance.HeaderHash = getHeaderHash(acceptance.Round, 0)
+		f.Commits = append(f.Commits, history.Commit{Transition: acceptance, Columns: f.Commits[acceptance.Node].Columns})
+	}
+}
+
+// keepPending deletes a node's acceptance of acknowledgedRound.
+func (f *fixture) keepPending(node int) {
+	f.Acceptances = slices.DeleteFunc(f.Acceptances, func(other history.Acceptance) bool {
+		return other.Node == node && other.Round == acknowledgedRound.Number
+	})
+}
+
+// delayNode makes a node store, sample and accept acknowledgedRound at a later second.
+func (f *fixture) delayNode(node int, second float64) {
+	f.Commits[node].At, f.Samplings[node].At = convertSecond(second), convertSecond(second)
+	f.keepPending(node)
+	f.addAcceptance(node, acknowledgedRound.Number, second)
+}
+
+// hitOtherMembers applies action to all ordinary members but the one at memberIndex.
+func (f *fixture) hitOtherMembers(action scenario.Action, second float64) {
+	for _, node := range f.Nodes[memberIndex+1:] {
+		f.addFault(node.Index, action, second)
+	}
+}
+
+func (f *fixture) addPendingVerdict(status string, sampledAt history.Time) {
+	f.Verdicts = append(f.Verdicts, history.Verdict{
+		Request: newRequest(108.7, history.OutcomeOK), Node: memberIndex, Round: 9, Status: status, SampledAt: sampledAt,
+	})
+}
+
+// addInventories gives every node a complete acknowledgedRound, as the only retained one, and returns the member's.
+func (f *fixture) addInventories() *history.StoredRound {
+	f.Run.RetentionRounds = 1
+	for _, node := range f.plan.Nodes {
+		stored := history.StoredRound{
+			Round: 9, HeaderHash: acknowledgedRound.Hash, Intact: history.Columns{ColumnSet: node.Columns},
+			HasHeader: true, IsSampled: true, IsAccepted: true, IsCertified: true,
+		}
+		f.Inventories = append(f.Inventories, history.Inventory{
+			At: convertSecond(200), Node: node.Index, Rounds: []history.StoredRound{stored},
+		})
+	}
+	return &f.Inventories[memberIndex].Rounds[0]
+}
+
+func runSealedCases(t *testing.T, promise int, cases []historyCase) {
+	for index, testCase := range cases {
+		cases[index].change = func(f *fixture) { f.sealRound(); testCase.change(f) }
+	}
+	runAcknowledgedCases(t, promise, cases)
+}
+
+func TestSampledRoundRules(t *testing.T) {
+	runSealedCases(t, promiseAcceptance, []historyCase{
+		{"healthy", "", func(f *fixture) { f.addInventories(); f.addPendingVerdict("pending", 1) }},
+		{"sampled round is unavailable", "expected pending", func(f *fixture) { f.addPendingVerdict("unavailable", 1) }},
+		{"sampling is forgotten", "without sampled_at", func(f *fixture) { f.addPendingVerdict("pending", 0) }},
+		{"seal never arrives", "still pending", func(f *fixture) { f.keepPending(memberIndex) }},
+		{"publisher has no verdict", "still pending", func(f *fixture) { f.keepPending(scenario.PublisherIndex) }},
+		{"pending without a publisher", "", func(f *fixture) {
+			f.keepPending(memberIndex)
+			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 116)
+		}},
+		{"pending without a majority", "", func(f *fixture) {
+			f.keepPending(memberIndex)
+			f.hitOtherMembers(scenario.ActionKill, 116)
+		}},
+		{"pending after the majority is back", "still pending", func(f *fixture) {
+			f.keepPending(memberIndex)
+			f.hitOtherMembers(scenario.ActionKill, 116)
+			f.hitOtherMembers(scenario.ActionStart, 155)
+		}},
+		{"store lacks the samples", "never sampled", func(f *fixture) {
+			stored := f.addInventories()
+			stored.IsSampled, stored.IsAccepted = false, false
+		}},
+		{"store lacks a seal that its peers have", "never accepted", func(f *fixture) {
+			f.addInventories().IsAccepted = false
+			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 116)
+		}},
+		{"round precedes the join", "", func(f *fixture) {
+			f.addInventories().IsAccepted = false
+			f.Inventories[memberIndex].FirstVerdictRound = 10
+		}},
+	})
+}
+
+func TestStorageRules(t *testing.T) {
+	// isolateMember leaves only the member within reach until second 150.
+	isolateMember := func(f *fixture, second float64) {
+		for _, node := range slices.Delete(slices.Clone(f.Nodes), memberIndex, memberIndex+1) {
+			f.addFault(node.Index, scenario.ActionPartition, second)
+			f.addFault(node.Index, scenario.ActionHeal, 150)
+		}
+	}
+	runSealedCases(t, promiseRecovery, []historyCase{
+		{"a minority has 64 columns", "most custodians of only", func(f *fixture) {
+			for _, node := range f.Nodes[memberIndex+14:] {
+				f.delayNode(node.Index, 112)
+			}
+		}},
+		{"commit in time", "", func(f *fixture) { f.delayNode(memberIndex, 120) }},
+		{"late commit", "after the first acceptance", func(f *fixture) { f.delayNode(memberIndex, 122) }},
+		{"commit after an outage", "", func(f *fixture) { isolateMember(f, 116); f.delayNode(memberIndex, 161) }},
+		{"late commit after an outage", "after the first acceptance", func(f *fixture) {
+			isolateMember(f, 116)
+			f.delayNode(memberIndex, 163)
+		}},
+		{"outage after the deadline", "after the first acceptance", func(f *fixture) {
+			isolateMember(f, 122)
+			f.delayNode(memberIndex, 151)
+		}},
+		{"a full-custody node ends an outage", "after the first acceptance", func(f *fixture) {
+			f.hitOtherMembers(scenario.ActionKill, 116)
+			f.delayNode(memberIndex, 122)
+		}},
+	})
+	runSealedCases(t, promiseCustody, []historyCase{
+		{"store lacks a column", "never obtained 1 columns", func(f *fixture) { f.addInventories().Missing.Add(3) }},
+	})
+}
+
+func TestSealedAcknowledgementRules(t *testing.T) {
+	runSealedCases(t, promiseAcknowledgement, []historyCase{
+		{"reply before the seal", "without a seal", func(f *fixture) { f.Seals[0].At = convertSecond(109.5) }},
+		{"certificate before the commits", "certified while members had stored 0", func(f *fixture) {
+			f.Certificates[0].At = convertSecond(108.2)
+		}},
+		{"only the publisher has the certificate", "stores the certificate", func(f *fixture) {
+			f.addInventories()
+			for _, inventory := range f.Inventories[1:] {
+				inventory.Rounds[0].IsCertified = false
+			}
+		}},
+	})
+}
