@@ -119,12 +119,14 @@ func TestPublisherThatDiesAtAGrantIsElectedAgain(t *testing.T) {
 	require.Len(t, recorded.Certificates, 2)
 }
 
-func TestStarvedRoundIsAcceptedBySomeButNeverCertified(t *testing.T) {
+func TestStarvedRoundIsSampledBySomeButNeverAcceptedOrCertified(t *testing.T) {
 	for name, classes := range map[string]string{"honest committee": "", "lying minority": `class = [{ name = "liar", share = 0.2, behavior = "lie" }]`} {
 		t.Run(name, func(t *testing.T) {
 			result := simulateWithoutViolation(t, smallScenario+classes+"\nsettle = \"36s\"\nrelease = [{ rounds = [1], behavior = \"starve\" }]")
 			starved, next := result.Report.Rounds[0], result.Report.Rounds[1]
-			require.Less(t, starved.NotAcceptedCount, starved.AcceptSeconds.Count-1)
+			isOtherRound := func(transition history.Transition) bool { return transition.Round != 1 }
+			require.Greater(t, len(slices.DeleteFunc(result.History.Samplings, isOtherRound)), 2, "the publisher and two members")
+			require.Empty(t, slices.DeleteFunc(result.History.Acceptances, isOtherRound))
 			require.True(t, starved.CertificateSeconds.IsInfinite())
 			require.Equal(t, "not_certified", result.History.Submissions[0].Outcome)
 			require.False(t, next.CertificateSeconds.IsInfinite())
