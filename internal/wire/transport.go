@@ -21,7 +21,7 @@ func (m *Diverted) Validate() error {
 // stream carries it. It defines the ordering that core.PeerConnected describes.
 func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {
 	switch message := message.(type) {
-	case *HeaderPush, *HeaderQuery, *Subscribe, *SubscribeReply, *ChunkControl, *Ping, *Pong, *ProbeRequest, *ProbeReport, *Receipt:
+	case *HeaderPush, *HeaderQuery, *ChainHead, *Subscribe, *SubscribeReply, *ChunkControl, *Ping, *Pong, *ProbeRequest, *ProbeReport, *Receipt:
 		return datagram.LaneControl, true
 	case *Attestations, *AttestationRequest, *Seals, *SealRequest:
 		return datagram.LaneControl, true

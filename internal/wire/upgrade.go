@@ -19,7 +19,7 @@ const (
 )
 
 // ProtocolCapabilities are the capabilities of every node of this version, whatever its transport.
-const ProtocolCapabilities = CapabilitySeals | CapabilityCheckpoints
+const ProtocolCapabilities = CapabilitySeals | CapabilityCheckpoints | CapabilityChainHead
 
 // Has reports whether c contains all of other.
 func (c Capabilities) Has(other Capabilities) bool { return c&other == other }

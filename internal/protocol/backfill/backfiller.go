@@ -26,9 +26,6 @@ import (
 )
 
 const (
-	// An active round has stalled after a third of an interval if no chunk of it
-	// came for an eighth, but never sooner than twice and once minStallTime.
-	minStallTime = 750 * time.Millisecond
 	// minBackoff is the first delay after a failure. It doubles up to half an interval.
 	minBackoff = 250 * time.Millisecond
 	// coalescingDelay lets one scan, load or query serve several changes.
@@ -53,9 +50,7 @@ type Backfiller struct {
 	inventory inventory
 	schedule  schedule
 	// tasks is ordered by start.
-	tasks []*task
-	// live maps the rounds that confirmation is delivering to their latest arrival.
-	live      map[round.Number]time.Duration
+	tasks     []*task
 	suppliers []*supplier
 	search    search
 	progress  progress
@@ -63,7 +58,7 @@ type Backfiller struct {
 
 // NewBackfiller returns a backfiller that starts its scan once table has the joined round.
 func NewBackfiller(context *core.Context, syncer *headers.Syncer, table *rounds.Table, engine *fetch.Engine, rebuilder *rebuild.Rebuilder) *Backfiller {
-	return &Backfiller{context: context, syncer: syncer, table: table, engine: engine, rebuilder: rebuilder, live: map[round.Number]time.Duration{}}
+	return &Backfiller{context: context, syncer: syncer, table: table, engine: engine, rebuilder: rebuilder}
 }
 
 // HandleEvent implements core.Component.
@@ -77,19 +72,19 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	case retention.RoundsPruned:
 		b.dropExpiredRounds()
 	case core.ConfigurationChanged:
+		b.reconcileTasks()
 		if b.context.NewestRound < b.inventory.newestRound { // A revocation has removed rounds.
 			b.dropExpiredRounds()
 			b.scanAllRounds()
 		}
 	case core.HeaderVerified:
 		b.scanNewRounds()
-	case core.RoundActivated:
-		b.live[event.Header.Number] = b.context.Now
-		b.context.After(max(b.context.Config.Interval/3, 2*minStallTime), func() { b.adoptIfStalled(event.Header.Number) })
-	case core.RoundDeactivated:
-		b.adoptRound(event.Header.Number)
-	case core.ColumnGossiped:
-		b.recordArrival(event.Header.Number)
+		if event.Header == b.context.NewestHeader {
+			b.reconcileTasks()
+		}
+	case rounds.PhaseChanged:
+		b.reconcileTasks()
+		b.scanRounds(event.Header.Number, event.Header.Number)
 	case core.BatchCommitted:
 		b.handleCommit(event.Batch)
 	case core.CommitFailed:
@@ -106,12 +101,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	case core.PeerConnected, core.PeerDisconnected, core.DirectoryChanged:
 		b.scheduleTasks()
 	case core.MessageReceived:
-		switch message := event.Message.(type) {
-		case *wire.Chunk:
-			if message.RequestId == 0 {
-				b.recordArrival(message.Round)
-			}
-		case *wire.ColumnsAvailable:
+		if message, isAnnouncement := event.Message.(*wire.ColumnsAvailable); isAnnouncement {
 			b.handleAnnouncement(b.context.Peers.Get(event.Peer), message)
 		}
 	}
@@ -123,30 +113,6 @@ func (b *Backfiller) isRetained(number round.Number) bool {
 
 func (b *Backfiller) increaseBackoff(backoff time.Duration) time.Duration {
 	return max(minBackoff, min(2*backoff, b.context.Config.Interval/2))
-}
-
-func (b *Backfiller) isLive(number round.Number) bool {
-	_, isLive := b.live[number]
-	return isLive
-}
-
-func (b *Backfiller) recordArrival(number round.Number) {
-	if b.isLive(number) {
-		b.live[number] = b.context.Now
-	}
-}
-
-func (b *Backfiller) adoptIfStalled(number round.Number) {
-	if delay := b.live[number] + max(b.context.Config.Interval/8, minStallTime) - b.context.Now; delay > 0 {
-		b.context.After(delay, func() { b.adoptIfStalled(number) })
-	} else if b.isLive(number) {
-		b.adoptRound(number)
-	}
-}
-
-func (b *Backfiller) adoptRound(number round.Number) {
-	delete(b.live, number)
-	b.scanRounds(number, number)
 }
 
 // handleCommit accounts for a commit by any component.

@@ -19,7 +19,7 @@ func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bo
 		return
 	}
 	request := &rebuild.Request{
-		Header: t.round.Header, Columns: missing, Priority: b.getPriority(t), Attempt: t.rebuildCount,
+		Header: t.round.Header, Columns: missing, Priority: t.getPriority(), Attempt: t.rebuildCount,
 		OnColumn: t.download.OnColumn, OnFinished: t.download.OnFinished,
 	}
 	elapsed := b.context.Now - t.startedAt

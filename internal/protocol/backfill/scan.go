@@ -100,7 +100,7 @@ func (b *Backfiller) startScan() {
 
 // compareRound returns what a stored round lacks, as complete, header missing or queued.
 func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
-	if !b.isRetained(stored.Number) || b.isLive(stored.Number) {
+	if !b.isRetained(stored.Number) || len(stored.Variants) == 0 && b.table.HasLiveVariant(stored.Number) {
 		return deficit
 	}
 	advertised := b.table.GetAdvertisedColumns(stored.Number)
@@ -108,6 +108,9 @@ func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 		return entry{state: stateHeaderMissing, missingCount: uint16(advertised.Len())}
 	}
 	for _, variant := range stored.Variants {
+		if b.table.IsLive(round.ID{Number: stored.Number, Hash: variant.Hash}) {
+			continue
+		}
 		if missing := advertised.Subtract(variant.Columns); variant.RowCount > 0 {
 			deficit.queried, deficit.missingCount = deficit.queried.Union(missing), deficit.missingCount+uint16(missing.Len())
 			deficit.canRebuild = deficit.canRebuild || variant.Columns.Len() >= round.DataColumnCount

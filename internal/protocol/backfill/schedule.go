@@ -165,7 +165,7 @@ func (b *Backfiller) finishLoad(loads []*load) {
 			continue
 		case changed[number]:
 			b.expediteRound(number)
-		case b.isRetained(number) && !b.isLive(number):
+		case b.isRetained(number):
 			b.startTasks(loaded)
 		}
 		if len(b.listTasks(number)) == 0 {

@@ -174,8 +174,8 @@ func (b *Backfiller) deliverOffer(member *supplier, number round.Number) {
 			known.receivedAt, retried = b.context.Now, announced.columns
 		}
 		known.columns = known.columns.Union(announced.columns)
+		t.applyPriority()
 		if t.download != nil {
-			t.download.Priority = min(b.getPriority(t), fetch.PriorityRepair)
 			t.download.Retry(retried.Intersect(t.download.Columns))
 		}
 	}

@@ -64,7 +64,8 @@ func (b *Backfiller) startTasks(loaded *load) {
 	running := b.listTasks(loaded.number)
 	var started []*task
 	for index, header := range loaded.headers {
-		if !slices.ContainsFunc(running, func(t *task) bool { return t.round.Header.ID == header.ID }) {
+		hasTask := slices.ContainsFunc(running, func(t *task) bool { return t.round.Header.ID == header.ID })
+		if !hasTask && !b.table.IsLive(header.ID) {
 			started = append(started, &task{
 				round:    b.table.Load(header, loaded.stored, loaded.stored.Variants[index]),
 				priority: loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier, mayRebuild: true,
@@ -74,11 +75,8 @@ func (b *Backfiller) startTasks(loaded *load) {
 	b.tasks = append(b.tasks, started...)
 	b.deliverOffers(loaded.number)
 	for _, t := range b.listTasks(loaded.number) {
-		if loaded.priority < t.priority && !t.hasObtained && !t.hasFailed {
-			// Its queries would stay behind those of all older background tasks.
-			t.download.Cancel()
-			t.download, t.priority = nil, loaded.priority
-		}
+		t.priority = min(t.priority, loaded.priority)
+		t.applyPriority()
 		if loaded.priority != fetch.PriorityBackground || t.round.GetMissingColumns().IsEmpty() {
 			t.round.StartDeadline()
 		}
@@ -120,23 +118,43 @@ func (b *Backfiller) advanceTask(t *task) {
 		}
 		b.startRebuild(t, missing, isFailing || t.hasFailed && !t.hasObtained)
 	}
-	if !t.download.IsRunning() && !t.rebuild.IsRunning() && !t.retryTimer.IsPending() && !t.round.IsWriting() {
+	if !t.isRunning() {
 		b.closeTask(t, stateComplete)
 	}
 }
 
-func (b *Backfiller) getPriority(t *task) fetch.Priority {
-	if b.context.ActiveRounds[t.round.Header.ID] && t.round.Header.Number == b.context.GetChainHeight() {
-		return fetch.PriorityUrgent
+func (t *task) isRunning() bool {
+	return t.download.IsRunning() || t.rebuild.IsRunning() || t.retryTimer.IsPending() || t.round.IsWriting()
+}
+
+func (t *task) getPriority() fetch.Priority {
+	if len(t.offers) > 0 {
+		return t.round.GetPriority(fetch.PriorityRepair)
 	}
-	return t.priority
+	return t.round.GetPriority(t.priority)
+}
+
+func (t *task) applyPriority() {
+	t.download.SetPriority(t.getPriority())
+	t.rebuild.SetPriority(t.getPriority())
+}
+
+// reconcileTasks makes every task follow the current phase and priority of its round.
+func (b *Backfiller) reconcileTasks() {
+	for _, t := range slices.Clone(b.tasks) {
+		if t.round.GetPhase() == rounds.PhaseLive {
+			b.closeTask(t, stateComplete)
+		} else {
+			t.applyPriority()
+		}
+	}
 }
 
 func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 	advance := func() { b.advanceTask(t) }
 	t.download.Cancel()
 	t.download = &fetch.Request{
-		Header: t.round.Header, Columns: missing, Priority: b.getPriority(t), OnUnsourced: advance, OnFinished: advance,
+		Header: t.round.Header, Columns: missing, Priority: t.getPriority(), OnUnsourced: advance, OnFinished: advance,
 		OnColumn: func(chunks []commitment.VerifiedChunk) { b.addColumn(t, chunks) },
 		ListSources: func(column int, holders fetch.Sources) fetch.Sources {
 			return func(yield func([]*membership.Record, int) bool) {
@@ -197,7 +215,7 @@ func (b *Backfiller) scheduleRetry(t *task) {
 	if b.context.Now-t.startedAt < 2*config.GetVerdictTimeout() {
 		t.retryTimer = b.context.After(max(minBackoff, config.Interval/retriesPerInterval), func() {
 			b.scheduleRetry(t)
-			t.mayRebuild, t.download.Priority = true, b.getPriority(t)
+			t.mayRebuild = true
 			b.dialHolders(t.round.Header.Number, t.round.GetMissingColumns())
 			b.advanceTask(t)
 		})

@@ -167,13 +167,11 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 	}
 	state.chunkBytes = config.GetChunkBytes(min(config.StripeRows, header.RowCount())) + upload.ChunkOverheadBytes
 	state.stripes = make([]stripeState, state.stripeCount)
-	c.context.ActiveRounds[header.ID] = true
-	state.record = c.table.Open(header)
+	state.record = c.table.Activate(header)
 	state.custody, state.samples = state.record.Custody, state.record.Samples
 	for column := range state.getRequiredColumns().All() {
 		state.addColumn(column)
 	}
-	c.context.Notify(core.RoundActivated{Header: header})
 	c.context.ObserveHeader(header)
 	if header.Number == c.context.GetChainHeight() {
 		c.context.BeginRound()
@@ -201,8 +199,7 @@ func (c *Confirmer) deactivateRound(state *roundState) {
 	if state.header.Number == c.context.GetChainHeight() {
 		c.context.EndRound()
 	}
-	delete(c.context.ActiveRounds, state.header.ID)
-	c.context.Notify(core.RoundDeactivated{Header: state.header})
+	state.record.Deactivate()
 }
 
 func (c *Confirmer) evictIfOld(state *roundState) bool {

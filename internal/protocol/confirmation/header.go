@@ -54,17 +54,6 @@ func (c *Confirmer) handleHeaderPush(peer *core.Peer, push *wire.HeaderPush) {
 	}
 	c.context.ObserveHeader(header)
 	c.activateRound(header, peer, time.Duration(push.AgeMilliseconds)*time.Millisecond+peer.RoundTrip/2)
-	c.pushNewerTerm(peer, header.Term)
-}
-
-// pushNewerTerm sends the newest header to a peer that relays an older term. After a
-// partition such a peer has no overdue round, so it would not poll.
-func (c *Confirmer) pushNewerTerm(peer *core.Peer, term round.Term) {
-	if newest := c.context.NewestHeader; newest != nil && newest.Term.Compare(term) > 0 {
-		if state := c.findRound(newest.ID); state != nil {
-			c.pushHeader(state, peer)
-		}
-	}
 }
 
 func (c *Confirmer) handleHeaderQuery(peer *core.Peer, query *wire.HeaderQuery) {

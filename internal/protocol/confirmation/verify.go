@@ -114,6 +114,7 @@ func (c *Confirmer) markArrived(state *roundState, chunk *chunkState) {
 	chunk.hasArrived = true
 	state.stripes[chunk.stripe].lastProgressAt = c.context.Now
 	state.awaitedCount--
+	state.record.RecordProgress()
 	state.lastArrivalAt = c.context.Now
 	if chunk.fetch.kind == sourceRequest {
 		c.requestReview(state)

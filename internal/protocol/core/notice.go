@@ -18,7 +18,7 @@ type HeaderVerified struct{ Header *round.Header }
 
 // RoundActivated reports that the confirmation component has started to fetch a
 // new round, and has opened it in package rounds. Until
-// RoundDeactivated, Context.ActiveRounds has the ID and backfill skips it.
+// RoundDeactivated, Context.ActiveRounds has the ID.
 type RoundActivated struct{ Header *round.Header }
 
 // RoundDeactivated reports that the confirmation component stopped fetching a

@@ -179,7 +179,21 @@ func (e *Engine) canSendRequest(priority Priority) bool {
 	if delay > 0 {
 		e.schedulePass(delay)
 	}
-	return delay <= 0 && e.window.hasCapacity(priority)
+	return delay <= 0 && e.window.hasCapacity(priority) && e.canAddSource(priority)
+}
+
+// canAddSource reports whether the downlink has room for the packets of one more source.
+// Stalled sources may be dead, so they do not hold back the few urgent queries.
+func (e *Engine) canAddSource(priority Priority) bool {
+	count, limit := e.window.sourceCount, e.window.getSourceLimit()
+	if count > limit && priority == PriorityUrgent {
+		for _, known := range e.sources {
+			if len(known.attempts) > 0 && known.hasStalled {
+				count--
+			}
+		}
+	}
+	return count <= limit
 }
 
 // enqueue makes query wait for a source. One that has had a source goes first.

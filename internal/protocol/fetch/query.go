@@ -103,6 +103,20 @@ func (q *Query) RejectReply() {
 	q.engine.enqueue(q)
 }
 
+func (q *Query) setPriority(priority Priority) {
+	e, previous := q.engine, q.Priority
+	q.Priority = priority
+	for _, open := range q.attempts {
+		e.window.loads[previous] -= open.load
+		e.window.loads[priority] += open.load
+	}
+	if q.isWaiting {
+		e.waiting[previous] = slices.DeleteFunc(e.waiting[previous], func(other *Query) bool { return other == q })
+		q.isWaiting = false
+		e.enqueue(q)
+	}
+}
+
 // forgetFailures lets the query ask the sources that refused or failed again.
 func (q *Query) forgetFailures() {
 	q.tried, q.isUnsourced = nil, false

@@ -113,6 +113,16 @@ func (r *Request) Cancel() {
 	}
 }
 
+// SetPriority changes the priority of the request and of its running queries. It is safe on nil.
+func (r *Request) SetPriority(priority Priority) {
+	if r != nil && r.Priority != priority {
+		r.Priority = priority
+		for column := range r.running.All() {
+			r.queries[column].setPriority(priority)
+		}
+	}
+}
+
 // Withdraw removes columns that the caller no longer needs. If that leaves nothing
 // to wait for, the request stops running without OnFinished.
 func (r *Request) Withdraw(columns round.ColumnSet) {

@@ -14,6 +14,8 @@ const (
 	maxSourceBacklog = 150 * time.Millisecond
 	// initialWindowBytes is what a new QUIC connection sends in its first round trip.
 	initialWindowBytes = 32 * 1280
+	// minSourceBitsPerSecond bounds the timeout that a source can claim with its record.
+	minSourceBitsPerSecond = 128_000
 	// measurementLifetime is how long a source's delay or stall affects its rank.
 	measurementLifetime = time.Minute
 )
@@ -71,7 +73,7 @@ func (e *Engine) recordStall(peer *core.Peer, delay time.Duration) {
 func (e *Engine) EstimateTransfer(peer *core.Peer, byteCount int) time.Duration {
 	rate := e.window.getBitsPerSecond()
 	if peer.Record != nil && peer.Record.UplinkBitsPerSecond > 0 {
-		rate = min(rate, peer.Record.UplinkBitsPerSecond)
+		rate = min(rate, max(peer.Record.UplinkBitsPerSecond, minSourceBitsPerSecond))
 	}
 	duration := peer.RoundTrip + upload.GetTransferTime(byteCount, rate)
 	if byteCount > initialWindowBytes && e.getSource(peer).measuredAt == 0 {

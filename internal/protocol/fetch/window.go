@@ -63,7 +63,11 @@ func (w *window) hasCapacity(priority Priority) bool {
 	for _, load := range w.loads[:priority+1] {
 		spare -= load
 	}
-	return spare > 0 && w.sourceCount <= int(maxFlightTime/upload.GetTransferTime(minFlightBytes, w.context.Link.GetDownlink()))
+	return spare > 0
+}
+
+func (w *window) getSourceLimit() int {
+	return int(maxFlightTime / upload.GetTransferTime(minFlightBytes, w.context.Link.GetDownlink()))
 }
 
 // getDelay returns how long the next request must wait for a round or the pacer.

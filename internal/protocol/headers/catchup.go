@@ -1,23 +1,13 @@
 package headers
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const (
-	catchUpPeriod = 250 * time.Millisecond
-	// silencePollCount is the number of members asked when a round is overdue.
-	silencePollCount = 2
-	// routinePollIntervals is the number of intervals between polls that only
-	// refresh the floor.
-	routinePollIntervals = 16
-)
+const catchUpPeriod = 250 * time.Millisecond
 
 // The catch-up ends with replies of catchUpReplyCount members that have caught
 // up; or of as many in any state, catchUpSettleTime after the first, as when the
@@ -109,57 +99,5 @@ func (s *Syncer) finishCatchUpIfReady() {
 	if caughtUpCount >= required || len(state.isPeerCaughtUp) >= required && elapsed >= catchUpSettleTime || elapsed >= catchUpTimeout {
 		s.context.Notify(CaughtUp{NewestHeader: s.context.NewestHeader})
 		s.catchUp = nil
-	}
-}
-
-// pollAfterConnect schedules a poll if this node has full custody and peer is a member.
-// That may end a partition in which a deposed publisher kept rounds from being overdue.
-func (s *Syncer) pollAfterConnect(peer *core.Peer) {
-	if s.catchUp != nil {
-		s.pollNewMembers()
-	} else if peer != nil && peer.Record != nil && s.context.Custody.GetCurrentCount() == round.ColumnCount {
-		s.isPollDue = true
-	}
-}
-
-// pollAfterSilence asks for the newest header while a round is overdue, and
-// otherwise at a low rate.
-func (s *Syncer) pollAfterSilence() {
-	now, interval := s.context.Now, s.context.Config.Interval
-	period, count := routinePollIntervals*interval, 1
-	if s.isPollDue || now-s.context.NewestRoundSeenAt > interval+interval/16 {
-		period, count = interval/4, silencePollCount
-	}
-	if s.catchUp != nil || now-s.polledAt < period {
-		return
-	}
-	s.dialMembers(count)
-	for _, peer := range s.chooseMembers(count, nil) {
-		s.polledAt = now
-		s.pollMember(peer)
-	}
-}
-
-// pollMember asks for the newest header, and passes on a new one that earlier polls missed.
-func (s *Syncer) pollMember(peer identity.NodeID) {
-	s.sendRequest(peer, 0, 1, func(reply *wire.HeadersReply) {
-		if reply == nil {
-			return
-		}
-		// The reply's HeaderVerified notice has yet to update newestHeader.
-		if newest := s.context.NewestHeader; newest.IsNewerThan(s.newestHeader) && s.missedPollCount > relayMissCount {
-			s.pushHeader(newest)
-		}
-		s.isPollDue = false
-		s.missedPollCount++
-	})
-}
-
-// pollRequester fetches the header of a round whose receipt the publisher awaits,
-// such as one that it released while it was cut off.
-func (s *Syncer) pollRequester(peer *core.Peer, awaited *wire.ReceiptRequest) {
-	isUnknown := func(number round.Number) bool { return number > s.context.GetChainHeight() }
-	if peer.Record != nil && peer.Record.IsPublisher && !s.hasRequest(peer.ID) && slices.ContainsFunc(awaited.Rounds, isUnknown) {
-		s.pollMember(peer.ID)
 	}
 }

@@ -1,5 +1,5 @@
 // Package headers keeps a node's headers in step with the network's. It learns
-// the newest round at the start and after any silence, fetches ranges on
+// the newest round at the start and by comparing with members, fetches ranges on
 // request, stores the headers of rounds that are not active, and detects and
 // spreads equivocation.
 package headers
@@ -23,24 +23,18 @@ type CaughtUp struct {
 
 // Syncer is the headers component.
 type Syncer struct {
-	context      *core.Context
+	context *core.Context
+	// newestHeader is Context.NewestHeader as of the last HeaderVerified notice.
 	newestHeader *round.Header
-	// newestSeenAt is when newestHeader arrived, or else the start.
-	newestSeenAt time.Duration
-	// isPollDue is set from a header that ends a silence until a poll is answered.
-	// After a pause or a partition, that header may not be the newest.
-	// pollAfterConnect also sets it.
-	isPollDue bool
-	// missedPollCount counts the polls since newestHeader arrived.
-	missedPollCount int
-	floorRound      round.Number
-	requests        []*request
+	floorRound   round.Number
+	requests     []*request
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
 	// catchUp is nil once the node has caught up.
-	catchUp  *catchUp
-	polledAt time.Duration
-	recorder recorder
+	catchUp *catchUp
+	// comparedAt and polledAt are the times of the last periodic comparison and poll.
+	comparedAt, polledAt time.Duration
+	recorder             recorder
 	// parentSearches holds the headers whose parent is being searched for.
 	parentSearches map[round.ID]bool
 	soughtHeaders  []soughtHeader
@@ -76,7 +70,11 @@ func (s *Syncer) HandleEvent(event core.Event) {
 	case core.Started:
 		s.start()
 	case core.PeerConnected:
-		s.pollAfterConnect(s.context.Peers.Get(event.Peer))
+		if s.catchUp != nil {
+			s.pollNewMembers()
+		} else if s.context.Peers.Get(event.Peer).Record != nil && s.context.NewestHeader != nil {
+			s.sendHead(event.Peer)
+		}
 	case core.DirectoryChanged:
 		if s.catchUp != nil {
 			s.pollNewMembers()
@@ -84,7 +82,7 @@ func (s *Syncer) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		s.failRequests(event.Peer)
 	case core.HeaderVerified:
-		s.updateNewestHeader(event.Header)
+		s.newestHeader = s.context.NewestHeader
 		s.recordHeader(event.Header)
 		s.relayIfMissed(event.Header)
 		s.stopSeeking(event.Header.ID)
@@ -101,8 +99,8 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		switch message := event.Message.(type) {
 		case *wire.HeadersReply:
 			s.handleReply(event.Peer, message)
-		case *wire.ReceiptRequest:
-			s.pollRequester(s.context.Peers.Get(event.Peer), message)
+		case *wire.ChainHead:
+			s.handleHead(s.context.Peers.Get(event.Peer), message)
 		case *wire.EquivocationEvidence:
 			s.handleEvidence(event.Peer, message)
 		case *wire.EquivocatedRounds:
@@ -111,24 +109,17 @@ func (s *Syncer) HandleEvent(event core.Event) {
 	}
 }
 
-func (s *Syncer) updateNewestHeader(header *round.Header) {
-	if header.IsNewerThan(s.newestHeader) {
-		s.isPollDue = s.isPollDue || s.context.Now-s.newestSeenAt > 3*s.context.Config.Interval/2
-		s.newestHeader, s.newestSeenAt, s.missedPollCount = header, s.context.Now, 0
-	}
-}
-
 func (s *Syncer) start() {
 	s.context.ResetNewestRoundAge()
-	s.polledAt, s.newestSeenAt = s.context.Now, s.context.Now
+	s.polledAt, s.comparedAt = s.context.Now, s.context.Now
 	s.context.LoadNewestHeader(func() {
-		s.updateNewestHeader(s.context.NewestHeader)
+		s.newestHeader = s.context.NewestHeader
 		s.catchUp.isStoreRead = true
 		s.continueCatchUp()
 	})
 	s.context.ScanRounds(s.inspectStoredRound)
 	s.context.Repeat(func() time.Duration { return max(s.context.Config.Interval/8, 50*time.Millisecond) }, func() {
-		s.pollAfterSilence()
+		s.compareHeads()
 		s.requestSoughtHeader()
 		s.announceEquivocatedRounds()
 	})

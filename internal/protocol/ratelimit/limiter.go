@@ -81,7 +81,7 @@ func getCost(message wire.Message) int {
 		return packetCost + 16*round.DecodeColumnSet(message.Columns).Len()
 	case *wire.DirectorySummary, *wire.ColumnsQuery:
 		return 2 * packetCost
-	case *wire.HeaderPush, *wire.EquivocationEvidence, *wire.TermPoll, *wire.TermClaim, *wire.VoterState:
+	case *wire.HeaderPush, *wire.ChainHead, *wire.EquivocationEvidence, *wire.TermPoll, *wire.TermClaim, *wire.VoterState:
 		return signatureCost
 	default:
 		return 0

@@ -80,6 +80,16 @@ func (q *Request) Cancel() {
 	}
 }
 
+// SetPriority is as in fetch.Request. It is safe on nil.
+func (q *Request) SetPriority(priority fetch.Priority) {
+	if q.IsRunning() {
+		q.Priority = priority
+		for _, part := range q.parts {
+			part.SetPriority(priority)
+		}
+	}
+}
+
 func (q *Request) finish() {
 	q.Cancel()
 	q.OnFinished()

@@ -58,6 +58,11 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, engine *fetch
 // HandleEvent implements core.Component. Only members can make a node work, and only
 // for their own columns.
 func (s *Server) HandleEvent(event core.Event) {
+	if _, isActivation := event.(core.RoundActivated); isActivation {
+		for _, current := range s.stripes {
+			current.gathering.SetPriority(s.getPriority(current))
+		}
+	}
 	received, _ := event.(core.MessageReceived)
 	request, isRequest := received.Message.(*wire.StripeRequest)
 	if !isRequest || s.context.Directory.GetRecord(received.Peer) == nil {

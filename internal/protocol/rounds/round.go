@@ -42,6 +42,7 @@ type Round struct {
 	table    *Table
 	state    state
 	openedAt time.Duration
+	activity activity
 	// referenceCount counts the calls of Open and Load without Close, and a pending write.
 	referenceCount int
 	// stored is on disk, writing is on its way there, and verified passed AddColumn.

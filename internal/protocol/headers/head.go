@@ -1,0 +1,81 @@
+package headers
+
+import (
+	"cmp"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// Members compare the heads of their chains on each connection, periodically, and
+// after a comparison has shown a newer one. The member that is behind fetches the header.
+const (
+	// overdueFanout members are compared with while a round is overdue.
+	overdueFanout = 2
+	// floorPollIntervals is the number of intervals between polls that refresh the floor.
+	floorPollIntervals = 16
+)
+
+// sendHead sends the head of the chain to peers. Those that do not know wire.ChainHead ignore it.
+func (s *Syncer) sendHead(peers ...identity.NodeID) {
+	head := &wire.ChainHead{}
+	if newest := s.context.NewestHeader; newest != nil {
+		head.Term, head.Round = newest.Term.Encode(), newest.Number
+	}
+	for _, peer := range peers {
+		s.context.Send(peer, head)
+	}
+}
+
+func (s *Syncer) handleHead(peer *core.Peer, head *wire.ChainHead) {
+	if peer.Record == nil {
+		return
+	}
+	order := cmp.Compare(head.Round, 0)
+	if own := s.context.NewestHeader; own != nil {
+		order = cmp.Or(round.DecodeTerm(head.Term).Compare(own.Term), cmp.Compare(head.Round, own.Number))
+	}
+	if order < 0 {
+		s.sendHead(peer.ID)
+	} else if order > 0 && !s.hasRequest(peer.ID) {
+		s.requestNewestHeader(peer.ID).isSolicited = true
+	}
+}
+
+// requestNewestHeader asks peer for its newest header. If that is new here, the trees
+// have missed this node, and probably its neighbors too.
+func (s *Syncer) requestNewestHeader(peer identity.NodeID) *request {
+	return s.sendRequest(peer, 0, 1, func(*wire.HeadersReply) {
+		// The reply's HeaderVerified notice has yet to update newestHeader.
+		if s.IsCaughtUp() && s.context.NewestHeader.IsNewerThan(s.newestHeader) {
+			s.sendHead(s.chooseMembers(relayFanout, nil)...)
+		}
+	})
+}
+
+// compareHeads runs the periodic comparison. A publisher may have released a round
+// that nobody else has, so it compares as often as a member whose round is overdue.
+func (s *Syncer) compareHeads() {
+	now, interval := s.context.Now, s.context.Config.Interval
+	isOverdue := now-s.context.NewestRoundSeenAt > interval+interval/16
+	period, count := interval, 1
+	if isOverdue || s.context.Config.IsPublisher {
+		period, count = interval/4, overdueFanout
+	}
+	if !s.IsCaughtUp() || now-s.comparedAt < period {
+		return
+	}
+	s.dialMembers(count)
+	for _, id := range s.chooseMembers(count, nil) {
+		s.comparedAt = now
+		isSupported := s.context.Peers.Get(id).Capabilities.Has(wire.CapabilityChainHead)
+		if isOverdue && !isSupported || now-s.polledAt >= floorPollIntervals*interval {
+			s.polledAt = now
+			s.requestNewestHeader(id)
+		} else {
+			s.sendHead(id)
+		}
+	}
+}
