@@ -24,7 +24,7 @@ const (
 	// RegistryHeadBytes is the size of an encoded RegistryHead.
 	RegistryHeadBytes = registryBodyBytes + ed25519.SignatureSize
 	// MaxRegistryUpdateBytes bounds the result of Registry.EncodeUpdate.
-	MaxRegistryUpdateBytes = RegistryHeadBytes + 2 + MaxCommitteeBytes + 2*MaxMemberCount*memberBytes
+	MaxRegistryUpdateBytes = 1 + RegistryHeadBytes + 2*(2+MaxCommitteeBytes) + 2*MaxMemberCount*memberBytes
 
 	registryFormat = 1
 	// seatedRegistryFormat is the format of a registry with a committee list.
@@ -111,6 +111,9 @@ type Registry struct {
 	members []Member
 	// committee is nil in a registry of format 1 that has too many members for the default.
 	committee *Committee
+	// firstCommittee is nil in a network that did not begin with an empty registry, or
+	// began before registries carried it.
+	firstCommittee *Committee
 }
 
 // SignRegistry returns the registry of members, which may be in any order.
@@ -149,7 +152,7 @@ func SignSeatedRegistry(key ed25519.PrivateKey, networkID round.Hash, version ui
 	registry.head.Digest = registry.computeDigest()
 	copy(registry.head.signature[:], ed25519.Sign(key, registry.head.getSignedMessage(networkID)))
 	registry.seatDefaultCommittee()
-	return registry, nil
+	return registry, registry.inheritFirstCommittee(key, networkID, previous)
 }
 
 func validateMembers(members []Member) error {
@@ -210,8 +213,8 @@ func (r *Registry) HasMember(id identity.NodeID) bool {
 	return isMember
 }
 
-// EncodeUpdate returns the head, the committee list as in the digest, and the
-// members that differ from base in ascending order. A removed member has the stake 2^64-1. With a nil base the
+// EncodeUpdate returns any first committee, the head, the committee list as in the
+// digest, and the members that differ from base in ascending order. A removed member has the stake 2^64-1. With a nil base the
 // update is the whole registry, which is also the format of a registry file.
 func (r *Registry) EncodeUpdate(base *Registry) []byte {
 	var changes []Member
@@ -226,12 +229,16 @@ func (r *Registry) EncodeUpdate(base *Registry) []byte {
 		}
 	}
 	slices.SortFunc(changes, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
-	return appendMembers(append(r.head.Encode(), r.encodeCommitteeList()...), changes)
+	return appendMembers(slices.Concat(r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList()), changes)
 }
 
 // ApplyRegistryUpdate is the inverse of EncodeUpdate. It verifies the result
 // against the head's digest and signature.
 func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, base *Registry, update []byte) (*Registry, error) {
+	firstCommittee, update, err := cutFirstCommittee(networkID, registryKey, update)
+	if err != nil {
+		return nil, err
+	}
 	if len(update) < RegistryHeadBytes || len(update) > MaxRegistryUpdateBytes {
 		return nil, fmt.Errorf("%w: update has %d bytes, expected %d to %d", ErrInvalidRegistry, len(update), RegistryHeadBytes, MaxRegistryUpdateBytes)
 	}
@@ -259,7 +266,7 @@ func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, ba
 			members = append(members, change)
 		}
 	}
-	registry := &Registry{head: head, members: slices.Concat(members, remaining)}
+	registry := &Registry{head: head, members: slices.Concat(members, remaining), firstCommittee: firstCommittee}
 	if head.format == seatedRegistryFormat {
 		registry.committee, err = decodeCommitteeList(list)
 		if err == nil {

@@ -119,13 +119,3 @@ func TestDamagedCertificateIsWithdrawnAlone(t *testing.T) {
 	require.NoError(t, disk.Commit(batch))
 	requireStored(t, disk, batch)
 }
-
-func TestCopyHasAnotherInstanceID(t *testing.T) {
-	directory, copied := t.TempDir(), t.TempDir()
-	disk := openDisk(t, vfs.OS, directory)
-	require.NoError(t, disk.Close())
-	time.Sleep(20 * time.Millisecond) // File times advance with the kernel's tick.
-	require.NoError(t, os.CopyFS(copied, os.DirFS(directory)))
-	require.Equal(t, disk.GetInstanceID(), openDisk(t, vfs.OS, directory).GetInstanceID())
-	require.NotEqual(t, disk.GetInstanceID(), openDisk(t, vfs.OS, copied).GetInstanceID())
-}

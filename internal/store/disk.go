@@ -50,8 +50,6 @@ type Disk struct {
 	states   *valueDirectory
 	segments *segmentTable
 	newest   newestHeader
-	// instanceID is the change time of the format file, which is written once.
-	instanceID uint64
 
 	// closeMutex is held for reading during each write, and guards isClosed.
 	closeMutex sync.RWMutex
@@ -84,10 +82,6 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 	if err := d.checkFormat(options.NetworkID); err != nil {
 		return err
 	}
-	d.instanceID, err = d.metadata.readChangeTime(formatKey)
-	if err != nil {
-		return err
-	}
 	segmentDirectory := filepath.Join(directory, segmentDirectoryName)
 	for _, path := range []string{d.states.path, segmentDirectory} {
 		if err := vfs.MakeDirectories(fileSystem, path); err != nil {
@@ -118,9 +112,6 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 	}
 	return d.loadNewestHeader()
 }
-
-// GetInstanceID implements Store.
-func (d *Disk) GetInstanceID() uint64 { return d.instanceID }
 
 // checkFormat refuses a store of a newer version or another network. A missing or
 // damaged format file is replaced: every record is bound to both as well.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -36,19 +35,6 @@ func (v *valueDirectory) readValue(key string) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("%s: %w", filepath.Join(v.path, key), ErrDamaged)
-}
-
-func (v *valueDirectory) readChangeTime(key string) (uint64, error) {
-	file, err := v.fileSystem.OpenFile(filepath.Join(v.path, key), os.O_RDONLY)
-	if err != nil {
-		return 0, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	return uint64(getChangeTime(info)), nil
 }
 
 func (v *valueDirectory) writeValue(key string, value []byte) error {

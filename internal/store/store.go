@@ -52,9 +52,6 @@ type Store interface {
 	// WriteState atomically and durably replaces the value under key, a name of
 	// lower-case letters, digits and hyphens.
 	WriteState(key string, value []byte) error
-	// GetInstanceID returns a value that survives restarts and differs in a copy of
-	// the store, such as a restored backup. It cannot detect a volume's rollback.
-	GetInstanceID() uint64
 	// GetUsage returns the bytes that the store occupies and those still free.
 	GetUsage() (usedBytes, freeBytes int64, err error)
 }

@@ -117,6 +117,9 @@ func (c *Candidate) setPhase(next phase) {
 func (c *Candidate) handleTick() {
 	now, timeout := c.context.Now, c.context.Config.GetVerdictTimeout()
 	c.knowledge.addCommittee(c.membership.GetRegistry().GetCommittee())
+	if c.knowledge.getParent() == nil {
+		c.knowledge.addCommittee(c.membership.GetRegistry().GetFirstCommittee())
+	}
 	if _, successor := c.knowledge.listEligible(); successor == nil {
 		c.successorSeenAt = now
 	}

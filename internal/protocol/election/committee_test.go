@@ -63,6 +63,19 @@ func TestNewCommitteeNeedsTheConsentOfTheOld(t *testing.T) {
 	require.Equal(t, certified.ID, publisher.ReleaseCertified().GetParentID())
 }
 
+// No voter loses anything. New members and a publisher with an empty disk look like a new network.
+func TestNewMembersDoNotStartASecondChain(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	certified := publisher.ReleaseCertified()
+	protocoltest.KillAll(network.Nodes...)
+	startAll(registerNodes(network, 6)...)
+	publisher.Restart(storetest.NewMemory())
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "--replace-committee")
+	startAll(network.FullNodes...)
+	require.Equal(t, certified.ID, publisher.WaitForTerm().Parent.ID)
+}
+
 func TestDeadHalfOfTheCommitteeCanBeRemoved(t *testing.T) {
 	network, publisher := newNetwork(t, 2)
 	certified := publisher.ReleaseCertified()

@@ -4,20 +4,26 @@
 //
 // A Candidate works in three phases:
 //
-//  1. Poll. It asks the voters for their grants and newest headers, which changes
-//     nothing. It goes on only if a quorum has no other live publisher, and the
-//     replies must include every certified round.
+//  1. Poll. It asks the voters for their grants, newest headers and newest signed
+//     checkpoints, which changes nothing. It goes on only if more than three fifths
+//     have no other live publisher.
 //  2. Claim. It signs a term above all that it has seen. A Voter stores the grant,
-//     signs no receipt for a lower term afterwards, and reports its newest header.
-//  3. Lead. With a quorum of grants it raises core.TermStarted, and repeats the
-//     claim as a heartbeat. Any signed higher term ends its own.
+//     signs no receipt or checkpoint of a lower term afterwards, and reports again.
+//  3. Lead. With grants of more than three fifths it raises TermWon, and repeats the
+//     claim as a heartbeat. core.TermStarted follows once the newest reported
+//     checkpoint is committed again. Any signed higher term ends its own.
+//
+// The electors share at least two voters with every quorum, from four voters on. So
+// one that is rolled back, wiped or lying hides no certified round or committed
+// checkpoint, whatever the timing.
 //
 // A term names its committee. The candidate also needs the consent of every other
-// committee that may still certify rounds, which it learns from the replies.
+// committee that may still certify rounds, which it learns from the replies, and that
+// of the network's first committee if it finds no round.
 //
-// A voter with an empty or restored disk is recovering: it grants nothing until a
-// publisher returns its recovery nonce, after a poll that began later than the
-// nonce was drawn, and once half of the voters, or all others, have granted the term.
+// A voter with an empty disk is recovering: it grants nothing until a publisher
+// returns its recovery nonce, after a poll that began later than the nonce was drawn,
+// and once half of the voters, or all others, have granted the term.
 package election
 
 import (

@@ -43,21 +43,22 @@ func TestThreeNodeNetworkStarts(t *testing.T) {
 	publisher.ReleaseCertified()
 }
 
-func TestFirstTermNeedsOnlyAQuorumAndContinuesTermZero(t *testing.T) {
+func TestFirstTermNeedsOnlyAnElectionQuorumAndContinuesTermZero(t *testing.T) {
 	network, publisher := newNetwork(t, 5)
 	network.PreloadAll(3, 1)
 	require.NoError(t, network.Preload(2, 1, network.FullNodes[2:]))
 	protocoltest.KillAll(network.FullNodes[2:]...)
-	requireNoTerm(t, network, publisher)
 	network.FullNodes[2].Start()
+	requireNoTerm(t, network, publisher)
+	network.FullNodes[3].Start()
 	require.Equal(t, network.GetNewestID(), publisher.WaitForTerm().Parent.ID)
 }
 
-func TestIntactQuorumIsEnoughAfterAllRestart(t *testing.T) {
+func TestIntactElectionQuorumIsEnoughAfterAllRestart(t *testing.T) {
 	network, publisher := newNetwork(t, 5)
 	certified := publisher.ReleaseCertified()
 	protocoltest.KillAll(network.FullNodes...)
-	startAll(network.FullNodes[:3]...)
+	startAll(network.FullNodes[:4]...)
 	publisher.Restart(storetest.NewMemory())
 	next := publisher.ReleaseCertified()
 	require.Equal(t, certified.ID, next.GetParentID())
@@ -80,38 +81,52 @@ func TestPublisherWithOldDiskWaitsWhileItReachesOnlyAStaleHalf(t *testing.T) {
 	protocoltest.SetPartition(1, publisher.Node, others[0])
 	publisher.Restart(backup)
 	requireNoTerm(t, network, publisher)
-	protocoltest.SetPartition(1, others[1])
+	protocoltest.SetPartition(1, others[1:3]...)
 	require.Equal(t, certified.ID, publisher.WaitForTerm().Parent.ID)
 }
 
 // The voters that lose their disks are the only ones in both quorums.
-func TestVoterWithEmptyOrRestoredDiskCannotHideACertifiedRound(t *testing.T) {
-	for name, isRestored := range map[string]bool{"empty": false, "restored": true} {
-		t.Run(name, func(t *testing.T) {
-			network, publisher := newNetwork(t, 7)
-			stale, forgetful, informed := network.FullNodes[:3], network.FullNodes[3:6], network.FullNodes[6]
-			publisher.ReleaseCertified()
-			network.Run(protocoltest.Interval)
-			disks := map[*engine.Node]*storetest.Memory{}
-			for _, node := range network.Nodes {
-				disks[node] = storetest.NewMemory()
-				if isRestored {
-					disks[node] = node.Store.Clone()
-				}
-			}
-			protocoltest.KillAll(stale...)
-			certified := publisher.ReleaseCertified()
-			informed.Kill()
-			for _, node := range forgetful {
-				protocoltest.RestartWithDisk(node, disks[node])
-			}
-			publisher.Restart(disks[publisher.Node])
-			startAll(stale...)
-			requireNoTerm(t, network, publisher)
-			informed.Start()
-			require.Equal(t, certified.ID, publisher.WaitForTerm().Parent.ID)
-		})
+func TestVotersWithEmptyDisksCannotHideACertifiedRound(t *testing.T) {
+	network, publisher := newNetwork(t, 7)
+	checkLostDisks(t, network, publisher, 3, func(*storetest.Memory) *storetest.Memory { return storetest.NewMemory() })
+}
+
+// A restored disk looks intact, so only the overlap of the quorums protects the round.
+func TestVotersWithRestoredDisksCannotHideACertifiedRound(t *testing.T) {
+	for voterCount, restoredCount := range map[int]int{4: 1, 7: 1, 20: 3} {
+		network, publisher := newNetwork(t, voterCount)
+		checkLostDisks(t, network, publisher, restoredCount, (*storetest.Memory).Clone)
 	}
+}
+
+// checkLostDisks has a bare quorum certify a round. The publisher and forgetfulCount of
+// that quorum then restart from what backUp returned earlier, and the rest of it is down.
+func checkLostDisks(
+	t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer, forgetfulCount int,
+	backUp func(*storetest.Memory) *storetest.Memory,
+) {
+	staleCount := (len(network.FullNodes) - 1) / 2
+	stale, signers := network.FullNodes[:staleCount], network.FullNodes[staleCount:]
+	forgetful, informed := signers[:forgetfulCount], signers[forgetfulCount:]
+	publisher.ReleaseCertified()
+	network.Run(protocoltest.Interval)
+	disks := map[*engine.Node]*storetest.Memory{}
+	for _, node := range network.Nodes {
+		disks[node] = backUp(node.Store)
+	}
+	protocoltest.KillAll(stale...)
+	certified := publisher.ReleaseCommitted()
+	protocoltest.KillAll(informed...)
+	for _, node := range forgetful {
+		protocoltest.RestartWithDisk(node, disks[node])
+	}
+	publisher.Restart(disks[publisher.Node])
+	startAll(stale...)
+	requireNoTerm(t, network, publisher)
+	startAll(informed...)
+	term := publisher.WaitForTerm()
+	require.Equal(t, certified.ID, term.Parent.ID)
+	require.Equal(t, certified.ID, term.Checkpoint.Round)
 }
 
 func TestVoterThatForgotAGrantSignsNothingForTheLowerTerm(t *testing.T) {
@@ -160,7 +175,7 @@ func TestWipedMajorityRejoinsARunningTermOnceTheLastVoterAnswers(t *testing.T) {
 }
 
 func TestTwoVotersThatForgotAGrantDoNotReadmitEachOther(t *testing.T) {
-	network, publisher := newNetwork(t, 5)
+	network, publisher := newNetwork(t, 7)
 	standby := startStandby(t, network, publisher)
 	protocoltest.SetPartition(1, publisher.Node, network.FullNodes[0], network.FullNodes[1])
 	standby.ReleaseCertified()
@@ -215,9 +230,7 @@ func checkRollback(t *testing.T, isQuorumInterrupted bool) {
 	network, publisher := newNetwork(t, 3)
 	runRounds(network, publisher, 1)
 	stale, rolledBack, informed := network.FullNodes[0], network.FullNodes[1], network.FullNodes[2]
-	// The voter continues on a copy, so that the snapshot keeps its instance ID.
-	snapshot := rolledBack.Store
-	protocoltest.RestartWithDisk(rolledBack, snapshot.Clone())
+	snapshot := rolledBack.Store.Clone()
 	runRounds(network, publisher, 2)
 	stale.Kill()
 	certified := publisher.ReleaseCertified()

@@ -92,7 +92,7 @@ func (k *knowledge) addCommittee(committee *membership.Committee) {
 		return
 	}
 	if len(k.committees) == wire.MaxKnownCommittees {
-		index := max(0, slices.IndexFunc(k.committees, func(known *knownCommittee) bool { return !k.mayCertify(known) }))
+		index := max(0, slices.IndexFunc(k.committees, func(known *knownCommittee) bool { return !k.hasActed(known) }))
 		k.committees = slices.Delete(k.committees, index, index+1)
 	}
 	config := k.context.Config
@@ -165,20 +165,40 @@ func (k *knowledge) getActiveTerm() round.Term {
 	return round.Term{}
 }
 
-// mayCertify reports whether a committee is that of the active term or of a later
+// hasActed reports whether a committee is that of the active term or of a later
 // claim. The election of the active term has retired all earlier committees.
-func (k *knowledge) mayCertify(known *knownCommittee) bool {
+func (k *knowledge) hasActed(known *knownCommittee) bool {
 	active, claimed := k.getActiveTerm(), known.lastClaim.getTerm()
 	return known.Hash == active.Committee && !k.isReplaced(active) || claimed.Compare(active) > 0 && !k.isReplaced(claimed)
 }
 
-// listIncumbents returns the committees that may still certify rounds, by
-// ascending version. isComplete is false while that of the active term is unknown.
+// findFirstCommittee returns the committee without whose consent no chain starts, or nil if it is unknown.
+func (k *knowledge) findFirstCommittee() *knownCommittee {
+	replacement := k.context.Config.Network.CommitteeReplacement
+	for _, known := range slices.Backward(k.committees) {
+		if replacement.Version == 0 && known.IsFirst() || slices.Equal(known.Encode(), replacement.Committee) {
+			return known
+		}
+	}
+	return nil
+}
+
+// listIncumbents returns the committees that must consent to a new term, by ascending
+// version: those that may still certify rounds and, without a parent, the first one.
+// isComplete is false while that one, or the committee of the active term, is unknown.
 func (k *knowledge) listIncumbents() (incumbents []*knownCommittee, isComplete bool) {
-	incumbents = slices.DeleteFunc(slices.Clone(k.committees), func(known *knownCommittee) bool { return !k.mayCertify(known) })
-	slices.SortStableFunc(incumbents, func(a, b *knownCommittee) int { return cmp.Compare(a.Version, b.Version) })
 	active := k.getActiveTerm()
-	return incumbents, k.isReplaced(active) || k.findCommittee(active.Committee) != nil
+	isComplete = k.isReplaced(active) || k.findCommittee(active.Committee) != nil
+	var first *knownCommittee
+	if k.getParent() == nil {
+		first = k.findFirstCommittee()
+		isComplete = first != nil
+	}
+	incumbents = slices.DeleteFunc(slices.Clone(k.committees), func(known *knownCommittee) bool {
+		return known != first && !k.hasActed(known)
+	})
+	slices.SortStableFunc(incumbents, func(a, b *knownCommittee) int { return cmp.Compare(a.Version, b.Version) })
+	return incumbents, isComplete
 }
 
 // listEligible returns the committees that a new term may name: the newest

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// silentVoterTimeout is how long the other voters are awaited if a quorum knows of
-	// no term or has just restarted, in case its disks were lost or rolled back.
+	// silentVoterTimeout is how long the other voters are awaited if those that replied
+	// know of no term or have just restarted. Safety rests on the overlap of the quorums:
+	// the wait only helps when more disks were lost or rolled back than that tolerates.
 	silentVoterTimeout = 2 * time.Second
 	// A new committee takes over once it can lose one voter in marginRatio, or as
 	// many as the incumbent. Members that never started thus cannot stop a network.
@@ -128,18 +129,20 @@ func (c *Candidate) selectCommittee(answers replies) *knownCommittee {
 		return nil
 	}
 	for _, committee := range incumbents {
-		if votes := answers.countVotes(committee, directory); !votes.hasConsent() || !votes.hasAllHistory() || votes.dependsOnDisks() && !c.hasAwaitedSilentVoters(votes) {
+		votes := answers.countVotes(committee, directory)
+		if !votes.hasConsent() || !votes.hasAllHistory() && c.knowledge.hasActed(committee) ||
+			votes.dependsOnDisks() && !c.hasAwaitedSilentVoters(votes) {
 			return nil
 		}
 	}
 	if successor != nil {
 		votes := answers.countVotes(successor, directory)
 		isReady := incumbent == nil || votes.getMargin() >= min(votes.voterCount/marginRatio, answers.countVotes(incumbent, directory).getMargin())
-		if votes.hasQuorum() && isReady && (len(incumbents) > 0 || c.hasAwaitedSilentVoters(votes)) {
+		if votes.canElect() && isReady && (len(incumbents) > 0 || c.hasAwaitedSilentVoters(votes)) {
 			return successor
 		}
 	}
-	if incumbent != nil && c.phase != phaseLeading && answers.countVotes(incumbent, directory).hasQuorum() {
+	if incumbent != nil && c.phase != phaseLeading && answers.countVotes(incumbent, directory).canElect() {
 		return incumbent
 	}
 	return nil

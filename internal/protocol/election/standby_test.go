@@ -45,7 +45,7 @@ func TestStandbyTakesOverWithAnIntervalToSpare(t *testing.T) {
 }
 
 func TestPublisherThatWasCutOffYieldsWhenItReturns(t *testing.T) {
-	network, publisher := newNetwork(t, 5)
+	network, publisher := newNetwork(t, 6)
 	standby := startStandby(t, network, publisher)
 	termCount, minority := len(publisher.Terms), append([]*engine.Node{publisher.Node}, network.FullNodes[:2]...)
 	protocoltest.SetPartition(1, minority...)
@@ -79,6 +79,24 @@ func TestStandbyReplacesAPublisherThatStopsReleasing(t *testing.T) {
 	network, publisher := newNetwork(t, 3)
 	startStandby(t, network, publisher).ReleaseCertified()
 	require.False(t, publisher.HasTerm())
+}
+
+func TestStandbyReplacesAStalledPublisherThatStillReleases(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher)
+	publisher.Machine.IsPublisherStalled = true
+	publisher.Release(0)
+	network.Run(protocoltest.Interval / 2)
+	publisher.Release(0)
+	require.True(t, network.RunUntil(protocoltest.Interval, standby.HasTerm))
+}
+
+func TestStalledPublisherWithoutAStandbyKeepsItsTerm(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.WaitForTerm()
+	publisher.Machine.IsPublisherStalled = true
+	runRounds(network, publisher, 3)
+	require.Len(t, publisher.Terms, 1)
 }
 
 func TestSimultaneousCandidatesSettleOnOne(t *testing.T) {

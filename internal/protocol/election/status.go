@@ -44,7 +44,7 @@ func (c *Candidate) GetStatus() Status {
 	isLeased := false
 	if c.poll != nil {
 		votes := c.poll.all.countVotes(committee, c.context.Directory)
-		isLeased = 2*(votes.replyCount-votes.supportCount) >= votes.voterCount
+		isLeased = votes.replyCount-votes.supportCount > votes.voterCount-status.Committee.ElectionQuorum
 	}
 	if c.phase == phaseLeading {
 		status.State = StateActive
@@ -66,6 +66,15 @@ func (c *Candidate) ListProblems() []health.Problem {
 	case quorum.Quorum == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no committee.").
 			WithRemedy("Send the registry with 'colonnade registry send'. One of more than %d members needs 'colonnade registry committee --reseat'.", membership.MaxCommitteeSize)
+	case status.State == StateElecting && c.lacksFirstCommittee():
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no round, " +
+			"and too few members of the network's first committee are connected to start a chain.").
+			WithRemedy("Start the members that were registered first, or any that has a round. " +
+				"If the network has never run, use 'colonnade network update --replace-committee'.")
+	case status.State == StateElecting && quorum.ElectionMargin < 0:
+		problem = health.TooFewMembers.NewProblem(
+			"The publisher signs nothing, because %d of the committee's %d members are connected and an election needs %d.",
+			quorum.LiveCount, quorum.VoterCount, quorum.ElectionQuorum)
 	case quorum.Margin < 0:
 		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because %d of the committee's %d members are connected and a quorum is %d.",
 			quorum.LiveCount, quorum.VoterCount, quorum.Quorum)
@@ -81,6 +90,11 @@ func (c *Candidate) ListProblems() []health.Problem {
 		return nil
 	}
 	return []health.Problem{problem}
+}
+
+func (c *Candidate) lacksFirstCommittee() bool {
+	first := c.knowledge.findFirstCommittee()
+	return c.knowledge.getParent() == nil && (first == nil || c.getQuorumStatus(first).ElectionMargin < 0)
 }
 
 // isAwaitingReadmission reports whether the term's quorum needs voters that are recovering.

@@ -53,13 +53,13 @@ func countIf(condition bool) int {
 	return 0
 }
 
-func (t tally) hasQuorum() bool { return t.supportCount >= membership.GetQuorum(t.voterCount) }
+func (t tally) canElect() bool { return t.supportCount >= membership.GetElectionQuorum(t.voterCount) }
 
 // hasConsent reports whether an outgoing committee is left without a quorum for
-// any earlier term. Exactly half is enough only if the other half has left the
-// registry, because two halves could consent to different successors.
+// any earlier term. Half is enough only if the others have left the registry, because
+// two halves could consent to different successors.
 func (t tally) hasConsent() bool {
-	return t.hasQuorum() || 2*t.supportCount == t.voterCount && t.silentCount == 0
+	return t.canElect() || 2*t.supportCount >= t.voterCount && t.supportCount == t.replyCount && t.silentCount == 0
 }
 
 // hasAllHistory reports whether the replies show every term and certified round

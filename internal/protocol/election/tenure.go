@@ -72,7 +72,8 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
 		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{}, progressAt: now, committedAt: now,
 	}
-	c.incumbents, _ = c.knowledge.listIncumbents()
+	incumbents, _ := c.knowledge.listIncumbents()
+	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.knowledge.hasActed(known) })
 	c.knowledge.addTerm(term)
 	c.readmitIfFenced()
 	c.sendClaims()
@@ -190,7 +191,7 @@ func (c *Candidate) isElected() bool {
 	}
 	directory := c.context.Directory
 	incumbents, isComplete := c.knowledge.listIncumbents()
-	return isComplete && c.grants.countVotes(c.committee, directory).hasQuorum() && !slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
+	return isComplete && c.grants.countVotes(c.committee, directory).canElect() && !slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
 		return incumbent.Version > c.committee.Version || !c.grants.countVotes(incumbent, directory).hasConsent()
 	})
 }

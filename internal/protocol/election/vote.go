@@ -14,8 +14,6 @@ const voteKey = "vote"
 
 // vote is a voter's durable state, stored as JSON under voteKey.
 type vote struct {
-	// InstanceID is that of the store to which the vote was written.
-	InstanceID uint64
 	// Grants holds the last grant for each of the latest committees, by ascending term.
 	Grants []grant
 	// RecoveredHeader is the newest header at the end of the last recovery.
@@ -56,7 +54,7 @@ func (v vote) addGrant(granted claim, committee []byte) vote {
 }
 
 // readVote returns the stored vote, which is empty if it is missing or damaged.
-// isIntact is false for such a vote, and for one in a copy of the store.
+// isIntact is false for such a vote. An old copy cannot be recognized.
 func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	encoded, err := source.ReadState(voteKey)
 	if err != nil && !store.IsMissingOrDamaged(err) {
@@ -70,11 +68,10 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
-	return stored, stored.InstanceID == source.GetInstanceID(), nil
+	return stored, true, nil
 }
 
 func writeVote(target store.Store, written vote) error {
-	written.InstanceID = target.GetInstanceID()
 	written.Checkpoint = written.signed.Encode()
 	encoded, err := json.Marshal(written)
 	if err != nil {

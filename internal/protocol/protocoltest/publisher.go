@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -20,6 +21,8 @@ type Signer struct {
 	// Certified holds the notice of each certified round, and CertifiedAt its time.
 	Certified   map[round.ID]core.RoundCertified
 	CertifiedAt map[round.ID]time.Duration
+	// Checkpoint is the last one that the node has committed.
+	Checkpoint *checkpoint.Checkpoint
 
 	network *Network
 	hasTerm bool
@@ -52,9 +55,12 @@ func (s *Signer) handleNotice(now time.Duration, notice core.Event) {
 	switch notice := notice.(type) {
 	case core.TermStarted:
 		s.Terms, s.hasTerm, s.tip = append(s.Terms, notice), true, round.ID{}
+		s.Checkpoint = notice.Checkpoint
 		if notice.Parent != nil {
 			s.tip = notice.Parent.ID
 		}
+	case core.CheckpointCommitted:
+		s.Checkpoint = notice.Checkpoint
 	case core.TermEnded:
 		s.hasTerm = false
 	case core.RoundCertified:
@@ -125,6 +131,24 @@ func (s *Signer) ReleaseCertified() *round.Header {
 	s.network.t.Helper()
 	s.WaitForTerm()
 	return s.WaitForCertificate(s.Release(1)).Header
+}
+
+// IsCounted reports whether the node has committed a checkpoint that counts header, a round of its chain.
+func (s *Signer) IsCounted(header *round.Header) bool { return s.Checkpoint.CountsRound(header.Number) }
+
+// WaitForCheckpoint runs until IsCounted holds.
+func (s *Signer) WaitForCheckpoint(header *round.Header) {
+	s.network.t.Helper()
+	isCounted := s.network.RunUntil(2*time.Minute, func() bool { return s.IsCounted(header) })
+	require.True(s.network.t, isCounted, "no checkpoint counts round %d", header.Number)
+}
+
+// ReleaseCommitted waits for a term, and then for the checkpoint of a new round of one row.
+func (s *Signer) ReleaseCommitted() *round.Header {
+	s.network.t.Helper()
+	header := s.ReleaseCertified()
+	s.WaitForCheckpoint(header)
+	return header
 }
 
 // SetPartition moves nodes to a partition; 0 is that of all others.

@@ -22,7 +22,6 @@ type Memory struct {
 	mutex          sync.Mutex
 	oldest, newest round.Number
 	newestHeader   *round.Header
-	instanceID     uint64
 	variants       map[round.Number][]store.Variant
 	contents       map[round.ID]*content
 	states         map[string][]byte
@@ -57,7 +56,7 @@ func (m *Memory) Clone() *Memory {
 	defer m.mutex.Unlock()
 	clone := NewMemory()
 	clone.oldest, clone.newest, clone.usedBytes, clone.states = m.oldest, m.newest, m.usedBytes, maps.Clone(m.states)
-	clone.newestHeader, clone.instanceID = m.newestHeader, m.instanceID+1
+	clone.newestHeader = m.newestHeader
 	for number, variants := range m.variants {
 		clone.variants[number] = slices.Clone(variants)
 	}
@@ -138,9 +137,6 @@ func (m *Memory) GetNewestHeader() *round.Header {
 	defer m.mutex.Unlock()
 	return m.newestHeader
 }
-
-// GetInstanceID implements store.Store. A clone has another ID than its source.
-func (m *Memory) GetInstanceID() uint64 { return m.instanceID }
 
 // ReadCertificate implements store.Store.
 func (m *Memory) ReadCertificate(id round.ID) ([]byte, error) {
