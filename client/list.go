@@ -19,20 +19,27 @@ type Entry struct {
 	LastRound uint64
 }
 
+// LostRoundError names a Round that may hold acknowledged submissions, and whose header
+// or index no reachable node supplied. It wraps ErrUnavailable.
+type LostRoundError = listing.LostRoundError
+
 // ListOptions configure List and Follow. The zero value is valid.
 type ListOptions struct {
 	// FromRound is the lowest Entry.LastRound. Zero means the oldest retained round.
 	FromRound uint64
-	// OnSkipped, if not nil, receives each round that is left out because it never got
-	// a certificate. Its submissions were not acknowledged.
+	// OnSkipped, if not nil, receives each round that is left out because the publisher
+	// gave it up. No submission was acknowledged with it.
 	OnSkipped func(round uint64)
+	// OnLost, if not nil, receives each lost round, and the list continues without its
+	// entries. Otherwise List fails with that error, and Follow keeps trying the round.
+	OnLost func(*LostRoundError)
 	// OnUnavailable, if not nil, receives each error after which Follow tries again.
 	OnUnavailable func(error)
 }
 
-// List calls visit for each submission of a namespace that may have been acknowledged, in
-// order. It reads only headers and indexes, and needs no publisher. It fails rather
-// than leave an entry out, though nodes that are behind can end the list early.
+// List calls visit for each submission of a namespace that a committed checkpoint counts, in
+// the same order for every reader. It reads only headers and indexes, and needs no publisher.
+// It fails rather than leave an entry out, though nodes that are behind can end the list early.
 //
 // nextRound is the FromRound with which a later call continues. An error of visit
 // ends the call, and the entries of that round are then listed again.
@@ -61,6 +68,7 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 		case visitError != nil:
 			return visitError
 		case err == nil || ctx.Err() != nil:
+			lister.IsPolling = true
 		case !errors.Is(err, ErrUnavailable):
 			return err
 		case options.OnUnavailable != nil:
@@ -77,7 +85,8 @@ func (c *Client) newLister(namespace string, options ListOptions, visit func(Ent
 		options.OnSkipped = func(uint64) {}
 	}
 	return &listing.Lister{
-		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound, OnSkipped: options.OnSkipped,
+		Source: listing.ReaderSource{Reader: c.reader}, Namespace: namespace, NextRound: options.FromRound,
+		OnSkipped: options.OnSkipped, OnLost: options.OnLost,
 		OnEntry: func(reference round.Reference, lastRound round.Number) error {
 			return visit(Entry{Reference{reference}, lastRound})
 		},

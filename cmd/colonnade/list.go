@@ -15,7 +15,7 @@ import (
 
 func newListCommand() *cobra.Command {
 	var namespace string
-	var isFollowing, isJSON bool
+	var isFollowing, isJSON, isSkippingLost bool
 	var options client.ListOptions
 	command := &cobra.Command{
 		Use:   "list --namespace NAME --network PATH",
@@ -27,6 +27,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.FromRound, "from-round", 0, "list the data that ends in this round or later (default: the oldest retained round)")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
+	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each round that cannot be read, and continue without its entries")
 	printEntry := func(entry client.Entry) (err error) {
 		if isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
@@ -37,12 +38,15 @@ func newListCommand() *cobra.Command {
 		return err
 	}
 	options.OnSkipped = func(number uint64) {
-		command.PrintErrf("Skipped round %d: it has no certificate, so its data was not acknowledged.\n", number)
+		command.PrintErrf("Skipped round %d: the publisher gave it up, so its data was not acknowledged.\n", number)
 	}
-	options.OnUnavailable = func(err error) { command.PrintErrf("Retrying: %v\n", err) }
+	options.OnUnavailable = func(err error) { command.PrintErrf("Retrying: %v\n", addLostRoundRemedy(err)) }
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := round.CheckNamespace(namespace); err != nil {
 			return cli.NewUsageError("--namespace: %w", err)
+		}
+		if isSkippingLost {
+			options.OnLost = func(lost *client.LostRoundError) { command.PrintErrf("Entries may be missing: %v\n", lost) }
 		}
 		reader, err := flags.openClient()
 		if err != nil {
@@ -59,7 +63,14 @@ func newListCommand() *cobra.Command {
 		if err == nil {
 			command.PrintErrf("Continue with --from-round %d.\n", nextRound)
 		}
-		return err
+		return addLostRoundRemedy(err)
 	}
 	return command
+}
+
+func addLostRoundRemedy(err error) error {
+	if lost, isLost := errors.AsType[*client.LostRoundError](err); isLost {
+		return fmt.Errorf("%w; to continue past it, pass --skip-lost or --from-round %d", err, lost.Round+1)
+	}
+	return err
 }

@@ -1,10 +1,9 @@
 package listing
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/reader"
@@ -12,59 +11,121 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// chain is consecutive headers, each the parent of the next.
-type chain []*round.Header
+const (
+	// segmentRoundCount bounds the headers in memory: 11 MB at 48 rows.
+	segmentRoundCount = 4096
+	// concurrentPageCount bounds the requests for headers that run at once.
+	concurrentPageCount = 8
+)
 
-// vouchesFor reports whether a header says that round number, at most the first's, is certified.
-func (c chain) vouchesFor(number round.Number) bool {
-	return slices.ContainsFunc(c[:min(len(c), 1+round.VouchedRoundCount)], func(later *round.Header) bool { return later.VouchesFor(number) })
+// countedRound is an ancestor of the checkpoint that counts.
+type countedRound struct {
+	// ID has no hash if a later header is lost too.
+	round.ID
+	// header is nil if it is expired or lost, as err says.
+	header     *round.Header
+	references []round.Reference
+	err        error
 }
 
-// isAbandoned reports whether the publisher has stopped waiting for the first
-// header's certificate: its term has ended, or see round.AbandonmentRoundCount.
-func (c chain) isAbandoned() bool {
-	first, last := c[0], c[len(c)-1]
-	overtakenAt := slices.IndexFunc(c[1:], func(later *round.Header) bool {
-		return uint64(bits.TrailingZeros64(later.CertifiedAncestors)) < min(round.VouchedRoundCount, later.Number-1-first.Number)
-	})
-	return last.Term != first.Term || overtakenAt >= 0 && last.Number >= c[1+overtakenAt].Number+round.AbandonmentRoundCount &&
-		last.ReleasedAt.Sub(first.ReleasedAt).Abs() >= round.MinAbandonmentDelay
-}
-
-// extendChain appends one request's worth of headers, up to newest, and replaces
-// those that turn out to be of another branch.
-func (l *Lister) extendChain(ctx context.Context, newest *round.Header) (err error) {
-	tip, first := newest, l.NextRound+uint64(len(l.pending))
-	var headers []*round.Header
-	if first < newest.Number {
-		count := min(newest.Number-first, wire.MaxRoundsPerRequest)
-		headers, err = l.Source.ReadHeaders(ctx, first, int(count))
-		if err != nil {
-			return err
-		}
-		if !slices.ContainsFunc(headers, func(header *round.Header) bool { return header.Number == newest.Number-1 }) {
-			tip = slices.MaxFunc(headers, func(a, b *round.Header) int { return cmp.Or(a.Term.Compare(b.Term), cmp.Compare(a.Number, b.Number)) })
+// readNextSegment returns the counted rounds from NextRound on, for at most segmentRoundCount
+// numbers. Hashes link only backwards, so it first walks down from the checkpoint, and
+// keeps the last ID of each segment on the way.
+func (l *Lister) readNextSegment(ctx context.Context) ([]countedRound, error) {
+	for {
+		last := l.segmentEnds[len(l.segmentEnds)-1]
+		rounds, parent, err := l.readChain(ctx, last.Number-(last.Number-l.NextRound)%segmentRoundCount, last)
+		switch {
+		case err != nil:
+			return nil, err
+		case parent.Number >= l.NextRound && !errors.Is(rounds[0].err, reader.ErrExpired):
+			l.segmentEnds = append(l.segmentEnds, parent)
+		case hasHash(parent) && hasHash(l.listed) && parent != l.listed:
+			return nil, fmt.Errorf("the checkpoint of round %d does not descend from the listed round %d, whose header is %s",
+				l.committed.Round.Number, l.listed.Number, l.listed.Hash)
+		default:
+			return rounds, nil
 		}
 	}
-	var added chain
-	for {
-		added = append(added, tip)
-		parent, keptCount := tip.GetParentID(), int(tip.Number-l.NextRound)
-		if keptCount == 0 && l.listed.Number > 0 && parent != l.listed {
-			return fmt.Errorf("%w: the headers that nodes supplied do not continue certified round %d", reader.ErrUnavailable, l.listed.Number)
+}
+
+func hasHash(id round.ID) bool { return id.Hash != round.Hash{} }
+
+// readChain returns the counted rounds from first to last, which counts, in ascending
+// order, and the counted round before them.
+func (l *Lister) readChain(ctx context.Context, first round.Number, last round.ID) ([]countedRound, round.ID, error) {
+	variants, err := l.readPages(ctx, first, last.Number)
+	if err != nil {
+		return nil, last, err
+	}
+	var rounds []countedRound
+	id := last
+	for ; id.Number >= first; id = l.committed.SkipGap(id) {
+		next := countedRound{ID: id}
+		next.header, next.err = l.findHeader(ctx, id, variants[id.Number])
+		if next.err == nil {
+			id = next.header.GetParentID()
+		} else if id = (round.ID{Number: id.Number - 1}); !l.isMissing(ctx, next.err) {
+			return nil, last, next.err
 		}
-		if keptCount == 0 || keptCount <= len(l.pending) && l.pending[keptCount-1].ID == parent {
-			slices.Reverse(added)
-			l.pending = append(l.pending[:keptCount], added...)
+		rounds = append(rounds, next)
+		if errors.Is(next.err, reader.ErrExpired) {
+			break
+		}
+	}
+	slices.Reverse(rounds)
+	return rounds, id, nil
+}
+
+// readPages returns signed headers of the counted rounds from first to last. Any may be absent or of another branch.
+func (l *Lister) readPages(ctx context.Context, first, last round.Number) (map[round.Number][]*round.Header, error) {
+	var starts []round.Number
+	for number := first; number <= last; number++ {
+		if l.committed.CountsRound(number) {
+			starts, number = append(starts, number), number+wire.MaxRoundsPerRequest-1
+		}
+	}
+	pages := make([][]*round.Header, len(starts))
+	err := l.Source.RunConcurrently(ctx, len(starts), concurrentPageCount, func(ctx context.Context, index int) (err error) {
+		count := int(min(wire.MaxRoundsPerRequest, last-starts[index]+1))
+		pages[index], err = l.Source.SearchHeaders(ctx, starts[index], count, func(*round.Header) bool { return true })
+		if l.isMissing(ctx, err) {
 			return nil
 		}
-		if index := slices.IndexFunc(headers, func(header *round.Header) bool { return header.ID == parent }); index >= 0 {
-			tip = headers[index]
-			continue
+		return err
+	})
+	variants := map[round.Number][]*round.Header{}
+	for _, header := range slices.Concat(pages...) {
+		variants[header.Number] = append(variants[header.Number], header)
+	}
+	return variants, err
+}
+
+// findHeader returns the header with id, from variants if possible. Below a lost header
+// id has no hash, and a certificate identifies the variant, since no term supersedes a certified round.
+func (l *Lister) findHeader(ctx context.Context, id round.ID, variants []*round.Header) (_ *round.Header, err error) {
+	isMatch := func(header *round.Header) bool { return header.ID == id }
+	if !hasHash(id) {
+		isMatch = func(header *round.Header) bool {
+			_, err := l.Source.ReadCertificate(ctx, header)
+			return err == nil
 		}
-		tip, err = l.Source.ReadHeader(ctx, parent)
-		if err != nil {
-			return err
+	} else if !slices.ContainsFunc(variants, isMatch) {
+		if variants, err = l.Source.SearchHeaders(ctx, id.Number, 1, isMatch); err != nil {
+			return nil, err
 		}
 	}
+	if index := slices.IndexFunc(variants, isMatch); index >= 0 {
+		return variants[index], nil
+	}
+	return nil, fmt.Errorf("%w: no node supplied a certified header of round %d", reader.ErrUnavailable, id.Number)
+}
+
+// isMissing reports whether err concerns the data that was requested, and not this client's connections.
+func (l *Lister) isMissing(ctx context.Context, err error) bool {
+	if !errors.Is(err, reader.ErrUnavailable) {
+		return errors.Is(err, reader.ErrExpired)
+	}
+	_, err = l.Source.ReadNewestHeader(ctx)
+	return err == nil
 }

@@ -2,24 +2,28 @@ package listing
 
 import (
 	"context"
-	"errors"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
+// Source supplies verified data. Its methods are those of reader.Reader.
+type Source interface {
+	ReadCheckpoint(context.Context) (*checkpoint.Checkpoint, error)
+	PollCheckpoint(context.Context) (*checkpoint.Checkpoint, error)
+	ReadNewestHeader(context.Context) (*round.Header, error)
+	SearchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error)
+	ReadCertificate(context.Context, *round.Header) (*certificate.Certificate, error)
+	ReadPayload(context.Context, *round.Header, round.Extent) ([]byte, error)
+	RunConcurrently(ctx context.Context, count, workerCount int, run func(ctx context.Context, index int) error) error
+	// GetOldestRound returns the first round of the retention window that ends at newest.
+	GetOldestRound(newest round.Number) round.Number
+}
+
 // ReaderSource is the Source of a network.
 type ReaderSource struct{ *reader.Reader }
-
-// HasCertificate implements Source.
-func (s ReaderSource) HasCertificate(ctx context.Context, header *round.Header) (bool, error) {
-	_, err := s.ReadCertificate(ctx, header)
-	if errors.Is(err, certificate.ErrNotCertified) && !errors.Is(err, reader.ErrUnavailable) {
-		return false, nil
-	}
-	return err == nil, err
-}
 
 // GetOldestRound implements Source.
 func (s ReaderSource) GetOldestRound(newest round.Number) round.Number {

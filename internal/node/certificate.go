@@ -4,14 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
-
-// certificateRetryDuration is how long a search waits for holders that have no certificate yet.
-const certificateRetryDuration = 2 * time.Second
 
 // ReadCertificate returns a round's certificate from the store or from its
 // holders. id is as in ReadHeader. The error wraps ErrExpired or certificate.ErrNotCertified.
@@ -36,5 +32,5 @@ func (n *Node) findCertificate(ctx context.Context, id round.ID) (*certificate.C
 	if encoded, err := n.Store.ReadCertificate(header.ID); err == nil {
 		return certificate.Verify(n.GetNetwork(), encoded)
 	}
-	return n.Reader.SearchCertificate(ctx, header, certificateRetryDuration)
+	return n.Reader.ReadCertificate(ctx, header)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
@@ -13,106 +14,61 @@ import (
 )
 
 const (
-	// certificateHedgeDelay is the silence after which twice as many holders are asked.
-	certificateHedgeDelay = 300 * time.Millisecond
-	// certificateTimeout bounds one request, with its dial.
+	// certificateTimeout bounds one request for a certificate or a proof, with its dial.
 	certificateTimeout = 4 * time.Second
+	// certificationDelay is how long holders are asked again, because the round may have just been released.
+	certificationDelay = 2 * time.Second
 )
 
-// errCertificatePending is the answer of a node that lacks a certificate and may still obtain it.
-var errCertificatePending = errors.New("certificate is not stored yet")
-
 // ReadCertificate returns the verified certificate of a round. The error wraps
-// certificate.ErrNotCertified if the round is of term 0, or if no holder has one
-// and at least half of them have stopped expecting it. It then also wraps
-// ErrUnavailable if any holder did not answer.
+// certificate.ErrNotCertified if the round is of term 0, or if half of its holders answered
+// and none had one. That proves nothing: a certificate may appear later.
 func (r *Reader) ReadCertificate(ctx context.Context, header *round.Header) (*certificate.Certificate, error) {
-	return r.SearchCertificate(ctx, header, r.GetTimeout())
-}
-
-// SearchCertificate is ReadCertificate, but asks no node again after retryDuration.
-func (r *Reader) SearchCertificate(ctx context.Context, header *round.Header, retryDuration time.Duration) (*certificate.Certificate, error) {
 	if header.Term.IsZero() {
 		return nil, fmt.Errorf("%w: round %d was released before the network had certificates", certificate.ErrNotCertified, header.Number)
-	}
-	directory, err := r.GetDirectory(ctx)
-	if err != nil {
-		return nil, err
 	}
 	ctx, cancel := r.withTimeout(ctx, r.timeout, fmt.Sprintf("no node supplied the certificate of round %d", header.Number))
 	defer cancel()
 	for startedAt := r.scheduler.getTime(); ; {
-		answers := r.askForCertificate(ctx, directory, header.ID)
-		if answers.found != nil {
-			return answers.found, nil
+		found, err := r.askForCertificate(ctx, header.ID)
+		isOverdue := r.scheduler.getTime().Sub(startedAt) >= min(certificationDelay, r.timeout/2)
+		if err == nil || isOverdue && (errors.Is(err, certificate.ErrNotCertified) || r.host.Store != nil) {
+			return found, err
 		}
-		if ctx.Err() == nil && answers.absentCount > 0 && 2*answers.absentCount >= answers.holderCount {
-			err := fmt.Errorf("%w: %d of %d nodes have no certificate of round %d", certificate.ErrNotCertified, answers.absentCount, answers.holderCount, header.Number)
-			if answers.silentCount > 0 {
-				err = fmt.Errorf("%w, and %d that may have it are %w", err, answers.silentCount, ErrUnavailable)
-			}
-			return nil, err
-		}
-		if ctx.Err() == nil && r.scheduler.getTime().Sub(startedAt) >= retryDuration {
-			return nil, fmt.Errorf("%w: no node supplied the certificate of round %d", ErrUnavailable, header.Number)
-		}
-		if err := r.Sleep(ctx, certificateHedgeDelay); err != nil {
+		if err := r.Sleep(ctx, hedgeDelay); err != nil {
 			return nil, err
 		}
 	}
-}
-
-// certificateAnswers is the result of one request to each source.
-type certificateAnswers struct {
-	found *certificate.Certificate
-	// absentCount of the holderCount nodes that must retain the certificate do not expect it.
-	holderCount, absentCount int
-	// silentCount counts the sources without an answer. Publishers are left out,
-	// because no acknowledgement rests on their copies.
-	silentCount int
 }
 
 // askForCertificate asks each source at most once, until one has the certificate.
-func (r *Reader) askForCertificate(ctx context.Context, directory *membership.Directory, id round.ID) certificateAnswers {
+func (r *Reader) askForCertificate(ctx context.Context, id round.ID) (*certificate.Certificate, error) {
+	directory, err := r.GetDirectory(ctx)
+	if err != nil {
+		return nil, err
+	}
 	sources, holderCount := certificate.ListSources(directory, id.Number, r.scheduler.newRandom().Shuffle)
-	result := certificateAnswers{holderCount: holderCount}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	type answer struct {
-		index int
-		found *certificate.Certificate
-		err   error
-	}
-	answers, askedCount := make(chan answer, len(sources)), 0
-	for answerCount := 0; answerCount < len(sources); {
-		for _, source := range sources[askedCount:min(len(sources), 2*askedCount+1)] {
-			index := askedCount
-			askedCount++
-			r.scheduler.startTask(func() {
-				found, err := r.readCertificateFrom(ctx, source, id)
-				answers <- answer{index, found, err}
-			})
+	var result atomic.Pointer[certificate.Certificate]
+	var emptyCount atomic.Int64
+	r.runHedged(ctx, len(sources), func(index int) bool {
+		found, err := r.readCertificateFrom(ctx, sources[index], id)
+		if err == nil {
+			result.Store(found)
+		} else if index < holderCount && errors.Is(err, certificate.ErrNotCertified) {
+			emptyCount.Add(1)
 		}
-		hedge, stop := r.withTimeoutCause(context.WithoutCancel(ctx), certificateHedgeDelay, errNoReply)
-		next, err := receiveValue(hedge, r, answers)
-		stop()
-		if errors.Is(err, ErrClosed) {
-			break
-		} else if err == nil {
-			answerCount++
-			switch {
-			case next.err == nil:
-				return certificateAnswers{found: next.found}
-			case errors.Is(next.err, certificate.ErrNotCertified):
-				if next.index < holderCount {
-					result.absentCount++
-				}
-			case !errors.Is(next.err, errCertificatePending) && !sources[next.index].IsPublisher:
-				result.silentCount++
-			}
-		}
+		return err == nil
+	})
+	switch found, count := result.Load(), int(emptyCount.Load()); {
+	case found != nil:
+		return found, nil
+	case count > 0 && 2*count >= holderCount:
+		return nil, fmt.Errorf("%w: %d of %d nodes have no certificate of round %d", certificate.ErrNotCertified, count, holderCount, id.Number)
+	default:
+		return nil, fmt.Errorf("%w: no node supplied the certificate of round %d", ErrUnavailable, id.Number)
 	}
-	return result
 }
 
 func (r *Reader) readCertificateFrom(ctx context.Context, source *membership.Record, id round.ID) (*certificate.Certificate, error) {
@@ -125,11 +81,8 @@ func (r *Reader) readCertificateFrom(ctx context.Context, source *membership.Rec
 		return nil, err
 	}
 	reply, _ := message.(*wire.CertificateReply) // Another type counts as an empty reply.
-	if reply.GetIsAbsent() {
-		return nil, certificate.ErrNotCertified
-	}
 	if len(reply.GetCertificate()) == 0 {
-		return nil, errCertificatePending
+		return nil, certificate.ErrNotCertified
 	}
 	found, err := certificate.Verify(r.GetNetwork(), reply.GetCertificate())
 	if err == nil && found.Header.ID != id {

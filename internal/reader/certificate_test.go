@@ -3,6 +3,7 @@ package reader_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,7 +14,7 @@ import (
 )
 
 func releaseInFirstTerm(n *readertest.Network) *round.Header {
-	return n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 1, Committee: n.Registry.GetCommittee().Hash})
+	return n.ReleaseInTerm(n.GetNewestRound(), n.GetFirstTerm())
 }
 
 // storeCertificate gives the certificate of header to one of its holders.
@@ -37,15 +38,15 @@ func TestCertificateIsFoundAtOneOfManyHolders(t *testing.T) {
 	}
 }
 
-func TestAbsenceOfACertificateIsCertainOnlyIfEveryHolderAnswers(t *testing.T) {
+func TestNotCertifiedNeedsTheAnswersOfHalfOfTheHolders(t *testing.T) {
 	n := startNetwork(t, 8, 8, 8)
 	header := releaseInFirstTerm(n)
 	_, err := openReader(t, n, 0).ReadCertificate(t.Context(), header)
 	require.ErrorIs(t, err, certificate.ErrNotCertified)
-	require.NotErrorIs(t, err, reader.ErrUnavailable)
 
 	n.Mocks[0].Stop()
-	_, err = openReader(t, n, 0).ReadCertificate(t.Context(), header)
-	require.ErrorIs(t, err, certificate.ErrNotCertified)
+	n.Mocks[1].Stop()
+	_, err = openReader(t, n, 6*time.Second).ReadCertificate(t.Context(), header)
+	require.NotErrorIs(t, err, certificate.ErrNotCertified)
 	require.ErrorIs(t, err, reader.ErrUnavailable)
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -17,8 +19,9 @@ import (
 const extraBootstrapDials = 7
 
 var (
-	errNoReply    = errors.New("no reply")
-	errDialFailed = errors.New("cannot connect")
+	errNoReply     = errors.New("no reply")
+	errUnsupported = errors.New("the node runs an earlier version")
+	errDialFailed  = errors.New("cannot connect")
 )
 
 // reply is the answer to a query. It has no messages if the query failed.
@@ -29,8 +32,12 @@ type reply struct {
 
 // runQuery returns the first reply of any of peers, or errNoReply once all have failed.
 func (r *Reader) runQuery(ctx context.Context, peers []*membership.Record, query fetch.Query) (reply, error) {
+	return r.runQueryAt(ctx, func(*core.PeerTable) []*membership.Record { return peers }, query)
+}
+
+// runQueryAt is runQuery for peers that depend on the connections. listPeers runs on the event loop.
+func (r *Reader) runQueryAt(ctx context.Context, listPeers func(*core.PeerTable) []*membership.Record, query fetch.Query) (reply, error) {
 	replies := make(chan reply, 1)
-	query.Sources = fetch.NewSources(peers...)
 	query.OnFailed = func() { replies <- reply{} }
 	query.OnReply = func(sender identity.NodeID, messages []wire.Message) {
 		query.Cancel()
@@ -39,6 +46,9 @@ func (r *Reader) runQuery(ctx context.Context, peers []*membership.Record, query
 	r.callEngine(func(engine *fetch.Engine) {
 		if len(engine.GetContext().Peers.List()) == 0 {
 			query.ExtraDialCount = extraBootstrapDials
+		}
+		query.Sources = func(yield func([]*membership.Record, int) bool) {
+			fetch.NewSources(listPeers(engine.GetContext().Peers)...)(yield)
 		}
 		engine.StartQuery(&query)
 	})
@@ -86,11 +96,28 @@ func (r *Reader) tryPeers(ctx context.Context, listPeers func() []*membership.Re
 
 // Request sends the message that buildRequest returns to peer, and returns the
 // first message from peer whose GetRequestId is requestID. It does not verify the reply.
-func (r *Reader) Request(ctx context.Context, peer *membership.Record, buildRequest func(requestID uint64) wire.Control) (message wire.Message, err error) {
+func (r *Reader) Request(ctx context.Context, peer *membership.Record, buildRequest func(requestID uint64) wire.Control) (wire.Message, error) {
+	return r.requestIfCapable(ctx, peer, 0, buildRequest)
+}
+
+// requestIfCapable is Request, but fails with errUnsupported if peer lacks capability.
+func (r *Reader) requestIfCapable(
+	ctx context.Context, peer *membership.Record, capability wire.Capabilities, buildRequest func(requestID uint64) wire.Control,
+) (message wire.Message, err error) {
+	var isUnsupported atomic.Bool
+	listPeers := func(peers *core.PeerTable) []*membership.Record {
+		if connected := peers.Get(peer.NodeID); connected != nil && !connected.Capabilities.Has(capability) {
+			isUnsupported.Store(true)
+			return nil
+		}
+		return []*membership.Record{peer}
+	}
 	err = r.askPeer(ctx, peer.NodeID, func() error {
-		answer, err := r.runQuery(ctx, []*membership.Record{peer}, fetch.Query{BuildMessage: buildRequest, WorkTime: r.timeout})
+		answer, err := r.runQueryAt(ctx, listPeers, fetch.Query{BuildMessage: buildRequest, WorkTime: r.timeout})
 		if err == nil {
 			message = answer.messages[0]
+		} else if isUnsupported.Load() {
+			return errUnsupported
 		}
 		return err
 	})

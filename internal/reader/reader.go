@@ -67,6 +67,7 @@ type Reader struct {
 	// bufferedRows bounds the memory of all fetches together.
 	bufferedRows *semaphore.Weighted
 	directory    directoryCache
+	proofs       proofCache
 	// proven holds headers that were signed before their key was revoked.
 	proven *lru.Cache[round.ID, struct{}]
 }

@@ -17,11 +17,11 @@ const maxProvenHeaders = 1 << 17
 // header counts only if it is certified, is the last that the revocation names, or
 // is an ancestor of a header that counts.
 
-// findHeaders is searchHeaders without the unproven headers of a revoked key.
+// findHeaders is SearchHeaders without the unproven headers of a revoked key.
 func (r *Reader) findHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
 	isRejected := map[round.ID]bool{}
 	for range searchPassCount {
-		headers, err := r.searchHeaders(ctx, first, count, func(header *round.Header) bool { return isMatch(header) && !isRejected[header.ID] })
+		headers, err := r.SearchHeaders(ctx, first, count, func(header *round.Header) bool { return isMatch(header) && !isRejected[header.ID] })
 		if err == nil {
 			err = r.proveHeaders(ctx, headers)
 		}
@@ -65,7 +65,7 @@ func (r *Reader) proveHeaders(ctx context.Context, headers []*round.Header) (err
 			break
 		}
 		next := page[0].Number + 1
-		page, err = r.searchHeaders(ctx, next, wire.MaxRoundsPerRequest, func(header *round.Header) bool { return header.Number == next })
+		page, err = r.SearchHeaders(ctx, next, wire.MaxRoundsPerRequest, func(header *round.Header) bool { return header.Number == next })
 		if err != nil {
 			return err
 		}
@@ -93,6 +93,9 @@ func (r *Reader) isAnchor(ctx context.Context, header *round.Header) bool {
 			return true
 		}
 	}
-	directory, err := r.GetDirectory(ctx)
-	return err == nil && !header.Term.IsZero() && r.askForCertificate(ctx, directory, header.ID).found != nil
+	if header.Term.IsZero() {
+		return false
+	}
+	_, err := r.askForCertificate(ctx, header.ID)
+	return err == nil
 }

@@ -56,9 +56,10 @@ func (r *Reader) findHeader(ctx context.Context, number round.Number, isMatch fu
 	return round.SelectNewest(slices.DeleteFunc(headers, func(header *round.Header) bool { return !isMatch(header) })), err
 }
 
-// searchHeaders returns headers of up to count rounds from first on. isMatch is
-// true for at least one.
-func (r *Reader) searchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
+// SearchHeaders returns headers of up to count rounds from first on. isMatch is
+// true for at least one. A revoked key may have signed them, so the caller must link
+// them to a header that counts.
+func (r *Reader) SearchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
 	if first == 0 || buildHeadersRequest(first, count)(0).Validate() != nil {
 		return nil, fmt.Errorf("%w: round number %d or count %d is out of range", ErrUnknown, first, count)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -45,6 +46,8 @@ type Node struct {
 	IsCovering atomic.Bool
 	// Certificates maps a header hash to the encoded certificate that the node has.
 	Certificates sync.Map
+	// Proof is the proof that the node has, or nil.
+	Proof atomic.Pointer[checkpoint.Proof]
 
 	network   *Network
 	transport *transport.Transport
@@ -57,7 +60,9 @@ func (n *Node) SetFault(fault Fault) { n.fault.Store(int32(fault)) }
 func (n *Node) hasFault(fault Fault) bool { return Fault(n.fault.Load()) == fault }
 
 func (n *Network) startNode(index int, socket net.PacketConn) *Node {
-	endpoint, err := transport.Open(transport.Options{PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket})
+	endpoint, err := transport.Open(transport.Options{
+		PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket, Capabilities: wire.CapabilityCheckpoints,
+	})
 	require.NoError(n.t, err)
 	node := &Node{Record: membership.NewDirectory(n.Records).GetRecord(n.Nodes[index].NodeID), network: n, transport: endpoint}
 	stopping := make(chan struct{})
@@ -108,9 +113,15 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 		replies = append(replies, reply)
 	case *wire.CertificateRequest:
-		stored, isStored := n.Certificates.Load(round.Hash(request.HeaderHash))
+		stored, _ := n.Certificates.Load(round.Hash(request.HeaderHash))
 		encoded, _ := stored.([]byte)
-		replies = append(replies, &wire.CertificateReply{RequestId: request.RequestId, Certificate: encoded, IsAbsent: !isStored})
+		replies = append(replies, &wire.CertificateReply{RequestId: request.RequestId, Certificate: encoded})
+	case *wire.CheckpointRequest:
+		reply := &wire.CheckpointReply{RequestId: request.RequestId}
+		if proof := n.Proof.Load(); proof != nil {
+			reply.Proof = proof.Encode()
+		}
+		replies = append(replies, reply)
 	case *wire.ColumnsRequest:
 		for column := range round.DecodeColumnSet(request.Columns).All() {
 			status := n.sendColumn(peer, request, column)

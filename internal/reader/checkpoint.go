@@ -1,0 +1,197 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// checkpointSampleCount is the size of a random sample of the full-custody nodes, or of a round's holders.
+	checkpointSampleCount = 3
+	// pollTimeout bounds the wait of PollCheckpoint. Later replies serve the next call.
+	pollTimeout = 500 * time.Millisecond
+)
+
+var errNoCheckpoint = fmt.Errorf("%w: no node supplied a committed checkpoint", ErrUnavailable)
+
+// proofCache holds the newest verified proof, or nil.
+type proofCache struct {
+	mutex sync.Mutex
+	proof *checkpoint.Proof
+}
+
+// addProof keeps proof, which may be nil, if it is the newest, and returns the newest.
+func (r *Reader) addProof(proof *checkpoint.Proof) *checkpoint.Proof {
+	cache := &r.proofs
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if proof.GetCheckpoint().IsNewerThan(cache.proof.GetCheckpoint()) {
+		cache.proof = proof
+	}
+	if cache.proof != nil && cache.proof.Checkpoint.IsReplaced(r.GetNetwork()) {
+		cache.proof = nil
+	}
+	return cache.proof
+}
+
+func (r *Reader) getProof() *checkpoint.Proof { return r.addProof(nil) }
+
+func (r *Reader) getCheckpoint() *checkpoint.Checkpoint {
+	return checkpoint.SelectNewest(r.getProof().GetCheckpoint(), checkpoint.GetBase(r.GetNetwork()))
+}
+
+// ReadCheckpoint returns the newest committed checkpoint. It is at least that of the last
+// acknowledgement, if a node that stored its proof answers and one that is asked has its header.
+func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	search, err := r.startCheckpointSearch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	search.askSources(ctx, search.drawSample(search.directory.ListFullCustody()), search.directory.ListPublishers())
+	if search.hasLeaderAnswered.Load() && search.answerCount.Load() > 1 && r.getCheckpoint() != nil {
+		return search.getResult(ctx)
+	}
+	// The samples raise the known checkpoint, which leaves few rounds whose holders must all be asked.
+	var samples [][]*membership.Record
+	for _, holders := range search.listHoldersByRound() {
+		samples = append(samples, search.drawSample(holders))
+	}
+	search.askSources(ctx, samples...)
+	search.askSources(ctx, search.listHoldersByRound()...)
+	return search.getResult(ctx)
+}
+
+// PollCheckpoint is ReadCheckpoint for a caller that repeats it. It asks only a few random nodes.
+func (r *Reader) PollCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	search, err := r.startCheckpointSearch(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if holders := search.listHoldersByRound(); len(holders) > 0 {
+		pollContext, cancel := r.withTimeoutCause(ctx, pollTimeout, errNoReply)
+		defer cancel()
+		search.askSources(pollContext, search.drawSample(search.directory.ListFullCustody()),
+			search.drawSample(holders[r.scheduler.newRandom().IntN(len(holders))]))
+	}
+	if known := r.getCheckpoint(); known != nil {
+		return known, nil
+	}
+	return search.getResult(ctx)
+}
+
+// checkpointSearch asks nodes for a proof until a checkpoint decides the newest header.
+type checkpointSearch struct {
+	reader    *Reader
+	directory *membership.Directory
+	newest    *round.Header
+	isAsked   map[identity.NodeID]bool
+
+	answerCount atomic.Int64
+	// hasLeaderAnswered refers to the publisher of newest.
+	hasLeaderAnswered atomic.Bool
+}
+
+func (r *Reader) startCheckpointSearch(ctx context.Context) (*checkpointSearch, error) {
+	newest, err := r.ReadNewestHeader(ctx)
+	return &checkpointSearch{reader: r, directory: r.getCachedDirectory(), newest: newest, isAsked: map[identity.NodeID]bool{}}, err
+}
+
+func (s *checkpointSearch) isComplete() bool {
+	return s.reader.getCheckpoint().IsAfter(s.newest.Term, s.newest.Number-1)
+}
+
+func (s *checkpointSearch) getResult(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	if err := errors.Join(context.Cause(ctx), context.Cause(s.reader.lifetime)); err != nil {
+		return nil, err
+	}
+	switch known := s.reader.getCheckpoint(); {
+	case known == nil && !s.newest.Term.IsSealing():
+		return nil, fmt.Errorf("%w, because the publishers run an earlier version; upgrade them first", errNoCheckpoint)
+	case known == nil || s.answerCount.Load() == 0 && !s.isComplete():
+		return nil, errNoCheckpoint
+	default:
+		return known, nil
+	}
+}
+
+func (s *checkpointSearch) drawSample(records []*membership.Record) (sample []*membership.Record) {
+	for _, index := range s.reader.scheduler.newRandom().Perm(len(records))[:min(len(records), checkpointSampleCount)] {
+		sample = append(sample, records[index])
+	}
+	return sample
+}
+
+// listHoldersByRound returns the nodes that may have the proof of each undecided round, the newest round first.
+func (s *checkpointSearch) listHoldersByRound() (holders [][]*membership.Record) {
+	if s.isComplete() {
+		return nil
+	}
+	// The holders repeat after round.ColumnCount rounds.
+	decided := s.newest.Number - min(s.newest.Number, round.ColumnCount)
+	if known := s.reader.getCheckpoint(); known != nil {
+		decided = min(max(decided, known.Round.Number), s.newest.Number-1)
+	} else if !s.newest.Term.IsSealing() {
+		decided = s.newest.Number - 1
+	}
+	for number := s.newest.Number; number > decided; number-- {
+		sources, _ := certificate.ListSources(s.directory, number, s.reader.scheduler.newRandom().Shuffle)
+		holders = append(holders, slices.DeleteFunc(sources, func(source *membership.Record) bool { return source.IsPublisher }))
+	}
+	return holders
+}
+
+func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membership.Record) {
+	if s.isComplete() {
+		return
+	}
+	var sources []*membership.Record
+	for _, source := range slices.Concat(groups...) {
+		if !s.isAsked[source.NodeID] {
+			sources, s.isAsked[source.NodeID] = append(sources, source), true
+		}
+	}
+	s.reader.runHedged(ctx, len(sources), func(index int) bool {
+		if s.reader.readProofFrom(sources[index]) == nil {
+			s.answerCount.Add(1)
+			s.hasLeaderAnswered.CompareAndSwap(false, round.Hash(sources[index].NodeID) == s.newest.Term.Publisher)
+		}
+		return s.isComplete()
+	})
+}
+
+// readProofFrom passes the proof of source, if it has a newer one, to addProof.
+func (r *Reader) readProofFrom(source *membership.Record) error {
+	ctx, cancel := r.withTimeoutCause(r.lifetime, certificateTimeout, context.DeadlineExceeded)
+	defer cancel()
+	message, err := r.requestIfCapable(ctx, source, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
+		request := &wire.CheckpointRequest{RequestId: requestID}
+		if known := r.getCheckpoint(); known != nil {
+			request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number
+		}
+		return request
+	})
+	reply, _ := message.(*wire.CheckpointReply) // Another type counts as an empty reply.
+	if len(reply.GetProof()) == 0 {
+		return err
+	}
+	proof, err := checkpoint.VerifyProof(r.GetNetwork(), reply.Proof)
+	if err != nil {
+		r.callEngine(func(engine *fetch.Engine) { engine.GetContext().RejectInput(source.NodeID, err) })
+		return err
+	}
+	r.addProof(proof)
+	return nil
+}

@@ -1,0 +1,44 @@
+package reader_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+)
+
+func TestNewestProofIsFoundAtOneHolderAmongStaleAndLyingNodes(t *testing.T) {
+	n := startNetwork(t, slices.Repeat([]int{64}, 48)...)
+	first, second, third := releaseInFirstTerm(n), releaseInFirstTerm(n), releaseInFirstTerm(n)
+	stale, uncommitted := n.SignProof(first.ID), n.SignProof(first.ID, third.ID)
+	uncommitted.Votes = uncommitted.Votes[:len(n.Mocks)/2]
+	for index, node := range n.Mocks {
+		node.Proof.Store(stale)
+		if index%4 == 0 {
+			node.Proof.Store(uncommitted)
+		}
+	}
+	holder := slices.IndexFunc(n.Mocks, func(node *readertest.Node) bool { return node.Record.Columns.Has(int(second.Number)) })
+	n.Mocks[holder].Proof.Store(n.SignProof(first.ID, second.ID))
+
+	r := openReader(t, n, 0)
+	committed, err := r.ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, second.ID, committed.Round)
+
+	n.Mocks[holder].Proof.Store(stale)
+	committed, err = r.PollCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, second.ID, committed.Round)
+}
+
+func TestNetworkWithoutACheckpointIsAnErrorAndNoEmptyList(t *testing.T) {
+	n := startNetwork(t, 8, 8, 8)
+	releaseInFirstTerm(n)
+	_, err := openReader(t, n, 0).ReadCheckpoint(t.Context())
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+	require.ErrorContains(t, err, "upgrade them first")
+}

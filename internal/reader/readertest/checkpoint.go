@@ -1,0 +1,31 @@
+package readertest
+
+import (
+	"crypto/ed25519"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint/checkpointtest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// GetFirstTerm returns a term of the registry's committee.
+func (n *Network) GetFirstTerm() round.Term {
+	return round.Term{Counter: 1, Committee: n.Registry.GetCommittee().Hash}
+}
+
+// SignProof commits a checkpoint of the first term in which exactly the given ascending rounds count.
+func (n *Network) SignProof(counted ...round.ID) *checkpoint.Proof {
+	contents := checkpoint.Contents{Term: n.GetFirstTerm(), FirstRound: 1, FirstSealedRound: 1}
+	for _, id := range counted {
+		contents = contents.AddRound(n.File.Parameters, id)
+	}
+	var keys []ed25519.PrivateKey
+	for _, node := range n.Nodes {
+		if n.Registry.GetCommittee().HasSeat(node.NodeID) {
+			keys = append(keys, node.PrivateKey)
+		}
+	}
+	electorate := certificate.Electorate{Committee: n.Registry.GetCommittee()}
+	return checkpointtest.SignProof(n.File.NetworkID, contents.Sign(n.PublisherKey, n.File.NetworkID), electorate, keys...)
+}
