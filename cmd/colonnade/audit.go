@@ -1,13 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
-	"io"
-	"maps"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,22 +12,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
 	defaultAuditTimeout = 10 * time.Second
 	defaultCellCount    = 8
 	maxCellCount        = 4096
-	columnsPerLine      = 8
 )
-
-var failureExplanations = map[coverage.Outcome]string{
-	coverage.OutcomeInvalid:     "is up, but sent an invalid reply for",
-	coverage.OutcomeRefused:     "is up, but refused",
-	coverage.OutcomeBackfilling: "is up, but does not have",
-	coverage.OutcomeSilent:      "is up, but did not answer for",
-}
 
 // auditThresholds decide the exit status.
 type auditThresholds struct{ minCustodianCount, maxFailedCount, minQuorumMargin int }
@@ -39,9 +26,10 @@ type auditThresholds struct{ minCustodianCount, maxFailedCount, minQuorumMargin 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit --network PATH",
-		Short: "Spot-check every custodian and report the coverage of each column",
+		Short: "Spot-check every member, and report lost rounds, coverage and margins",
 		Long: "Read random cells of retained rounds from every member, without being one, and verify them.\n" +
-			"The exit status is 1 if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.",
+			"The exit status is 1 if a round is lost, if too few members are up to seal, commit or elect,\n" +
+			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.",
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, defaultAuditTimeout)
@@ -50,16 +38,18 @@ func newAuditCommand() *cobra.Command {
 	command.Flags().IntVar(&thresholds.minCustodianCount, "min-custodians", 1, "audited custodians that every column needs")
 	command.Flags().IntVar(&thresholds.maxFailedCount, "max-failed", -1, "members that may be up and fail a check (-1: any number)")
 	command.Flags().IntVar(&thresholds.minQuorumMargin, "min-quorum-margin", -1, "live voters that the committee needs beyond its quorum (-1: no check)")
-	cellCount := command.Flags().Int("cells", defaultCellCount, "cells to read from each member")
+	var options reader.AuditOptions
+	command.Flags().IntVar(&options.CellCount, "cells", defaultCellCount, "cells to read from each member")
+	command.Flags().BoolVar(&options.ChecksAllRounds, "all-rounds", false, "also read cells of every retained round, which takes minutes")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if *cellCount < 1 || *cellCount > maxCellCount {
-			return cli.NewUsageError("--cells is %d, expected 1 to %d", *cellCount, maxCellCount)
+		if options.CellCount < 1 || options.CellCount > maxCellCount {
+			return cli.NewUsageError("--cells is %d, expected 1 to %d", options.CellCount, maxCellCount)
 		}
 		if thresholds.minCustodianCount < 0 {
 			return cli.NewUsageError("--min-custodians is %d, expected 0 or more", thresholds.minCustodianCount)
 		}
-		result, err := runAudit(command, flags, *cellCount)
+		result, err := runAudit(command, flags, options)
 		if err != nil {
 			return err
 		}
@@ -68,12 +58,12 @@ func newAuditCommand() *cobra.Command {
 		} else {
 			err = writeAudit(command.OutOrStdout(), result)
 		}
-		return cmp.Or(err, thresholds.checkAudit(result))
+		return cmp.Or(err, errors.Join(checkLosses(result), thresholds.checkAudit(result)))
 	}
 	return command
 }
 
-func runAudit(command *cobra.Command, flags *clientFlags, cellCount int) (reader.Audit, error) {
+func runAudit(command *cobra.Command, flags *clientFlags, options reader.AuditOptions) (reader.Audit, error) {
 	if err := flags.validate(); err != nil {
 		return reader.Audit{}, err
 	}
@@ -86,7 +76,20 @@ func runAudit(command *cobra.Command, flags *clientFlags, cellCount int) (reader
 		return reader.Audit{}, err
 	}
 	defer source.Close()
-	return source.Audit(command.Context(), cellCount)
+	return source.Audit(command.Context(), options)
+}
+
+// checkLosses returns the failures that no flag can allow.
+func checkLosses(result reader.Audit) (err error) {
+	if len(result.LostRounds) > 0 {
+		err = fmt.Errorf("rounds that cannot be recovered: %s", formatRounds(result.LostRounds))
+	}
+	for _, risk := range result.Risks {
+		if risk.IsLost() {
+			err = errors.Join(err, fmt.Errorf("too few members are up for %s", risk.Kind))
+		}
+	}
+	return err
 }
 
 func (t auditThresholds) checkAudit(result reader.Audit) error {
@@ -107,64 +110,10 @@ func (t auditThresholds) checkAudit(result reader.Audit) error {
 	if failedCount := result.Members.Failed - (result.Members.Advertised - result.Members.Live); t.maxFailedCount >= 0 && failedCount > t.maxFailedCount {
 		return fmt.Errorf("%d members are up and failed a check, more than --max-failed %d", failedCount, t.maxFailedCount)
 	}
-	if quorum := result.Quorum; t.minQuorumMargin >= 0 && (quorum.Margin < t.minQuorumMargin || quorum.State == coverage.QuorumLost) {
+	quorum := result.Quorum
+	hasQuorum := quorum.State != coverage.QuorumLost && quorum.State != coverage.QuorumUnknown
+	if t.minQuorumMargin >= 0 && (quorum.Margin < t.minQuorumMargin || !hasQuorum) {
 		return fmt.Errorf("the quorum is %s with a margin of %d, expected --min-quorum-margin %d", quorum.State, quorum.Margin, t.minQuorumMargin)
 	}
 	return nil
-}
-
-func writeAudit(output io.Writer, result reader.Audit) error {
-	var text bytes.Buffer
-	text.WriteString("Custodians per column (audited/live/advertised):\n")
-	for line := range slices.Chunk(result.Columns, columnsPerLine) {
-		fmt.Fprintf(&text, "%3d-%-3d", line[0].Index, line[len(line)-1].Index)
-		for _, column := range line {
-			fmt.Fprintf(&text, " %11s", fmt.Sprintf("%d/%d/%d", column.Audited, column.Live, column.Advertised))
-		}
-		text.WriteString("\n")
-	}
-	members, margin := result.Members, result.AuditedMargin
-	fmt.Fprintf(&text, "\nMembers: %d advertised (%d with every column), %d live, %d audited, %d failed.\n",
-		members.Advertised, result.FullCustodyCount, members.Live, members.Audited, members.Failed)
-	fmt.Fprintf(&text, "Checked %d cells drawn from %d rounds. The newest round is %d.\n", result.CheckCount, result.RoundCount, result.NewestRound)
-	coveredCount := margin.ColumnCount + round.DataColumnCount
-	switch {
-	case result.RoundCount == 0:
-		text.WriteString("No retained round with rows is old enough to check, so members were only dialed.\n")
-	case margin.ColumnCount < 0:
-		fmt.Fprintf(&text, "Margin: NONE. Only %d columns have an audited custodian, and recovery needs %d.\n", coveredCount, round.DataColumnCount)
-	default:
-		fmt.Fprintf(&text, "Margin: %d columns have an audited custodian, %d more than recovery needs. Audited members that can be lost: %d.\n",
-			coveredCount, margin.ColumnCount, margin.CustodianCount)
-	}
-	if len(result.UnobtainableRounds) > 0 {
-		fmt.Fprintf(&text, "Rounds that no member is blamed for, because fewer than %d of their columns were found: %v.\n", round.DataColumnCount, result.UnobtainableRounds)
-	}
-	writeQuorum(&text, result.Quorum)
-	writeVersions(&text, result.Versions)
-	for _, failure := range result.Failures {
-		fmt.Fprintf(&text, "%-11s %s ", strings.ToUpper(string(failure.Reason)), failure.NodeID)
-		if failure.Reason.IsDataFailure() {
-			fmt.Fprintf(&text, "%s round %d, column %d\n", failureExplanations[failure.Reason], failure.Cell.Round, failure.Cell.Column)
-		} else {
-			fmt.Fprintf(&text, "is down at %q\n", failure.Addresses)
-		}
-	}
-	_, err := text.WriteTo(output)
-	return err
-}
-
-var quorumLabels = map[coverage.QuorumState]string{coverage.QuorumAtRisk: "AT RISK. ", coverage.QuorumLost: "LOST. "}
-
-func writeQuorum(text *bytes.Buffer, quorum coverage.Quorum) {
-	fmt.Fprintf(text, "Quorum: %s%d of %d voters are live with %d columns, and a certificate needs %d with %d. Voters that can still fail: %d.\n",
-		quorumLabels[quorum.State], quorum.LiveCount, quorum.VoterCount, quorum.ColumnCount, quorum.Quorum, round.DataColumnCount, max(0, quorum.Margin))
-}
-
-func writeVersions(text *bytes.Buffer, memberCounts map[string]int) {
-	var entries []string
-	for _, version := range slices.Sorted(maps.Keys(memberCounts)) {
-		entries = append(entries, fmt.Sprintf("%d on %s", memberCounts[version], version))
-	}
-	fmt.Fprintf(text, "Software versions: %s.\n", strings.Join(entries, ", "))
 }

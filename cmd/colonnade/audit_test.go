@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -58,7 +59,12 @@ func TestAuditThresholds(t *testing.T) {
 
 	n.Withhold(round.AllColumns())
 	requireExit(t, 1, "128 columns have fewer audited custodians", arguments...)
-	withheld := runForJSON[reader.Audit](t, "", append(arguments, "--json", "--min-custodians", "0", "--max-failed", "0")...)
+	status, stdout, stderr := runWithInput("", append(arguments, "--json", "--min-custodians", "0", "--max-failed", "0")...)
+	require.Equal(t, 1, status)
+	require.Contains(t, stderr, "rounds that cannot be recovered: 1\n")
+	var withheld reader.Audit
+	require.NoError(t, json.Unmarshal([]byte(stdout), &withheld))
+	require.Equal(t, []round.Number{1}, withheld.LostRounds)
 	require.Equal(t, []round.Number{1}, withheld.UnobtainableRounds)
 	require.Empty(t, withheld.Failures, "no member answers for a round that nobody has")
 

@@ -56,6 +56,7 @@ func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": probeReply{},
 		"PublisherStatus": node.PublisherStatus{}, "NewToken": NewToken{}, "TokenList": TokenList{}, "TokenStatus": node.TokenStatus{},
 		"Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},
+		"Committee": coverage.Committee{}, "Sealing": coverage.Sealing{}, "Risk": coverage.Risk{},
 		"Quorum": coverage.Quorum{}, "Margin": coverage.Margin{}, "Failure": coverage.Failure{}, "Cell": coverage.Cell{},
 	} {
 		var fields, required []string

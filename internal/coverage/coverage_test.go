@@ -46,7 +46,7 @@ func TestReportCountsAndOrdersFindings(t *testing.T) {
 		records[1].NodeID: {IsLive: true, Outcome: OutcomeBackfilling},
 		records[2].NodeID: {IsLive: true, Outcome: OutcomePassed},
 	}
-	report := BuildReport(membership.NewDirectory(records), nil, func(id identity.NodeID) Finding { return findings[id] })
+	report := BuildReport(membership.NewDirectory(records), Committees{}, func(id identity.NodeID) Finding { return findings[id] })
 	require.Equal(t, Counts{Advertised: 4, Live: 2, Audited: 1, Failed: 2}, report.Members)
 	require.Equal(t, Margin{ColumnCount: 8 - 64, CustodianCount: -1}, report.AuditedMargin)
 	require.Equal(t, records[2].Columns.Union(records[3].Columns).Len()-64, report.PresumedMargin.ColumnCount)
@@ -63,9 +63,9 @@ func TestLossWithinMarginLeavesEnoughColumns(t *testing.T) {
 	getPass := func(identity.NodeID) Finding { return Finding{IsLive: true, Outcome: OutcomePassed} }
 	for memberCount := 16; memberCount < 100; memberCount++ {
 		records := newRecords(memberCount)
-		margin := BuildReport(membership.NewDirectory(records), nil, getPass).AuditedMargin
+		margin := BuildReport(membership.NewDirectory(records), Committees{}, getPass).AuditedMargin
 		random.Shuffle(memberCount, func(i, j int) { records[i], records[j] = records[j], records[i] })
-		remaining := BuildReport(membership.NewDirectory(records[margin.CustodianCount:]), nil, getPass).AuditedMargin
+		remaining := BuildReport(membership.NewDirectory(records[margin.CustodianCount:]), Committees{}, getPass).AuditedMargin
 		require.GreaterOrEqual(t, remaining.ColumnCount, 0)
 	}
 	var counts custody.Coverage
@@ -91,7 +91,7 @@ func TestReportCountsVersionsAndTheQuorum(t *testing.T) {
 		for _, record := range records[:downCount] {
 			findings[record.NodeID] = Finding{Outcome: OutcomeUnreachable}
 		}
-		report := BuildReport(membership.NewDirectory(records), registry.GetCommittee(), func(id identity.NodeID) Finding { return findings[id] })
+		report := BuildReport(membership.NewDirectory(records), Committees{Acting: registry.GetCommittee()}, func(id identity.NodeID) Finding { return findings[id] })
 		require.Equal(t, expected, report.Quorum.State, downCount)
 		require.Equal(t, 19-downCount, report.Quorum.Margin)
 		require.Equal(t, map[string]int{"v2.0.0": 2, "unknown": 38}, report.Versions)

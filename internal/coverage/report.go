@@ -13,8 +13,10 @@ import (
 
 // Finding is what an auditor knows about one custodian. The zero value is nothing.
 type Finding struct {
-	IsLive  bool
-	Outcome Outcome
+	IsLive bool
+	// IsOutdated is set if the member is known to run a version without seals and checkpoints.
+	IsOutdated bool
+	Outcome    Outcome
 	// Cell is the cell of a data failure, or zero.
 	Cell      Cell
 	CheckedAt time.Time
@@ -64,7 +66,7 @@ type Report struct {
 	// those that have not been checked.
 	AuditedMargin  Margin `json:"audited_margin"`
 	PresumedMargin Margin `json:"presumed_margin"`
-	Quorum         Quorum `json:"quorum"`
+	Margins
 	// Versions counts the members by the software version in their record.
 	Versions map[string]int `json:"versions"`
 	Columns  []Column       `json:"columns"`
@@ -72,16 +74,16 @@ type Report struct {
 	Failures []Failure `json:"failures"`
 }
 
-// BuildReport combines the findings on every member of directory. committee may be nil.
-func BuildReport(directory *membership.Directory, committee *membership.Committee, getFinding func(identity.NodeID) Finding) Report {
+// BuildReport combines the findings on every member of directory.
+func BuildReport(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) Report {
 	report := Report{
-		Quorum: AssessQuorum(directory, committee, getFinding), Versions: map[string]int{},
+		Margins: AssessMargins(directory, committees, getFinding), Versions: map[string]int{},
 		Columns: make([]Column, round.ColumnCount), Failures: []Failure{},
 	}
 	for _, record := range directory.ListRecords() {
 		finding := getFinding(record.NodeID)
 		report.Members.addFinding(finding)
-		report.Versions[cmp.Or(record.SoftwareVersion, "unknown")]++
+		report.Versions[getVersion(record)]++
 		for column := range record.Columns.All() {
 			report.Columns[column].addFinding(finding)
 		}

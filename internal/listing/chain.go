@@ -94,11 +94,7 @@ func (l *Lister) readPages(ctx context.Context, first, last round.Number) (map[r
 		}
 		return err
 	})
-	variants := map[round.Number][]*round.Header{}
-	for _, header := range slices.Concat(pages...) {
-		variants[header.Number] = append(variants[header.Number], header)
-	}
-	return variants, err
+	return reader.GroupHeaders(slices.Concat(pages...)), err
 }
 
 // findHeader returns the header with id, from variants if possible. Below a lost header

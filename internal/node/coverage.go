@@ -51,6 +51,8 @@ func (n *Node) collectCoverage(ctx context.Context, emitGauge, emitCounter emitF
 	}
 	emitGauge("committee_voters", "Members of the committee, without publishers.", float64(report.Quorum.VoterCount), nil)
 	emitGauge("quorum_margin", "Voters that can still fail before no round is certified.", float64(report.Quorum.Margin), nil)
+	emitGauge("election_margin", "Voters that can still fail before no publisher can start.", float64(report.Quorum.ElectionMargin), nil)
+	emitGauge("sealing_margin", "Members that can still fail before no round is accepted.", float64(report.Sealing.Margin), nil)
 	failedCounts := map[coverage.Outcome]int{}
 	for _, failure := range report.Failures {
 		failedCounts[failure.Reason]++

@@ -9,8 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -26,6 +25,14 @@ const (
 	auditPageCount = 32
 )
 
+// AuditOptions configure Reader.Audit.
+type AuditOptions struct {
+	// CellCount is the number of cells to read from each member.
+	CellCount int
+	// ChecksAllRounds adds a spot check of every retained round that counts.
+	ChecksAllRounds bool
+}
+
 // Audit is the result of spot-checking every member.
 type Audit struct {
 	NewestRound round.Number `json:"newest_round"`
@@ -33,162 +40,228 @@ type Audit struct {
 	// 0, no retained round has rows, and members were only dialed.
 	RoundCount int `json:"round_count"`
 	CheckCount int `json:"check_count"`
-	// UnobtainableRounds were drawn, and have fewer than 64 columns in the whole
-	// network. They count against no member.
+	// WindowRoundCount is the number of rounds that were looked up in the members' inventories.
+	WindowRoundCount int `json:"window_round_count"`
+	// AreAllRoundsChecked is AuditOptions.ChecksAllRounds.
+	AreAllRoundsChecked bool `json:"all_rounds_checked"`
+	// LostRounds count, and cannot be recovered from the members that answered.
+	LostRounds []round.Number `json:"lost_rounds"`
+	// UnobtainableRounds adds the other rounds that were found with fewer than 64
+	// columns. They count against no member.
 	UnobtainableRounds []round.Number `json:"unobtainable_rounds"`
 	coverage.Report
+	// Upgraded is nil unless the publishers run a version without seals. It then counts only the upgraded members.
+	Upgraded *coverage.Margins      `json:"upgraded,omitempty"`
+	Roster   []coverage.RosterEntry `json:"roster"`
 }
 
-// auditPlan is the input that the checks of one audit share.
-type auditPlan struct {
-	// headers is in ascending order.
-	headers     []*round.Header
+// auditRun is the state that the checks of one audit share.
+type auditRun struct {
+	*Reader
+	options   AuditOptions
+	startedAt time.Time
+	// committed is nil if the network has no checkpoint.
+	committed   *checkpoint.Checkpoint
 	newestRound round.Number
-	startedAt   time.Time
-	cellCount   int
-	// obtainable maps a round number to a function that reports whether 64 of its columns exist.
-	obtainable *sync.Map
+	// headers are those that the members' cells are drawn from, in ascending order.
+	headers   []*round.Header
+	inventory inventory
+	// rowReads maps a round number to its *rowRead.
+	rowReads sync.Map
 }
 
-// Audit reads up to cellCount random cells from every member, from rounds spread
-// over the retention window, and stops at a member's first failure.
-// Options.Timeout applies to each dial and each cell.
-func (r *Reader) Audit(ctx context.Context, cellCount int) (Audit, error) {
+// rowRead is an attempt to read one row of a round. isComplete is valid once finished is closed.
+type rowRead struct {
+	finished   chan struct{}
+	isComplete bool
+}
+
+// Audit reads random cells from every member, from rounds spread over the retention
+// window, and stops at a member's first failure. It finds lost rounds in the members'
+// inventories. Options.Timeout applies to each dial and each cell.
+func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error) {
 	directory, err := r.RefreshDirectory(ctx)
 	if err != nil {
 		return Audit{}, err
 	}
-	plan := auditPlan{startedAt: time.Now(), cellCount: cellCount, obtainable: new(sync.Map)}
-	if newest, err := r.ReadNewestHeader(ctx); err == nil {
-		plan.newestRound = newest.Number
-		plan.headers, err = r.drawAuditHeaders(ctx, newest)
-		if err != nil {
-			return Audit{}, err
-		}
-	} else if !errors.Is(err, errNoRound) {
+	committees, err := r.ReadCommittees(ctx)
+	if err != nil {
 		return Audit{}, err
 	}
-	result := Audit{NewestRound: plan.newestRound, RoundCount: len(plan.headers)}
-	findings := map[identity.NodeID]coverage.Finding{}
+	a := &auditRun{Reader: r, options: options, startedAt: r.scheduler.getTime(), committed: r.getCheckpoint()}
+	if err := a.selectRounds(ctx); err != nil && !errors.Is(err, errNoRound) {
+		return Audit{}, err
+	}
+	result := Audit{
+		NewestRound: a.newestRound, RoundCount: len(a.headers),
+		WindowRoundCount: len(a.inventory.rounds), AreAllRoundsChecked: options.ChecksAllRounds,
+	}
+	records, findings := directory.ListRecords(), map[identity.NodeID]coverage.Finding{}
+	order := r.scheduler.newRandom().Perm(len(records)) // The first members supply whole inventories.
 	var mutex sync.Mutex
-	var group errgroup.Group
-	group.SetLimit(auditWorkerCount)
-	for _, record := range directory.ListRecords() {
-		group.Go(func() error {
-			finding, checkCount := r.auditCustodian(ctx, plan, record)
-			finding.CheckedAt = time.Now()
-			mutex.Lock()
-			defer mutex.Unlock()
-			findings[record.NodeID] = finding
-			result.CheckCount += checkCount
-			return errors.Join(context.Cause(ctx), context.Cause(r.lifetime))
-		})
+	err = r.RunConcurrently(ctx, len(records), auditWorkerCount, func(ctx context.Context, index int) error {
+		record := records[order[index]]
+		finding, checkCount := a.auditMember(ctx, record)
+		mutex.Lock()
+		defer mutex.Unlock()
+		findings[record.NodeID] = finding
+		result.CheckCount += checkCount
+		return context.Cause(r.lifetime)
+	})
+	if err == nil {
+		result.LostRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		return Audit{}, err
 	}
-	result.UnobtainableRounds = plan.listUnobtainableRounds()
-	r.directory.mutex.Lock()
-	committee := r.directory.registry.GetCommittee()
-	r.directory.mutex.Unlock()
-	result.Report = coverage.BuildReport(directory, committee, func(id identity.NodeID) coverage.Finding { return findings[id] })
+	getFinding := func(id identity.NodeID) coverage.Finding { return findings[id] }
+	result.UnobtainableRounds = a.listUnobtainableRounds(result.LostRounds)
+	result.Report = coverage.BuildReport(directory, committees, getFinding)
+	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
+	if a.newestRound > 0 && !committees.IsSealing {
+		committees.IsSealing = true
+		result.Upgraded = new(coverage.AssessMargins(directory, committees, getFinding))
+	}
 	return result, nil
 }
 
-// drawAuditHeaders returns the rounds with rows and one variant of the oldest
-// page of the window and of random other pages. Old rounds are the likeliest to
-// be dropped.
-func (r *Reader) drawAuditHeaders(ctx context.Context, newest *round.Header) (headers []*round.Header, err error) {
-	first, last := coverage.GetAuditableRange(r.GetNetwork().Parameters, newest.Number, time.Since(newest.ReleasedAt))
-	if first > last {
-		return nil, nil
+func (a *auditRun) getAuditableRange(newest *round.Header) (first, last round.Number) {
+	return coverage.GetAuditableRange(a.GetNetwork().Parameters, newest.Number, a.scheduler.getTime().Sub(newest.ReleasedAt))
+}
+
+// isGivenUp reports whether the checkpoint says that a round does not count.
+func (a *auditRun) isGivenUp(number round.Number) bool {
+	decided := a.committed
+	return decided != nil && decided.FirstRound <= number && number <= decided.Round.Number && !decided.CountsRound(number)
+}
+
+// selectRounds sets newestRound, headers and the range of the inventory.
+func (a *auditRun) selectRounds(ctx context.Context) error {
+	newest, err := a.ReadNewestHeader(ctx)
+	if err != nil {
+		return err
 	}
-	pages := newSecretRandom().Perm(int((last-first)/wire.MaxRoundsPerRequest) + 1)
+	first, lastSettled := a.getAuditableRange(newest)
+	last := max(first-1, lastSettled)
+	if a.committed != nil {
+		last = max(last, a.committed.Round.Number)
+	}
+	a.newestRound, a.inventory.first, a.inventory.rounds = newest.Number, first, make([]columnClaims, last+1-first)
+	for number := first; number <= last; number++ {
+		for claims := &a.inventory.rounds[number-first]; a.isGivenUp(number) && !claims.isSaturated(); {
+			claims.addClaim(round.AllColumns()) // No member is asked for it.
+		}
+	}
+	return a.drawHeaders(ctx, first, lastSettled)
+}
+
+// drawHeaders takes the rounds with rows and one variant of the oldest page of the
+// window and of random other pages. Old rounds are the likeliest to be dropped.
+func (a *auditRun) drawHeaders(ctx context.Context, first, last round.Number) error {
+	if first > last {
+		return nil
+	}
+	pages := a.scheduler.newRandom().Perm(int((last-first)/wire.MaxRoundsPerRequest) + 1)
 	oldestIndex := slices.Index(pages, 0)
 	pages[0], pages[oldestIndex] = 0, pages[0]
 	for index, usefulCount := 0, 0; index < len(pages) && usefulCount < auditPageCount; index++ {
-		start := first + uint64(pages[index])*wire.MaxRoundsPerRequest
-		page, err := r.readHeaderPage(ctx, start, int(min(wire.MaxRoundsPerRequest, last-start+1)))
+		start, earlierCount := first+uint64(pages[index])*wire.MaxRoundsPerRequest, len(a.headers)
+		page, err := a.readHeaderPage(ctx, start, int(min(wire.MaxRoundsPerRequest, last-start+1)))
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if len(page) > 0 {
-			headers, usefulCount = append(headers, page...), usefulCount+1
+		for _, variants := range page {
+			if len(variants) == 1 && variants[0].RowCount() > 0 {
+				a.headers = append(a.headers, variants[0])
+			}
+		}
+		if len(a.headers) > earlierCount {
+			usefulCount++
 		}
 	}
-	slices.SortFunc(headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) })
-	return headers, nil
+	slices.SortFunc(a.headers, func(x, y *round.Header) int { return cmp.Compare(x.Number, y.Number) })
+	return nil
 }
 
-// readHeaderPage asks further nodes until it has every round, so that a node
-// cannot keep a round out of the audit by omitting its header.
-func (r *Reader) readHeaderPage(ctx context.Context, first round.Number, count int) ([]*round.Header, error) {
+// readHeaderPage returns the variants of each round. It asks further nodes until it has every
+// round, so that a node cannot keep a round out of the audit by omitting its header.
+func (r *Reader) readHeaderPage(ctx context.Context, first round.Number, count int) (map[round.Number][]*round.Header, error) {
 	// The search waits for each silent node in turn.
 	ctx, cancel := r.withTimeout(ctx, max(r.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
 	defer cancel()
-	countVariants := func(headers []*round.Header) map[round.Number]int {
-		counts := map[round.Number]int{}
-		for _, header := range headers {
-			counts[header.Number]++
-		}
-		return counts
-	}
-	isComplete := func(headers []*round.Header) bool { return len(countVariants(headers)) == count }
+	isComplete := func(headers []*round.Header) bool { return len(GroupHeaders(headers)) == count }
 	answers, err := r.collectHeaders(ctx, first, count, absenceQuorum, isComplete)
-	headers := answers.headers
-	counts := countVariants(headers)
-	return slices.DeleteFunc(headers, func(header *round.Header) bool { return header.RowCount() == 0 || counts[header.Number] > 1 }), err
+	return GroupHeaders(answers.headers), err
 }
 
-// auditCustodian draws one round from each of plan.cellCount equal parts of plan.headers.
-func (r *Reader) auditCustodian(ctx context.Context, plan auditPlan, custodian *membership.Record) (finding coverage.Finding, checkCount int) {
-	if len(plan.headers) == 0 && !r.isReachable(ctx, custodian) {
+func (a *auditRun) auditMember(ctx context.Context, member *membership.Record) (finding coverage.Finding, checkCount int) {
+	finding, checkCount = a.checkCells(ctx, member)
+	finding.CheckedAt = a.scheduler.getTime()
+	if finding.IsLive && finding.Outcome != coverage.OutcomeInvalid && finding.Outcome != coverage.OutcomeSilent {
+		finding.IsOutdated, _ = inspectEngine(ctx, a.Reader, func(engine *fetch.Engine) bool { // Audit reports the error.
+			peer := engine.GetContext().Peers.Get(member.NodeID)
+			return peer != nil && !peer.Capabilities.Has(wire.CapabilitySeals)
+		})
+		a.readInventory(ctx, member, &a.inventory)
+	}
+	return finding, checkCount
+}
+
+// checkCells draws one round from each of CellCount equal parts of a.headers.
+func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record) (finding coverage.Finding, checkCount int) {
+	if len(a.headers) == 0 && !a.isReachable(ctx, custodian) {
 		return coverage.Finding{Outcome: coverage.OutcomeUnreachable}, 0
 	}
 	finding.IsLive = true
-	random := newSecretRandom()
-	for ; checkCount < plan.cellCount && len(plan.headers) > 0; checkCount++ {
-		header := plan.headers[(checkCount*len(plan.headers)+random.IntN(len(plan.headers)))/plan.cellCount]
+	random := a.scheduler.newRandom()
+	for ; checkCount < a.options.CellCount && len(a.headers) > 0; checkCount++ {
+		header := a.headers[(checkCount*len(a.headers)+random.IntN(len(a.headers)))/a.options.CellCount]
 		cell := coverage.DrawCell(random, custodian, header)
-		switch outcome := r.checkCell(ctx, custodian, header, cell); {
+		switch outcome := a.checkCell(ctx, custodian, header, cell); {
 		case outcome == coverage.OutcomePassed:
 			finding.Outcome = outcome
 		case outcome == coverage.OutcomeUnreachable:
 			return coverage.Finding{Outcome: outcome}, checkCount + 1
-		case outcome == coverage.OutcomeBackfilling && !r.isObtainable(ctx, plan, header):
-		case outcome != coverage.OutcomeRefused || !plan.mayHaveExpired(r.GetNetwork().Parameters, cell.Round):
+		case outcome == coverage.OutcomeBackfilling && !a.isObtainable(ctx, header):
+		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(cell.Round):
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: cell}, checkCount + 1
 		}
 	}
 	return finding, checkCount
 }
 
-func (p auditPlan) mayHaveExpired(parameters round.Parameters, number round.Number) bool {
-	first, _ := coverage.GetAuditableRange(parameters, p.newestRound+uint64(time.Since(p.startedAt)/parameters.Interval), 0)
+func (a *auditRun) mayHaveExpired(number round.Number) bool {
+	parameters := a.GetNetwork().Parameters
+	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / parameters.Interval)
+	first, _ := coverage.GetAuditableRange(parameters, a.newestRound+elapsedCount, 0)
 	return number < first
 }
 
 // isObtainable reports whether one row of a round can be read. No custodian answers
 // for a round that the publisher withheld.
-func (r *Reader) isObtainable(ctx context.Context, plan auditPlan, header *round.Header) bool {
-	stored, _ := plan.obtainable.LoadOrStore(header.Number, sync.OnceValue(func() bool {
+func (a *auditRun) isObtainable(ctx context.Context, header *round.Header) bool {
+	stored, isStarted := a.rowReads.LoadOrStore(header.Number, &rowRead{finished: make(chan struct{})})
+	read, _ := stored.(*rowRead)
+	if !isStarted {
 		request := &fetch.Request{Header: header, Columns: round.DataColumns(), Rows: round.RowRange{Count: 1}, Mode: fetch.ModeDecode}
-		return r.tryRequest(ctx, request) == nil && request.IsComplete()
-	}))
-	check, _ := stored.(func() bool)
-	return check()
+		read.isComplete = a.tryRequest(ctx, request) == nil && request.IsComplete()
+		close(read.finished)
+	}
+	_, err := receiveValue(ctx, a.Reader, read.finished)
+	return err == nil && read.isComplete
 }
 
-// listUnobtainableRounds returns the rounds for which isObtainable was false, in ascending order.
-func (p auditPlan) listUnobtainableRounds() []round.Number {
-	numbers := []round.Number{}
-	for _, header := range p.headers {
-		stored, _ := p.obtainable.Load(header.Number)
-		if check, isChecked := stored.(func() bool); isChecked && !check() {
-			numbers = append(numbers, header.Number)
+// listUnobtainableRounds returns lost and the rounds for which isObtainable was false, in ascending order.
+func (a *auditRun) listUnobtainableRounds(lost []round.Number) []round.Number {
+	numbers := append([]round.Number{}, lost...)
+	for key, stored := range a.rowReads.Range {
+		number, _ := key.(round.Number)
+		if read, _ := stored.(*rowRead); !read.isComplete {
+			numbers = append(numbers, number)
 		}
 	}
-	return numbers
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
 }
 
 func (r *Reader) isReachable(ctx context.Context, peer *membership.Record) bool {

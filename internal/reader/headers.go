@@ -83,6 +83,15 @@ func (r *Reader) verifyHeaders(sender identity.NodeID, message wire.Message, fir
 	return verified, nil
 }
 
+// GroupHeaders returns the variants of each round number among headers.
+func GroupHeaders(headers []*round.Header) map[round.Number][]*round.Header {
+	variants := map[round.Number][]*round.Header{}
+	for _, header := range headers {
+		variants[header.Number] = append(variants[header.Number], header)
+	}
+	return variants
+}
+
 // headerAnswers is what several nodes answered to one request.
 type headerAnswers struct {
 	// headers has no duplicates.

@@ -117,5 +117,5 @@ func (c *SteppedClient) startTimer(delay time.Duration, callback func()) (stop f
 	return c.Context.After(delay, callback).Stop
 }
 
-func (c *SteppedClient) getTime() time.Time    { return time.Unix(0, 0).Add(c.Context.Now) }
+func (c *SteppedClient) getTime() time.Time    { return c.Context.Wall }
 func (c *SteppedClient) newRandom() *rand.Rand { return c.Context.Random }

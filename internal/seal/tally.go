@@ -1,6 +1,8 @@
 package seal
 
 import (
+	"slices"
+
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -22,8 +24,9 @@ type Tally struct {
 
 type signerCounts struct{ custodians, signers custody.Coverage }
 
-func (c *signerCounts) hasMajority(column int) bool {
-	return 2*c.signers[column] > c.custodians[column]
+// getMargin returns the number of a column's signers beyond a majority of its custodians.
+func (c *signerCounts) getMargin(column int) int {
+	return c.signers[column] - membership.GetQuorum(c.custodians[column])
 }
 
 // Outcome is the result of a Tally.
@@ -94,18 +97,42 @@ func (t *Tally) AddSigner(record *membership.Record, previousGroupCount, groupCo
 
 // GetOutcome applies the rule to the signers so far.
 func (t *Tally) GetOutcome() (outcome Outcome) {
-	hasUncoveredColumn := t.ordinary.custodians.GetMinimum() == 0
+	held, counted := t.getColumnMargins()
 	for column, ordinaryCount := range t.ordinary.custodians {
 		if ordinaryCount > 0 {
 			outcome.Covered.Add(column)
 		}
-		isSmall := ordinaryCount < largeColumnRatio*t.fullCustodyCount
 		switch {
-		case t.ordinary.hasMajority(column) && (isSmall || t.all.hasMajority(column)):
+		case held[column] >= 0:
 			outcome.Held.Add(column)
-		case hasUncoveredColumn && t.all.hasMajority(column):
+		case counted[column] >= 0:
 			outcome.Reduced.Add(column)
 		}
 	}
 	return outcome
+}
+
+// GetMargin returns how many of the signers a seal could do without, whichever they are.
+// It is a lower bound, and negative unless the outcome can seal.
+func (t *Tally) GetMargin() int {
+	_, counted := t.getColumnMargins()
+	slices.Sort(counted[:])
+	return counted[round.ColumnCount-round.DataColumnCount]
+}
+
+// getColumnMargins returns the signers that each column can lose and still be Held, or
+// still be Held or Reduced. A margin is negative if the column is not.
+func (t *Tally) getColumnMargins() (held, counted custody.Coverage) {
+	hasUncoveredColumn := t.ordinary.custodians.GetMinimum() == 0
+	for column, ordinaryCount := range t.ordinary.custodians {
+		held[column] = t.ordinary.getMargin(column)
+		if ordinaryCount >= largeColumnRatio*t.fullCustodyCount {
+			held[column] = min(held[column], t.all.getMargin(column))
+		}
+		counted[column] = held[column]
+		if hasUncoveredColumn {
+			counted[column] = max(held[column], t.all.getMargin(column))
+		}
+	}
+	return held, counted
 }

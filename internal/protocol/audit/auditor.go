@@ -59,6 +59,8 @@ type Auditor struct {
 	entries map[identity.NodeID]*entry
 	// registry is nil until the node has one.
 	registry *membership.Registry
+	// previousCommittee was acting at the last change of the registry, or is nil.
+	previousCommittee *membership.Committee
 	// heardAt is the time of the last message from each member that has been connected.
 	heardAt                map[identity.NodeID]time.Duration
 	watchedUntil, probedAt time.Duration
@@ -99,6 +101,7 @@ func (a *Auditor) HandleEvent(event core.Event) {
 		maps.DeleteFunc(a.entries, func(id identity.NodeID, _ *entry) bool { return event.Directory.GetRecord(id) == nil })
 		maps.DeleteFunc(a.heardAt, func(id identity.NodeID, _ time.Duration) bool { return event.Directory.GetRecord(id) == nil })
 	case discovery.RegistryChanged:
+		a.previousCommittee = a.findCommittees().Acting
 		a.registry = event.Registry
 	case CoverageRequested:
 		a.watchedUntil = a.context.Now + watchDuration

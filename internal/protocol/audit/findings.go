@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -47,7 +48,16 @@ type entry struct {
 
 // GetCoverage returns the network's coverage as this node sees it.
 func (a *Auditor) GetCoverage() coverage.Report {
-	return coverage.BuildReport(a.context.Directory, a.registry.GetCommittee(), a.getFinding)
+	return coverage.BuildReport(a.context.Directory, a.findCommittees(), a.getFinding)
+}
+
+// GetMargins returns the Margins of GetCoverage.
+func (a *Auditor) GetMargins() coverage.Margins {
+	return coverage.AssessMargins(a.context.Directory, a.findCommittees(), a.getFinding)
+}
+
+func (a *Auditor) findCommittees() coverage.Committees {
+	return coverage.FindCommittees(a.context.Config.Network, a.registry, a.context.NewestHeader, a.context.Proof, a.previousCommittee)
 }
 
 func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
@@ -56,6 +66,7 @@ func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
 	}
 	peer, known := a.context.Peers.Get(id), a.entries[id]
 	finding := coverage.Finding{IsLive: peer != nil && !peer.IsSuspect || a.isRecentlyHeard(id) && (known == nil || !known.isDown)}
+	finding.IsOutdated = peer != nil && !peer.Capabilities.Has(wire.CapabilitySeals)
 	if known == nil {
 		return finding
 	}

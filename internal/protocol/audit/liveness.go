@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
@@ -93,14 +91,8 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 	if a.registry == nil || downCount == 0 && a.context.Now < probeAge {
 		return problems
 	}
-	switch quorum := coverage.AssessQuorum(a.context.Directory, a.registry.GetCommittee(), a.getFinding); {
-	case quorum.State == coverage.QuorumSafe:
-	case quorum.Margin >= 0 && quorum.ColumnCount < round.DataColumnCount:
-		problems = append(problems, health.QuorumAtRisk.NewProblem("The committee's voters that are up hold %d columns, and the publisher needs %d to acknowledge data.",
-			quorum.ColumnCount, round.DataColumnCount))
-	default:
-		problems = append(problems, health.QuorumAtRisk.NewProblem("%d of the committee's %d voters are up, and the publisher needs %d to acknowledge data.",
-			quorum.LiveCount, quorum.VoterCount, quorum.Quorum))
+	if risks := a.GetMargins().Risks; len(risks) > 0 {
+		problems = append(problems, health.QuorumAtRisk.NewProblem("%s", risks[0].Message).WithRemedy("%s", risks[0].Remedy))
 	}
 	return problems
 }

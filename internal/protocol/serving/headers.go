@@ -13,20 +13,20 @@ import (
 // maxReplyBytes leaves room in a frame for the other fields of a HeadersReply.
 const maxReplyBytes = wire.MaxFrameBytes - 4096
 
-// headerReply is an enqueued HeadersReply and the request that it answers.
-type headerReply struct {
+// metadataReply is an enqueued HeadersReply or InventoryReply, and the request that it answers.
+type metadataReply struct {
 	item    *upload.Item
-	request *wire.HeadersRequest
+	request wire.Control
 }
 
-// rewindHeaderRequests cancels the unsent HeadersReplies and queues their requests again.
-func (r *reader) rewindHeaderRequests() {
-	var requests []*wire.HeadersRequest
-	for _, reply := range r.headerReplies {
+// rewindMetadataRequests cancels the unsent metadata replies and queues their requests again.
+func (r *reader) rewindMetadataRequests() {
+	var requests []wire.Control
+	for _, reply := range r.metadataReplies {
 		reply.item.Cancel()
 		requests = append(requests, reply.request)
 	}
-	r.headerRequests, r.headerReplies = slices.Concat(requests, r.headerRequests), nil
+	r.metadataRequests, r.metadataReplies = slices.Concat(requests, r.metadataRequests), nil
 }
 
 // headersJob fills reply with the headers of [first, last].
@@ -72,9 +72,18 @@ func (j *headersJob) Run(resources core.Resources) {
 	}
 }
 
-func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func() time.Duration) {
-	request := reader.headerRequests[0]
-	reader.headerRequests = reader.headerRequests[1:]
+func (s *Server) prepareMetadataRead(reader *reader) (job core.Job, sendReply func() time.Duration) {
+	switch request := reader.metadataRequests[0].(type) {
+	case *wire.HeadersRequest:
+		job, sendReply = s.prepareHeadersRead(reader, request)
+	case *wire.InventoryRequest:
+		job, sendReply = s.prepareInventoryRead(reader, request)
+	}
+	reader.metadataRequests = reader.metadataRequests[1:]
+	return job, sendReply
+}
+
+func (s *Server) prepareHeadersRead(reader *reader, request *wire.HeadersRequest) (core.Job, func() time.Duration) {
 	job := &headersJob{
 		first: request.FirstRound, last: request.FirstRound + uint64(max(request.RoundCount, 1)) - 1, newest: s.context.NewestHeader,
 		reply: &wire.HeadersReply{RequestId: request.RequestId, NewestRound: s.context.GetChainHeight(), IsCatchingUp: !s.syncer.IsCaughtUp(), IsVoteIntact: s.context.IsVoteIntact},
@@ -88,11 +97,15 @@ func (s *Server) prepareHeadersRead(reader *reader) (core.Job, func() time.Durat
 		for _, repair := range job.repairs {
 			s.context.Notify(repair)
 		}
-		item := &upload.Item{Class: reader.group.class, Message: job.reply}
-		reader.headerReplies = append(reader.headerReplies, headerReply{item, request})
-		s.enqueueItem(reader, item, resultBytes+wire.GetFrameBytes(job.reply), func() {
-			reader.headerReplies = slices.Delete(reader.headerReplies, 0, 1)
-		})
+		s.enqueueMetadataReply(reader, request, job.reply)
 		return resultDelay
 	}
+}
+
+func (s *Server) enqueueMetadataReply(reader *reader, request, reply wire.Control) {
+	item := &upload.Item{Class: reader.group.class, Message: reply}
+	reader.metadataReplies = append(reader.metadataReplies, metadataReply{item, request})
+	s.enqueueItem(reader, item, resultBytes+wire.GetFrameBytes(reply), func() {
+		reader.metadataReplies = slices.Delete(reader.metadataReplies, 0, 1)
+	})
 }

@@ -25,13 +25,13 @@ const (
 
 // reader is the state of one peer that has sent a request.
 type reader struct {
-	id             identity.NodeID
-	group          *group
-	headerRequests []*wire.HeadersRequest
-	requests       []*request
-	unsentBytes    int
-	// headerReplies are enqueued and not yet sent, in order.
-	headerReplies []headerReply
+	id               identity.NodeID
+	group            *group
+	metadataRequests []wire.Control
+	requests         []*request
+	unsentBytes      int
+	// metadataReplies are enqueued and not yet sent, in order.
+	metadataReplies []metadataReply
 	// columnCount is the sum of countColumns over requests.
 	columnCount int
 	// canceledBytes were read and then discarded. They delay the next read.
@@ -43,7 +43,7 @@ type reader struct {
 	delayTimer  *core.Timer
 }
 
-func (r *reader) countRequests() int { return len(r.requests) + len(r.headerRequests) }
+func (r *reader) countRequests() int { return len(r.requests) + len(r.metadataRequests) }
 
 func (r *reader) leaveReadyQueue() {
 	if index := slices.Index(r.group.ready, r); index >= 0 {

@@ -125,10 +125,9 @@ func (s *Server) HandleEvent(event core.Event) {
 func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.HeadersRequest:
-		if reader := s.admitRequest(peer); reader != nil {
-			reader.headerRequests = append(reader.headerRequests, message)
-			s.scheduleReader(reader)
-		}
+		s.addMetadataRequest(peer, message)
+	case *wire.InventoryRequest:
+		s.addMetadataRequest(peer, message)
 	case *wire.ColumnsRequest:
 		if reader := s.admitRequest(peer); reader != nil {
 			reader.columnCount += countColumns(message)
@@ -142,8 +141,15 @@ func (s *Server) handleMessage(peer identity.NodeID, message wire.Message) {
 	}
 }
 
+func (s *Server) addMetadataRequest(peer identity.NodeID, request wire.Control) {
+	if reader := s.admitRequest(peer); reader != nil {
+		reader.metadataRequests = append(reader.metadataRequests, request)
+		s.scheduleReader(reader)
+	}
+}
+
 func (s *Server) scheduleReader(reader *reader) {
-	hasWork := len(reader.headerRequests) > 0 || reader.getNextRequest() != nil
+	hasWork := len(reader.metadataRequests) > 0 || reader.getNextRequest() != nil
 	if hasWork && reader.state == readerIdle && !reader.isSuspended && reader.unsentBytes < readBatchBytes {
 		reader.state = readerReady
 		reader.group.ready = append(reader.group.ready, reader)
@@ -181,8 +187,8 @@ func (s *Server) startRead(reader *reader) {
 	core.Assert(reader.state == readerReady, "serving: reader in group.ready is not readerReady")
 	var job core.Job
 	var sendReply func() (delay time.Duration)
-	if len(reader.headerRequests) > 0 {
-		job, sendReply = s.prepareHeadersRead(reader)
+	if len(reader.metadataRequests) > 0 {
+		job, sendReply = s.prepareMetadataRead(reader)
 	} else if request := reader.getNextRequest(); request != nil {
 		job, sendReply = s.prepareColumnsRead(reader, request)
 	} else {

@@ -55,7 +55,7 @@ func (s *Server) reviewReaders() {
 func (s *Server) suspendReader(reader *reader) {
 	reader.isSuspended = true
 	reader.leaveReadyQueue()
-	reader.rewindHeaderRequests()
+	reader.rewindMetadataRequests()
 	for _, request := range reader.requests {
 		request.rewindCursor()
 	}

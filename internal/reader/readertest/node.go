@@ -61,7 +61,8 @@ func (n *Node) hasFault(fault Fault) bool { return Fault(n.fault.Load()) == faul
 
 func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 	endpoint, err := transport.Open(transport.Options{
-		PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket, Capabilities: wire.CapabilityCheckpoints,
+		PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket,
+		Capabilities: wire.CapabilitySeals | wire.CapabilityCheckpoints,
 	})
 	require.NoError(n.t, err)
 	node := &Node{Record: membership.NewDirectory(n.Records).GetRecord(n.Nodes[index].NodeID), network: n, transport: endpoint}
@@ -120,6 +121,16 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		reply := &wire.CheckpointReply{RequestId: request.RequestId}
 		if proof := n.Proof.Load(); proof != nil {
 			reply.Proof = proof.Encode()
+		}
+		replies = append(replies, reply)
+	case *wire.InventoryRequest:
+		reply := &wire.InventoryReply{RequestId: request.RequestId}
+		for offset := range uint64(request.RoundCount) {
+			var columns round.ColumnSet
+			if len(n.listRounds(request.FirstRound+offset, 1)) > 0 {
+				columns = n.Record.Columns.Subtract(n.network.withheld)
+			}
+			reply.AddRound(columns)
 		}
 		replies = append(replies, reply)
 	case *wire.ColumnsRequest:

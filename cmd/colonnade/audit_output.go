@@ -1,0 +1,176 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	columnsPerLine = 8
+	// minRangeLength consecutive rounds are printed as a range.
+	minRangeLength = 16
+)
+
+var failureExplanations = map[coverage.Outcome]string{
+	coverage.OutcomeInvalid:     "is up, but sent an invalid reply for",
+	coverage.OutcomeRefused:     "is up, but refused",
+	coverage.OutcomeBackfilling: "is up, but does not have",
+	coverage.OutcomeSilent:      "is up, but did not answer for",
+}
+
+func writeAudit(output io.Writer, result reader.Audit) error {
+	var text bytes.Buffer
+	writeRoster(&text, result.Roster)
+	writeFailures(&text, result.Failures)
+	text.WriteString("\nCustodians per column (audited/live/advertised):\n")
+	for line := range slices.Chunk(result.Columns, columnsPerLine) {
+		fmt.Fprintf(&text, "%3d-%-3d", line[0].Index, line[len(line)-1].Index)
+		for _, column := range line {
+			fmt.Fprintf(&text, " %11s", fmt.Sprintf("%d/%d/%d", column.Audited, column.Live, column.Advertised))
+		}
+		text.WriteString("\n")
+	}
+	members, margin := result.Members, result.AuditedMargin
+	fmt.Fprintf(&text, "\nMembers: %d advertised (%d with every column), %d live, %d audited, %d failed. %d more never started.\n",
+		members.Advertised, result.FullCustodyCount, members.Live, members.Audited, members.Failed, len(result.Roster)-members.Advertised)
+	fmt.Fprintf(&text, "Checked %d cells drawn from %d rounds. The newest round is %d.\n", result.CheckCount, result.RoundCount, result.NewestRound)
+	coveredCount := margin.ColumnCount + round.DataColumnCount
+	switch {
+	case result.RoundCount == 0:
+		text.WriteString("No retained round with rows is old enough to check, so members were only dialed.\n")
+	case margin.ColumnCount < 0:
+		fmt.Fprintf(&text, "Margin: NONE. Only %d columns have an audited custodian, and recovery needs %d.\n", coveredCount, round.DataColumnCount)
+	default:
+		fmt.Fprintf(&text, "Margin: %d columns have an audited custodian, %d more than recovery needs. Audited members that can be lost: %d.\n",
+			coveredCount, margin.ColumnCount, margin.CustodianCount)
+	}
+	writeVersions(&text, result.Versions)
+	writeMargins(&text, result.Margins)
+	if result.Upgraded != nil {
+		writeUpgrade(&text, *result.Upgraded)
+	}
+	writeRounds(&text, result)
+	_, err := text.WriteTo(output)
+	return err
+}
+
+func writeFailures(text *bytes.Buffer, failures []coverage.Failure) {
+	for _, failure := range failures {
+		fmt.Fprintf(text, "%-11s %s ", strings.ToUpper(string(failure.Reason)), failure.NodeID)
+		if failure.Reason.IsDataFailure() {
+			fmt.Fprintf(text, "%s round %d, column %d\n", failureExplanations[failure.Reason], failure.Cell.Round, failure.Cell.Column)
+		} else {
+			fmt.Fprintf(text, "is down at %q\n", failure.Addresses)
+		}
+	}
+}
+
+var quorumLabels = map[coverage.QuorumState]string{
+	coverage.QuorumAtRisk: "AT RISK. ", coverage.QuorumLost: "LOST. ", coverage.QuorumUnknown: "UNKNOWN. ",
+}
+
+func writeQuorum(text *bytes.Buffer, quorum coverage.Quorum) {
+	fmt.Fprintf(text, "Quorum: %s%d of %d voters are live with %d columns, and a certificate needs %d with %d. Voters that can still fail: %d.\n",
+		quorumLabels[quorum.State], quorum.LiveCount, quorum.VoterCount, quorum.ColumnCount, quorum.Quorum, round.DataColumnCount, max(0, quorum.Margin))
+}
+
+func writeVersions(text *bytes.Buffer, memberCounts map[string]int) {
+	var entries []string
+	for _, version := range slices.Sorted(maps.Keys(memberCounts)) {
+		entries = append(entries, fmt.Sprintf("%d on %s", memberCounts[version], version))
+	}
+	fmt.Fprintf(text, "Software versions: %s.\n", strings.Join(entries, ", "))
+}
+
+func writeRoster(text *bytes.Buffer, roster []coverage.RosterEntry) {
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NODE ID\tSTATE\tROLE\tVOTER\tVERSION")
+	for _, entry := range roster {
+		voter, version := "no", cmp.Or(entry.Version, "-")
+		if entry.IsVoter {
+			voter = "yes"
+		}
+		if entry.IsOutdated {
+			version += " (cannot seal)"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", entry.NodeID, entry.State, cmp.Or(entry.Role, "-"), voter, version)
+	}
+	_ = table.Flush() // A bytes.Buffer never fails.
+}
+
+func writeMargins(text *bytes.Buffer, margins coverage.Margins) {
+	committee, quorum, sealing := margins.Committee, margins.Quorum, margins.Sealing
+	switch {
+	case quorum.State == coverage.QuorumUnknown:
+		text.WriteString("Committee: UNKNOWN. No node supplied the acting one, so these counts are of the registry's, which is not acting.\n")
+	case committee.PendingVersion > 0:
+		fmt.Fprintf(text, "Committee: that of registry version %d is acting. That of version %d has not taken over.\n",
+			committee.Version, committee.PendingVersion)
+	default:
+		fmt.Fprintf(text, "Committee: that of registry version %d is acting.\n", committee.Version)
+	}
+	fmt.Fprintf(text, "Sealing: %s%d columns have most of their custodians live, and a seal needs %d. Members that can still fail: at least %d.\n",
+		quorumLabels[sealing.State], sealing.ColumnCount, round.DataColumnCount, max(0, sealing.Margin))
+	writeQuorum(text, quorum)
+	fmt.Fprintf(text, "Election: %s%d voters are live, and a publisher needs %d to start. Voters that can still fail: %d.\n",
+		quorumLabels[quorum.ElectionState], quorum.LiveCount, quorum.ElectionQuorum, max(0, quorum.ElectionMargin))
+	for _, risk := range margins.Risks {
+		fmt.Fprintf(text, "%s%s %s\n", quorumLabels[risk.State], risk.Message, risk.Remedy)
+	}
+}
+
+// writeUpgrade says whether the upgraded members could carry a publisher that seals.
+func writeUpgrade(text *bytes.Buffer, upgraded coverage.Margins) {
+	quorum, advice := upgraded.Quorum, "Upgrade more members before the publishers."
+	if quorum.State == coverage.QuorumSafe && quorum.ElectionState == coverage.QuorumSafe && upgraded.Sealing.State == coverage.QuorumSafe {
+		advice = "The publishers can be upgraded."
+	}
+	fmt.Fprintf(text, "Upgrade: the publishers do not seal yet. Upgraded members hold %d columns (%d needed) and are %d voters (%d needed). %s\n",
+		upgraded.Sealing.ColumnCount, round.DataColumnCount, quorum.LiveCount, quorum.ElectionQuorum, advice)
+}
+
+func writeRounds(text *bytes.Buffer, result reader.Audit) {
+	switch {
+	case len(result.LostRounds) > 0:
+		fmt.Fprintf(text, "Rounds: LOST. The members that are up cannot recover %d of %d rounds: %s.\n",
+			len(result.LostRounds), result.WindowRoundCount, formatRounds(result.LostRounds))
+	case result.AreAllRoundsChecked:
+		fmt.Fprintf(text, "Rounds: none of %d is lost, by the members' inventories and a spot check of each.\n", result.WindowRoundCount)
+	default:
+		fmt.Fprintf(text, "Rounds: the members claim enough columns of all %d. --all-rounds checks that claim.\n", result.WindowRoundCount)
+	}
+	unacknowledged := slices.DeleteFunc(slices.Clone(result.UnobtainableRounds), func(number round.Number) bool {
+		_, isLost := slices.BinarySearch(result.LostRounds, number)
+		return isLost
+	})
+	if len(unacknowledged) > 0 {
+		fmt.Fprintf(text, "Rounds that do not count, and have fewer than %d columns: %s.\n", round.DataColumnCount, formatRounds(unacknowledged))
+	}
+}
+
+// formatRounds joins ascending round numbers.
+func formatRounds(numbers []round.Number) string {
+	var parts []string
+	for len(numbers) > 0 {
+		length := 1
+		for length < len(numbers) && numbers[length] == numbers[0]+uint64(length) {
+			length++
+		}
+		if length < minRangeLength {
+			parts, numbers = append(parts, fmt.Sprint(numbers[0])), numbers[1:]
+		} else {
+			parts, numbers = append(parts, fmt.Sprintf("%d to %d", numbers[0], numbers[length-1])), numbers[length:]
+		}
+	}
+	return strings.Join(parts, ", ")
+}

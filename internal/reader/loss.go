@@ -1,0 +1,148 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// roundCellBudget is the number of cells that all rounds share, and that the thin ones
+	// share again. It is about 350 MB, and gives each round of a default window one cell.
+	roundCellBudget = 1 << 17
+	// missProbability is the chance, within the budget, that a round passes although only 63 claimed columns exist.
+	missProbability = 1e-5
+	// maxConfirmedCount deficient rounds are also read. Beyond it, the inventory alone decides.
+	maxConfirmedCount = 256
+	// maxLostCount ends the search for lost rounds, unless AuditOptions.ChecksAllRounds is set.
+	maxLostCount = 2048
+	// pageWorkerCount pages are checked at a time, and roundWorkerCount rounds of each.
+	pageWorkerCount, roundWorkerCount = 8, 32
+)
+
+// lossSearch finds the rounds of an audit's inventory that count and cannot be recovered.
+type lossSearch struct {
+	*auditRun
+	deficientCount, thinCount int
+	// suspects failed a member's spot check. They are ascending.
+	suspects  []round.Number
+	isLost    []bool
+	lostCount atomic.Int64
+}
+
+// findLostRounds returns the lost rounds in ascending order. The inventory must be complete.
+func (a *auditRun) findLostRounds(ctx context.Context, suspects []round.Number) (lost []round.Number, _ error) {
+	rounds := a.inventory.rounds
+	search := &lossSearch{auditRun: a, suspects: suspects, isLost: make([]bool, len(rounds))}
+	for index := range rounds {
+		if rounds[index].isDeficient() {
+			search.deficientCount++
+		} else if rounds[index].isThin() {
+			search.thinCount++
+		}
+	}
+	pageCount := (len(rounds) + wire.MaxRoundsPerRequest - 1) / wire.MaxRoundsPerRequest
+	err := a.RunConcurrently(ctx, pageCount, pageWorkerCount, search.checkPage)
+	for index, isLost := range search.isLost {
+		if isLost {
+			lost = append(lost, a.inventory.first+uint64(index))
+		}
+	}
+	if err != nil || len(lost) == 0 {
+		return []round.Number{}, err
+	}
+	newest, err := a.ReadNewestHeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	oldest, _ := a.getAuditableRange(newest)
+	return slices.DeleteFunc(lost, func(number round.Number) bool { return number < oldest }), nil
+}
+
+func (s *lossSearch) checkPage(ctx context.Context, page int) error {
+	var numbers []round.Number
+	for index := page * wire.MaxRoundsPerRequest; index < min(len(s.isLost), (page+1)*wire.MaxRoundsPerRequest); index++ {
+		number := s.inventory.first + uint64(index)
+		_, isSuspect := slices.BinarySearch(s.suspects, number)
+		if !s.isGivenUp(number) && (s.options.ChecksAllRounds || isSuspect || s.inventory.rounds[index].isDeficient()) {
+			numbers = append(numbers, number)
+		}
+	}
+	if len(numbers) == 0 || !s.options.ChecksAllRounds && s.lostCount.Load() >= maxLostCount {
+		return nil
+	}
+	variants, err := s.readHeaderPage(ctx, numbers[0], int(numbers[len(numbers)-1]-numbers[0]+1))
+	if err != nil {
+		return err
+	}
+	return s.RunConcurrently(ctx, len(numbers), roundWorkerCount, func(ctx context.Context, index int) error {
+		number := numbers[index]
+		if header := s.selectHeader(ctx, number, variants); header == nil || s.isRoundLost(ctx, header) {
+			s.isLost[number-s.inventory.first] = true
+			s.lostCount.Add(1)
+		}
+		return errors.Join(context.Cause(ctx), context.Cause(s.lifetime))
+	})
+}
+
+// selectHeader returns the chain's header of a round, or nil if no node supplies it.
+func (s *lossSearch) selectHeader(ctx context.Context, number round.Number, variants map[round.Number][]*round.Header) *round.Header {
+	switch candidates := variants[number]; len(candidates) {
+	case 0:
+		if s.inventory.rounds[number-s.inventory.first].isDeficient() {
+			return nil
+		}
+	case 1:
+		return candidates[0]
+	}
+	header, _ := s.ReadHeader(ctx, round.ID{Number: number})
+	return header
+}
+
+func (s *lossSearch) isRoundLost(ctx context.Context, header *round.Header) bool {
+	if header.RowCount() == 0 || s.isRecoverable(ctx, header) {
+		return false
+	}
+	if header.Term.IsZero() || s.committed != nil && s.committed.CountsRound(header.Number) {
+		return true
+	}
+	// Before the first checkpoint, a certificate was enough for an acknowledgement.
+	_, err := s.askForCertificate(ctx, header.ID)
+	return err == nil
+}
+
+func (s *lossSearch) isRecoverable(ctx context.Context, header *round.Header) bool {
+	claims := &s.inventory.rounds[header.Number-s.inventory.first]
+	if claims.isDeficient() {
+		return s.deficientCount <= maxConfirmedCount && s.isObtainable(ctx, header)
+	}
+	sharingCount := len(s.isLost)
+	if claims.isThin() {
+		sharingCount = s.thinCount
+	}
+	columns, random := claims[0].List(), s.scheduler.newRandom()
+	random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
+	columns = columns[:min(countSpotChecks(len(columns)), max(1, roundCellBudget/sharingCount))]
+	rows := round.RowRange{First: random.IntN(header.RowCount()), Count: 1}
+	if _, isSuspect := slices.BinarySearch(s.suspects, header.Number); !isSuspect {
+		request := &fetch.Request{Header: header, Columns: round.NewColumnSet(columns...), Rows: rows}
+		if s.tryRequest(ctx, request) == nil && request.IsComplete() {
+			return true
+		}
+	}
+	err := s.readOrDecode(ctx, &fetch.Request{Header: header, Columns: round.DataColumns(), Rows: rows})
+	return !errors.Is(err, ErrUnavailable)
+}
+
+// countSpotChecks returns how many of claimedCount columns, at least 64, must be read to reach missProbability.
+func countSpotChecks(claimedCount int) (count int) {
+	for probability := 1.0; probability > missProbability; count++ {
+		probability *= float64(round.DataColumnCount-1-count) / float64(claimedCount-count)
+	}
+	return count
+}
