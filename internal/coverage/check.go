@@ -87,6 +87,6 @@ func (c Cell) GetRows() round.RowRange { return round.RowRange{First: c.Row, Cou
 // newest round and its age. There are none if first > last.
 func GetAuditableRange(parameters round.Parameters, newest round.Number, newestAge time.Duration) (first, last round.Number) {
 	elapsedCount := uint64(max(0, newestAge) / parameters.Interval)
-	first = max(newest+expiryRoundCount, parameters.RetentionRounds) - parameters.RetentionRounds + 1
+	first = parameters.GetFirstRetainedRound(newest + expiryRoundCount)
 	return first, newest - min(newest, settleRoundCount-min(settleRoundCount, elapsedCount))
 }

@@ -172,8 +172,8 @@ func (r *Reader) ReadNewestHeader(ctx context.Context) (*round.Header, error) {
 func (r *Reader) checkExpiry(ctx context.Context, number round.Number) error {
 	answers, err := r.collectNewestHeaders(ctx, absenceQuorum)
 	if newest := round.SelectNewest(answers.headers); err == nil && newest != nil && answers.isPruned(number) {
-		if windowRounds := r.GetNetwork().GetWindowRounds(newest.Number); newest.Number >= number+windowRounds {
-			return fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", ErrExpired, number, newest.Number-windowRounds+1)
+		if first := r.GetNetwork().GetFirstRetainedRound(newest.Number); number < first {
+			return fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", ErrExpired, number, first)
 		}
 	}
 	return nil
