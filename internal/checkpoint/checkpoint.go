@@ -61,6 +61,12 @@ func (c *Checkpoint) IsAfter(term round.Term, number round.Number) bool {
 	return c != nil && cmp.Or(c.Term.Compare(term), cmp.Compare(c.Round.Number, number)) > 0
 }
 
+// IsAbandonedBy reports whether header is of a later term of a publisher from before
+// checkpoints. Voters grant such a term only if c was never committed.
+func (c *Checkpoint) IsAbandonedBy(header *round.Header) bool {
+	return !header.Term.IsSealing() && header.Term.Compare(c.Term) > 0
+}
+
 // SelectNewest returns the newest of checkpoints, any of which may be nil.
 func SelectNewest(checkpoints ...*Checkpoint) (newest *Checkpoint) {
 	for _, candidate := range checkpoints {

@@ -10,12 +10,13 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// findFinalHeader returns the newest header, or nil, among at least half of the
-// voters, each of which has stored a configuration version. They sign no receipt
+// findFinalHeader returns the newest header, or nil, among more than three fifths
+// of the voters, each of which has stored a configuration version. They sign no receipt
 // for an earlier version, and they intersect every quorum, so every round that is
 // ever certified under an earlier version is that header or its ancestor.
 func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*round.Header, error) {
@@ -27,19 +28,21 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 		if err = cmp.Or(ctx.Err(), err); err != nil {
 			return nil, err
 		}
-		// The registry's committee may not have taken over yet.
-		committee := s.registry.GetCommittee()
-		if certified != nil && certified.Committee.Hash == tip.Term.Committee {
-			committee = certified.Committee
+		var certifying *membership.Committee
+		if certified != nil {
+			certifying = certified.Committee
 		}
-		err = s.checkAnswers(committee)
+		for _, committee := range s.checkpoints.listCommittees(tip, certifying, s.registry.GetCommittee()) {
+			if cause := s.checkAnswers(committee); cause != nil {
+				err, ids = cause, committee.ListVoters(s.directory)
+			}
+		}
 		if err == nil {
 			return tip, nil
 		}
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("%w; if the others never started or are gone for good, add --replace-committee", err)
 		}
-		ids = committee.Seats
 	}
 }
 

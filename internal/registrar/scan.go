@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// pollTimeout bounds the wait for one member, and quorumTimeout that for half of the committee.
+	// pollTimeout bounds the wait for one member, and quorumTimeout that for enough voters.
 	pollTimeout   = 3 * time.Second
 	quorumTimeout = 30 * time.Second
 	pollInterval  = 100 * time.Millisecond
@@ -48,6 +48,7 @@ type memberScan struct {
 	newestHeaders map[identity.NodeID]*round.Header
 	// isVoteIntact holds those of them that have lost no receipt with their disks.
 	isVoteIntact map[identity.NodeID]bool
+	checkpoints  checkpointReports
 }
 
 // newMemberScan polls the committee, the full-custody nodes and the publishers.
@@ -101,10 +102,15 @@ func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, 
 		}
 	}
 	reply, err := s.source.ReadHeadersFrom(ctx, record, 0, 1)
+	newest := round.SelectNewest(reply.Headers)
+	// Until the publishers are upgraded, members of earlier versions must be able to answer.
+	if err == nil && newest != nil && newest.Term.IsSealing() {
+		err = s.pollCheckpoints(ctx, record)
+	}
 	if err == nil && !reply.IsCatchingUp {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.newestHeaders[record.NodeID], s.isVoteIntact[record.NodeID] = round.SelectNewest(reply.Headers), reply.IsVoteIntact
+		s.newestHeaders[record.NodeID], s.isVoteIntact[record.NodeID] = newest, reply.IsVoteIntact
 	}
 	return err
 }
@@ -135,18 +141,19 @@ func (s *memberScan) countIntactVoters(committee *membership.Committee) int {
 	}).LiveCount
 }
 
-// checkAnswers fails if a silent voter may know a newer certified round than the
-// answers show. Neither a missing header nor a missing record proves that the network
+// checkAnswers fails if a silent voter may know a newer certified round or checkpoint
+// than the answers show. Neither a missing header nor a missing record proves that the network
 // is new or that a voter never started, because a wiped disk loses both.
 func (s *memberScan) checkAnswers(committee *membership.Committee) error {
 	if committee == nil {
 		return errNoCommittee
 	}
 	status, intactCount := s.getQuorumStatus(committee), s.countIntactVoters(committee)
-	if 2*intactCount >= status.VoterCount || status.LiveCount == status.VoterCount {
+	if status.ElectionMargin >= 0 && 2*intactCount >= status.VoterCount || status.LiveCount == status.VoterCount {
 		return nil
 	}
-	return fmt.Errorf("%d of the %d voters answered, %d with a stored vote; expected all, or half with intact disks", status.LiveCount, status.VoterCount, intactCount)
+	return fmt.Errorf("%d of the %d voters answered, %d with a stored vote; expected all, or %d that include half with intact disks",
+		status.LiveCount, status.VoterCount, intactCount, status.ElectionQuorum)
 }
 
 // forgetAnswers returns the members that have answered, and makes pollMembers ask them again.

@@ -250,6 +250,9 @@ func (u *updater) setBase(ctx context.Context, members *memberScan) (err error) 
 	if base != nil {
 		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
 	}
+	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, func(id round.ID) (*round.Header, error) {
+		return members.source.ReadHeader(ctx, id)
+	})
 	return err
 }
 

@@ -218,7 +218,7 @@ type CheckpointRequest struct {
 	// The term and the round of the newest checkpoint that the sender has, if any.
 	KnownTerm  []byte `protobuf:"bytes,2,opt,name=known_term,json=knownTerm,proto3" json:"known_term,omitempty"`
 	KnownRound uint64 `protobuf:"varint,3,opt,name=known_round,json=knownRound,proto3" json:"known_round,omitempty"`
-	// Asks for signed_checkpoint too.
+	// Asks for signed_checkpoint and granted_term too.
 	IncludesSigned bool `protobuf:"varint,4,opt,name=includes_signed,json=includesSigned,proto3" json:"includes_signed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -290,8 +290,10 @@ type CheckpointReply struct {
 	Proof []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
 	// The newest checkpoint that the sender has voted for. It may never be committed.
 	SignedCheckpoint []byte `protobuf:"bytes,3,opt,name=signed_checkpoint,json=signedCheckpoint,proto3" json:"signed_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The highest term that the sender has granted.
+	GrantedTerm   []byte `protobuf:"bytes,4,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckpointReply) Reset() {
@@ -345,6 +347,13 @@ func (x *CheckpointReply) GetSignedCheckpoint() []byte {
 	return nil
 }
 
+func (x *CheckpointReply) GetGrantedTerm() []byte {
+	if x != nil {
+		return x.GrantedTerm
+	}
+	return nil
+}
+
 var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
@@ -368,12 +377,13 @@ const file_checkpoints_proto_rawDesc = "" +
 	"known_term\x18\x02 \x01(\fR\tknownTerm\x12\x1f\n" +
 	"\vknown_round\x18\x03 \x01(\x04R\n" +
 	"knownRound\x12'\n" +
-	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"s\n" +
+	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\x96\x01\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12+\n" +
-	"\x11signed_checkpoint\x18\x03 \x01(\fR\x10signedCheckpointB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\x11signed_checkpoint\x18\x03 \x01(\fR\x10signedCheckpoint\x12!\n" +
+	"\fgranted_term\x18\x04 \x01(\fR\vgrantedTermB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_checkpoints_proto_rawDescOnce sync.Once

@@ -76,7 +76,8 @@ func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
 		reply.Proof = s.proofs.encoded
 	}
 	if request.IncludesSigned && s.voter != nil {
-		reply.SignedCheckpoint = s.voter.GetNewestCheckpoint().Encode()
+		granted, _, _ := s.voter.GetReceiptTerm()
+		reply.SignedCheckpoint, reply.GrantedTerm = s.voter.GetNewestCheckpoint().Encode(), granted.Encode()
 	}
 	s.sendReply(peer, reply)
 }

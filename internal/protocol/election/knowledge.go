@@ -41,8 +41,7 @@ func (k *knowledge) getParent() *round.Header {
 // must compute the network's first one.
 func (k *knowledge) getCheckpoint() *checkpoint.Checkpoint {
 	newest, parent := selectCheckpoint(k.context, k.signed), k.getParent()
-	// A publisher from before checkpoints wins a later term only if newest was never committed.
-	if newest != nil && parent != nil && !parent.Term.IsSealing() && parent.Term.Compare(newest.Term) > 0 {
+	if newest != nil && parent != nil && newest.IsAbandonedBy(parent) {
 		return nil
 	}
 	return newest

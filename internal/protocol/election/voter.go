@@ -47,8 +47,8 @@ func NewVoter(context *core.Context, membership Membership) *Voter {
 	return &Voter{context: context, membership: membership}
 }
 
-// GetReceiptTerm returns the only term for which this node may sign receipts now,
-// and the publisher that holds it. ok is false if there is none.
+// GetReceiptTerm returns the last granted term and the publisher that holds it. ok is
+// set if this node may now sign that term's receipts and checkpoints.
 func (v *Voter) GetReceiptTerm() (term round.Term, publisher identity.NodeID, ok bool) {
 	granted, newest := v.durable.getClaim(), v.context.NewestHeader
 	term = granted.getTerm()

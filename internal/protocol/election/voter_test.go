@@ -16,10 +16,11 @@ import (
 // script drives one voter, node 2, with messages of the publishers, nodes 0 and 1.
 type script struct {
 	*provision.Network
-	t       *testing.T
-	context *core.Context
-	voter   *Voter
-	disk    *storetest.Memory
+	t         *testing.T
+	context   *core.Context
+	voter     *Voter
+	disk      *storetest.Memory
+	voteCount int
 }
 
 func (s *script) GetRegistry() *membership.Registry { return s.Registry }
@@ -40,7 +41,10 @@ func newScript(t *testing.T) *script {
 }
 
 func (s *script) getConfig(index int) *core.Config {
-	return &core.Config{Parameters: s.File.Parameters, Network: s.File, NodeID: s.Nodes[index].NodeID, PublisherPrivateKey: s.PublisherKey}
+	return &core.Config{
+		Parameters: s.File.Parameters, Network: s.File, PublisherPrivateKey: s.PublisherKey,
+		NodeID: s.Nodes[index].NodeID, PrivateKey: s.Nodes[index].PrivateKey,
+	}
 }
 
 func (s *script) startVoter() {
@@ -59,7 +63,11 @@ func (s *script) runEvents(events ...core.Event) (state *wire.VoterState) {
 				action.Job.Run(core.Resources{Store: s.disk})
 				events = append(events, core.JobFinished{ID: action.ID})
 			case core.Send:
-				state = action.Message.(*wire.VoterState)
+				if _, isVote := action.Message.(*wire.CheckpointVote); isVote {
+					s.voteCount++
+				} else {
+					state = action.Message.(*wire.VoterState)
+				}
 			}
 		}
 	}
@@ -71,7 +79,10 @@ func (s *script) sendMessage(sender int, message wire.Message) *wire.VoterState 
 }
 
 func (s *script) newClaim(publisher int, counter uint64, committee *membership.Committee) *wire.TermClaim {
-	signed := signClaim(s.getConfig(publisher), round.Term{Counter: counter, Committee: committee.Hash, Publisher: round.Hash(s.Nodes[publisher].NodeID)})
+	signed := signClaim(s.getConfig(publisher), round.Term{
+		Counter: counter, Nonce: round.NewSealingNonce(0), Committee: committee.Hash,
+		Publisher: round.Hash(s.Nodes[publisher].NodeID),
+	})
 	return &wire.TermClaim{Claim: signed[:], Known: &wire.KnownState{}, RenewsLease: true}
 }
 

@@ -1,0 +1,84 @@
+package checkpoint_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func getID(number round.Number) round.ID {
+	return round.ID{Number: number, Hash: round.Hash{byte(number)}}
+}
+
+// countRounds returns the contents that count exactly these ascending rounds.
+func countRounds(numbers ...round.Number) checkpoint.Contents {
+	contents := checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1}
+	for _, number := range numbers {
+		contents = contents.AddRound(file.Parameters, getID(number))
+	}
+	return contents
+}
+
+func TestDecisionsLastForTheRetentionWindow(t *testing.T) {
+	random, parameters := rand.New(rand.NewPCG(1, 2)), round.Parameters{RetentionRounds: 10}
+	history, isCounted := []checkpoint.Contents{countRounds()}, make([]bool, 200)
+	for number := uint64(1); number < uint64(len(isCounted)); number++ {
+		if isCounted[number] = random.IntN(3) > 0; !isCounted[number] {
+			continue
+		}
+		signed := history[len(history)-1].AddRound(parameters, getID(number)).Sign(publisherKey, file.NetworkID)
+		contents := must(checkpoint.Verify(file, signed.Encode())).Contents
+		for first := number - min(number-1, parameters.RetentionRounds); first <= number; first++ {
+			require.Equal(t, isCounted[first], contents.CountsRound(first))
+			require.Equal(t, !slices.Contains(isCounted[first:number], false), contents.CountsRange(first, number))
+			previous := contents.SkipGap(getID(first))
+			require.Equal(t, getID(previous.Number), previous)
+			require.True(t, previous.Number == 0 || isCounted[previous.Number])
+		}
+		require.False(t, contents.CountsRound(number+1))
+		require.LessOrEqual(t, len(contents.Gaps), int(parameters.RetentionRounds))
+		for _, earlier := range history {
+			require.True(t, contents.Extends(parameters, earlier))
+			require.False(t, earlier.Extends(parameters, contents))
+		}
+		history = append(history, contents)
+	}
+}
+
+func TestChangedDecisionIsNoExtension(t *testing.T) {
+	earlier := countRounds(1, 2, 5, 6)
+	otherBranch, unexpired, unsealed := earlier, earlier, earlier
+	otherBranch.Round.Hash[1] = 1
+	unexpired.FirstRound, unexpired.Gaps = 5, nil
+	unsealed.FirstSealedRound = 7
+	for name, changed := range map[string]checkpoint.Contents{
+		"retracted round": countRounds(1, 5, 6, 7), "retracted last round": countRounds(1, 2, 5, 7),
+		"added round": countRounds(1, 2, 4, 5, 6, 7), "another branch": otherBranch,
+		"gap deleted early": unexpired, "later first sealed round": unsealed,
+	} {
+		require.False(t, changed.Extends(file.Parameters, earlier), name)
+	}
+}
+
+func TestGapBeyondTheLimitDisplacesTheOldest(t *testing.T) {
+	full := countRounds()
+	for index := range uint64(checkpoint.MaxGapCount) {
+		full = full.AddRound(file.Parameters, getID(2*index+2))
+	}
+	next := full.AddRound(file.Parameters, getID(full.Round.Number+2))
+	require.Len(t, must(checkpoint.Decode(next.Sign(publisherKey, file.NetworkID).Encode())).Gaps, checkpoint.MaxGapCount)
+	require.False(t, next.CountsRound(1))
+	require.True(t, next.CountsRound(2) && next.Extends(file.Parameters, full))
+}
+
+func TestCheckpointsAreOrderedByTheirOwnTermFirst(t *testing.T) {
+	short, long := &checkpoint.Checkpoint{Contents: countRounds(1)}, &checkpoint.Checkpoint{Contents: countRounds(1, 2)}
+	require.Same(t, long, checkpoint.SelectNewest(nil, long, short))
+	short.Term.Counter = 1
+	require.Same(t, short, checkpoint.SelectNewest(long, short, nil))
+}

@@ -1,0 +1,11 @@
+// Package model has only tests: an exhaustive search of elections, committee changes,
+// key rotations and checkpoints, on the quorum sizes and checkpoint rules of the product.
+//
+// Each term is a process of its own, which covers publishers that restart with any
+// disk. Every term retries one submission that spans two rounds. A faulty voter signs
+// and grants everything and reports nothing, which covers lies, rollbacks and wipes.
+//
+// A quorum acts in one step. That loses no outcome: an honest voter's signature in a
+// term precedes its grant of any higher one, so late signatures can be moved forward.
+// A minority's signatures only add reports, so an election may learn anything newer.
+package model

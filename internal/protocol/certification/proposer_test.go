@@ -1,0 +1,147 @@
+package certification_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// filteredMachine drops the received messages for which isDropped is true.
+type filteredMachine struct {
+	*protocol.Machine
+	isDropped func(wire.Message) bool
+}
+
+func (m filteredMachine) Step(clock core.Clock, event core.Event) []core.Action {
+	if received, isMessage := event.(core.MessageReceived); isMessage && m.isDropped(received.Message) {
+		event = core.TimerExpired{}
+	}
+	return m.Machine.Step(clock, event)
+}
+
+func restartWithFilter(publisher *protocoltest.Signer, isDropped func(wire.Message) bool) {
+	publisher.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return filteredMachine{machine, isDropped} }
+	publisher.Restart(publisher.Store)
+	publisher.WaitForTerm()
+}
+
+// hasProof reports whether node stores a proof that counts a round.
+func hasProof(network *protocoltest.Network, node *engine.Node, number round.Number) bool {
+	encoded, _ := node.Store.ReadState(certification.ProofKey) // VerifyProof fails without one.
+	proof, err := checkpoint.VerifyProof(network.GetNetworkFile(), encoded)
+	return err == nil && proof.Checkpoint.CountsRound(number)
+}
+
+func TestProofOutlivesThePublisherAndAllFullCustodyNodes(t *testing.T) {
+	network, publisher := newNetwork(t, 24, 2)
+	header := publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.Nodes...)
+	holders := certificate.ListHolders(network.Directory, header.Number, certificate.MinHolderCount, nil)
+	network.GetNode(holders[0].NodeID).Store = storetest.NewMemory()
+	for _, member := range network.Members {
+		member.Start()
+	}
+	for _, holder := range holders {
+		node := network.GetNode(holder.NodeID)
+		require.True(t, network.RunUntil(2*time.Minute, func() bool { return hasProof(network, node, header.Number) }))
+	}
+}
+
+func TestCommitIsReportedOnlyOnceOtherNodesStoreTheProof(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 2)
+	protocoltest.OnFirstSend[*wire.CheckpointPush](publisher.Node, func() {
+		for _, node := range network.FullNodes {
+			node.Store.SetWriteError(errors.New("disk is full"))
+		}
+	})
+	header := publisher.ReleaseCertified()
+	network.Run(time.Minute)
+	require.False(t, publisher.IsCounted(header))
+	network.FullNodes[0].Store.SetWriteError(nil)
+	publisher.WaitForCheckpoint(header)
+}
+
+func TestCertifiedRoundDoesNotCountWithoutASeal(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	isDropping := true
+	restartWithFilter(publisher, func(message wire.Message) bool {
+		return isDropping && strings.HasPrefix(wire.GetTypeName(message), "Attestation")
+	})
+	header := publisher.ReleaseCertified()
+	network.Run(protocoltest.Interval)
+	require.False(t, publisher.IsCounted(header))
+	isDropping = false
+	publisher.WaitForCheckpoint(header)
+}
+
+func TestStalledRoundIsGivenUpAfterTheDelay(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	stalledNumber := round.Number(2)
+	restartWithFilter(publisher, func(message wire.Message) bool {
+		receipt, isReceipt := message.(*wire.Receipt)
+		return isReceipt && receipt.Round == stalledNumber
+	})
+	first, stalled, last := publisher.ReleaseCommitted(), publisher.Release(1), publisher.ReleaseCertified()
+	for range round.AbandonmentRoundCount {
+		network.Run(time.Second)
+		require.Equal(t, first.ID, publisher.Checkpoint.Round)
+		last = publisher.Release(0)
+	}
+	publisher.WaitForCheckpoint(last)
+	require.Equal(t, []checkpoint.Gap{{Previous: first.ID, Last: stalled.Number}}, publisher.Checkpoint.Gaps)
+	stalledNumber = 0
+	network.Run(time.Minute)
+	for _, node := range network.Nodes {
+		require.False(t, hasCertificate(network, node, stalled.ID))
+	}
+}
+
+// crashBeforeDelivery releases a round, and replaces the publisher's disk by an empty one
+// after its first message of type T is lost. It returns the round and the old disk.
+func crashBeforeDelivery[T wire.Control](
+	network *protocoltest.Network, publisher *protocoltest.Signer,
+) (*round.Header, *storetest.Memory) {
+	protocoltest.OnFirstSend[T](publisher.Node, func() { protocoltest.SetPartition(1, publisher.Node) })
+	header, disk := publisher.Release(1), publisher.Store
+	network.Run(protocoltest.Interval / 4)
+	publisher.Kill()
+	protocoltest.SetPartition(0, publisher.Node)
+	publisher.Restart(storetest.NewMemory())
+	return header, disk
+}
+
+func TestLateCertificateChangesNoDecision(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	header, disk := crashBeforeDelivery[*wire.CertificatePush](network, publisher)
+	require.Equal(t, header.ID, publisher.ReleaseCommitted().GetParentID())
+	require.False(t, publisher.IsCounted(header))
+	publisher.Restart(disk)
+	publisher.ReleaseCommitted()
+	require.True(t, hasCertificate(network, publisher.Node, header.ID))
+	require.False(t, publisher.IsCounted(header))
+}
+
+func TestCheckpointWhoseOnlyProofIsLostIsCommittedAgain(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	header, _ := crashBeforeDelivery[*wire.CheckpointPush](network, publisher)
+	for _, node := range network.Nodes {
+		require.False(t, hasProof(network, node, header.Number))
+	}
+	term := publisher.WaitForTerm()
+	require.Equal(t, term.Term, term.Checkpoint.Term)
+	require.True(t, publisher.IsCounted(header))
+}

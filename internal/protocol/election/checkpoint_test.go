@@ -1,0 +1,106 @@
+package election
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// grantTerm returns a term of node 0, and the voter's answer to its claim.
+func (s *script) grantTerm(counter uint64) (round.Term, *wire.VoterState) {
+	message := s.newClaim(0, counter, s.Registry.GetCommittee())
+	return claim(message.Claim).getTerm(), s.sendMessage(0, message)
+}
+
+// storeChain gives the voter count descendants of parent.
+func (s *script) storeChain(term round.Term, parent round.ID, count int) (ids []round.ID) {
+	for range count {
+		header, err := round.HeaderFields{NetworkID: s.File.NetworkID, Parent: parent, Term: term}.Sign(s.PublisherKey)
+		require.NoError(s.t, err)
+		require.NoError(s.t, s.disk.Commit(store.Batch{Header: header}))
+		parent, ids = header.ID, append(ids, header.ID)
+	}
+	return ids
+}
+
+func (s *script) encodeCheckpoint(term round.Term, counted ...round.ID) []byte {
+	contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1}
+	for _, id := range counted {
+		contents = contents.AddRound(s.File.Parameters, id)
+	}
+	return contents.Sign(s.PublisherKey, s.File.NetworkID).Encode()
+}
+
+// proposeRounds reports whether the voter votes for the checkpoint that counts these rounds.
+func (s *script) proposeRounds(term round.Term, counted ...round.ID) bool {
+	s.voteCount = 0
+	s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(term, counted...)})
+	return s.voteCount > 0
+}
+
+func TestVoteIsDurableAndIsReportedWithTheNextGrant(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	ids := s.storeChain(term, round.ID{}, 2)
+	s.disk.SetWriteError(errors.New("disk is full"))
+	require.False(t, s.proposeRounds(term, ids[0]))
+	s.disk.SetWriteError(nil)
+	require.True(t, s.proposeRounds(term, ids[0]))
+	s.startVoter()
+	require.False(t, s.proposeRounds(term), "an older checkpoint")
+	_, state := s.grantTerm(6)
+	require.Equal(t, s.encodeCheckpoint(term, ids[0]), state.NewestCheckpoint)
+	require.False(t, s.proposeRounds(term, ids...), "a checkpoint of the lower term")
+}
+
+func TestVoterRefusesAChangeOfCommittedRounds(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	ids := s.storeChain(term, round.ID{}, 4)
+	require.True(t, s.proposeRounds(term, ids[:2]...))
+	require.True(t, s.proposeRounds(term, ids[:3]...))
+	require.False(t, s.proposeRounds(term, ids[0], ids[1], ids[3]), "a retraction within the term")
+	s.startVoter()
+	term, _ = s.grantTerm(6)
+	require.False(t, s.proposeRounds(term, ids[0]), "a shorter checkpoint")
+	require.False(t, s.proposeRounds(term, ids[0], ids[2]), "a retraction of round 2")
+	branch := s.storeChain(term, ids[0], 2)
+	require.False(t, s.proposeRounds(term, ids[0], branch[0], branch[1]), "another round 2")
+	require.True(t, s.proposeRounds(term, ids[:2]...), "round 3 may never have been committed")
+}
+
+func TestRecoveringVoterAdoptsTheNewestCheckpoint(t *testing.T) {
+	s := newScript(t)
+	s.disk = storetest.NewMemory()
+	s.startVoter()
+	term, refusal := s.grantTerm(5)
+	message := s.newClaim(0, 5, s.Registry.GetCommittee())
+	message.RecoveryNonce, message.NewestCheckpoint = refusal.RecoveryNonce, s.encodeCheckpoint(term, round.ID{Number: 1})
+	s.requireGranted(5, s.sendMessage(0, message))
+	s.startVoter()
+	_, state := s.grantTerm(6)
+	require.Equal(t, message.NewestCheckpoint, state.NewestCheckpoint)
+}
+
+func TestVoterRefusesAnOlderPublisherAfterItsFirstCheckpoint(t *testing.T) {
+	s := newScript(t)
+	claimUnsealedTerm := func(counter uint64) *wire.VoterState {
+		signed := signClaim(s.getConfig(1), round.Term{
+			Counter: counter, Committee: s.Registry.GetCommittee().Hash, Publisher: round.Hash(s.Nodes[1].NodeID),
+		})
+		return s.sendMessage(1, &wire.TermClaim{Claim: signed[:]})
+	}
+	s.requireGranted(6, claimUnsealedTerm(6))
+	term, _ := s.grantTerm(7)
+	require.True(t, s.proposeRounds(term))
+	s.context.Now += getLeaseDuration(s.context.Config)
+	require.True(t, s.sendMessage(1, &wire.TermPoll{PollId: 1}).IsLeased)
+	s.requireGranted(7, claimUnsealedTerm(8))
+}
