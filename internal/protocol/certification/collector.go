@@ -75,6 +75,9 @@ func (c *Collector) HandleEvent(event core.Event) {
 		}
 	case core.RoundReleased:
 		c.addRound(event.Header)
+	case core.CheckpointCommitted:
+		decidedCount, _ := c.searchRound(event.Checkpoint.Round.Number)
+		c.pending = slices.Delete(c.pending, 0, decidedCount)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.Receipt:

@@ -43,6 +43,7 @@ type receiver struct {
 	record *membership.Record
 	// connection is the one that carried the push.
 	connection *core.Peer
+	pushedAt   time.Duration
 	hasStored  bool
 }
 
@@ -74,11 +75,13 @@ func (d *distribution) markStored(id identity.NodeID) {
 	}
 }
 
-// isEligible reports whether a node is connected, and has not been sent the push on that connection.
+// isEligible reports whether a node is connected and needs a push. One that has not
+// answered gets another, because its write may have failed.
 func (d *distribution) isEligible(record *membership.Record) bool {
 	peer, earlier := d.context.Peers.Get(record.NodeID), d.receivers[record.NodeID]
 	return peer != nil && peer.Capabilities.Has(d.capabilities) &&
-		(earlier == nil || !earlier.hasStored && earlier.connection != peer)
+		(earlier == nil || !earlier.hasStored &&
+			(earlier.connection != peer || d.context.Now-earlier.pushedAt >= d.context.Config.GetVerdictTimeout()))
 }
 
 func (d *distribution) chooseReceivers(records []*membership.Record, count int) []*membership.Record {
@@ -103,7 +106,9 @@ func (d *distribution) sendPushes() int {
 	fullCustody := d.chooseReceivers(directory.ListFullCustody(), fullCustodyPushCount)
 	publishers := d.chooseReceivers(directory.ListPublishers(), len(directory.ListPublishers()))
 	for _, record := range slices.Concat(ordinary, fullCustody, publishers) {
-		d.receivers[record.NodeID] = &receiver{record: record, connection: d.context.Peers.Get(record.NodeID)}
+		d.receivers[record.NodeID] = &receiver{
+			record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
+		}
 		d.context.Send(record.NodeID, d.push)
 	}
 	d.pushedAt = d.context.Now
