@@ -150,7 +150,7 @@ func assessSealing(directory *membership.Directory, isLive func(*membership.Reco
 	countSigners := func(areLive bool) Sealing {
 		for _, record := range directory.ListRecords() {
 			if isLive(record) == areLive {
-				tally.AddSigner(record, 0, round.ColumnCount)
+				tally.AddSigner(record, round.AllColumns())
 			}
 		}
 		return Sealing{ColumnCount: tally.GetOutcome().CountColumns(), Margin: tally.GetMargin()}

@@ -57,7 +57,7 @@ func CountSigners(directory *membership.Directory, number round.Number, hasSigne
 	tally := NewTally(directory, number)
 	for _, record := range directory.ListRecords() {
 		if hasSigned(record) {
-			tally.AddSigner(record, 0, round.ColumnCount)
+			tally.AddSigner(record, round.AllColumns())
 		}
 	}
 	return tally.GetOutcome()
@@ -80,15 +80,10 @@ func isOrdinary(record *membership.Record) bool {
 	return !record.IsPublisher && !record.IsFullCustody()
 }
 
-// AddSigner counts an attestation of groupCount columns by record, which is of the tally's
-// directory. previousGroupCount is the lower count last added for that node, or 0. Columns
-// that the node does not advertise are ignored.
-func (t *Tally) AddSigner(record *membership.Record, previousGroupCount, groupCount int) {
-	columns := record.GetColumns(t.number)
-	if groupCount < columns.Len() {
-		columns = custody.GetColumns(record.NodeID, groupCount)
-	}
-	columns = columns.Subtract(custody.GetColumns(record.NodeID, previousGroupCount))
+// AddSigner counts record, which is of the tally's directory, as a signer of those of columns
+// that it advertises. No column may be added twice for one node.
+func (t *Tally) AddSigner(record *membership.Record, columns round.ColumnSet) {
+	columns = columns.Intersect(record.GetColumns(t.number))
 	t.all.signers.Add(columns, 1)
 	if isOrdinary(record) {
 		t.ordinary.signers.Add(columns, 1)

@@ -12,6 +12,9 @@ const (
 	// custodyWriteDelay is how long an active round's columns wait for the rest of
 	// its custody. After that each is stored as it comes, for rebuilders to read.
 	custodyWriteDelay = 2 * time.Second
+	// partialWriteDelay ends that wait, once, if half of the custody is complete and no further column
+	// follows. The node then attests those columns, so a few late trees do not delay the seal.
+	partialWriteDelay = 60 * time.Millisecond
 	// writeDelay lets several columns share one fsync.
 	writeDelay = 50 * time.Millisecond
 )
@@ -30,7 +33,10 @@ type pendingWrite struct {
 	stage       writeStage
 	timer       *core.Timer
 	needsHeader bool
-	columns     [][]commitment.VerifiedChunk
+	// partialTimer runs since the custody column number partialCount was added.
+	partialTimer *core.Timer
+	partialCount int
+	columns      [][]commitment.VerifiedChunk
 	// seal is kept until a commit of it succeeds.
 	seal []byte
 }
@@ -58,7 +64,7 @@ func (r *Round) scheduleWrite() {
 	// A round is no longer active while it awaits its seal, but its verdict is still urgent.
 	if context.ActiveRounds[r.Header.ID] || r.isNew && r.isSampled && r.canAccept() {
 		target, delay = &r.table.liveWriter, max(0, r.openedAt+custodyWriteDelay-context.Now)
-		if write.needsHeader || r.stored.Union(r.writing).Contains(r.Custody) {
+		if write.needsHeader || r.stored.Union(r.writing).Contains(r.Custody) || r.isPartialWriteDue() {
 			delay = 0
 		}
 	}
@@ -69,9 +75,23 @@ func (r *Round) scheduleWrite() {
 	}
 	write.timer.Stop()
 	write.stage, write.timer = stageDelayed, context.After(delay, func() {
+		write.partialTimer.Stop()
 		write.stage, target.due = stageCommitting, append(target.due, r)
 		target.commitRounds(context)
 	})
+}
+
+// isPartialWriteDue restarts partialWriteDelay after a new custody column, and reports whether it has passed.
+func (r *Round) isPartialWriteDue() bool {
+	write, count := &r.write, r.writing.Intersect(r.Custody).Len()
+	if !r.Header.Term.IsSealing() || write.seal != nil || !r.stored.IsEmpty() || 2*count < r.Custody.Len() {
+		return false
+	}
+	if count != write.partialCount {
+		write.partialTimer.Stop()
+		write.partialCount, write.partialTimer = count, r.table.context.After(partialWriteDelay, r.scheduleWrite)
+	}
+	return !write.partialTimer.IsPending()
 }
 
 func (w *writer) commitRounds(context *core.Context) {

@@ -3,7 +3,6 @@ package sealing
 import (
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -15,19 +14,22 @@ import (
 // maxSeenNonces exceeds the number of requests that publishers send in recentRoundCount intervals.
 const maxSeenNonces = 2048
 
-// attestRound sends this node's attestation for a collected round if its custody columns
-// are stored, or adopts the round's seal if that is.
+// attestRound sends this node's attestation for the stored custody columns of a collected round,
+// or adopts the round's seal if that is stored. Between two requests, a node sends at most one
+// attestation for a part of its custody.
 func (s *Service) attestRound(id round.ID) {
 	c := s.findCollection(id)
 	if c == nil || c.seal != nil {
 		return
 	}
-	config, groupCount := s.context.Config, s.context.Custody.GetCount(id.Number)
+	config, advertised, mayBePartial := s.context.Config, s.table.GetAdvertisedColumns(id.Number), c.own == nil
 	var attestation *seal.Attestation
 	var stored *seal.Seal
 	s.context.RunFunction(core.QueueVerify, func(resources core.Resources) {
-		if stored = readSeal(resources.Store, id); stored == nil {
-			attestation = attestStoredCustody(resources.Store, config, id, groupCount)
+		stored = readSeal(resources.Store, id)
+		_, variant, _ := store.FindVariant(resources.Store, id)
+		if columns := variant.Columns.Intersect(advertised); !columns.IsEmpty() && (mayBePartial || columns == advertised) {
+			attestation = new(seal.SignAttestation(config.PrivateKey, config.NetworkID, id, columns))
 		}
 	}, func() {
 		switch {
@@ -36,21 +38,10 @@ func (s *Service) attestRound(id round.ID) {
 			s.spreadSeal(c, stored)
 		case attestation != nil && !s.isSuspended():
 			c.own = attestation
-			s.addVerified(c, []receivedAttestation{{Attestation: attestation, signer: config.NodeID}})
+			own := receivedAttestation{Attestation: attestation, signer: config.NodeID, columns: attestation.GetColumns()}
+			s.addVerified(c, []receivedAttestation{own})
 		}
 	})
-}
-
-// attestStoredCustody returns the attestation for the advertised count, or else for the count from
-// before a rise. It returns nil if the columns of neither are stored.
-func attestStoredCustody(source store.Store, config *core.Config, id round.ID, advertisedCount int) *seal.Attestation {
-	_, variant, _ := store.FindVariant(source, id)
-	for _, count := range []int{advertisedCount, min(advertisedCount, variant.PinnedGroupCount)} {
-		if count > 0 && variant.Columns.Contains(custody.GetColumns(config.NodeID, count)) {
-			return new(seal.SignAttestation(config.PrivateKey, config.NetworkID, id, count))
-		}
-	}
-	return nil
 }
 
 func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.AttestationRequest) {
@@ -82,10 +73,10 @@ func (s *Service) answerRequest(requester *core.Peer, request seal.Request) {
 			s.sendSeals(requester, c.seal[:])
 			continue
 		}
-		c.requester = requester
+		c.requester, c.own = requester, nil
 		if requester != nil {
 			// The requester may lack what this node has forwarded before.
-			c.groupCounts, c.count = map[identity.NodeID]int{}, signerCount{}
+			c.signed, c.count = map[identity.NodeID]round.ColumnSet{}, signerCount{}
 			s.addRecipient(c, requester)
 		}
 		s.attestRound(id)

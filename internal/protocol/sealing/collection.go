@@ -44,9 +44,9 @@ type unsealedState struct {
 	own         *seal.Attestation
 	resendCount int
 	unverified  []receivedAttestation
-	// groupCounts holds the highest verified count of each signer.
-	groupCounts map[identity.NodeID]int
-	count       signerCount
+	// signed holds the columns of each signer's verified attestations.
+	signed map[identity.NodeID]round.ColumnSet
+	count  signerCount
 }
 
 func (s *Service) isRecent(number round.Number) bool {
@@ -76,7 +76,7 @@ func (s *Service) ensureCollection(id round.ID) *collection {
 	c := s.findCollection(id)
 	if c == nil {
 		c = &collection{id: id, startedAt: s.context.Now, isRecipient: map[*core.Peer]bool{}}
-		c.groupCounts = map[identity.NodeID]int{}
+		c.signed = map[identity.NodeID]round.ColumnSet{}
 	}
 	s.collections = slices.DeleteFunc(s.collections, func(other *collection) bool {
 		return other == c || other.seal != nil && !s.isRecent(other.id.Number)

@@ -17,10 +17,12 @@ const maxResendCount = 2
 type receivedAttestation struct {
 	*seal.Attestation
 	signer, sender identity.NodeID
+	// columns are those of the attestation that the signer advertises.
+	columns round.ColumnSet
 }
 
 func (c *collection) isNew(attestation receivedAttestation) bool {
-	return attestation.GetGroupCount() > c.groupCounts[attestation.signer]
+	return !c.signed[attestation.signer].Contains(attestation.columns)
 }
 
 func (s *Service) handleAttestations(peer *core.Peer, message *wire.Attestations) {
@@ -37,7 +39,10 @@ func (s *Service) handleAttestations(peer *core.Peer, message *wire.Attestations
 	for encoded := range slices.Chunk(message.Attestations, seal.AttestationBytes) {
 		received := receivedAttestation{Attestation: (*seal.Attestation)(encoded), sender: peer.ID}
 		received.signer = received.GetSigner()
-		if len(c.unverified) < maxQueuedCount && c.isNew(received) && directory.GetRecord(received.signer) != nil {
+		if record := directory.GetRecord(received.signer); record != nil {
+			received.columns = received.GetColumns().Intersect(record.GetColumns(c.id.Number))
+		}
+		if len(c.unverified) < maxQueuedCount && c.isNew(received) {
 			c.unverified = append(c.unverified, received)
 		}
 	}
@@ -51,8 +56,9 @@ func (s *Service) addVerified(c *collection, attestations []receivedAttestation)
 		if !c.isNew(attestation) {
 			continue
 		}
-		c.count.addSigner(attestation.signer, c.groupCounts[attestation.signer], attestation.GetGroupCount())
-		c.groupCounts[attestation.signer], c.count.changedAt = attestation.GetGroupCount(), s.context.Now
+		previous := c.signed[attestation.signer]
+		c.count.addSigner(attestation.signer, attestation.columns.Subtract(previous))
+		c.signed[attestation.signer], c.count.changedAt = previous.Union(attestation.columns), s.context.Now
 		encoded = append(encoded, attestation.Attestation[:]...)
 	}
 	if len(encoded) == 0 {

@@ -50,12 +50,12 @@ type signerCount struct {
 	changedAt time.Duration
 }
 
-func (c *signerCount) addSigner(signer identity.NodeID, previousGroupCount, groupCount int) {
+func (c *signerCount) addSigner(signer identity.NodeID, columns round.ColumnSet) {
 	if c.tally == nil {
 		return
 	}
 	if record := c.directory.GetRecord(signer); record != nil {
-		c.tally.AddSigner(record, previousGroupCount, groupCount)
+		c.tally.AddSigner(record, columns)
 	}
 }
 
@@ -63,8 +63,8 @@ func (c *signerCount) addSigner(signer identity.NodeID, previousGroupCount, grou
 func (c *collection) getOutcome(directory *membership.Directory) seal.Outcome {
 	if c.count.directory != directory {
 		c.count.tally, c.count.directory = seal.NewTally(directory, c.id.Number), directory
-		for signer, groupCount := range c.groupCounts {
-			c.count.addSigner(signer, 0, groupCount)
+		for signer, columns := range c.signed {
+			c.count.addSigner(signer, columns)
 		}
 	}
 	return c.count.tally.GetOutcome()

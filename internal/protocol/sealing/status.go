@@ -34,7 +34,7 @@ func (s *Service) GetStatus() Status {
 	}
 	status.HeldColumnCount = c.getOutcome(s.context.Directory).CountColumns()
 	for _, record := range s.context.Directory.ListRecords() {
-		if c.groupCounts[record.NodeID] < record.Custody.GetCount(c.id.Number) {
+		if !c.signed[record.NodeID].Contains(record.GetColumns(c.id.Number)) {
 			status.MissingSigners = append(status.MissingSigners, record.NodeID)
 		}
 	}
