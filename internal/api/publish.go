@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -21,13 +22,22 @@ type Publication struct {
 	IsDurabilityReduced bool `json:"is_durability_reduced"`
 }
 
+// getIdempotencyKey treats a structured-field string, such as "k1" with its quotes, as its content.
+func getIdempotencyKey(request *http.Request) string {
+	key := request.Header.Get("Idempotency-Key")
+	if content, err := strconv.Unquote(key); err == nil && key[0] == '"' && content != "" {
+		return content
+	}
+	return key
+}
+
 func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request, namespace string) (publishing.Acknowledgement, error) {
 	maxBytes := s.node.Config.GetMaxQueueBytes()
 	if request.ContentLength > maxBytes {
 		return publishing.Acknowledgement{}, &http.MaxBytesError{Limit: maxBytes}
 	}
 	body := limitBody(writer, request, maxBytes)
-	published, err := s.node.Publish(request.Context(), publisher.Request{Namespace: namespace, IdempotencyKey: request.Header.Get("Idempotency-Key")}, body)
+	published, err := s.node.Publish(request.Context(), publisher.Request{Namespace: namespace, IdempotencyKey: getIdempotencyKey(request)}, body)
 	if errors.Is(err, node.ErrStandby) && request.Header.Get("Expect") == "" {
 		// A reply during the upload resets the connection, and the client may never read it.
 		_, _ = io.Copy(io.Discard, body)

@@ -44,6 +44,7 @@ func Listen(served *node.Node) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	served.SetOperatorToken(token)
 	listener, err := net.Listen("tcp", served.Config.APIAddress)
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)

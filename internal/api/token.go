@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
@@ -49,17 +50,14 @@ func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) e
 
 // authenticateBearer returns the namespace of the request's token: round.DefaultNamespace for the operator's.
 func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Request) (string, error) {
-	if scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if strings.EqualFold(scheme, "Bearer") && len(token) >= minTokenLength {
 		if subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) == 1 {
 			return round.DefaultNamespace, nil
 		}
-		mayLackTokens := s.node.MayLackTokens(request.Context())
-		// Another publisher could have sent a token of any name.
-		if namespace, ok := s.node.FindNamespace(token); ok && namespace != round.DefaultNamespace {
-			return namespace, nil
-		}
-		if mayLackTokens {
-			return "", newError(http.StatusServiceUnavailable, "not_ready", "the token is unknown, but this publisher has just started and has not compared its tokens with another's")
+		namespace, err := s.node.FindNamespace(request.Context(), token)
+		if !errors.Is(err, tokens.ErrUnknown) && !errors.Is(err, tokens.ErrRevoked) {
+			return namespace, err
 		}
 	}
 	writer.Header().Set("WWW-Authenticate", "Bearer")

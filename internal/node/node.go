@@ -25,7 +25,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -74,7 +73,6 @@ type Node struct {
 	pools       [core.QueueCount]*jobPool
 	gossip      *gossip.Service
 	publisher   *publisher.Publisher
-	tokens      *tokens.Replica
 	registry    atomic.Pointer[membership.Registry]
 	directory   atomic.Pointer[membership.Directory]
 	feed        noticeFeed

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -33,10 +32,7 @@ func (n *Node) openPublisher() (err error) {
 		Parameters: n.config.Parameters, MaxQueueBytes: n.Config.GetMaxQueueBytes(), Now: n.Now,
 		Inject: n.Inject,
 	})
-	if err != nil {
-		return err
-	}
-	return n.openTokens()
+	return err
 }
 
 // isAwaitingRelease reports whether the publisher stored a round and stopped
@@ -55,6 +51,11 @@ func (n *Node) informPublisher(notice core.Event) {
 	switch notice := notice.(type) {
 	case core.ConfigurationChanged:
 		n.publisher.SetParameters(notice.Config.Parameters)
+	case core.CheckpointLearned:
+		n.publisher.SetCommittedRound(notice.Proof.Checkpoint.Round.Number)
+	case publishing.RoundSkipped:
+		n.Logger.Error("committed round is unreadable; continuing without its retry keys and token changes",
+			"round", notice.Number, "error", notice.Err)
 	case tokens.TableChanged:
 		n.publisher.SetTokens(notice.Table)
 	case publishing.Acknowledged:
@@ -78,6 +79,10 @@ type PublisherStatus struct {
 	Term round.Term `json:"term"`
 	// RowLimit is the size to which back-pressure limits rounds, or 0 without a term.
 	RowLimit int `json:"row_limit"`
+	// IsReady is set while the publisher is active and has read the retry keys and tokens.
+	IsReady bool `json:"is_ready"`
+	// Stall is the reason why an active publisher acknowledges nothing.
+	Stall publishing.Stall `json:"stall,omitempty"`
 }
 
 // GetPublisherStatus returns the state of this node's publisher.
@@ -86,16 +91,27 @@ func (n *Node) GetPublisherStatus(ctx context.Context) (status PublisherStatus, 
 		return status, ErrNotPublisher
 	}
 	err = n.Inspect(ctx, func(machine *protocol.Machine) {
-		candidate := machine.Candidate.GetStatus()
-		status = PublisherStatus{State: candidate.State, Term: candidate.Term, RowLimit: machine.Publishing.GetRowLimit()}
+		candidate, queue := machine.Candidate.GetStatus(), machine.Publishing.GetStatus()
+		status = PublisherStatus{
+			State: candidate.State, Term: candidate.Term, RowLimit: queue.RowLimit, IsReady: queue.IsReady, Stall: queue.Stall,
+		}
 	})
 	return status, err
 }
 
-// Publish queues data and returns once all its rounds are certified.
+// checkNotStandby returns ErrStandby or ErrNotPublisher if requests belong to another node.
+func (n *Node) checkNotStandby(ctx context.Context) error {
+	status, err := n.GetPublisherStatus(ctx)
+	if err == nil && status.State == election.StateStandby {
+		return ErrStandby
+	}
+	return err
+}
+
+// Publish queues data and returns once a committed checkpoint counts it.
 func (n *Node) Publish(ctx context.Context, request publisher.Request, data io.Reader) (publishing.Acknowledgement, error) {
-	if status, err := n.GetPublisherStatus(ctx); err != nil || status.State == election.StateStandby {
-		return publishing.Acknowledgement{}, cmp.Or(err, ErrStandby)
+	if err := n.checkNotStandby(ctx); err != nil {
+		return publishing.Acknowledgement{}, err
 	}
 	return n.publisher.Submit(ctx, request, data)
 }

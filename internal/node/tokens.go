@@ -1,17 +1,22 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
+
+const readinessPollPeriod = 100 * time.Millisecond
 
 // TokenStatus describes the token of one namespace.
 type TokenStatus struct {
@@ -26,50 +31,73 @@ type TokenStatus struct {
 	QueuedBytes    int64 `json:"queued_bytes"`
 }
 
-func (n *Node) openTokens() error {
-	stored, err := tokens.LoadTable(n.Store)
-	if err == nil {
-		n.publisher.SetTokens(stored)
-		n.tokens = tokens.NewReplica(n.machine.Context, stored)
-		n.machine.AddComponents(n.tokens)
+// SetOperatorToken makes the other publishers admit this node's API token too. It must precede Run.
+func (n *Node) SetOperatorToken(secret string) {
+	if n.publisher != nil {
+		n.publisher.SetOperatorToken(secret)
 	}
-	return err
 }
 
-// FindNamespace returns the namespace into which a customer's secret may publish.
-func (n *Node) FindNamespace(secret string) (namespace string, ok bool) {
+// FindNamespace returns the namespace of a customer's secret, or round.DefaultNamespace for
+// the operator's token of another publisher. Only tokens.ErrUnknown and tokens.ErrRevoked
+// say that the secret is invalid. One that was valid when last known waits for an election.
+func (n *Node) FindNamespace(ctx context.Context, secret string) (namespace string, _ error) {
 	if n.publisher == nil {
-		return "", false
+		return "", tokens.ErrUnknown
 	}
-	return n.publisher.GetTokens().FindNamespace(secret)
+	err := n.repeatUntilReady(ctx, func() (isWorthWaiting bool, refusal error) {
+		err := n.Inspect(ctx, func(machine *protocol.Machine) { namespace, refusal = machine.Publishing.FindNamespace(secret) })
+		return namespace != "", cmp.Or(err, refusal)
+	})
+	return namespace, err
 }
 
-// MayLackTokens reports whether a secret that FindNamespace refuses may still be valid.
-func (n *Node) MayLackTokens(ctx context.Context) bool {
-	mayLackTokens := false
-	return n.tokens != nil && (n.Inspect(ctx, func(*protocol.Machine) { mayLackTokens = n.tokens.MayLackTokens() }) != nil || mayLackTokens)
+// repeatUntilReady calls attempt until its error is not publishing.ErrNotReady, waiting
+// is pointless, or a submitter's timeout has passed.
+func (n *Node) repeatUntilReady(ctx context.Context, attempt func() (isWorthWaiting bool, _ error)) error {
+	timeout := time.After(publishing.GetTimeout(n.GetNetwork().Interval))
+	for {
+		isWorthWaiting, err := attempt()
+		if !errors.Is(err, publishing.ErrNotReady) {
+			return err
+		}
+		if standbyError := n.checkNotStandby(ctx); standbyError != nil || !isWorthWaiting {
+			return cmp.Or(standbyError, err)
+		}
+		select {
+		case <-time.After(readinessPollPeriod):
+		case <-timeout:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
-// CreateToken returns the secret of a new token for the namespace name, once it is durable.
+// CreateToken returns the secret of a new token for the namespace name, once it is committed.
 func (n *Node) CreateToken(ctx context.Context, name string) (secret string, err error) {
+	if err := round.CheckNamespace(name); err != nil {
+		return "", err
+	}
 	secret = rand.Text()
-	return secret, n.changeTokens(ctx, func(onFinished func(error)) core.Event {
-		return tokens.CreationRequested{Name: name, Hash: tokens.HashSecret(secret), OnFinished: onFinished}
-	})
+	return secret, n.changeToken(ctx, tokens.Change{Name: name, Hash: tokens.HashSecret(secret)})
 }
 
-// RevokeToken durably revokes the token of a namespace. What it queued is still published.
+// RevokeToken returns once the revocation of a namespace's token is committed. What it
+// queued is still published.
 func (n *Node) RevokeToken(ctx context.Context, name string) error {
-	return n.changeTokens(ctx, func(onFinished func(error)) core.Event {
-		return tokens.RevocationRequested{Name: name, OnFinished: onFinished}
-	})
+	return n.changeToken(ctx, tokens.Change{Name: name})
 }
 
-func (n *Node) changeTokens(ctx context.Context, newEvent func(onFinished func(error)) core.Event) error {
+func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {
 	if n.publisher == nil {
 		return ErrNotPublisher
 	}
-	return n.injectAndWait(ctx, newEvent)
+	return n.repeatUntilReady(ctx, func() (bool, error) {
+		return true, n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
+			return publishing.TokenChangeRequested{Change: change, OnFinished: onFinished}
+		})
+	})
 }
 
 // ListTokens describes every namespace, the operator's included, in order of name.

@@ -11,6 +11,9 @@ import (
 // diskMarginBytes covers the headers, the padding of last rows and the ledger.
 const diskMarginBytes = 1 << 20
 
+// errNoRoundFits reports a disk on which no smaller submission would help.
+var errNoRoundFits = fmt.Errorf("%w, because its disk is", ErrQueueFull)
+
 // allocation is the capacity that one submission holds, from its first byte to
 // its acknowledgement.
 type allocation struct {
@@ -57,12 +60,16 @@ func (p *Publisher) GetUsage() map[string]Usage {
 
 // SetParameters adapts the queue's capacity to a configuration update.
 func (p *Publisher) SetParameters(parameters round.Parameters) {
-	maxBytes := p.options.MaxQueueBytes
-	if roundBytes := int64(parameters.MaxRows) * round.RowPayloadBytes; parameters.RetentionRounds <= uint64(maxBytes/roundBytes) {
+	maxBytes, roundBytes := p.options.MaxQueueBytes, int64(parameters.MaxRows)*round.RowPayloadBytes
+	p.roundBytes.Store(roundBytes)
+	if parameters.RetentionRounds <= uint64(maxBytes/roundBytes) {
 		maxBytes = int64(parameters.RetentionRounds) * roundBytes
 	}
 	p.maxBytes.Store(maxBytes)
 }
+
+// SetCommittedRound sets the publishing.Submission.AfterRound of later uploads.
+func (p *Publisher) SetCommittedRound(number round.Number) { p.committedRound.Store(number) }
 
 // SetTokens replaces the customers, who share the queue with the operator.
 func (p *Publisher) SetTokens(table tokens.Table) { p.tokens.Store(&table) }
@@ -78,7 +85,7 @@ func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err err
 	if err != nil {
 		return err
 	}
-	limit, shareCount := Volume{MaxSubmissionCount, p.maxBytes.Load()}, 1+p.GetTokens().CountValid()
+	limit, shareCount := Volume{MaxSubmissionCount, p.maxBytes.Load()}, 1+p.GetTokens().CountCustomers()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer func() {
@@ -99,11 +106,15 @@ func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err err
 	if !total.fitsShare(limit, 1) && !own.fitsShare(limit, shareCount) {
 		return fmt.Errorf("%w: its limits are %d bytes and %d submissions; try again after the next round", ErrQueueFull, limit.Bytes, limit.SubmissionCount)
 	}
-	// A submission stays on disk until its last round is certified.
+	// A submission stays on disk until its acknowledgement.
 	encodedRowBytes := int64(round.ColumnCount * (round.CellBytes + p.options.ProofBytes))
 	if requiredBytes := bytes + (unpackedBytes/round.RowPayloadBytes+1)*encodedRowBytes*101/100 + diskMarginBytes; requiredBytes > freeBytes {
+		cause := ErrQueueFull
+		if unpackedBytes <= p.roundBytes.Load() {
+			cause = errNoRoundFits
+		}
 		return fmt.Errorf("%w: the rounds of the queued data need more than %s on the publisher's disk, which has %s free",
-			ErrQueueFull, units.FormatBytes(requiredBytes), units.FormatBytes(freeBytes))
+			cause, units.FormatBytes(requiredBytes), units.FormatBytes(freeBytes))
 	}
 	return nil
 }

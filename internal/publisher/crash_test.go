@@ -161,13 +161,17 @@ func TestOnlyTheSubmissionsOfAnAbandonedRoundArePublishedAgain(t *testing.T) {
 		h.startTerm()
 		time.Sleep(time.Second)
 		second := h.startSubmission([]byte{2})
-		h.requirePublished(h.startCustomerSubmission("other", []byte{3}), []byte{3})
+		other := h.startCustomerSubmission("other", []byte{3})
+		require.ErrorIs(t, (<-other).err, publishing.ErrNotCertified, "checkpoints decide rounds in order")
 		require.ErrorIs(t, (<-first).err, publishing.ErrNotCertified)
 		require.ErrorIs(t, (<-second).err, publishing.ErrNotCertified)
 		time.Sleep(round.AbandonmentRoundCount * interval)
 		abandoned, successor := h.requirePublished(h.startSubmission([]byte{1}), []byte{1}), h.requirePublished(h.startSubmission([]byte{2}), []byte{2})
 		require.Equal(t, [2]int{2 + round.AbandonmentRoundCount + 1, 0}, [2]int{int(abandoned.Round.Number), abandoned.Offset})
 		require.Equal(t, []round.Reference{abandoned, successor}, h.network.listReferences(round.DefaultNamespace)[1:])
+		retried := h.requirePublished(h.startCustomerSubmission("other", []byte{3}), []byte{3})
+		require.EqualValues(t, 2, retried.Round.Number)
+		require.Len(t, h.network.listReferences("other"), 1)
 	})
 }
 

@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"hash"
 	"io"
@@ -33,23 +34,34 @@ type queueFile struct {
 	checksums []uint64
 }
 
+// errMismatch reports a queue file that has changed since its upload.
+var errMismatch = errors.New("the file does not match its digest")
+
 func getFileName(queued publishing.Submission) string {
-	return fmt.Sprintf("%020d-%s-%s-%s", queued.Sequence, queued.Digest, queued.Key, queued.Namespace)
+	return fmt.Sprintf("%020d.%d.%t-%s-%s-%s",
+		queued.Sequence, queued.AfterRound, queued.IsKeyGenerated, queued.Digest, queued.Key, queued.Namespace)
 }
 
-// parseFileName is the inverse of getFileName. It also parses format version 1.
+// parseFileName is the inverse of getFileName. It also parses format versions 1 and 2.
 func parseFileName(name string, length int64) (parsed publishing.Submission, ok bool) {
 	fields := strings.SplitN(name, "-", 4)
 	if len(fields) == 2 {
 		fields = append(fields, round.Hash{}.String(), round.DefaultNamespace)
 	}
-	if len(fields) != 4 {
+	upload := strings.Split(fields[0], ".")
+	if len(upload) == 1 {
+		upload = append(upload, "0", "true") // These versions matched every submission by its content.
+	}
+	if len(fields) != 4 || len(upload) != 3 {
 		return parsed, false
 	}
-	sequence, err := strconv.ParseUint(fields[0], 10, 63)
-	parsed = publishing.Submission{Sequence: sequence, Namespace: fields[3], Length: length}
-	ok = err == nil && parsed.Digest.UnmarshalText([]byte(fields[1])) == nil && parsed.Key.UnmarshalText([]byte(fields[2])) == nil
-	return parsed, ok && round.CheckNamespace(parsed.Namespace) == nil
+	parsed = publishing.Submission{Namespace: fields[3], Length: length, IsKeyGenerated: upload[2] == "true"}
+	var sequenceError, roundError error
+	parsed.Sequence, sequenceError = strconv.ParseUint(upload[0], 10, 63)
+	parsed.AfterRound, roundError = strconv.ParseUint(upload[1], 10, 64)
+	err := errors.Join(sequenceError, roundError, round.CheckNamespace(parsed.Namespace),
+		parsed.Digest.UnmarshalText([]byte(fields[1])), parsed.Key.UnmarshalText([]byte(fields[2])))
+	return parsed, err == nil
 }
 
 // blockHasher computes a file's digest and checksums from its blocks.
@@ -105,10 +117,10 @@ func (f *queueFile) readVerified(fileSystem vfs.FS, offset int64, buffer []byte)
 		start := offset / blockBytes * blockBytes
 		block = block[:min(blockBytes, f.Length-start)]
 		if _, err := file.ReadAt(block, start); err != nil {
-			return fmt.Errorf("%s at offset %d: %w", f.path, start, err)
+			return err
 		}
 		if xxhash.Sum64(block) != checksums[start/blockBytes] {
-			return f.newMismatchError()
+			return errMismatch
 		}
 		copiedBytes := copy(buffer, block[offset-start:])
 		buffer, offset = buffer[copiedBytes:], offset+int64(copiedBytes)
@@ -131,12 +143,8 @@ func (f *queueFile) loadChecksums(file vfs.File) ([]uint64, error) {
 		return nil, err
 	}
 	if hasher.getDigest() != f.Digest {
-		return nil, f.newMismatchError()
+		return nil, errMismatch
 	}
 	f.checksums = hasher.checksums
 	return f.checksums, nil
-}
-
-func (f *queueFile) newMismatchError() error {
-	return fmt.Errorf("%s does not match its digest", f.path)
 }

@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
@@ -56,15 +59,79 @@ type network struct {
 	headers      []*round.Header
 	payloads     [][]byte
 	releaseTimes []time.Time
-	// certificates maps a round.ID to its core.RoundCertified, or to core.CertificateAbsent after a query.
-	certificates sync.Map
+	isCertified  map[round.ID]bool
+	committed    checkpoint.Contents
+	// unreadable holds the numbers of the rounds whose payload no member supplies.
+	unreadable sync.Map
+	readCount  atomic.Int64
+}
+
+// certifyRound returns the notices for a certificate. As in package certification, a round
+// is given up once a later one that is certified has waited round.AbandonmentRoundCount.
+func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if certified.Header.Term != n.term {
+		return nil
+	}
+	n.isCertified[certified.Header.ID] = true
+	notices, isStalled := []core.Event{certified}, false
+	for _, header := range n.headers[n.committed.Round.Number:] {
+		if !n.isCertified[header.ID] || header.Term != n.term {
+			isStalled = header.Term == n.term
+			continue
+		}
+		if isStalled && (uint64(len(n.headers)) < header.Number+round.AbandonmentRoundCount ||
+			time.Since(header.ReleasedAt) < round.MinAbandonmentDelay) {
+			break
+		}
+		n.committed, isStalled = n.committed.AddRound(testParameters, header.ID), false
+		notices = append(notices[:1], core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: n.committed}})
+	}
+	return notices
+}
+
+func (n *network) getCheckpoint() *checkpoint.Checkpoint {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return &checkpoint.Checkpoint{Contents: n.committed}
+}
+
+// source is one machine's publishing.Source of a network.
+type source struct {
+	*network
+	machine *core.Context
+}
+
+const readTime = time.Millisecond
+
+func (s source) GetFloorRound() round.Number {
+	newest := uint64(len(s.listHeaders()))
+	return newest - min(newest, s.machine.Config.RetentionRounds) + 1
+}
+
+func (s source) ReadHeaders(id round.ID, first round.Number, onFinished func([]*round.Header)) {
+	s.machine.After(readTime, func() { onFinished(s.listHeaders()[first-1 : id.Number]) })
+}
+
+func (s source) ReadPayload(header *round.Header, extent round.Extent, onFinished func([]byte, error)) {
+	s.readCount.Add(1)
+	if _, isUnreadable := s.unreadable.Load(header.Number); isUnreadable || header.Number < s.GetFloorRound() {
+		s.machine.After(readTime, func() { onFinished(nil, errors.New("no member has it")) })
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	payload := s.payloads[header.Number-1][extent.Offset:extent.End()]
+	s.machine.After(readTime, func() { onFinished(payload, nil) })
 }
 
 func (n *network) grantTerm() core.TermStarted {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.term.Counter++
-	grant := core.TermStarted{Term: n.term}
+	n.committed.Term = n.term
+	grant := core.TermStarted{Term: n.term, Checkpoint: &checkpoint.Checkpoint{Contents: n.committed}}
 	if len(n.headers) > 0 {
 		grant.Parent = n.headers[len(n.headers)-1]
 	}
@@ -104,19 +171,28 @@ func (n *network) listRowCounts() (rowCounts []int) {
 }
 
 // listReferences returns the references that the rounds' indexes hold for a namespace.
-func (n *network) listReferences(namespace string) (references []round.Reference) {
+func (n *network) listReferences(namespace string) []round.Reference {
+	return n.listEntries(namespace, func(_, _ round.Number) bool { return true })
+}
+
+func (n *network) listEntries(namespace string, isListed func(first, last round.Number) bool) (references []round.Reference) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for index, header := range n.headers {
 		entries, err := header.DecodeIndex(n.payloads[index][header.DataBytes:][:header.IndexBytes])
 		require.NoError(n.t, err)
 		for _, entry := range entries {
-			if entry.Namespace == namespace {
+			if entry.Namespace == namespace && isListed(entry.Reference.Round.Number, header.Number) {
 				references = append(references, entry.Reference)
 			}
 		}
 	}
 	return references
+}
+
+// listCounted returns those of listReferences that the committed checkpoint counts.
+func (n *network) listCounted(namespace string) []round.Reference {
+	return n.listEntries(namespace, n.getCheckpoint().CountsRange)
 }
 
 // requireFetchable checks that reference names expected in the released rounds.
@@ -141,13 +217,14 @@ func (n *network) requireFetchable(reference round.Reference, expected []byte) {
 // component can be started repeatedly.
 type host struct {
 	*publisher.Publisher
-	network    *network
-	fileSystem *faultfs.FS
-	directory  string
-	config     core.Config
-	initial    core.InitialState
-	codec      commitment.Codec
-	options    publisher.Options
+	network       *network
+	fileSystem    *faultfs.FS
+	directory     string
+	config        core.Config
+	initial       core.InitialState
+	codec         commitment.Codec
+	options       publisher.Options
+	operatorToken string
 	// onRelease, if not nil, runs on the event loop.
 	onRelease func(*round.Header)
 
@@ -197,6 +274,7 @@ func (h *host) openPublisher() (err error) {
 	opened, err := publisher.Open(h.options)
 	if err == nil {
 		h.Publisher = opened
+		opened.SetOperatorToken(h.operatorToken)
 		running.Go(func() { h.runMachine(ctx, inbox, post, running) })
 		running.Go(func() { assert.NoError(h.network.t, opened.Run(ctx)) })
 	}
@@ -205,9 +283,13 @@ func (h *host) openPublisher() (err error) {
 
 func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post func(core.Event), running *sync.WaitGroup) {
 	machine, origin := core.NewContext(&h.config, h.initial), time.Now()
-	machine.AddComponents(publishing.NewPublisher(machine))
+	component := publishing.NewPublisher(machine, source{h.network, machine})
+	machine.AddComponents(component)
 	resources := core.Resources{Store: h.disk, Codec: h.codec}
 	for event := core.Event(core.Started{}); ctx.Err() == nil; {
+		if call, isCall := event.(machineCall); isCall {
+			machine.After(0, func() { call.function(machine, component) })
+		}
 		for _, action := range machine.Step(core.Clock{Now: time.Since(origin), Wall: h.options.Now()}, event) {
 			if job, ok := action.(core.RunJob); ok {
 				running.Go(func() {
@@ -219,16 +301,11 @@ func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post fun
 				if h.onRelease != nil {
 					h.onRelease(released.Header)
 				}
-				certified := core.RoundCertified{Header: released.Header}
 				time.AfterFunc(h.network.getCertificateDelay(released.Header), func() {
-					if ctx.Err() == nil {
-						answer, _ := h.network.certificates.LoadOrStore(released.Header.ID, certified)
-						post(answer.(core.Event))
-					}
+					post(h.newCertification(core.RoundCertified{Header: released.Header}))
 				})
-			} else if query, ok := action.(core.Notice).Event.(core.CertificateQueried); ok {
-				answer, _ := h.network.certificates.LoadOrStore(query.Round, core.CertificateAbsent(query))
-				time.AfterFunc(time.Second, func() { post(answer.(core.Event)) })
+			} else if committed, ok := action.(core.Notice).Event.(core.CheckpointCommitted); ok {
+				h.SetCommittedRound(committed.Checkpoint.Round.Number)
 			}
 		}
 		deadline, ok := machine.GetDeadline()
@@ -242,6 +319,26 @@ func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post fun
 		case <-ctx.Done():
 		}
 	}
+}
+
+// machineCall is an event that runs a function on the event loop.
+type machineCall struct {
+	core.EventMarker
+	function func(*core.Context, *publishing.Publisher)
+}
+
+// newCertification returns the event that certifies a round, and commits what that completes.
+func (h *host) newCertification(certified core.RoundCertified) core.Event {
+	return machineCall{function: func(machine *core.Context, _ *publishing.Publisher) {
+		for _, notice := range h.network.certifyRound(certified) {
+			machine.Notify(notice)
+		}
+	}}
+}
+
+func (h *host) inspectMachine(function func(*core.Context, *publishing.Publisher)) {
+	h.injectEvent(machineCall{function: function})
+	synctest.Wait()
 }
 
 func (h *host) injectEvent(event core.Event) {
@@ -297,6 +394,9 @@ func (h *host) requirePublished(finished <-chan result, content []byte) round.Re
 // runOnHost runs test in virtual time, with a publisher that is not started.
 func runOnHost(t *testing.T, test func(t *testing.T, h *host)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, newHost(t, &network{t: t, getCertificateDelay: func(*round.Header) time.Duration { return 800 * time.Millisecond }}))
+		test(t, newHost(t, &network{
+			t: t, isCertified: map[round.ID]bool{}, committed: checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1},
+			getCertificateDelay: func(*round.Header) time.Duration { return 800 * time.Millisecond },
+		}))
 	})
 }

@@ -39,10 +39,7 @@ func TestSubmissionsKeepTheirOrderWhicheverRoundLacksACertificate(t *testing.T) 
 				require.True(t, slices.IsSortedFunc(references, func(a, b round.Reference) int {
 					return cmp.Or(cmp.Compare(a.Round.Number, b.Round.Number), cmp.Compare(a.Offset, b.Offset))
 				}), "uncertified %d, changesTerm %t", uncertified, changesTerm)
-				abandoned := h.network.listHeaders()[uncertified-1]
-				require.Equal(t, references, slices.DeleteFunc(h.network.listReferences(round.DefaultNamespace), func(listed round.Reference) bool {
-					return listed.Round == abandoned.ID || slices.ContainsFunc(abandoned.Fragments, listed.HasFragment)
-				}), "each submission has one certified copy")
+				require.Equal(t, references, h.network.listCounted(round.DefaultNamespace), "each submission counts once")
 			})
 		}
 	}

@@ -3,8 +3,8 @@
 // what happens to a submission once it is durable.
 //
 // The directory holds one file for each submission, named
-// SEQUENCE-DIGEST-KEY-NAMESPACE (SEQUENCE-DIGEST in format version 1), and the
-// segments of the ledger.
+// SEQUENCE.AFTER_ROUND.IS_KEY_GENERATED-DIGEST-KEY-NAMESPACE, and the segments of the
+// ledger. Format version 2 has only SEQUENCE before DIGEST, and version 1 nothing after it.
 package publisher
 
 import (
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,10 +70,11 @@ type Options struct {
 // Publisher takes submissions, and implements publishing.Spool on a directory. It
 // is safe for concurrent use.
 type Publisher struct {
-	options  Options
-	ledger   *ledger
-	maxBytes atomic.Int64
-	tokens   atomic.Pointer[tokens.Table]
+	options              Options
+	ledger               *ledger
+	maxBytes, roundBytes atomic.Int64
+	committedRound       atomic.Uint64
+	tokens               atomic.Pointer[tokens.Table]
 	// recovered is what Open found, until Run passes it on.
 	recovered *publishing.QueueOpened
 	// started and stopped are closed by Run.
@@ -96,13 +98,20 @@ func Open(options Options) (*Publisher, error) {
 		files: map[uint64]*queueFile{}, allocations: map[*allocation]struct{}{},
 	}
 	p.SetParameters(options.Parameters)
-	p.SetTokens(nil)
-	p.recovered = &publishing.QueueOpened{Spool: p}
+	stored, err := tokens.LoadTable(options.Store)
+	if err != nil {
+		return nil, err
+	}
+	p.SetTokens(stored)
+	p.recovered = &publishing.QueueOpened{Spool: p, Tokens: stored}
 	if err := p.recoverQueue(p.recovered); err != nil {
 		return nil, fmt.Errorf("open publisher queue: %w", err)
 	}
 	return p, nil
 }
+
+// SetOperatorToken sets publishing.QueueOpened.OperatorToken. It must precede Run.
+func (p *Publisher) SetOperatorToken(secret string) { p.recovered.OperatorToken = secret }
 
 // Run gives the queue to the machine, and takes submissions until ctx ends. It
 // must be called at most once.
@@ -119,6 +128,10 @@ func (p *Publisher) Run(ctx context.Context) error {
 	return nil
 }
 
+// generatedKeyPattern matches crypto/rand.Text, with which the Go client and the publish
+// command make up a key for each call that has none.
+var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
 // Request describes a submission. The zero value is valid.
 type Request struct {
 	// Namespace defaults to round.DefaultNamespace.
@@ -128,12 +141,13 @@ type Request struct {
 	IdempotencyKey string
 }
 
-// Submit queues the content of source and returns once all its rounds are
-// certified. Memory use does not depend on the size.
+// Submit queues the content of source and returns once a committed checkpoint
+// counts it. Memory use does not depend on the size.
 //
 // Once source is read to its end the submission is durable, and is published even
 // if ctx ends or the process dies. Until a call has returned its acknowledgement,
-// the same bytes in the same namespace are a retry, also while the queue is full.
+// the same bytes in the same namespace are a retry, also while the queue is full,
+// unless the caller has chosen a new key.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
 	described := publishing.Submission{Namespace: cmp.Or(request.Namespace, round.DefaultNamespace)}
 	if err := round.CheckNamespace(described.Namespace); err != nil {
@@ -141,6 +155,7 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	}
 	if request.IdempotencyKey != "" {
 		described.Key = sha256.Sum256([]byte(request.IdempotencyKey))
+		described.IsKeyGenerated = generatedKeyPattern.MatchString(request.IdempotencyKey)
 	}
 	select {
 	case <-p.started:
@@ -151,7 +166,9 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	if err != nil {
 		return publishing.Acknowledgement{}, err
 	}
-	result, err := p.waitForResult(ctx, publishing.Submitted{Submission: received.Submission, IsRetryOnly: received.refusal != nil})
+	result, err := p.waitForResult(ctx, publishing.Submitted{
+		Submission: received.Submission, IsRetryOnly: received.refusal != nil, DiskError: received.diskError,
+	})
 	if errors.Is(err, publishing.ErrNotRetry) {
 		err = received.refusal
 	}

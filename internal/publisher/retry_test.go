@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"context"
+	"crypto/rand"
 	"path/filepath"
 	"testing"
 	"time"
@@ -24,18 +25,18 @@ func (h *host) abandonRequest(request publisher.Request, content []byte) {
 func TestBytesWithoutAReplyAreARetryForAnHourAndAcrossRestarts(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		content := []byte("content")
-		h.abandonRequest(publisher.Request{IdempotencyKey: "first"}, content)
+		content, first, second := []byte("content"), rand.Text(), rand.Text()
+		h.abandonRequest(publisher.Request{IdempotencyKey: first}, content)
 		time.Sleep(2 * interval)
 		h.stop()
 		time.Sleep(publishing.RetryWindow)
 		h.startPublisher()
-		reference := h.requirePublished(h.startKeyedSubmission("second", content), content)
+		reference := h.requirePublished(h.startKeyedSubmission(second, content), content)
 		require.Equal(t, []round.Reference{reference}, h.network.listReferences(round.DefaultNamespace))
 
 		time.Sleep(interval)
 		h.startPublisher()
-		for _, key := range []string{"first", "second"} {
+		for _, key := range []string{first, second} {
 			require.Equal(t, reference, h.requirePublished(h.startKeyedSubmission(key, content), content))
 		}
 		again := h.requirePublished(h.startSubmission(content), content)
@@ -80,10 +81,10 @@ func TestReducedDurabilityOfAnyRoundIsReported(t *testing.T) {
 		h.startTerm()
 		time.Sleep(interval + interval/2)
 		headers := h.network.listHeaders()
-		h.injectEvent(core.RoundCertified{Header: headers[1], IsDurabilityReduced: true})
+		h.injectEvent(h.newCertification(core.RoundCertified{Header: headers[1], IsDurabilityReduced: true}))
 		time.Sleep(time.Second)
 		require.Empty(t, submission)
-		h.injectEvent(core.RoundCertified{Header: headers[0]})
+		h.injectEvent(h.newCertification(core.RoundCertified{Header: headers[0]}))
 		require.True(t, (<-submission).IsDurabilityReduced)
 	})
 }
@@ -91,7 +92,7 @@ func TestReducedDurabilityOfAnyRoundIsReported(t *testing.T) {
 func TestCertifiedSubmissionIsNotPublishedAgainAfterALongOutage(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.onRelease = func(header *round.Header) {
-			h.network.certificates.Store(header.ID, core.RoundCertified{Header: header})
+			h.network.certifyRound(core.RoundCertified{Header: header})
 			h.kill()
 		}
 		require.NoError(t, h.openPublisher())

@@ -57,7 +57,7 @@ func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 	}
 	for _, line := range lines {
 		for _, record := range line.Records {
-			isQueued := record.IsTentative() && !record.IsReplicated && p.files[record.Sequence] != nil
+			isQueued := record.IsTentative() && !record.IsForeign && p.files[record.Sequence] != nil
 			if isQueued || p.options.Now().Sub(line.WrittenAt) < recordLifetime {
 				opened.Acknowledgements = append(opened.Acknowledgements, record)
 			}
@@ -77,10 +77,19 @@ func (p *Publisher) Read(sequence uint64, offset int64, buffer []byte) error {
 	if file == nil {
 		return fmt.Errorf("submission %d is not in the queue", sequence)
 	}
-	if err := file.readVerified(p.options.FS, offset, buffer); err != nil {
-		return fmt.Errorf("read queued submission: %w", err)
+	return removePaths(file.readVerified(p.options.FS, offset, buffer))
+}
+
+// removePaths returns the innermost cause of err, which a customer may see.
+func removePaths(err error) error {
+	switch wrapper := err.(type) { //nolint:errorlint // Each level is unwrapped in turn.
+	case interface{ Unwrap() error }:
+		return removePaths(wrapper.Unwrap())
+	case interface{ Unwrap() []error }:
+		return removePaths(wrapper.Unwrap()[0])
+	default:
+		return err
 	}
-	return nil
 }
 
 // Record implements publishing.Spool.

@@ -1,6 +1,7 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ type upload struct {
 	output vfs.File
 	// refusal is why the bytes are not stored. They are still hashed, since they may be a retry.
 	refusal error
+	// diskError is set if the disk would refuse any other upload too.
+	diskError error
 }
 
 // receiveUpload reads source to its end. The result is durable unless it has a refusal.
@@ -45,7 +48,7 @@ func (p *Publisher) receiveUpload(ctx context.Context, described publishing.Subm
 		err = ErrEmpty
 	}
 	if err != nil {
-		return nil, errors.Join(err, u.discardFile())
+		return nil, errors.Join(err, removePaths(u.discardFile()))
 	}
 	u.Digest, u.checksums = hasher.getDigest(), hasher.checksums
 	u.runStep(u.commitFile)
@@ -65,12 +68,18 @@ func (u *upload) runStep(step func() error) {
 		return
 	}
 	err := step()
-	if vfs.IsDiskFull(err) {
-		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
+	switch {
+	case err == nil:
+		return
+	case vfs.IsDiskFull(err):
+		u.diskError = fmt.Errorf("%w: %w", ErrQueueFull, removePaths(err))
+	case errors.Is(err, errNoRoundFits):
+		u.diskError = err
+	case !errors.Is(err, ErrQueueFull):
+		u.diskError = fmt.Errorf("%w: %w", publishing.ErrDiskFailure, removePaths(err))
 	}
-	if err != nil {
-		u.refusal = errors.Join(err, u.discardFile())
-	}
+	u.refusal = cmp.Or(u.diskError, err)
+	_ = u.discardFile() // The next start deletes a temporary file, and publishes a complete one once.
 }
 
 func (u *upload) writeBlock(block []byte) error {
@@ -89,7 +98,7 @@ func (u *upload) commitFile() error {
 	if err := errors.Join(u.output.Sync(), u.closeOutput()); err != nil {
 		return err
 	}
-	u.Sequence = p.allocateSequence()
+	u.Sequence, u.AfterRound = p.allocateSequence(), p.committedRound.Load()
 	path := filepath.Join(p.options.Directory, getFileName(u.Submission))
 	if err := p.options.FS.Rename(u.path, path); err != nil {
 		return err

@@ -29,11 +29,13 @@ func (p piece) getRemainingBytes() int64 { return p.source.Length - p.position -
 type draft struct {
 	releaseAt time.Duration
 	pieces    []piece
-	// usedBytes is each namespace's part of dataBytes plus indexBytes.
-	usedBytes             map[string]int
-	dataBytes, indexBytes int
-	// index is set when the draft is sealed.
-	index []byte
+	// usedBytes is each namespace's part of dataBytes plus entryBytes.
+	usedBytes map[string]int
+	// entryBytes is the sum of getEntryBytes for the submissions that end in the draft.
+	dataBytes, entryBytes int
+	// trailer is set when the draft is closed: recordBytes of reserved record, and the index.
+	trailer     []byte
+	recordBytes int
 	// rows has an entry for each row whose encoding has started.
 	rows             []commitment.EncodedRow
 	encodingJobCount int
@@ -51,18 +53,16 @@ type demand struct {
 	bytes   int
 }
 
-// planPieces returns what to append to fill rowCount rows. The namespaces get
-// max-min fair shares of the whole round. A later plan for the same rows can only
-// lower a share, so a submission that was cut never needs a second piece.
-// sealed is the unsigned round before d, or nil.
-func (d *draft) planPieces(namespaces []*namespace, sealed *draft, rowCount int) (planned []piece) {
-	capacityBytes := rowCount * round.RowPayloadBytes
-	demands := d.listDemands(namespaces, sealed, capacityBytes)
+// planPieces returns what to append to fill capacityBytes. The namespaces get max-min
+// fair shares of the whole round. A submission that was cut gets no second piece.
+// closed is the unsigned round before d, or nil.
+func (d *draft) planPieces(source *queue, closed *draft, capacityBytes int) (planned []piece) {
+	demands := d.listDemands(source, closed, capacityBytes)
 	getShare := func(requested demand, level int) int {
 		return min(requested.bytes, max(0, level-d.usedBytes[requested.owner.name]))
 	}
 	level := sort.Search(capacityBytes, func(level int) bool {
-		totalBytes := d.dataBytes + d.indexBytes
+		totalBytes := d.dataBytes + d.entryBytes
 		for _, requested := range demands {
 			totalBytes += getShare(requested, level+1)
 		}
@@ -84,12 +84,12 @@ func (d *draft) planPieces(namespaces []*namespace, sealed *draft, rowCount int)
 }
 
 // listDemands returns the namespaces that can add data, the least served first.
-func (d *draft) listDemands(namespaces []*namespace, sealed *draft, capacityBytes int) (demands []demand) {
+func (d *draft) listDemands(source *queue, closed *draft, capacityBytes int) (demands []demand) {
 	freeCount := maxSharingCount - len(d.usedBytes)
-	for _, owner := range slices.SortedStableFunc(slices.Values(namespaces), func(a, b *namespace) int {
+	for _, owner := range slices.SortedStableFunc(slices.Values(source.namespaces), func(a, b *namespace) int {
 		return cmp.Or(cmp.Compare(a.lastRound, b.lastRound), cmp.Compare(a.lastRoundBytes, b.lastRoundBytes))
 	}) {
-		requested := demand{owner: owner, pending: owner.listPackable(sealed)}
+		requested := demand{owner: owner, pending: owner.listPackable(closed, source.committedRound)}
 		if len(requested.pending) == 0 {
 			continue
 		}
@@ -103,26 +103,26 @@ func (d *draft) listDemands(namespaces []*namespace, sealed *draft, capacityByte
 			freeCount--
 		}
 		for _, queued := range requested.pending {
-			requested.bytes = int(min(int64(capacityBytes), int64(requested.bytes+round.GetIndexEntryBytes(owner.name))+queued.Length-queued.packedBytes))
+			requested.bytes = int(min(int64(capacityBytes), int64(requested.bytes+queued.getEntryBytes())+queued.Length-queued.packedBytes))
 		}
 		demands = append(demands, requested)
 	}
 	return demands
 }
 
-// listPackable returns the submissions that the open draft may take. None starts while
-// an earlier round with the namespace's data is uncertified. So a submission shares
-// every uncertified round of its predecessors, and cannot be certified without them.
-func (n *namespace) listPackable(sealed *draft) (packable []*submission) {
-	awaitsCertificate := sealed != nil && sealed.usedBytes[n.name] > 0
+// listPackable returns the submissions that the open draft may take. None starts while a
+// predecessor depends on a round after committedRound. So a submission shares every
+// undecided round of its predecessors, and cannot count without them.
+func (n *namespace) listPackable(closed *draft, committedRound round.Number) (packable []*submission) {
+	awaitsCheckpoint := closed != nil && closed.usedBytes[n.name] > 0
 	for _, queued := range n.submissions {
-		if queued.isBlocked || awaitsCertificate && queued.packedBytes == 0 {
+		if awaitsCheckpoint && queued.packedBytes == 0 {
 			break
 		}
 		if queued.packedBytes < queued.Length {
 			packable = append(packable, queued)
 		}
-		awaitsCertificate = awaitsCertificate || queued.findUncertifiedRound() != nil
+		awaitsCheckpoint = awaitsCheckpoint || queued.lastRound > committedRound || closed != nil && queued.isPartlySigned()
 	}
 	return packable
 }
@@ -130,9 +130,8 @@ func (n *namespace) listPackable(sealed *draft) (packable []*submission) {
 // appendPieces appends the pieces that fit shareBytes. A submission's last byte
 // fits only together with its index entry.
 func (d demand) appendPieces(planned []piece, shareBytes int) []piece {
-	entryBytes := round.GetIndexEntryBytes(d.owner.name)
 	for _, queued := range d.pending {
-		next := piece{source: queued, position: queued.packedBytes}
+		next, entryBytes := piece{source: queued, position: queued.packedBytes}, queued.getEntryBytes()
 		remainingBytes := next.getRemainingBytes()
 		if remainingBytes > int64(shareBytes-entryBytes) {
 			next.Length = int(min(int64(shareBytes), remainingBytes-1))
@@ -165,10 +164,10 @@ func (d *draft) packPieces(planned []piece, maxDataBytes int) {
 		}
 		entryBytes := 0
 		if next.getRemainingBytes() == 0 {
-			entryBytes = round.GetIndexEntryBytes(next.source.Namespace)
+			entryBytes = next.source.getEntryBytes()
 		}
 		next.source.packedBytes += int64(next.Length)
-		d.dataBytes, d.indexBytes = d.dataBytes+next.Length, d.indexBytes+entryBytes
+		d.dataBytes, d.entryBytes = d.dataBytes+next.Length, d.entryBytes+entryBytes
 		d.usedBytes[next.source.Namespace] += next.Length + entryBytes
 	}
 }
@@ -181,15 +180,6 @@ func (p piece) getReference(number round.Number) round.Reference {
 		reference.Round, reference.Offset = round.ID{Number: number}, p.Offset
 	}
 	return reference
-}
-
-func (d *draft) encodeIndex(number round.Number) (index []byte) {
-	for _, packed := range d.pieces {
-		if packed.getRemainingBytes() == 0 {
-			index = round.IndexEntry{Namespace: packed.source.Namespace, Reference: packed.getReference(number)}.AppendEncoding(index)
-		}
-	}
-	return index
 }
 
 func (d *draft) listFragments(number round.Number) (fragments []round.Fragment) {

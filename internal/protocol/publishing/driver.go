@@ -2,23 +2,32 @@ package publishing
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// The errors that Submitted.OnFinished receives, besides those of Spool.Read.
+// The errors that Submitted.OnFinished receives.
 var (
-	// ErrNotCertified reports that certificates stopped arriving. Unless another
+	// ErrNotCertified reports that no round was committed in time. Unless another
 	// publisher has taken over, the submission stays queued, and a retry joins it.
 	ErrNotCertified = errors.New("the network has not certified the data")
 	// ErrKeyReused reports an idempotency key that was used for other bytes.
 	ErrKeyReused = errors.New("the idempotency key was used for other data")
 	// ErrNotRetry reports that a submission with IsRetryOnly repeats no earlier one.
 	ErrNotRetry = errors.New("the submission is not a retry")
+	// ErrDiskFailure reports that the Spool could not store or read the bytes. They are not published.
+	ErrDiskFailure = errors.New("the publisher's disk has failed")
+
+	errUnreadable = fmt.Errorf("%w to read queued data", ErrDiskFailure)
 )
+
+// ErrNotReady reports that the publisher has no term, or has not read the chain to its end.
+var ErrNotReady = errors.New("this publisher does not know the current tokens yet")
 
 // Submission describes bytes in the Spool.
 type Submission struct {
@@ -29,28 +38,33 @@ type Submission struct {
 	Digest    round.Hash `json:"digest"`
 	// Key is the hash of the idempotency key, or zero if there is none.
 	Key round.Hash `json:"key,omitzero"`
+	// IsKeyGenerated is set if a client drew the key at random for one call. The next
+	// call for the same bytes has another, so the content identifies a retry too.
+	IsKeyGenerated bool `json:"-"`
+	// AfterRound was committed before the upload, so no round up to it holds the bytes. It may be 0.
+	AfterRound round.Number `json:"-"`
 }
 
-// Acknowledgement is the result of a submission whose rounds are all certified.
+// Acknowledgement is the result of a submission that a committed checkpoint counts.
 type Acknowledgement struct {
 	Submission
 	Reference round.Reference `json:"reference"`
-	// IsDurabilityReduced is set if core.RoundCertified had it for any of the rounds.
+	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
 	// IsDelivered is set after Delivered. Only Key then identifies a retry.
 	IsDelivered bool `json:"is_delivered,omitzero"`
-	// PendingRounds is set only in a tentative record, which no submitter receives.
-	// It holds the rounds that had no certificate when the last one was signed.
+	// PendingRounds is set only in a tentative record. Format version 2 stored one for
+	// each signed submission, before it was known to count.
 	PendingRounds []round.ID `json:"pending_rounds,omitempty"`
-	// IsReplicated is set in a record from another publisher. Sequence is then unused.
-	IsReplicated bool `json:"is_replicated,omitzero"`
+	// IsForeign is set if the submission did not pass through this Spool. Sequence is then unused.
+	IsForeign bool `json:"is_replicated,omitzero"`
 }
 
-// IsTentative reports whether the record holds only if its PendingRounds have certificates.
+// IsTentative reports whether the record holds only if the chain counts its Reference.
 func (a Acknowledgement) IsTentative() bool { return len(a.PendingRounds) > 0 }
 
 // EndsSubmission reports whether the record takes Sequence out of the Spool's queue.
-func (a Acknowledgement) EndsSubmission() bool { return !a.IsTentative() && !a.IsReplicated }
+func (a Acknowledgement) EndsSubmission() bool { return !a.IsTentative() && !a.IsForeign }
 
 // Spool is the durable side of the queue. Jobs call it concurrently.
 type Spool interface {
@@ -103,6 +117,8 @@ type QueueOpened struct {
 	// ReadPayload, if not nil, replaces the decoding of fetched cells, for an Encoder
 	// whose cells hold no payload. Jobs call it concurrently.
 	ReadPayload func(*round.Header, round.Extent) []byte
+	// Tokens is the stored table.
+	Tokens tokens.Table
 	// OperatorToken, if not empty, is a secret that the other publishers should admit too.
 	OperatorToken string
 	// Submissions are those that Spool holds, in ascending Sequence.
@@ -122,8 +138,19 @@ type Submitted struct {
 	Submission
 	// IsRetryOnly is set if the Spool had no room for the bytes. Sequence is then unused.
 	IsRetryOnly bool
+	// DiskError is set if the reason for that would stop every other submission too. It names no file.
+	DiskError error
 	// OnFinished, if not nil, is called once, during a step. It must not block.
 	OnFinished func(Acknowledgement, error)
+}
+
+// TokenChangeRequested is the event that creates or revokes a token.
+type TokenChangeRequested struct {
+	core.EventMarker
+	tokens.Change
+	// OnFinished is called once, during a step: with nil when a committed checkpoint counts
+	// the change, with ErrNotReady, or with a refusal of package tokens. It must not block.
+	OnFinished func(error)
 }
 
 // Delivered is the event that an acknowledgement reached a submitter, so that the
@@ -142,7 +169,7 @@ type RoundSigned struct {
 	Trailer []byte
 }
 
-// Acknowledged is the notice of a submission whose rounds are all certified.
+// Acknowledged is the notice of a queued submission that a committed checkpoint counts.
 type Acknowledged struct {
 	core.EventMarker
 	Acknowledgement
@@ -153,6 +180,13 @@ type SubmissionDropped struct {
 	core.EventMarker
 	Submission
 	Err error
+}
+
+// RoundSkipped is the notice of a round that counts, but whose index or record is lost.
+type RoundSkipped struct {
+	core.EventMarker
+	Number round.Number
+	Err    error
 }
 
 // EncodingFailed is the notice of an Encoder error. The round is packed again.

@@ -110,11 +110,11 @@ func (p *encoderPool) getRoundTime(rowCount int) time.Duration {
 type encodeJob struct {
 	encoder Encoder
 	spool   Spool
-	// extent is the rows' part of the payload. pieces and index may exceed it.
-	extent      round.Extent
-	pieces      []piece
-	index       []byte
-	indexOffset int
+	// extent is the rows' part of the payload. pieces and trailer may exceed it.
+	extent        round.Extent
+	pieces        []piece
+	trailer       []byte
+	trailerOffset int
 
 	rows []commitment.EncodedRow
 	// unreadable is the submission that caused the error, if one did.
@@ -125,7 +125,7 @@ func (p *encoderPool) newJob(source *draft, rows round.RowRange) *encodeJob {
 	return &encodeJob{
 		encoder: p.encoder, spool: p.spool,
 		extent: round.Extent{Offset: rows.First * round.RowPayloadBytes, Length: rows.Count * round.RowPayloadBytes},
-		pieces: slices.Clone(source.pieces), index: source.index, indexOffset: source.dataBytes,
+		pieces: slices.Clone(source.pieces), trailer: source.trailer, trailerOffset: source.dataBytes,
 	}
 }
 
@@ -141,8 +141,8 @@ func (j *encodeJob) encodeRows(resources core.Resources) (err error) {
 			return err
 		}
 	}
-	target, skippedBytes := j.getOverlap(payload, round.Extent{Offset: j.indexOffset, Length: len(j.index)})
-	copy(target, j.index[skippedBytes:])
+	target, skippedBytes := j.getOverlap(payload, round.Extent{Offset: j.trailerOffset, Length: len(j.trailer)})
+	copy(target, j.trailer[skippedBytes:])
 	j.rows, err = j.encoder.EncodeRows(resources, payload)
 	return err
 }

@@ -2,6 +2,7 @@ package publishing
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,27 +19,33 @@ const (
 	// encodingLeadFactor is the margin on the time to encode a full round. Rows are
 	// packed no earlier, so that most submissions arrive before the round is shared out.
 	encodingLeadFactor = 3
+	// extraRoundTime is left for an unscheduled round to be committed before the next is packed.
+	extraRoundTime = time.Second
 )
 
 // producer makes the rounds of one term.
 type producer struct {
 	context   *core.Context
 	queue     *queue
+	follower  *follower
 	encoders  *encoderPool
 	lastRound round.Number
 	term      round.Term
-	isStopped bool
-	window    rowWindow
+	startedAt time.Duration
+	// firstReleaseDeadline bounds postponeFirstRound. It is 0 once a draft has been closed.
+	firstReleaseDeadline time.Duration
+	isStopped            bool
+	window               rowWindow
 	// tip is the newest signed round, or the term's parent.
 	tip round.ID
-	// open takes submissions. sealed, if not nil, is the round before it.
-	open, sealed *draft
+	// open takes submissions. closed, if not nil, is the round before it.
+	open, closed *draft
 	timer        *core.Timer
 
 	// pendingStepCount counts the release and the commit of tip until they are done.
 	pendingStepCount        int
 	assemblyTime, storeTime durationEstimate
-	// rounds holds the signed rounds that CertifiedAncestors or a submission still needs.
+	// rounds holds the signed rounds that are undecided, or that CertifiedAncestors covers.
 	rounds []*signedRound
 }
 
@@ -46,17 +53,19 @@ func newProducer(owner *Publisher, grant core.TermStarted) *producer {
 	context := owner.context
 	p := &producer{
 		context: context, queue: owner.queue, encoders: owner.encoders, lastRound: owner.lastRound, term: grant.Term,
+		follower: owner.follower, startedAt: context.Now,
 		window: rowWindow{context: context, rowLimit: context.Config.MaxRows},
 	}
-	delay := max(p.getSealingLead(), owner.notBefore.Sub(context.Wall))
+	delay := max(p.getClosingLead(), owner.notBefore.Sub(context.Wall))
 	if parent, interval := grant.Parent, context.Config.Interval; parent != nil {
 		if !parent.Term.IsZero() && parent.Term.Publisher != grant.Term.Publisher {
-			delay = max(delay, p.getSealingLead()+min(maxTakeoverDelay, interval/4))
+			delay = max(delay, p.getClosingLead()+min(maxTakeoverDelay, interval/4))
 		}
 		// The parent's release time is in the future if a clock is wrong.
 		p.tip, delay = parent.ID, max(delay, min(interval, parent.ReleasedAt.Add(interval).Sub(context.Wall)))
 	}
-	p.open = newDraft(context.Now + delay)
+	p.open, p.queue.committedRound = newDraft(context.Now+delay), p.tip.Number
+	p.firstReleaseDeadline = context.Now + context.Config.Interval/2
 	return p
 }
 
@@ -64,12 +73,12 @@ func (p *producer) getSigningLead() time.Duration {
 	return min(max(2*p.storeTime.median, minSigningLead), maxSigningLead, p.context.Config.Interval/4)
 }
 
-func (p *producer) getSealingLead() time.Duration {
+func (p *producer) getClosingLead() time.Duration {
 	return p.getSigningLead() + min(p.encoders.singleRow.median*5/4+minSigningLead/5, p.context.Config.Interval)
 }
 
 func (p *producer) getPackingLead() time.Duration {
-	return p.getSealingLead() + max(encodingLeadFactor*p.encoders.getRoundTime(p.window.getRowLimit()), p.context.Config.Interval/4)
+	return p.getClosingLead() + max(encodingLeadFactor*p.encoders.getRoundTime(p.window.getRowLimit()), p.context.Config.Interval/4)
 }
 
 // advance takes every step that is due, and sets the timer for the next one.
@@ -85,10 +94,15 @@ func (p *producer) advance() {
 	}
 	for !p.isStopped && (p.lastRound == 0 || p.tip.Number < p.lastRound) {
 		switch {
-		case p.sealed != nil && p.sealed.encodingJobCount == 0 && p.pendingStepCount == 0 && isDue(p.sealed.releaseAt-p.getSigningLead()):
+		case p.closed != nil && p.closed.encodingJobCount == 0 && p.pendingStepCount == 0 && isDue(p.closed.releaseAt-p.getSigningLead()):
 			p.signRound()
-		case p.sealed == nil && isDue(p.open.releaseAt-p.getSealingLead()):
-			p.sealDraft()
+		case p.closed == nil && isDue(p.open.releaseAt-p.getClosingLead()):
+			if !p.postponeFirstRound() {
+				p.closeDraft()
+			}
+		case p.needsExtraRound():
+			p.closed = newDraft(now)
+			p.encodeLastRows(p.closed, p.getReservedBytes(p.closed, round.RowPayloadBytes))
 		case isDue(p.open.releaseAt-p.getPackingLead()) && p.packBatch():
 		default:
 			if wakeAt > 0 {
@@ -97,6 +111,35 @@ func (p *producer) advance() {
 			return
 		}
 	}
+}
+
+// postponeFirstRound delays the term's first release, and reports whether it did, while
+// the chain is being read or the queued rows cannot be encoded in time. Later drafts
+// are open for a whole interval.
+func (p *producer) postponeFirstRound() bool {
+	if p.open.releaseAt >= p.firstReleaseDeadline {
+		return false
+	}
+	var queuedBytes int64
+	for _, queued := range p.queue.listSubmissions() {
+		queuedBytes += queued.Length + int64(queued.getEntryBytes())
+	}
+	rowCount := p.countEncodableRows()
+	isComplete := rowCount >= p.window.getRowLimit() || queuedBytes+MaxOverheadBytes <= int64(rowCount)*round.RowPayloadBytes
+	if isComplete && p.follower.isCurrent(p.term) {
+		return false
+	}
+	delay := max(minSigningLead, maxBatchRows*p.encoders.getBatchedRowTime()/2)
+	p.open.releaseAt = min(p.firstReleaseDeadline, p.context.Now+p.getClosingLead()+delay)
+	return true
+}
+
+// needsExtraRound reports whether to release a token change in a round of its own, between
+// two scheduled ones. Those keep their times, and no submission waits for it.
+func (p *producer) needsExtraRound() bool {
+	isIdle := p.closed == nil && len(p.open.pieces) == 0 && p.queue.committedRound == p.tip.Number
+	return isIdle && p.context.Now+extraRoundTime < p.open.releaseAt-p.getPackingLead() &&
+		p.follower.isCurrent(p.term) && p.follower.tokens.HasUnpackedRequest()
 }
 
 // countBatchRows returns the size of a batch that ends before the open draft is signed.
@@ -108,10 +151,12 @@ func (p *producer) countBatchRows() int {
 // there were any. The last row stays free for late submissions and the index.
 func (p *producer) packBatch() bool {
 	target, rowLimit := p.open, p.window.getRowLimit()
-	if p.encoders.countIdleWorkers() <= 0 || len(target.rows) >= rowLimit-1 {
+	if p.encoders.countIdleWorkers() <= 0 || len(target.rows) >= rowLimit-1 || !p.follower.isCurrent(p.term) {
 		return false
 	}
-	planned, dataBytes := target.planPieces(p.queue.namespaces, p.sealed, rowLimit), target.dataBytes
+	capacityBytes := rowLimit * round.RowPayloadBytes
+	planned := target.planPieces(p.queue, p.closed, capacityBytes-p.getReservedBytes(target, capacityBytes))
+	dataBytes := target.dataBytes
 	for _, next := range planned {
 		dataBytes += next.Length
 	}
@@ -124,23 +169,48 @@ func (p *producer) packBatch() bool {
 	return true
 }
 
-// sealDraft packs as many further rows as the idle workers encode in time, and at least one.
-func (p *producer) sealDraft() {
-	target, number := p.open, p.tip.Number+1
-	workerCount := max(1, p.encoders.countIdleWorkers())
-	rowLimit := min(p.window.getRowLimit(), len(target.rows)+workerCount*p.countBatchRows())
-	rowLimit = max(rowLimit, len(target.rows)+1)
-	target.packPieces(target.planPieces(p.queue.namespaces, p.sealed, rowLimit), rowLimit*round.RowPayloadBytes)
-	target.index = target.encodeIndex(number)
-	for rowCount := round.CountRows(target.dataBytes + target.indexBytes); len(target.rows) < rowCount; workerCount-- {
+// countEncodableRows returns the size that the idle workers can give the open draft in
+// time. That is at least one further row.
+func (p *producer) countEncodableRows() int {
+	rowCount := len(p.open.rows) + max(1, p.encoders.countIdleWorkers())*p.countBatchRows()
+	return max(min(rowCount, p.window.getRowLimit()), len(p.open.rows)+1)
+}
+
+// getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.
+func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
+	keeper := p.follower.tokens
+	tokenBytes := keeper.GetReservedBytes(p.tip.Number + 1)
+	if tokenBytes == 0 && keeper.IsEmpty() && !slices.ContainsFunc(p.queue.listSubmissions(), (*submission).hasKey) {
+		return 0
+	}
+	return min(emptyRecordBytes+min(tokenBytes, capacityBytes/2), max(0, capacityBytes-target.dataBytes-target.entryBytes))
+}
+
+// encodeLastRows completes the draft of the round after tip.
+func (p *producer) encodeLastRows(target *draft, reservedBytes int) {
+	target.encodeTrailer(p.tip.Number+1, p.follower.tokens, reservedBytes)
+	rowCount := round.CountRows(target.dataBytes + len(target.trailer))
+	for workerCount := max(1, p.encoders.countIdleWorkers()); len(target.rows) < rowCount; workerCount-- {
 		p.startEncoding(target, (rowCount-len(target.rows)+workerCount-1)/workerCount)
 	}
+}
+
+// closeDraft packs the last rows of the open draft. It stays empty while the chain is being read.
+func (p *producer) closeDraft() {
+	target, number := p.open, p.tip.Number+1
+	if p.follower.isCurrent(p.term) || len(target.pieces) > 0 {
+		capacityBytes := p.countEncodableRows() * round.RowPayloadBytes
+		reservedBytes := p.getReservedBytes(target, capacityBytes)
+		target.packPieces(target.planPieces(p.queue, nil, capacityBytes-reservedBytes), capacityBytes)
+		p.encodeLastRows(target, reservedBytes)
+	}
+	p.firstReleaseDeadline = 0
 	for _, owner := range p.queue.namespaces {
 		if usedBytes := target.usedBytes[owner.name]; usedBytes > 0 {
 			owner.lastRound, owner.lastRoundBytes = number, usedBytes
 		}
 	}
-	p.sealed, p.open = target, newDraft(target.releaseAt+p.context.Config.Interval)
+	p.closed, p.open = target, newDraft(target.releaseAt+p.context.Config.Interval)
 }
 
 // startEncoding encodes the next rowCount rows of target in one job.
@@ -153,10 +223,10 @@ func (p *producer) startEncoding(target *draft, rowCount int) {
 		target.encodingJobCount--
 		copy(target.rows[rows.First:], job.rows)
 		switch {
-		case err == nil || p.isStopped || target != p.open && target != p.sealed:
+		case err == nil || p.isStopped || target != p.open && target != p.closed:
 		case job.unreadable != nil:
 			p.discardDrafts(0)
-			p.queue.dropSubmission(job.unreadable, err)
+			p.queue.dropSubmission(job.unreadable, fmt.Errorf("%w: %w", errUnreadable, err))
 		default:
 			p.discardDrafts(p.context.Config.Interval + p.getPackingLead())
 			p.context.Notify(EncodingFailed{Err: err})
@@ -167,7 +237,8 @@ func (p *producer) startEncoding(target *draft, rowCount int) {
 
 // discardDrafts starts the next round again, for a release after at least minDelay.
 func (p *producer) discardDrafts(minDelay time.Duration) {
-	p.sealed, p.open = nil, newDraft(max(cmp.Or(p.sealed, p.open).releaseAt, p.context.Now+minDelay))
+	p.closed, p.open = nil, newDraft(max(cmp.Or(p.closed, p.open).releaseAt, p.context.Now+minDelay))
+	p.follower.tokens.DiscardRounds(p.tip.Number + 1)
 	for _, queued := range p.queue.listSubmissions() {
 		queued.packedBytes = queued.signedBytes
 	}

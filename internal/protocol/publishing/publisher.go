@@ -1,35 +1,41 @@
-// Package publishing makes the publisher's decisions: it queues submissions,
-// packs them into rounds, signs and releases a round every interval while it
-// holds a term, and acknowledges a submission once all its rounds are certified.
+// Package publishing makes the publisher's decisions: it queues submissions, packs
+// them into rounds, signs and releases a round every interval while it holds a term,
+// and acknowledges a submission once a committed checkpoint counts all its rounds.
 //
 // The driver keeps the bytes in a Spool. It passes QueueOpened after
 // core.Started, and Submitted for each upload. Each round takes these steps:
 //
 //  1. While the draft is open, whole rows are packed and encoded in batches.
-//  2. At the cutoff the draft is sealed: the last rows, with the index, are
-//     packed and encoded, and the next draft opens.
+//  2. At the cutoff the draft is closed: the last rows, with the reserved record
+//     and the index, are packed and encoded, and the next draft opens.
 //  3. Shortly before the release time the header is signed, and the round is stored.
 //  4. At the release time, core.RoundReleased is raised.
 //
 // No term outlives its process, so nothing about a round has to be durable to
-// prevent equivocation. Only the queue and the acknowledgements are, and when a
-// term ends, whatever has no certificates starts again from its first byte.
+// prevent equivocation. The committed chain says which submissions are published,
+// under which idempotency keys, and which tokens are valid. Every publisher follows it,
+// and packs nothing before it has read up to the checkpoint that started its term.
+// What the chain then lacks of the queue starts again from its first byte.
 package publishing
 
 import (
 	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Publisher is the core.Component that publishes rounds.
 type Publisher struct {
 	context *core.Context
-	// queue, replica and encoders are nil until QueueOpened.
+	source  Source
+	// queue, tokens, follower and encoders are nil until QueueOpened.
 	queue    *queue
-	replica  *replica
+	tokens   *tokens.Keeper
+	follower *follower
 	encoders *encoderPool
 	// notBefore and lastRound are those of QueueOpened.
 	notBefore time.Time
@@ -38,78 +44,115 @@ type Publisher struct {
 	// grant is the current term, or nil. producer is nil until the encoder is loaded.
 	grant    *core.TermStarted
 	producer *producer
-
+	// committed is the newest checkpoint that started a term, or that the node learned without one.
+	committed *checkpoint.Checkpoint
 	// lastTerm is the last term of this process that has ended.
 	lastTerm round.Term
+	failure  localFailure
 }
 
 // NewPublisher returns a component that does nothing until QueueOpened.
-func NewPublisher(context *core.Context) *Publisher { return &Publisher{context: context} }
-
-// GetRowLimit returns the size to which back-pressure limits rounds, or 0 without a term.
-func (p *Publisher) GetRowLimit() int {
-	if p.producer == nil {
-		return 0
-	}
-	return p.producer.window.getRowLimit()
+func NewPublisher(context *core.Context, source Source) *Publisher {
+	return &Publisher{context: context, source: source}
 }
 
 // HandleEvent implements core.Component.
 func (p *Publisher) HandleEvent(event core.Event) {
-	if p.replica != nil {
-		p.replica.handleEvent(event)
+	if p.tokens != nil {
+		p.tokens.HandleEvent(event)
+	}
+	if p.producer != nil {
+		p.producer.handleEvent(event)
 	}
 	switch event := event.(type) {
 	case QueueOpened:
-		p.notBefore, p.lastRound = event.NotBefore, event.LastRound
-		p.queue, p.encoders = newQueue(p.context, event), newEncoderPool(p.context, event)
-		p.replica = newReplica(p.context, p.queue)
-		p.observeHeader(p.context.NewestHeader)
-		p.encoders.loadEncoder(p.startProducer)
+		p.openQueue(event)
 	case Submitted:
+		p.recordUpload(event)
 		p.queue.addSubmission(event)
-		if p.producer != nil {
-			p.producer.advance()
-		}
+		p.advanceProducer()
 	case Delivered:
 		p.queue.retries.markDelivered(event.Acknowledgement)
+	case TokenChangeRequested:
+		p.changeToken(event)
+	case EncodingFailed:
+		p.recordFailure(StallEncoderFailure, event.Err)
+	case SubmissionDropped:
+		p.recordDrop(event)
 	case core.TermStarted:
 		p.grant = &event
+		p.followCheckpoint(event.Checkpoint)
 		p.startProducer()
 	case core.TermEnded:
-		p.grant, p.lastTerm = nil, event.Term
+		p.grant, p.lastTerm, p.failure = nil, event.Term, localFailure{}
 		p.stopProducer()
-	case core.RoundCertified:
-		if p.producer != nil {
-			p.producer.handleCertificate(event)
-			p.producer.finishQuery(event.Header.ID)
+		p.reportStall()
+	case core.CheckpointCommitted:
+		if p.isReady() {
+			p.follower.markApplied(event.Checkpoint)
+			p.producer.applyCheckpoint(event)
+		} else {
+			p.followCheckpoint(event.Checkpoint)
 		}
-	case core.CertificateAbsent:
-		if p.producer != nil {
-			p.queue.retries.deleteTentative(event.Round)
-			p.producer.finishQuery(event.Round)
+	case core.CheckpointLearned:
+		if p.grant == nil || event.Proof.Checkpoint.Term != p.grant.Term {
+			p.followCheckpoint(event.Proof.Checkpoint)
 		}
 	case core.HeaderVerified:
 		p.observeHeader(event.Header)
 	}
 }
 
+func (p *Publisher) openQueue(opened QueueOpened) {
+	if opened.ReadPayload != nil {
+		p.source = substitutingSource{p.source, opened.ReadPayload}
+	}
+	p.notBefore, p.lastRound = opened.NotBefore, opened.LastRound
+	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
+	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.OperatorToken)
+	p.follower = &follower{context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer}
+	for _, record := range opened.Acknowledgements {
+		if !record.IsTentative() {
+			p.follower.storedRound = max(p.follower.storedRound, record.Reference.Round.Number)
+		}
+	}
+	p.observeHeader(p.context.NewestHeader)
+	p.followCheckpoint(p.committed)
+	p.encoders.loadEncoder(p.startProducer)
+	p.context.Every(stallCheckPeriod, p.reportStall)
+}
+
+func (p *Publisher) followCheckpoint(committed *checkpoint.Checkpoint) {
+	p.committed = checkpoint.SelectNewest(p.committed, committed)
+	if p.follower != nil {
+		p.follower.readUpTo(p.committed)
+	}
+}
+
+// isReady reports whether the publisher may pack submissions and tokens.
+func (p *Publisher) isReady() bool { return p.producer != nil && p.follower.isCurrent(p.grant.Term) }
+
+func (p *Publisher) advanceProducer() {
+	if p.producer != nil {
+		p.producer.advance()
+	}
+}
+
 func (p *Publisher) startProducer() {
 	if p.grant != nil && p.encoders != nil && p.encoders.isLoaded {
-		p.producer, p.queue.isQueried = newProducer(p, *p.grant), map[round.ID]bool{}
-		p.queue.resolveTentative()
+		p.producer = newProducer(p, *p.grant)
 		p.producer.advance()
 	}
 }
 
 func (p *Publisher) stopProducer() {
-	if p.producer != nil {
-		p.producer.isStopped = true
-		p.producer, p.queue.isQueried = nil, nil
-		for _, queued := range p.queue.listSubmissions() {
-			queued.hasOutlivedTerm = true
-		}
-		p.queue.restartSubmissions(func(*submission) bool { return true })
+	if p.producer == nil {
+		return
+	}
+	p.producer.isStopped, p.producer = true, nil
+	p.tokens.DiscardRounds(0)
+	for _, queued := range p.queue.listSubmissions() {
+		queued.progress, queued.hasOutlivedTerm = progress{}, true
 	}
 }
 

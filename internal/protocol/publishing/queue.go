@@ -1,29 +1,36 @@
 package publishing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // A submitter waits for timeoutIntervalCount intervals, and at least
-// minCertificateTimeout, without a certificate.
+// minTimeout, without a committed round.
 const (
-	timeoutIntervalCount  = 3
-	minCertificateTimeout = 15 * time.Second
+	timeoutIntervalCount = 3
+	minTimeout           = 15 * time.Second
 )
+
+// GetTimeout returns how long a request waits while the publisher makes no progress.
+func GetTimeout(interval time.Duration) time.Duration {
+	return max(minTimeout, timeoutIntervalCount*interval)
+}
 
 // submission is a Submission that is not acknowledged.
 type submission struct {
 	Submission
 	progress
-	original *original
+	// keys holds Key, and the generated keys of the retries that have joined.
+	keys     []round.Hash
+	queuedAt time.Duration
 	waiters  []*waiter
-	// isBlocked is set while an earlier copy may have certificates.
-	isBlocked bool
 	// hasOutlivedTerm is set if a term of this process has ended since its upload.
 	hasOutlivedTerm bool
 }
@@ -32,19 +39,15 @@ type submission struct {
 type progress struct {
 	// signedBytes are in signed rounds, and packedBytes in those or in drafts.
 	signedBytes, packedBytes int64
-	// firstRound and firstOffset are set once signedBytes is positive.
-	firstRound  round.ID
-	firstOffset int
-	rounds      []*signedRound
+	// The other fields are set once signedBytes is positive. Every round from firstRound
+	// to lastRound must count, whether or not it has bytes of the submission.
+	firstRound          round.ID
+	firstOffset         int
+	lastRound           round.Number
+	isDurabilityReduced bool
 }
 
-// findUncertifiedRound returns the oldest signed round without a certificate, or nil.
-func (p *progress) findUncertifiedRound() *signedRound {
-	if index := slices.IndexFunc(p.rounds, func(signed *signedRound) bool { return !signed.isCertified }); index >= 0 {
-		return p.rounds[index]
-	}
-	return nil
-}
+func (s *submission) isPartlySigned() bool { return s.signedBytes > 0 && s.signedBytes < s.Length }
 
 type waiter struct {
 	onFinished func(Acknowledgement, error)
@@ -63,7 +66,7 @@ func (s *submission) finishWaiters(result Acknowledgement, err error) {
 type namespace struct {
 	name        string
 	submissions []*submission
-	// lastRound is the newest sealed round with its data, and lastRoundBytes its part of that.
+	// lastRound is the newest closed round with its data, and lastRoundBytes its part of that.
 	lastRound      round.Number
 	lastRoundBytes int
 }
@@ -74,16 +77,17 @@ type queue struct {
 	spool   Spool
 	retries *retryTable
 	// namespaces holds those with submissions.
-	namespaces      []*namespace
-	lastCertifiedAt time.Duration
-	// blocked holds the submissions with isBlocked.
-	blocked []*submission
-	// isQueried holds the unanswered core.CertificateQueried. It is nil without a term.
-	isQueried map[round.ID]bool
+	namespaces []*namespace
+	// committedRound is the newest round that a checkpoint of the current term has
+	// decided, at lastCommittedAt, or else the term's parent.
+	committedRound        round.Number
+	lastCommittedAt       time.Duration
+	lastAcknowledgedRound round.Number
+	lastAcknowledgedAt    time.Time
 }
 
-func newQueue(context *core.Context, opened QueueOpened) *queue {
-	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, opened)}
+func newQueue(context *core.Context, source Source, opened QueueOpened) *queue {
+	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened)}
 	for _, recovered := range opened.Submissions {
 		q.addSubmission(Submitted{Submission: recovered})
 	}
@@ -110,32 +114,50 @@ func (q *queue) listSubmissions() (all []*submission) {
 
 // addSubmission queues a submission, or joins it to the one that it repeats.
 func (q *queue) addSubmission(event Submitted) {
-	original, err := q.retries.findOriginal(event.Submission)
-	switch {
-	case original == nil && err == nil && event.IsRetryOnly:
+	queued, answered, err := q.findOriginal(event.Submission)
+	switch isNew := queued == nil && answered == nil; {
+	case isNew && event.IsRetryOnly:
 		err = ErrNotRetry
-	case original == nil && err == nil:
-		original = q.retries.addQueued(q.appendSubmission(event.Submission))
-		q.resolveTentative()
+	case isNew:
+		queued = q.appendSubmission(event.Submission)
 	case !event.IsRetryOnly:
 		q.removeBytes(event.Sequence)
 	}
+	onFinished := event.OnFinished
 	switch {
-	case event.OnFinished == nil:
+	case err == nil && queued != nil:
+		queued.keys = appendKey(queued.keys, event.Key)
+		q.addWaiter(queued, onFinished)
+	case onFinished == nil:
 	case err != nil:
-		event.OnFinished(Acknowledgement{}, err)
-	case original.queued == nil:
-		// The reply follows the write of a new idempotency key.
-		startWrite(q.context, func(core.Resources) error { return nil }, func() { event.OnFinished(original.Acknowledgement, nil) })
+		onFinished(Acknowledgement{}, err)
 	default:
-		added := &waiter{onFinished: event.OnFinished}
-		original.queued.waiters = append(original.queued.waiters, added)
-		q.scheduleTimeout(original.queued, added, q.getTimeout())
+		if len(appendKey(answered.keys, event.Key)) > len(answered.keys) {
+			q.retries.addRecord(answered.Acknowledgement, event.Key)
+		}
+		q.retries.flushRecords(func() { onFinished(answered.Acknowledgement, nil) })
 	}
 }
 
+// findOriginal returns the queued or the answered submission that retry repeats, if any.
+func (q *queue) findOriginal(retry Submission) (*submission, *retryEntry, error) {
+	var sameContent *submission
+	for _, queued := range cmp.Or(q.findNamespace(retry.Namespace), &namespace{}).submissions {
+		if slices.Contains(queued.keys, retry.Key) {
+			return queued, nil, queued.checkContent(retry)
+		}
+		if queued.Digest == retry.Digest && retry.isMatchedByContent() {
+			sameContent = queued
+		}
+	}
+	if answered, err := q.retries.findOriginal(retry); answered != nil {
+		return nil, answered, err
+	}
+	return sameContent, nil, nil
+}
+
 func (q *queue) appendSubmission(added Submission) *submission {
-	owner, queued := q.findNamespace(added.Namespace), &submission{Submission: added}
+	owner, queued := q.findNamespace(added.Namespace), &submission{Submission: added, queuedAt: q.context.Now}
 	if owner == nil {
 		owner = &namespace{name: added.Namespace}
 		q.namespaces = append(q.namespaces, owner)
@@ -148,27 +170,24 @@ func (q *queue) removeBytes(sequences ...uint64) {
 	startWrite(q.context, func(core.Resources) error { return q.spool.Remove(sequences) }, nil)
 }
 
-func (q *queue) getTimeout() time.Duration {
-	return max(minCertificateTimeout, timeoutIntervalCount*q.context.Config.Interval)
-}
-
-// scheduleTimeout fails a waiter once, for a whole timeout, no round was certified
-// or the round that its namespace waits for was not.
-func (q *queue) scheduleTimeout(queued *submission, waiting *waiter, delay time.Duration) {
-	waiting.timer = q.context.After(delay, func() {
-		progressAt := q.lastCertifiedAt
-		if owner := q.findNamespace(queued.Namespace); owner != nil {
-			if awaited := owner.submissions[0].findUncertifiedRound(); awaited != nil {
-				progressAt = min(progressAt, awaited.releaseAt)
-			}
-		}
-		if remaining := progressAt + q.getTimeout() - q.context.Now; remaining > 0 {
-			q.scheduleTimeout(queued, waiting, remaining)
+// addWaiter fails onFinished, which may be nil, once no round was committed for a whole timeout.
+func (q *queue) addWaiter(queued *submission, onFinished func(Acknowledgement, error)) {
+	if onFinished == nil {
+		return
+	}
+	waiting, timeout := &waiter{onFinished: onFinished}, GetTimeout(q.context.Config.Interval)
+	var checkProgress func()
+	checkProgress = func() {
+		if remaining := q.lastCommittedAt + timeout - q.context.Now; remaining > 0 {
+			waiting.timer = q.context.After(remaining, checkProgress)
 			return
 		}
 		queued.waiters = slices.DeleteFunc(queued.waiters, func(other *waiter) bool { return other == waiting })
-		waiting.onFinished(Acknowledgement{}, fmt.Errorf("%w: no certificate arrived for %s; the data stays queued, and a retry does not publish it twice", ErrNotCertified, q.getTimeout()))
-	})
+		onFinished(Acknowledgement{}, fmt.Errorf(
+			"%w: no round was committed for %s; the data stays queued, and a retry does not publish it twice",
+			ErrNotCertified, timeout))
+	}
+	waiting.timer, queued.waiters = q.context.After(timeout, checkProgress), append(queued.waiters, waiting)
 }
 
 // dropSubmission gives up a submission, unless it has left the queue.
@@ -187,70 +206,99 @@ func (q *queue) removeSubmission(removed *submission) {
 	owner := q.findNamespace(removed.Namespace)
 	owner.submissions = slices.DeleteFunc(owner.submissions, func(queued *submission) bool { return queued == removed })
 	q.deleteEmptyNamespaces()
-	q.retries.deleteEntry(removed.original)
 }
 
-// restartSubmissions starts the selected submissions again from their first byte.
-// No draft may remain.
-func (q *queue) restartSubmissions(isSelected func(*submission) bool) {
+// dropUnverifiable drops the submissions that a round up to lastUnread may hold, as in a
+// queue that was restored from an old backup, unless a submitter still waits.
+func (q *queue) dropUnverifiable(lastUnread round.Number) {
 	for _, queued := range q.listSubmissions() {
-		if isSelected(queued) {
-			queued.progress = progress{}
+		if queued.AfterRound < lastUnread && len(queued.waiters) == 0 && queued.packedBytes == 0 {
+			q.dropSubmission(queued, fmt.Errorf("it was uploaded after round %d, more than the retry window of %s ago, "+
+				"and may have been published since", queued.AfterRound, RetryWindow))
 		}
 	}
-	q.resolveTentative()
 }
 
-// acknowledgeCertified answers the wholly certified submissions at the head of
-// each namespace. The network holds their data, so a failed write delays nothing.
-func (q *queue) acknowledgeCertified() {
-	q.lastCertifiedAt = q.context.Now
-	var certified []*submission
-	var results []Acknowledgement
-	for _, owner := range slices.Clone(q.namespaces) {
-		for len(owner.submissions) > 0 && owner.submissions[0].isCertified() {
-			certified, results = append(certified, owner.submissions[0]), append(results, owner.submissions[0].getAcknowledgement())
-			q.removeSubmission(owner.submissions[0])
+// answerRetries answers the queued submissions that the retry table has learned of since their upload.
+func (q *queue) answerRetries() {
+	var answers []answer
+	for _, queued := range q.listSubmissions() {
+		switch original, err := q.retries.findOriginal(queued.Submission); {
+		case original == nil || queued.packedBytes > 0:
+		case err != nil:
+			q.dropSubmission(queued, err)
+		default:
+			answers = append(answers, queued.newAnswer(original.Reference, original.IsDurabilityReduced))
 		}
 	}
-	q.acknowledgeSubmissions(certified, results)
+	q.acknowledgeSubmissions(answers)
 }
 
-// acknowledgeSubmissions records and returns the results of submissions that have left the queue.
-func (q *queue) acknowledgeSubmissions(certified []*submission, results []Acknowledgement) {
-	if len(certified) == 0 {
+// restartUncounted starts the submissions again of which committed gives up a round,
+// and reports whether there were any. The caller must then discard all drafts.
+func (q *queue) restartUncounted(committed *checkpoint.Checkpoint) (hasRestarted bool) {
+	for _, queued := range q.listSubmissions() {
+		first, last := queued.firstRound.Number, min(queued.lastRound, committed.Round.Number)
+		if queued.signedBytes > 0 && first <= last && !committed.CountsRange(first, last) {
+			queued.progress, hasRestarted = progress{}, true
+		}
+	}
+	return hasRestarted
+}
+
+// markDurabilityReduced marks the submissions that depend on a round.
+func (q *queue) markDurabilityReduced(number round.Number) {
+	for _, queued := range q.listSubmissions() {
+		if queued.firstRound.Number <= number && number <= queued.lastRound {
+			queued.isDurabilityReduced = true
+		}
+	}
+}
+
+// acknowledgeCommitted answers the submissions that end in the rounds of event. It follows restartUncounted.
+func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
+	q.committedRound, q.lastCommittedAt = event.Checkpoint.Round.Number, q.context.Now
+	var answers []answer
+	for _, queued := range q.listSubmissions() {
+		if queued.signedBytes < queued.Length || queued.lastRound > q.committedRound {
+			continue
+		}
+		reference := round.Reference{
+			Round: queued.firstRound, Offset: queued.firstOffset, Length: queued.Length, Digest: queued.Digest,
+		}
+		answers = append(answers, queued.newAnswer(reference, queued.isDurabilityReduced || event.IsDurabilityReduced))
+		q.lastAcknowledgedRound, q.lastAcknowledgedAt = max(q.lastAcknowledgedRound, queued.lastRound), q.context.Wall
+	}
+	q.acknowledgeSubmissions(answers)
+}
+
+// answer is the result of a queued submission.
+type answer struct {
+	queued *submission
+	result Acknowledgement
+}
+
+func (s *submission) newAnswer(reference round.Reference, isReduced bool) answer {
+	return answer{s, Acknowledgement{Submission: s.Submission, Reference: reference, IsDurabilityReduced: isReduced}}
+}
+
+// acknowledgeSubmissions takes submissions out of the queue, and records and returns their
+// results. The chain holds their data and their keys, so a failed write stops nothing.
+func (q *queue) acknowledgeSubmissions(answers []answer) {
+	if len(answers) == 0 {
 		return
 	}
-	for index, finished := range certified {
-		q.retries.addRecord(results[index], finished.original.keys...)
+	for _, finished := range answers {
+		q.removeSubmission(finished.queued)
+		q.retries.addRecord(finished.result, finished.queued.keys...)
 	}
 	q.retries.flushRecords(func() {
-		sequences := make([]uint64, len(certified))
-		for index, finished := range certified {
-			sequences[index] = finished.Sequence
-			q.context.Notify(Acknowledged{Acknowledgement: results[index]})
-			finished.finishWaiters(results[index], nil)
+		sequences := make([]uint64, len(answers))
+		for index, finished := range answers {
+			sequences[index] = finished.queued.Sequence
+			q.context.Notify(Acknowledged{Acknowledgement: finished.result})
+			finished.queued.finishWaiters(finished.result, nil)
 		}
 		q.removeBytes(sequences...)
 	})
-}
-
-func (s *submission) isCertified() bool {
-	return s.signedBytes == s.Length && s.findUncertifiedRound() == nil
-}
-
-// getAcknowledgement returns a tentative record until all rounds are certified.
-func (s *submission) getAcknowledgement() Acknowledgement {
-	var pendingRounds []round.ID
-	for _, signed := range s.rounds {
-		if !signed.isCertified {
-			pendingRounds = append(pendingRounds, signed.id)
-		}
-	}
-	return Acknowledgement{
-		PendingRounds:       pendingRounds,
-		Submission:          s.Submission,
-		Reference:           round.Reference{Round: s.firstRound, Offset: s.firstOffset, Length: s.Length, Digest: s.Digest},
-		IsDurabilityReduced: slices.ContainsFunc(s.rounds, func(signed *signedRound) bool { return signed.isDurabilityReduced }),
-	}
 }

@@ -17,41 +17,44 @@ type signedRound struct {
 	releaseAt time.Duration
 	hasRows   bool
 	// rowLimit is the window's limit when the round was signed.
-	rowLimit                         int
-	isCertified, isDurabilityReduced bool
-	// headerTime is the header's ReleasedAt.
-	headerTime time.Time
-	// abandonAt, if not 0, is the first round whose signing may give this one up.
-	abandonAt round.Number
+	rowLimit              int
+	isCertified, isSealed bool
 }
 
-// signRound signs the sealed draft and starts its release.
+// signRound signs the closed draft and starts its release.
 func (p *producer) signRound() {
-	context, config, source := p.context, p.context.Config, p.sealed
+	context, config, source := p.context, p.context.Config, p.closed
 	releaseAt := max(source.releaseAt, context.Now+min(p.assemblyTime.median, p.getSigningLead()))
 	if releaseAt-source.releaseAt > config.Interval/4 {
 		p.open.releaseAt = releaseAt + config.Interval // Missed releases are skipped.
 	}
 	header, err := round.HeaderFields{
 		NetworkID: config.NetworkID, Parent: p.tip, ReleasedAt: context.Wall.Add(releaseAt - context.Now), Term: p.term,
-		DataBytes: source.dataBytes, IndexBytes: source.indexBytes, CertifiedAncestors: p.getCertifiedAncestors(),
-		Fragments: source.listFragments(p.tip.Number + 1), Commitments: commitment.ListCommitments(source.rows),
+		DataBytes: source.dataBytes + source.recordBytes, IndexBytes: len(source.trailer) - source.recordBytes,
+		CertifiedAncestors: p.getCertifiedAncestors(),
+		Fragments:          source.listFragments(p.tip.Number + 1), Commitments: commitment.ListCommitments(source.rows),
 	}.Sign(config.PublisherPrivateKey)
 	if err != nil {
 		panic(fmt.Sprintf("the draft of round %d is invalid: %v", p.tip.Number+1, err))
 	}
-	context.Notify(RoundSigned{Header: header, Trailer: source.index})
-	signed := &signedRound{id: header.ID, releaseAt: releaseAt, headerTime: header.ReleasedAt, hasRows: header.RowCount() > 0, rowLimit: p.window.getRowLimit()}
+	context.Notify(RoundSigned{Header: header, Trailer: source.trailer})
+	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0, rowLimit: p.window.getRowLimit()}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
 			packed.source.firstRound, packed.source.firstOffset = header.ID, packed.Offset
 		}
 		packed.source.signedBytes += int64(packed.Length)
-		packed.source.rounds = append(packed.source.rounds, signed)
+		packed.source.lastRound = header.Number
 	}
-	p.tip, p.sealed, p.rounds = header.ID, nil, append(p.rounds, signed)
-	p.queue.recordTentative(source.pieces)
-	p.deleteOldRounds(header.ReleasedAt)
+	for _, queued := range p.queue.listSubmissions() {
+		if queued.isPartlySigned() {
+			queued.lastRound = header.Number
+		}
+	}
+	p.tip, p.closed = header.ID, nil
+	p.rounds = slices.DeleteFunc(core.AppendBounded(p.rounds, core.MaxUncertifiedRounds, signed), func(old *signedRound) bool {
+		return old.id.Number <= p.queue.committedRound && header.Number-old.id.Number >= round.VouchedRoundCount
+	})
 	p.assembleRound(signed, header, source.rows)
 }
 
@@ -129,42 +132,50 @@ func (p *producer) releaseRound(signed *signedRound, released core.RoundReleased
 	})
 }
 
-// finishQuery applies the answer to a core.CertificateQueried, if there was one.
-func (p *producer) finishQuery(id round.ID) {
-	delete(p.queue.isQueried, id)
-	p.queue.resolveTentative()
-	p.advance()
+func (p *producer) handleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.RoundCertified:
+		if signed := p.observeRound(event.Header.ID, event.IsDurabilityReduced); signed != nil {
+			signed.isCertified = true
+			p.window.growAfter(signed, p.context.Now-signed.releaseAt)
+			p.advance()
+		}
+	case core.RoundSealed:
+		if signed := p.observeRound(event.Header.ID, event.IsDurabilityReduced); signed != nil {
+			signed.isSealed = true
+		}
+	}
 }
 
-func (p *producer) handleCertificate(event core.RoundCertified) {
-	p.queue.retries.markCertified(event)
-	index := slices.IndexFunc(p.rounds, func(signed *signedRound) bool { return signed.id == event.Header.ID })
+// observeRound records the durability of a round of this term and returns it, or else nil.
+func (p *producer) observeRound(id round.ID, isDurabilityReduced bool) *signedRound {
+	index := slices.IndexFunc(p.rounds, func(signed *signedRound) bool { return signed.id == id })
 	if index < 0 {
-		return
+		return nil
 	}
-	certified := p.rounds[index]
-	certified.isCertified, certified.isDurabilityReduced = true, event.IsDurabilityReduced
-	for _, earlier := range p.rounds[:index] {
-		if earlier.abandonAt == 0 {
-			earlier.abandonAt = p.tip.Number + round.AbandonmentRoundCount
-		}
+	if isDurabilityReduced && p.rounds[index].hasRows {
+		p.queue.markDurabilityReduced(id.Number)
 	}
-	p.window.growAfter(certified, p.context.Now-certified.releaseAt)
-	p.queue.acknowledgeCertified()
+	return p.rounds[index]
 }
 
-// deleteOldRounds forgets the rounds that nothing needs any more, and publishes the
-// submissions of an abandoned round again.
-func (p *producer) deleteOldRounds(tipTime time.Time) {
-	p.rounds = slices.DeleteFunc(p.rounds, func(signed *signedRound) bool {
-		if signed.isCertified || !signed.hasRows {
-			return p.tip.Number-signed.id.Number >= round.VouchedRoundCount
+// findUndecidedRound returns the oldest signed round after the committed ones, or nil.
+func (p *producer) findUndecidedRound() *signedRound {
+	for _, signed := range p.rounds {
+		if signed.id.Number > p.follower.target.Round.Number {
+			return signed
 		}
-		if signed.abandonAt == 0 || p.tip.Number < signed.abandonAt || tipTime.Sub(signed.headerTime).Abs() < round.MinAbandonmentDelay {
-			return false
-		}
+	}
+	return nil
+}
+
+// applyCheckpoint acknowledges what counts, and packs again what never will.
+func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
+	committed := event.Checkpoint
+	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
+	if p.queue.restartUncounted(committed) {
 		p.discardDrafts(0)
-		p.queue.restartSubmissions(func(queued *submission) bool { return slices.Contains(queued.rounds, signed) })
-		return true
-	})
+	}
+	p.queue.acknowledgeCommitted(event)
+	p.advance()
 }

@@ -12,10 +12,12 @@ import (
 const (
 	// RetryWindow is how long after an acknowledgement a retry gets the same one.
 	RetryWindow = time.Hour
-	// entryLifetime has a margin for the time from the record to the reply.
-	entryLifetime = RetryWindow + time.Minute
+	// entryLifetime has a margin for the time from a round's release to its acknowledgements.
+	entryLifetime = RetryWindow * 5 / 4
 	// deliveryRecordDelay lets a reply leave the host before it is recorded as delivered.
 	deliveryRecordDelay = time.Second
+	// maxKeyCount bounds the generated keys that name one submission.
+	maxKeyCount = 64
 )
 
 // retryKey is a digest or the hash of an idempotency key, within one namespace.
@@ -24,138 +26,117 @@ type retryKey struct {
 	hash      round.Hash
 }
 
-func (s Submission) getDigestKey() retryKey { return retryKey{s.Namespace, s.Digest} }
+func (s Submission) hasKey() bool { return s.Key != round.Hash{} }
 
-// original is a submission that a later one can repeat.
-type original struct {
-	// Acknowledgement has only its Submission while queued is not nil.
+// isMatchedByContent reports whether s repeats earlier bytes that got no reply. A key
+// that the submitter chose says instead which submission is meant.
+func (s Submission) isMatchedByContent() bool { return !s.hasKey() || s.IsKeyGenerated }
+
+// checkContent returns an error unless retry, which has the key of s, also has its bytes.
+func (s Submission) checkContent(retry Submission) error {
+	if s.Digest != retry.Digest {
+		return fmt.Errorf("%w: %d bytes with SHA-256 %s", ErrKeyReused, s.Length, s.Digest)
+	}
+	return nil
+}
+
+// appendKey adds key to keys, unless it is zero or present.
+func appendKey(keys []round.Hash, key round.Hash) []round.Hash {
+	if key == (round.Hash{}) || len(keys) >= maxKeyCount || slices.Contains(keys, key) {
+		return keys
+	}
+	return append(keys, key)
+}
+
+// retryEntry is a submission that counts, and that a later one can repeat.
+type retryEntry struct {
 	Acknowledgement
-	queued    *submission
 	keys      []round.Hash
 	expiresAt time.Duration
-	// awaitedRounds are the PendingRounds that have had no core.RoundCertified since.
-	awaitedRounds []round.ID
 }
 
-// retryTable recognizes a retry by its idempotency key or, until an
-// acknowledgement is delivered, by its content.
+// retryTable recognizes a retry by its idempotency key or, until an acknowledgement
+// is delivered, by its content. The chain supplies the references and their first
+// keys. Only the Spool has the deliveries, so without it more submissions are retries.
 type retryTable struct {
-	context *core.Context
-	spool   Spool
-	// byKey and byDigest hold no tentative entry, and byReference no queued one.
-	byKey, byDigest map[retryKey]*original
-	byReference     map[round.Reference]*original
-	tentative       []*original
-	// history holds what was added to byReference, in order, after the first expiredCount.
-	history      []*original
-	expiredCount uint64
-	unwritten    []Acknowledgement
-	unsent       []*original
-	flushTimer   *core.Timer
+	context         *core.Context
+	spool           Spool
+	source          Source
+	byKey, byDigest map[retryKey]*retryEntry
+	byReference     map[round.Reference]*retryEntry
+	// history holds what was added to byReference, in order.
+	history []*retryEntry
+	// tentativeKeys holds the keys of the Spool's tentative records.
+	tentativeKeys map[round.Reference][]round.Hash
+	unwritten     []Acknowledgement
+	flushTimer    *core.Timer
 }
 
-func newRetryTable(context *core.Context, opened QueueOpened) *retryTable {
+func newRetryTable(context *core.Context, source Source, opened QueueOpened) *retryTable {
 	t := &retryTable{
-		context: context, spool: opened.Spool,
-		byKey: map[retryKey]*original{}, byDigest: map[retryKey]*original{}, byReference: map[round.Reference]*original{},
+		context: context, spool: opened.Spool, source: source,
+		byKey: map[retryKey]*retryEntry{}, byDigest: map[retryKey]*retryEntry{},
+		byReference: map[round.Reference]*retryEntry{}, tentativeKeys: map[round.Reference][]round.Hash{},
 	}
 	for _, record := range opened.Acknowledgements {
-		t.mergeRecord(record, []round.Hash{record.Key}, entryLifetime)
+		if record.IsTentative() {
+			t.tentativeKeys[record.Reference] = appendKey(t.tentativeKeys[record.Reference], record.Key)
+		} else {
+			t.mergeRecord(record, entryLifetime, record.Key)
+		}
 	}
 	return t
 }
 
-// findOriginal returns the submission that retry repeats, or nil. If retry matches
-// by content, its key names that submission from now on.
-func (t *retryTable) findOriginal(retry Submission) (*original, error) {
+// findEntry returns the entry under hash in table, unless its data has expired.
+func (t *retryTable) findEntry(table map[retryKey]*retryEntry, namespace string, hash round.Hash) *retryEntry {
 	t.deleteExpired()
-	if found := t.byKey[retryKey{retry.Namespace, retry.Key}]; found != nil {
-		if found.Digest != retry.Digest {
-			return nil, fmt.Errorf("%w: %d bytes with SHA-256 %s", ErrKeyReused, found.Length, found.Digest)
-		}
-		return found, nil
+	if found := table[retryKey{namespace, hash}]; found != nil && found.Reference.Round.Number >= t.source.GetFloorRound() {
+		return found
 	}
-	found := t.byDigest[retry.getDigestKey()]
-	if found != nil && t.addKey(found, retry.Key) && found.queued == nil {
-		t.addRecord(found.Acknowledgement, retry.Key)
-		t.flushRecords(nil)
-	}
-	return found, nil
+	return nil
 }
 
-// findQueued returns the queued submission that repeats entry, or nil.
-func (t *retryTable) findQueued(entry *original) *submission {
-	found := t.byDigest[entry.getDigestKey()]
-	if found == nil || entry.IsDelivered && !slices.ContainsFunc(found.keys, func(key round.Hash) bool { return slices.Contains(entry.keys, key) }) {
-		return nil
+// findOriginal returns the entry that retry repeats, or nil.
+func (t *retryTable) findOriginal(retry Submission) (*retryEntry, error) {
+	if found := t.findEntry(t.byKey, retry.Namespace, retry.Key); found != nil {
+		return found, found.checkContent(retry)
 	}
-	return found.queued
+	if !retry.isMatchedByContent() {
+		return nil, nil
+	}
+	return t.findEntry(t.byDigest, retry.Namespace, retry.Digest), nil
 }
 
-// addKey reports whether key is new to named.
-func (t *retryTable) addKey(named *original, key round.Hash) bool {
-	if key == (round.Hash{}) || slices.Contains(named.keys, key) {
-		return false
-	}
-	named.keys = append(named.keys, key)
-	if !named.IsTentative() {
-		insertOriginal(t.byKey, named, key)
-	}
-	return true
+// mergeCounted adds a submission that was read from the chain.
+func (t *retryTable) mergeCounted(record Acknowledgement, lifetime time.Duration) {
+	t.mergeRecord(record, lifetime, appendKey(t.tentativeKeys[record.Reference], record.Key)...)
 }
 
-func (t *retryTable) addQueued(queued *submission) *original {
-	added := &original{Acknowledgement: Acknowledgement{Submission: queued.Submission}, queued: queued}
-	queued.original, t.byDigest[queued.getDigestKey()] = added, added
-	t.addKey(added, queued.Key)
-	return added
-}
-
-// mergeRecord adds record and keys to the entry of its reference. An entry only
-// advances, from tentative to certified to delivered, so records may come in any order.
-func (t *retryTable) mergeRecord(record Acknowledgement, keys []round.Hash, lifetime time.Duration) (entry *original, isChanged bool) {
-	entry = t.byReference[record.Reference]
-	if entry != nil && entry.IsTentative() && !record.IsTentative() {
-		t.deleteEntry(entry)
-		entry, keys = nil, slices.Concat(entry.keys, keys)
-	}
+// mergeRecord adds record and keys to the entry of its reference. Records may come in any order.
+func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration, keys ...round.Hash) {
+	t.deleteExpired()
+	entry := t.byReference[record.Reference]
 	if entry == nil {
-		entry = &original{Acknowledgement: record, expiresAt: t.context.Now + lifetime, awaitedRounds: slices.Clone(record.PendingRounds)}
-		t.byReference[record.Reference], t.history, isChanged = entry, append(t.history, entry), true
-		if record.IsTentative() {
-			t.tentative = append(t.tentative, entry)
-		} else {
-			t.indexEntry(entry)
-		}
+		entry = &retryEntry{Acknowledgement: record, expiresAt: t.context.Now + lifetime}
+		t.byReference[record.Reference], t.history = entry, append(t.history, entry)
+		insertEntry(t.byDigest, entry, entry.Digest)
 	}
 	for _, key := range keys {
-		isChanged = t.addKey(entry, key) || isChanged
-	}
-	if record.IsDelivered && !entry.IsDelivered {
-		entry.IsDelivered, isChanged = true, true
-		deleteOriginal(t.byDigest, entry, entry.Digest)
-	}
-	return entry, isChanged
-}
-
-// indexEntry adds a certified entry to byDigest and byKey.
-func (t *retryTable) indexEntry(entry *original) {
-	if !entry.IsDelivered {
-		insertOriginal(t.byDigest, entry, entry.Digest)
+		entry.keys = appendKey(entry.keys, key)
 	}
 	for _, key := range entry.keys {
-		insertOriginal(t.byKey, entry, key)
+		insertEntry(t.byKey, entry, key)
+	}
+	if record.IsDelivered {
+		entry.IsDelivered = true
+		removeEntry(t.byDigest, entry, entry.Digest)
 	}
 }
 
-// addRecord merges a record of this publisher. The next flush stores and replicates it.
+// addRecord merges a record of this publisher. The next flush stores it.
 func (t *retryTable) addRecord(record Acknowledgement, keys ...round.Hash) {
-	entry, _ := t.mergeRecord(record, keys, entryLifetime)
-	t.unsent = append(t.unsent, entry)
-	t.addUnwritten(record, keys)
-}
-
-func (t *retryTable) addUnwritten(record Acknowledgement, keys []round.Hash) {
+	t.mergeRecord(record, entryLifetime, keys...)
 	if len(keys) == 0 {
 		t.unwritten = append(t.unwritten, record)
 	}
@@ -179,49 +160,49 @@ func (t *retryTable) markDelivered(delivered Acknowledgement) {
 // flushRecords calls onFinished, which may be nil, after all writes so far.
 func (t *retryTable) flushRecords(onFinished func()) {
 	records := t.unwritten
-	broadcastEntries(t.context, t.unsent)
-	t.unwritten, t.unsent = nil, nil
+	t.unwritten = nil
 	if len(records) > 0 || onFinished != nil {
 		startWrite(t.context, func(core.Resources) error { return t.spool.Record(records) }, onFinished)
 	}
 }
 
-// deleteExpired keeps a tentative entry for as long as its bytes are queued.
 func (t *retryTable) deleteExpired() {
 	for len(t.history) > 0 && t.history[0].expiresAt < t.context.Now {
-		entry := t.history[0]
+		t.deleteEntry(t.history[0])
 		t.history[0] = nil
-		t.history, t.expiredCount = t.history[1:], t.expiredCount+1
-		if entry.IsTentative() && t.findQueued(entry) != nil {
-			entry.expiresAt, t.history = t.context.Now+entryLifetime, append(t.history, entry)
-		} else {
+		t.history = t.history[1:]
+	}
+}
+
+// deleteEntries deletes the entries whose first round is selected.
+func (t *retryTable) deleteEntries(isSelected func(round.ID) bool) {
+	for _, entry := range t.history {
+		if isSelected(entry.Reference.Round) {
 			t.deleteEntry(entry)
 		}
 	}
 }
 
-func (t *retryTable) deleteEntry(entry *original) {
+func (t *retryTable) deleteEntry(entry *retryEntry) {
 	if t.byReference[entry.Reference] == entry {
 		delete(t.byReference, entry.Reference)
 	}
-	if entry.IsTentative() {
-		t.tentative = slices.DeleteFunc(t.tentative, func(other *original) bool { return other == entry })
-	}
-	deleteOriginal(t.byDigest, entry, entry.Digest)
+	removeEntry(t.byDigest, entry, entry.Digest)
 	for _, key := range entry.keys {
-		deleteOriginal(t.byKey, entry, key)
+		removeEntry(t.byKey, entry, key)
 	}
 }
 
-// insertOriginal makes hash name entry in table, unless it names a queued submission.
-func insertOriginal(table map[retryKey]*original, entry *original, hash round.Hash) {
-	if lookup := (retryKey{entry.Namespace, hash}); table[lookup] == nil || table[lookup].queued == nil {
+// insertEntry makes hash name entry in table, unless it names one of a later round.
+func insertEntry(table map[retryKey]*retryEntry, entry *retryEntry, hash round.Hash) {
+	lookup := retryKey{entry.Namespace, hash}
+	if other := table[lookup]; other == nil || other.Reference.Round.Number <= entry.Reference.Round.Number {
 		table[lookup] = entry
 	}
 }
 
-// deleteOriginal deletes hash from table, unless it now names another submission.
-func deleteOriginal(table map[retryKey]*original, entry *original, hash round.Hash) {
+// removeEntry deletes hash from table, unless it now names another entry.
+func removeEntry(table map[retryKey]*retryEntry, entry *retryEntry, hash round.Hash) {
 	if lookup := (retryKey{entry.Namespace, hash}); table[lookup] == entry {
 		delete(table, lookup)
 	}

@@ -2,17 +2,20 @@ package publishing_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing/publishingtest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -23,17 +26,27 @@ type host struct {
 	t       *testing.T
 	network *protocoltest.Network
 	spool   *publishingtest.Spool
+	// payloads is shared by the network's publishers.
+	payloads  *publishingtest.Payloads
+	committed *checkpoint.Checkpoint
 	// released holds its rounds that have rows.
 	released []round.ID
 }
 
-func newHost(t *testing.T, network *protocoltest.Network, node *engine.Node) *host {
-	h := &host{Node: node, t: t, network: network, spool: publishingtest.NewSpool()}
+func newHost(t *testing.T, network *protocoltest.Network, node *engine.Node, payloads *publishingtest.Payloads) *host {
+	h := &host{Node: node, t: t, network: network, spool: publishingtest.NewSpool(), payloads: payloads}
 	node.Observe = func(step engine.Step) {
 		for _, action := range step.Actions {
 			notice, _ := action.(core.Notice)
-			if released, ok := notice.Event.(core.RoundReleased); ok && released.Header.RowCount() > 0 {
-				h.released = append(h.released, released.Header.ID)
+			switch event := notice.Event.(type) {
+			case publishing.RoundSigned:
+				payloads.AddRound(event)
+			case core.CheckpointCommitted:
+				h.committed = event.Checkpoint
+			case core.RoundReleased:
+				if event.Header.RowCount() > 0 {
+					h.released = append(h.released, event.Header.ID)
+				}
 			}
 		}
 	}
@@ -45,25 +58,25 @@ func newHost(t *testing.T, network *protocoltest.Network, node *engine.Node) *ho
 func startPublisher(t *testing.T) *host {
 	network := protocoltest.NewNetwork(t, 4, 1)
 	network.Run(time.Millisecond)
-	h := newHost(t, network, network.Publisher)
+	h := newHost(t, network, network.Publisher, &publishingtest.Payloads{})
 	network.Run(protocoltest.Interval)
 	return h
 }
 
 func (h *host) startStandby() *host {
-	standby := newHost(h.t, h.network, h.network.StartStandby().Node)
+	standby := newHost(h.t, h.network, h.network.StartStandby().Node, h.payloads)
 	h.network.Run(protocoltest.Interval)
 	return standby
 }
 
 func (h *host) openQueue() {
 	opened := h.spool.Open()
-	opened.Encoder = engine.Encoder{}
+	opened.Encoder, opened.ReadPayload = engine.Encoder{}, h.payloads.ReadPayload
 	h.Inject(opened)
 }
 
 func (h *host) waitForTerm() {
-	require.True(h.t, h.network.RunUntil(time.Minute, func() bool { return h.Machine != nil && h.Machine.Publishing.GetRowLimit() > 0 }))
+	require.True(h.t, h.network.RunUntil(time.Minute, func() bool { return h.Machine != nil && h.Machine.Publishing.GetStatus().IsReady }))
 }
 
 // startSubmission returns a reference that is zero until the acknowledgement.
@@ -88,16 +101,6 @@ func (h *host) requirePublished(key byte) round.Reference {
 	return *reference
 }
 
-// listCertified returns those of its rounds with rows whose certificate a member stores.
-func (h *host) listCertified() (ids []round.ID) {
-	for _, id := range h.released {
-		if _, err := h.network.FullNodes[0].Store.ReadCertificate(id); err == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
-}
-
 // The kills cover the time from the release to the acknowledgement.
 func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
 	for _, hasFailover := range []bool{false, true} {
@@ -114,18 +117,22 @@ func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
 			protocoltest.KillAll(first.Node, network.Members[0])
 			isAcknowledged = original.Length > 0
 			if !hasFailover {
-				// Without its store, the publisher must ask the members for the certificate.
+				// Without its store, the publisher must ask the members for the chain.
 				protocoltest.RestartWithDisk(first.Node, storetest.NewMemory())
 				first.openQueue()
 			}
 			second.waitForTerm()
 			reference := second.requirePublished(1)
 			network.Run(3 * protocoltest.Interval)
-			certified := first.listCertified()
+			counted := slices.Clone(first.released)
 			if hasFailover {
-				certified = append(certified, second.listCertified()...)
+				counted = append(counted, second.released...)
 			}
-			require.Equal(t, []round.ID{reference.Round}, certified, "hasFailover %t, delay %s", hasFailover, delay)
+			counted = slices.DeleteFunc(counted, func(id round.ID) bool {
+				variant, _ := store.FindVariant(network.FullNodes[0].Store, id)
+				return !second.committed.CountsRound(id.Number) || variant.Hash != id.Hash || variant.IsSuperseded
+			})
+			require.Equal(t, []round.ID{reference.Round}, counted, "hasFailover %t, delay %s", hasFailover, delay)
 			if reference.Round != first.released[0] {
 				repeatedCount++
 			} else if !isAcknowledged {
@@ -136,28 +143,19 @@ func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
 	}
 }
 
-func TestLateStandbyDownloadsAndStoresAllRecords(t *testing.T) {
+func TestLateStandbyReadsTheKeysFromTheMembers(t *testing.T) {
 	active := startPublisher(t)
-	for index := range 1000 {
-		active.startSubmission(fmt.Sprint(index), 0)
+	// Their index and their record each cross a row's end.
+	for index := range 2000 {
+		key := round.Hash{2, byte(index), byte(index >> 8)}
+		content := fmt.Appendf(nil, "%50d", index)
+		active.Inject(publishing.Submitted{Submission: active.spool.AddContent(round.DefaultNamespace, content, key)})
 	}
 	reference := active.requirePublished(1)
-	active.network.Run(protocoltest.Interval)
+	active.network.Run(2 * wire.MaxRoundsPerRequest * protocoltest.Interval)
+	protocoltest.KillAll(active.Node)
 	standby := active.startStandby()
-	protocoltest.KillAll(active.Node, standby.Node)
-	standby.Start()
-	standby.openQueue()
 	standby.waitForTerm()
 	require.Equal(t, reference, standby.requirePublished(1))
 	require.NotEqual(t, reference, standby.requirePublished(0), "delivered bytes are a new submission")
-}
-
-func TestRecordsOfAnOrdinaryMemberAreIgnored(t *testing.T) {
-	active := startPublisher(t)
-	forged := active.requirePublished(0)
-	forged.Offset++
-	active.Inject(core.MessageReceived{Peer: active.network.Members[0].ID, Message: &wire.RetryRecords{
-		Records: []*wire.RetryRecord{{Namespace: round.DefaultNamespace, Reference: forged.Encode(), LifetimeSeconds: 60}},
-	}})
-	require.NotEqual(t, forged, active.requirePublished(0))
 }

@@ -1,6 +1,8 @@
 package tokens
 
 import (
+	"crypto/ed25519"
+	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -9,30 +11,67 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// stateKey holds the table as a wire.TokenList.
-const stateKey = "publisher-tokens"
+const (
+	// stateKey holds the table as a wire.TokenList.
+	stateKey       = "publisher-tokens"
+	operatorDomain = "colonnade/operator-token/v1"
+)
 
-// Token is a customer's right to publish into the namespace Name.
+// Token is the right to publish into the namespace Name. An operator's token has
+// the name round.DefaultNamespace.
 type Token struct {
 	Name string
-	// Hash is HashSecret of the bearer token, which is stored nowhere.
+	// Hash identifies the bearer token, which cannot be derived from it.
 	Hash      round.Hash
 	CreatedAt time.Time
 	IsRevoked bool
+	// Publisher is the node whose token file holds an operator's token.
+	Publisher identity.NodeID
 }
 
-// HashSecret returns the Hash of the token with this secret.
+// HashSecret returns the Hash of the customer's token with this secret.
 func HashSecret(secret string) round.Hash { return sha256.Sum256([]byte(secret)) }
+
+// hashOperatorSecret returns the Hash of an operator's token. The table is public and
+// an operator may choose a guessable secret, so the hash depends on the publisher key.
+func hashOperatorSecret(publisherKey ed25519.PrivateKey, secret string) round.Hash {
+	digest := hmac.New(sha256.New, publisherKey)
+	digest.Write([]byte(operatorDomain + secret))
+	return round.Hash(digest.Sum(nil))
+}
+
+// IsOperator reports whether t is an operator's token.
+func (t Token) IsOperator() bool { return t.Name == round.DefaultNamespace }
+
+func (t Token) encodeEntry() *wire.TokenEntry {
+	entry := &wire.TokenEntry{
+		Name: t.Name, Hash: t.Hash[:], CreatedAtUnixSeconds: max(0, t.CreatedAt.Unix()), IsRevoked: t.IsRevoked,
+	}
+	if t.IsOperator() {
+		entry.Publisher = t.Publisher[:]
+	}
+	return entry
+}
+
+// getEncodedBytes bounds what t adds to a wire.ReservedRecord.
+func (t Token) getEncodedBytes() int {
+	const fixedBytes, publisherBytes = 48, 34
+	if t.IsOperator() {
+		return fixedBytes + publisherBytes + len(t.Name)
+	}
+	return fixedBytes + len(t.Name)
+}
 
 // Table is an immutable list of tokens, revoked ones included.
 type Table []Token
 
-// LoadTable returns the stored table. A damaged one is empty: it admits nobody.
+// LoadTable returns the stored table. A damaged one is empty, and the chain replaces it.
 func LoadTable(states store.Store) (Table, error) {
 	var list wire.TokenList
 	encoded, err := states.ReadState(stateKey)
@@ -45,33 +84,45 @@ func LoadTable(states store.Store) (Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", stateKey, err)
 	}
-	return decodeTable(&list), nil
+	return DecodeEntries(list.Entries), nil
 }
 
-// FindNamespace returns the namespace of the valid token with this secret.
-func (t Table) FindNamespace(secret string) (namespace string, ok bool) {
-	hash := HashSecret(secret)
-	for _, token := range t {
-		if token.Hash == hash && !token.IsRevoked {
-			return token.Name, true
-		}
-	}
-	return "", false
+// CountCustomers returns the number of customers' tokens that are not revoked.
+func (t Table) CountCustomers() int {
+	return len(t.selectTokens(func(token Token) bool { return !token.IsRevoked && !token.IsOperator() }))
 }
 
-// CountValid returns the number of tokens that are not revoked.
-func (t Table) CountValid() (count int) {
+func (t Table) findToken(hash round.Hash) (_ Token, isFound bool) {
+	if index := slices.IndexFunc(t, func(token Token) bool { return token.Hash == hash }); index >= 0 {
+		return t[index], true
+	}
+	return Token{}, false
+}
+
+func (t Table) selectTokens(isSelected func(Token) bool) (selected Table) {
 	for _, token := range t {
-		if !token.IsRevoked {
-			count++
+		if isSelected(token) {
+			selected = append(selected, token)
 		}
 	}
-	return count
+	return selected
+}
+
+// revokeTokens returns the selected tokens, revoked.
+func (t Table) revokeTokens(isSelected func(Token) bool) Table {
+	revoked := t.selectTokens(isSelected)
+	for index := range revoked {
+		revoked[index].IsRevoked = true
+	}
+	return revoked
 }
 
 // mergeTable returns the union of both tables, in which a revocation wins. So the
-// order in which publishers learn of changes does not matter.
+// order in which a publisher learns of changes does not matter.
 func (t Table) mergeTable(other Table) Table {
+	if len(other) == 0 {
+		return t
+	}
 	merged, indexes := slices.Clone(t), map[round.Hash]int{}
 	for index, token := range t {
 		indexes[token.Hash] = index
@@ -86,17 +137,30 @@ func (t Table) mergeTable(other Table) Table {
 	return merged
 }
 
-func (t Table) encodeList(isReply bool) *wire.TokenList {
-	list := &wire.TokenList{IsReply: isReply}
+func (t Table) getEncodedBytes() (byteCount int) {
 	for _, token := range t {
-		list.Entries = append(list.Entries, &wire.TokenEntry{Name: token.Name, Hash: token.Hash[:], CreatedAtUnixSeconds: token.CreatedAt.Unix(), IsRevoked: token.IsRevoked})
+		byteCount += token.getEncodedBytes()
 	}
-	return list
+	return byteCount
 }
 
-func decodeTable(list *wire.TokenList) (table Table) {
-	for _, entry := range list.Entries {
-		table = append(table, Token{Name: entry.Name, Hash: round.Hash(entry.Hash), CreatedAt: time.Unix(entry.CreatedAtUnixSeconds, 0), IsRevoked: entry.IsRevoked})
+// EncodeEntries is the inverse of DecodeEntries.
+func (t Table) EncodeEntries() (entries []*wire.TokenEntry) {
+	for _, token := range t {
+		entries = append(entries, token.encodeEntry())
+	}
+	return entries
+}
+
+// DecodeEntries converts the entries of a message that has passed Validate.
+func DecodeEntries(entries []*wire.TokenEntry) (table Table) {
+	for _, entry := range entries {
+		token := Token{
+			Name: entry.Name, Hash: round.Hash(entry.Hash),
+			CreatedAt: time.Unix(entry.CreatedAtUnixSeconds, 0), IsRevoked: entry.IsRevoked,
+		}
+		copy(token.Publisher[:], entry.Publisher)
+		table = append(table, token)
 	}
 	return table
 }

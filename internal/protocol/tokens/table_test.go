@@ -8,11 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func FuzzLoadTable(f *testing.F) {
 	revoked := Table{{Name: "rollup", Hash: HashSecret("secret"), CreatedAt: time.Unix(1, 0), IsRevoked: true}}
-	seed, err := proto.Marshal(revoked.encodeList(false))
+	seed, err := proto.Marshal(&wire.TokenList{Entries: revoked.EncodeEntries()})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -23,8 +24,10 @@ func FuzzLoadTable(f *testing.F) {
 			return
 		}
 		merged := revoked.mergeTable(table)
-		require.NoError(t, merged.encodeList(false).Validate())
-		_, isAdmitted := merged.FindNamespace("secret")
-		require.False(t, isAdmitted)
+		record := &wire.ReservedRecord{Tokens: merged.EncodeEntries()}
+		require.NoError(t, record.Validate())
+		require.LessOrEqual(t, proto.Size(record), merged.getEncodedBytes())
+		token, _ := merged.findToken(HashSecret("secret"))
+		require.True(t, token.IsRevoked)
 	})
 }

@@ -1,0 +1,142 @@
+package publishing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// LossTimeout is how long new rounds must be committed while an old one stays unreadable
+// before that is given up. Their seals show that most custodians are reachable, so it is lost.
+const LossTimeout = 2 * time.Minute
+
+// follower keeps the retry table and the token table in step with the committed chain.
+// It reads every round that this process has not itself decided, on a standby too.
+type follower struct {
+	context *core.Context
+	source  Source
+	queue   *queue
+	tokens  *tokens.Keeper
+	// onCurrent is called whenever a scan has reached target.
+	onCurrent func()
+
+	// target is the newest committed checkpoint, and applied the one that the tables reflect.
+	target, applied *checkpoint.Checkpoint
+	// targetSeenAt is when target last changed.
+	targetSeenAt time.Duration
+	// scan is nil unless it is running.
+	scan *chainScan
+	// failingSince is target's round at the first failed read of scan, or 0.
+	failingSince round.Number
+	// storedRound is a round up to which this publisher's disk had the tables at its start.
+	storedRound round.Number
+}
+
+// isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
+func (f *follower) isCurrent(term round.Term) bool {
+	return f.scan == nil && f.applied != nil && f.applied.Term == term
+}
+
+// markApplied records a checkpoint whose new rounds the producer has applied.
+func (f *follower) markApplied(committed *checkpoint.Checkpoint) {
+	f.target, f.applied, f.targetSeenAt = committed, committed, f.context.Now
+}
+
+// readUpTo raises target to committed, which may be nil.
+func (f *follower) readUpTo(committed *checkpoint.Checkpoint) {
+	if committed.IsNewerThan(f.target) {
+		f.target, f.targetSeenAt = committed, f.context.Now
+		f.startScan()
+	}
+}
+
+// startScan reads up to target, unless that is done or under way.
+func (f *follower) startScan() {
+	if f.scan != nil || !f.target.IsNewerThan(f.applied) {
+		return
+	}
+	f.scan, f.failingSince = &chainScan{
+		context: f.context, source: f.source, target: f.target, next: f.target.Round,
+		isLost: f.isLost, onFinished: f.applyScan,
+	}, 0
+	if f.applied != nil {
+		f.scan.base = f.applied.Round
+	}
+	f.scan.advance()
+}
+
+func (f *follower) isLost(number round.Number) bool {
+	newest := f.target.Round.Number
+	if f.failingSince == 0 || f.failingSince > newest {
+		f.failingSince = newest
+	}
+	countedTime := time.Duration(0)
+	for later := newest; later > f.failingSince && countedTime < LossTimeout; later-- {
+		if f.target.CountsRound(later) {
+			countedTime += f.context.Config.Interval
+		}
+	}
+	return number <= f.storedRound || countedTime >= LossTimeout
+}
+
+func (f *follower) applyScan() {
+	scan := f.scan
+	if scan.base == (round.ID{}) {
+		f.tokens.ForgetRounds()
+		f.deleteUncountedRecords(scan)
+	}
+	for _, counted := range slices.Backward(scan.rounds) {
+		f.tokens.AddRound(counted.id.Number, tokens.DecodeEntries(counted.record.GetTokens()))
+		if counted.age < entryLifetime {
+			f.addSubmissions(scan.target, counted)
+		}
+	}
+	f.queue.answerRetries()
+	if count := len(scan.rounds); count > 0 && !scan.hasReachedUnsealed {
+		if unread := scan.target.SkipGap(scan.child.GetParentID()); unread != scan.base {
+			f.queue.dropUnverifiable(unread.Number)
+		}
+	}
+	f.scan, f.applied = nil, scan.target
+	f.startScan()
+	if f.scan == nil {
+		f.onCurrent()
+	}
+}
+
+// deleteUncountedRecords deletes the acknowledgements that the chain contradicts,
+// as after a configuration update that has cut it back.
+func (f *follower) deleteUncountedRecords(scan *chainScan) {
+	hashes := map[round.Number]round.Hash{}
+	for _, counted := range scan.rounds {
+		hashes[counted.id.Number] = counted.id.Hash
+	}
+	f.queue.retries.deleteEntries(func(first round.ID) bool {
+		hash, isScanned := hashes[first.Number]
+		return !scan.target.CountsRound(first.Number) || isScanned && hash != first.Hash
+	})
+}
+
+func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) {
+	keys := make([]round.Hash, len(counted.entries))
+	for _, key := range counted.record.GetKeys() {
+		keys[key.EntryIndex] = round.Hash(key.Hash)
+	}
+	for index, entry := range counted.entries {
+		reference := entry.Reference
+		if !committed.CountsRange(reference.Round.Number, counted.id.Number) {
+			continue
+		}
+		f.queue.retries.mergeCounted(Acknowledgement{
+			Submission: Submission{
+				Namespace: entry.Namespace, Length: reference.Length, Digest: reference.Digest, Key: keys[index],
+			},
+			Reference: reference, IsDurabilityReduced: counted.isDurabilityReduced, IsForeign: true,
+		}, entryLifetime-counted.age)
+		f.queue.lastAcknowledgedRound, f.queue.lastAcknowledgedAt = counted.id.Number, counted.releasedAt
+	}
+}

@@ -1,0 +1,90 @@
+package publishing
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// A round's wire.ReservedRecord is the end of its data, and has the last entry of its
+// index. It shares the round with the index entries that it describes, so a key counts
+// exactly if its submission does. Once a token exists, every round with an index has one.
+const (
+	// retryKeyBytes bounds what a wire.RetryKey adds to a record.
+	retryKeyBytes = 40
+	// emptyRecordBytes bounds a record without keys and tokens, with its index entry.
+	emptyRecordBytes = 11 + 1 + len(round.ReservedNamespace) + round.ReferenceBytes
+)
+
+// getEntryBytes returns what a round needs for a submission that ends in it, besides the bytes.
+func (s Submission) getEntryBytes() int {
+	if s.hasKey() {
+		return round.GetIndexEntryBytes(s.Namespace) + retryKeyBytes
+	}
+	return round.GetIndexEntryBytes(s.Namespace)
+}
+
+// encodeTrailer sets the record and the index of a draft that takes no further data.
+// The record gets reservedBytes beyond its keys, and the padding of the last row.
+func (d *draft) encodeTrailer(number round.Number, keeper *tokens.Keeper, reservedBytes int) {
+	var index []byte
+	record, entryCount := &wire.ReservedRecord{}, uint32(0)
+	for _, packed := range d.pieces {
+		if packed.getRemainingBytes() > 0 {
+			continue
+		}
+		source := packed.source
+		index = round.IndexEntry{Namespace: source.Namespace, Reference: packed.getReference(number)}.AppendEncoding(index)
+		if source.hasKey() {
+			record.Keys = append(record.Keys, &wire.RetryKey{EntryIndex: entryCount, Hash: source.Key[:]})
+		}
+		entryCount++
+	}
+	usedBytes := d.dataBytes + d.entryBytes
+	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes
+	packed, firstRound := keeper.PackTokens(number, freeBytes)
+	if len(packed) > 0 || entryCount > 0 {
+		record.Tokens, record.FirstTokenRound = packed.EncodeEntries(), firstRound
+	}
+	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.
+	if len(encoded) > 0 {
+		index = round.IndexEntry{Namespace: round.ReservedNamespace, Reference: round.Reference{
+			Round: round.ID{Number: number}, Offset: d.dataBytes, Length: int64(len(encoded)), Digest: sha256.Sum256(encoded),
+		}}.AppendEncoding(index)
+	}
+	d.recordBytes, d.trailer = len(encoded), append(encoded, index...)
+}
+
+// splitIndex separates the submissions of header's index from the extent of its
+// record, which is empty if there is none.
+func splitIndex(header *round.Header, index []byte) (entries []round.IndexEntry, record round.Extent, err error) {
+	entries, err = header.DecodeIndex(index)
+	if len(entries) == 0 || entries[len(entries)-1].Namespace != round.ReservedNamespace {
+		return entries, record, err
+	}
+	reference := entries[len(entries)-1].Reference
+	if reference.Round != header.ID || reference.Length > int64(header.DataBytes-reference.Offset) {
+		return nil, record, fmt.Errorf("the reserved record of round %d lies outside its data", header.Number)
+	}
+	return entries[:len(entries)-1], round.Extent{Offset: reference.Offset, Length: int(reference.Length)}, nil
+}
+
+// decodeRecord parses the record of a round in which entryCount submissions end.
+func decodeRecord(encoded []byte, entryCount int) (*wire.ReservedRecord, error) {
+	record := &wire.ReservedRecord{}
+	if err := errors.Join(proto.Unmarshal(encoded, record), record.Validate()); err != nil {
+		return nil, fmt.Errorf("invalid reserved record: %w", err)
+	}
+	for _, key := range record.Keys {
+		if int64(key.EntryIndex) >= int64(entryCount) {
+			return nil, fmt.Errorf("entry_index is %d, but the index has %d submissions", key.EntryIndex, entryCount)
+		}
+	}
+	return record, nil
+}

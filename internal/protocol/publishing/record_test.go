@@ -1,0 +1,45 @@
+package publishing
+
+import (
+	"math"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestRecordSizesAreBounded(t *testing.T) {
+	record := &wire.ReservedRecord{FirstTokenRound: math.MaxUint64}
+	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
+	record = &wire.ReservedRecord{Keys: []*wire.RetryKey{{EntryIndex: 1<<21 - 1, Hash: make([]byte, 32)}}}
+	require.Equal(t, retryKeyBytes, proto.Size(record))
+	largest := Submission{Namespace: strings.Repeat("n", 64), Key: round.Hash{1}}
+	require.LessOrEqual(t, largest.getEntryBytes()+emptyRecordBytes+tokens.ReservedBytes, MaxOverheadBytes)
+}
+
+func FuzzDecodeTrailer(f *testing.F) {
+	header := &round.Header{ID: round.ID{Number: 7}, DataBytes: 1000}
+	entry := round.IndexEntry{Namespace: "rollup", Reference: round.Reference{Round: header.ID, Offset: 900, Length: 100}}
+	index := entry.AppendEncoding(nil)
+	entry.Namespace = round.ReservedNamespace
+	seed, err := proto.Marshal(&wire.ReservedRecord{
+		Keys: []*wire.RetryKey{{Hash: make([]byte, 32)}}, Tokens: tokens.Table{{Name: round.DefaultNamespace}}.EncodeEntries(),
+	})
+	require.NoError(f, err)
+	f.Add(entry.AppendEncoding(index), seed)
+	f.Fuzz(func(t *testing.T, index, encoded []byte) {
+		entries, extent, _ := splitIndex(header, index)
+		require.LessOrEqual(t, extent.End(), header.DataBytes)
+		record, _ := decodeRecord(encoded, len(entries))
+		for _, key := range record.GetKeys() {
+			require.Less(t, int(key.EntryIndex), len(entries))
+			require.Len(t, key.Hash, len(round.Hash{}))
+		}
+		require.Len(t, tokens.DecodeEntries(record.GetTokens()), len(record.GetTokens()))
+	})
+}

@@ -1,0 +1,136 @@
+package publishing
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const stallCheckPeriod = time.Second
+
+// Stall is the reason why a publisher with a term acknowledges nothing. It is empty if there is none.
+type Stall string
+
+// The stalls. Each of the last three concerns the oldest round that no checkpoint has decided.
+const (
+	StallDiskFailure    Stall = "disk_failure"
+	StallEncoderFailure Stall = "encoder_failure"
+	StallReadingChain   Stall = "reading_chain"
+	StallNotSealed      Stall = "not_sealed"
+	StallNotCertified   Stall = "not_certified"
+	StallNotCommitted   Stall = "not_committed"
+)
+
+// Status describes a publisher's queue.
+type Status struct {
+	// IsReady is set while the publisher has a term and has read the chain.
+	HasTerm, IsReady bool
+	// RowLimit is the size to which back-pressure limits rounds, or 0 without a term.
+	RowLimit    int
+	QueuedCount int
+	QueuedBytes int64
+	// OldestQueuedFor is how long the oldest submission has been in this process's queue.
+	OldestQueuedFor time.Duration
+	// LastAcknowledgedRound is the newest counted round in which a submission ends, at any
+	// publisher. Both fields are zero if there is none since RetryWindow before the start.
+	LastAcknowledgedRound round.Number
+	LastAcknowledgedAt    time.Time
+	Stall                 Stall
+	// StallDetail is a sentence that names no file.
+	StallDetail string
+	StalledFor  time.Duration
+}
+
+// localFailure is a run of failures of this publisher's disk or encoder.
+type localFailure struct {
+	stall           Stall
+	err             error
+	firstAt, lastAt time.Duration
+}
+
+// GetStatus returns the current status, which is zero before QueueOpened.
+func (p *Publisher) GetStatus() Status {
+	if p.queue == nil {
+		return Status{}
+	}
+	status := Status{
+		HasTerm: p.grant != nil, IsReady: p.isReady(),
+		LastAcknowledgedRound: p.queue.lastAcknowledgedRound, LastAcknowledgedAt: p.queue.lastAcknowledgedAt,
+	}
+	for _, queued := range p.queue.listSubmissions() {
+		status.QueuedCount, status.QueuedBytes = status.QueuedCount+1, status.QueuedBytes+queued.Length
+		status.OldestQueuedFor = max(status.OldestQueuedFor, p.context.Now-queued.queuedAt)
+	}
+	if p.producer == nil {
+		return status
+	}
+	status.RowLimit = p.producer.window.getRowLimit()
+	if stall, detail, since := p.findStall(); stall != "" {
+		status.Stall, status.StallDetail, status.StalledFor = stall, detail, p.context.Now-since
+	}
+	return status
+}
+
+func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
+	if p.hasRecentFailure() {
+		return p.failure.stall, fmt.Sprintf("Submissions fail: %v.", p.failure.err), p.failure.firstAt
+	}
+	isOverdue := func(at time.Duration) bool { return p.context.Now-at > p.context.Config.GetVerdictTimeout() }
+	if scan := p.follower.scan; scan != nil && isOverdue(p.producer.startedAt) {
+		detail = fmt.Sprintf("The retry keys and tokens are being read from the chain, now at round %d.", scan.next.Number)
+		if scan.lastFailure != nil {
+			detail = fmt.Sprintf("The retry keys and tokens cannot be read from the chain: %v.", scan.lastFailure)
+		}
+		return StallReadingChain, detail, p.producer.startedAt
+	}
+	switch oldest := p.producer.findUndecidedRound(); {
+	case oldest == nil || !isOverdue(oldest.releaseAt):
+		return "", "", 0
+	case !oldest.isSealed:
+		return StallNotSealed, fmt.Sprintf("Too few custodians have attested round %d.", oldest.id.Number), oldest.releaseAt
+	case !oldest.isCertified:
+		return StallNotCertified, fmt.Sprintf("Round %d has no stored certificate.", oldest.id.Number), oldest.releaseAt
+	default:
+		return StallNotCommitted, fmt.Sprintf("No quorum has committed round %d.", oldest.id.Number), oldest.releaseAt
+	}
+}
+
+// reportStall lets a standby take over while submissions make no progress. A local
+// failure counts at once. For another cause, which a standby may share, the submitters'
+// timeout must pass without a commit, since a failover repeats all unacknowledged data.
+func (p *Publisher) reportStall() {
+	status, timeout := p.GetStatus(), GetTimeout(p.context.Config.Interval)
+	isStalled := status.Stall != "" && p.hasRecentFailure()
+	if status.StalledFor > timeout && p.context.Now-p.queue.lastCommittedAt > timeout {
+		isStalled = isStalled || !status.IsReady || status.QueuedCount > 0
+	}
+	p.context.IsPublisherStalled = isStalled
+}
+
+func (p *Publisher) hasRecentFailure() bool {
+	return p.failure.err != nil && p.context.Now-p.failure.lastAt < GetTimeout(p.context.Config.Interval)
+}
+
+func (p *Publisher) recordFailure(stall Stall, err error) {
+	if !p.hasRecentFailure() {
+		p.failure.firstAt = p.context.Now
+	}
+	p.failure.stall, p.failure.err, p.failure.lastAt = stall, err, p.context.Now
+	p.reportStall()
+}
+
+func (p *Publisher) recordUpload(event Submitted) {
+	if event.DiskError != nil {
+		p.recordFailure(StallDiskFailure, event.DiskError)
+	} else if !event.IsRetryOnly && !errors.Is(p.failure.err, errUnreadable) && p.failure.stall == StallDiskFailure {
+		p.failure = localFailure{}
+	}
+}
+
+func (p *Publisher) recordDrop(event SubmissionDropped) {
+	if errors.Is(event.Err, errUnreadable) {
+		p.recordFailure(StallDiskFailure, event.Err)
+	}
+}

@@ -1,0 +1,287 @@
+package publisher_test
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/publisher"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// newSuccessor returns a host with the same configuration and an empty disk.
+func (h *host) newSuccessor() *host {
+	successor := newHost(h.network.t, h.network)
+	successor.config, successor.initial = h.config, h.initial
+	return successor
+}
+
+// failOver stops h, and starts a successor.
+func (h *host) failOver() *host {
+	h.stop()
+	successor := h.newSuccessor()
+	successor.startPublisher()
+	return successor
+}
+
+// copyQueue returns a stopped host with a backup of h's queue.
+func (h *host) copyQueue() *host {
+	restored := h.newSuccessor()
+	require.NoError(h.network.t, os.CopyFS(restored.options.Directory, os.DirFS(h.options.Directory)))
+	return restored
+}
+
+func (h *host) publishKeyed(key string, content ...byte) round.Reference {
+	h.network.t.Helper()
+	return h.requirePublished(h.startKeyedSubmission(key, content), content)
+}
+
+func TestSuccessorWithAnEmptyDiskAnswersRetriesFromTheChain(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		large := generateContent(1, 2*roundBytes)
+		expected := []round.Reference{
+			h.publishKeyed("a", large...), h.publishKeyed("b", 2), h.publishKeyed("", 3), h.publishKeyed(rand.Text(), 4),
+		}
+		time.Sleep(publishing.RetryWindow - 5*interval)
+		h.stop()
+
+		// These arrive before the successor has read anything.
+		h = h.newSuccessor()
+		require.NoError(t, h.openPublisher())
+		retry, reuse := h.startKeyedSubmission("a", large), h.startKeyedSubmission("b", []byte{9})
+		h.startTerm()
+		require.Equal(t, expected[0], h.requirePublished(retry, large))
+		require.ErrorIs(t, (<-reuse).err, publishing.ErrKeyReused)
+
+		require.Equal(t, expected[2], h.publishKeyed("", 3))
+		require.Equal(t, expected[3], h.publishKeyed(rand.Text(), 4))
+		expected = append(expected, h.publishKeyed("new key", 2), h.publishKeyed("", 3))
+		require.Equal(t, expected, h.network.listReferences(round.DefaultNamespace))
+	})
+}
+
+func TestEachChosenKeyHasItsOwnReferenceAcrossAFailover(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		require.NoError(t, h.openPublisher())
+		h.startKeyedSubmission("a", []byte{1})
+		h.startKeyedSubmission("b", []byte{1})
+		h.startPublisher()
+		expected := []round.Reference{h.publishKeyed("a", 1), h.publishKeyed("b", 1)}
+		h = h.failOver()
+		require.Equal(t, expected, []round.Reference{h.publishKeyed("a", 1), h.publishKeyed("b", 1)})
+		require.Equal(t, expected, h.network.listReferences(round.DefaultNamespace))
+	})
+}
+
+func TestRetryWindowDoesNotDependOnThePublishersClocks(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		h.stop()
+		ahead := h.newSuccessor()
+		ahead.options.Now = func() time.Time { return time.Now().Add(24 * time.Hour) }
+		ahead.startPublisher()
+		time.Sleep(3 * interval)
+		require.Equal(t, reference, ahead.failOver().publishKeyed("key", 1))
+	})
+}
+
+func TestKeyOfASubmissionThatDoesNotCountIsNoRetry(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+			return map[round.Number]time.Duration{1: never}[header.Number]
+		}
+		require.NoError(t, h.openPublisher())
+		content := generateContent(1, roundBytes+1)
+		h.startKeyedSubmission("key", content)
+		for h.startTerm(); h.network.getCheckpoint().Round.Number == 0; {
+			time.Sleep(time.Second)
+		}
+		require.True(t, h.network.getCheckpoint().CountsRound(2), "the round with the index entry and the key")
+		reference := h.failOver().publishKeyed("key", content...)
+		require.Equal(t, []round.Reference{reference}, h.network.listCounted(round.DefaultNamespace))
+	})
+}
+
+func TestCertificateAloneAcknowledgesNothing(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		require.NoError(t, h.openPublisher())
+		submission := h.startSubmission([]byte{1})
+		h.startTerm()
+		time.Sleep(time.Second)
+		require.Equal(t, []int{1}, h.network.listRowCounts())
+		h.injectEvent(core.RoundCertified{Header: h.network.listHeaders()[0]})
+		h.injectEvent(core.RoundSealed{Header: h.network.listHeaders()[0]})
+		require.ErrorIs(t, (<-submission).err, publishing.ErrNotCertified)
+		require.Equal(t, publishing.StallNotCommitted, h.getStatus().Stall)
+	})
+}
+
+func TestRestoredQueueIsNotPublishedAgain(t *testing.T) {
+	for _, age := range []time.Duration{interval, 2 * publishing.RetryWindow} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.config.Interval = time.Minute
+			h.startPublisher()
+			h.publishKeyed("", 1)
+			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{2})
+			h.abandonRequest(publisher.Request{}, []byte{3})
+			restored := h.copyQueue()
+			time.Sleep(age + time.Minute)
+			h.publishKeyed("", 4)
+			h.stop()
+			restored.startPublisher()
+			restored.publishKeyed("", 5)
+			require.Len(t, h.network.listReferences(round.DefaultNamespace), 5, "age %s", age)
+		})
+	}
+}
+
+func TestRecentQueueSurvivesARestartOnAnOldChain(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.Interval = time.Minute
+		h.startPublisher()
+		time.Sleep(2 * publishing.RetryWindow)
+		h.publishKeyed("", 1)
+		h.abandonRequest(publisher.Request{}, []byte{2})
+		h.startPublisher()
+		time.Sleep(2 * time.Minute)
+		require.Len(t, h.network.listCounted(round.DefaultNamespace), 2)
+	})
+}
+
+func TestStandbyReadsEachRoundBeforeItsTerm(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		standby := h.newSuccessor()
+		require.NoError(t, standby.openPublisher())
+		var reference round.Reference
+		for index := range byte(3) {
+			reference = h.publishKeyed(string('a'+index), index)
+			standby.injectEvent(core.CheckpointLearned{Proof: &checkpoint.Proof{Checkpoint: h.network.getCheckpoint()}})
+		}
+		time.Sleep(time.Second)
+		require.EqualValues(t, 6, h.network.readCount.Swap(0), "one index and one record for each round")
+		require.Equal(t, reference.Round.Number, standby.getStatus().LastAcknowledgedRound)
+		h.stop()
+		standby.startTerm()
+		require.Equal(t, reference, standby.publishKeyed("c", 2))
+		require.Zero(t, h.network.readCount.Load())
+	})
+}
+
+func TestNothingIsPackedWhileARoundIsUnreadable(t *testing.T) {
+	for _, isLost := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			reference := h.publishKeyed("key", 1)
+			h.network.unreadable.Store(reference.Round.Number, true)
+			h = h.failOver()
+			require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotCertified)
+			time.Sleep(publishing.LossTimeout - 5*interval)
+			require.Len(t, h.network.listReferences(round.DefaultNamespace), 1)
+			require.Equal(t, publishing.StallReadingChain, h.getStatus().Stall)
+			require.True(t, h.isStalled())
+			if isLost {
+				time.Sleep(3 * interval)
+			} else {
+				h.network.unreadable.Clear()
+			}
+			require.Equal(t, !isLost, reference == h.publishKeyed("key", 1))
+		})
+	}
+}
+
+func TestLostRoundDoesNotDelayAPublisherWithItsDisk(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		h.network.unreadable.Store(reference.Round.Number, true)
+		h.startPublisher()
+		require.Equal(t, reference.Round.Number+1, h.publishKeyed("", 2).Round.Number)
+		require.Equal(t, reference, h.publishKeyed("key", 1))
+	})
+}
+
+func TestRetryOfARoundThatWasCutOffTheChainIsPublishedAgain(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		kept := h.publishKeyed("kept", 1)
+		h.publishKeyed("removed", 2)
+		h.endTerm()
+		h.network.committed = h.network.committed.Truncate(kept.Round)
+		h.startTerm()
+		time.Sleep(time.Second)
+		retried := []round.Reference{h.publishKeyed("kept", 1), h.publishKeyed("removed", 2)}
+		require.Equal(t, retried, h.network.listCounted(round.DefaultNamespace))
+	})
+}
+
+func TestLargestSubmissionFitsTheFirstRoundOfATermBesideItsKeyAndTokens(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.MaxRows, h.config.CoreCount = 48, 8
+		h.codec.Scheme = &slowScheme{Scheme: h.codec.Scheme, rowTime: 135 * time.Millisecond}
+		h.storeTokens(1000)
+		h.startPublisher()
+		content := generateContent(1, 48*round.RowPayloadBytes-1000)
+		request := publisher.Request{Namespace: strings.Repeat("n", 64), IdempotencyKey: "key"}
+		h.requirePublished(h.startRequest(t.Context(), request, content), content)
+		require.Equal(t, []int{48}, h.network.listRowCounts())
+		require.Greater(t, h.network.listReferences(round.ReservedNamespace)[0].Length, int64(600))
+	})
+}
+
+// The files are written in format version 2, for a chain whose rounds have no keys.
+func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
+	runOnHost(t, func(t *testing.T, old *host) {
+		old.startPublisher()
+		answered, certified := old.publishKeyed("", 1), old.publishKeyed("", 2)
+		old.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		old.startSubmission([]byte{3})
+		time.Sleep(interval)
+		old.stop()
+		uncertified := old.network.listReferences(round.DefaultNamespace)[2]
+		old.network.committed.FirstSealedRound = uncertified.Round.Number + 1
+		old.network.getCertificateDelay = func(*round.Header) time.Duration { return 0 }
+
+		h := old.newSuccessor()
+		require.NoError(t, os.Mkdir(h.options.Directory, 0o700))
+		var lines []byte
+		for index, reference := range []round.Reference{answered, certified, uncertified, {}} {
+			content, key := []byte{byte(1 + index)}, round.Hash(sha256.Sum256([]byte{byte('1' + index)}))
+			digest, state := round.Hash(sha256.Sum256(content)), `"is_delivered":true`
+			if index > 0 {
+				state = fmt.Sprintf(`"pending_rounds":[{"Number":%d,"Hash":"%s"}]`, reference.Round.Number, reference.Round.Hash)
+				name := fmt.Sprintf("%020d-%s-%s-default", index, digest, key)
+				require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, name), content, 0o600))
+			}
+			if reference.Length > 0 {
+				body := fmt.Appendf(nil, `{"written_at":"%s","totals":{},"records":[{"sequence":%d,"namespace":"default",`+
+					`"length":1,"digest":"%s","key":"%s","reference":"%s",%s}]}`,
+					time.Now().Format(time.RFC3339), index, digest, key, reference, state)
+				lines = fmt.Appendf(lines, "%08x %s\n", crc32.ChecksumIEEE(body), body)
+			}
+		}
+		require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, "acknowledged-0000000001.jsonl"), lines, 0o600))
+		h.startPublisher()
+		time.Sleep(2 * interval)
+		counted := h.network.listCounted(round.DefaultNamespace)
+		require.Equal(t, []round.Reference{answered, certified}, counted[:2])
+		require.Len(t, counted, 4)
+		for index, reference := range counted {
+			require.Equal(t, reference, h.publishKeyed(fmt.Sprint(1+index), byte(1+index)))
+		}
+	})
+}
