@@ -18,9 +18,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // slowScheme takes rowTime for each row, and loadTime more for the first.
@@ -116,21 +120,26 @@ func TestFullRoundsEverySecondOnEightCores(t *testing.T) {
 	})
 }
 
-func TestRoundsShrinkWhileCertificatesLag(t *testing.T) {
+func TestRoundsShrinkWhileSamplingLags(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.MaxRows, h.config.Interval = 8, time.Second
+		member := membership.NewRecord(testParameters.PublisherKey, nil, 1, custody.NewHistory(8))
+		h.initial.Directory = membership.NewDirectory([]*membership.Record{member})
 		// Up to round 30, the links carry 5 rows a second.
 		var idleAt time.Time
 		var worstDelay time.Duration
 		h.network.getCertificateDelay = func(header *round.Header) time.Duration {
-			if header.Number > 30 {
-				return 300 * time.Millisecond
+			delay := 300 * time.Millisecond
+			if header.Number <= 30 {
+				delay = max(0, time.Until(idleAt)) + time.Duration(header.RowCount())*time.Second/5
+				idleAt, worstDelay = time.Now().Add(delay), max(worstDelay, delay)
 			}
-			delay := max(0, time.Until(idleAt)) + time.Duration(header.RowCount())*time.Second/5
-			idleAt, worstDelay = time.Now().Add(delay), max(worstDelay, delay)
+			report := &wire.SamplingReport{RowCount: uint32(header.RowCount()), Milliseconds: uint32(delay.Milliseconds())}
+			time.AfterFunc(delay, func() { h.injectEvent(core.MessageReceived{Peer: member.NodeID, Message: report}) })
 			return delay
 		}
 		h.startPublisher()
+		h.injectEvent(core.PeerConnected{Peer: member.NodeID})
 		content := generateContent(1, 200*round.RowPayloadBytes)
 		h.requirePublished(h.startSubmission(content), content)
 		h.stop()

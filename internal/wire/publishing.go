@@ -10,9 +10,18 @@ import (
 const MaxTokenEntries = 8192
 
 // Types 96 to 98 are retired.
-func init() { register[OperatorToken](99) }
+func init() {
+	register[OperatorToken](99)
+	register[SamplingReport](100)
+}
 
-func (*OperatorToken) isControl() {}
+func (*OperatorToken) isControl()  {}
+func (*SamplingReport) isControl() {}
+
+// Validate implements Message.
+func (m *SamplingReport) Validate() error {
+	return checkRange("row_count", m.RowCount, 1, round.RowCountLimit)
+}
 
 // Validate implements Message.
 func (m *OperatorToken) Validate() error { return checkLength("hash", m.Hash, len(round.Hash{})) }

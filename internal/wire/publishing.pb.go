@@ -309,6 +309,61 @@ func (x *OperatorToken) GetHash() []byte {
 	return nil
 }
 
+// SamplingReport tells the publisher how long a member needs to sample a new round.
+type SamplingReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RowCount uint32                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// From the header to the last chunk: measured, or extrapolated from the chunks so far.
+	// 0 if the delay does not depend on the round's size.
+	Milliseconds  uint32 `protobuf:"varint,2,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SamplingReport) Reset() {
+	*x = SamplingReport{}
+	mi := &file_publishing_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SamplingReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SamplingReport) ProtoMessage() {}
+
+func (x *SamplingReport) ProtoReflect() protoreflect.Message {
+	mi := &file_publishing_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SamplingReport.ProtoReflect.Descriptor instead.
+func (*SamplingReport) Descriptor() ([]byte, []int) {
+	return file_publishing_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SamplingReport) GetRowCount() uint32 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *SamplingReport) GetMilliseconds() uint32 {
+	if x != nil {
+		return x.Milliseconds
+	}
+	return 0
+}
+
 var File_publishing_proto protoreflect.FileDescriptor
 
 const file_publishing_proto_rawDesc = "" +
@@ -333,7 +388,10 @@ const file_publishing_proto_rawDesc = "" +
 	"is_revoked\x18\x04 \x01(\bR\tisRevoked\x12\x1c\n" +
 	"\tpublisher\x18\x05 \x01(\fR\tpublisher\"#\n" +
 	"\rOperatorToken\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hashB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"Q\n" +
+	"\x0eSamplingReport\x12\x1b\n" +
+	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
+	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_publishing_proto_rawDescOnce sync.Once
@@ -347,13 +405,14 @@ func file_publishing_proto_rawDescGZIP() []byte {
 	return file_publishing_proto_rawDescData
 }
 
-var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_publishing_proto_goTypes = []any{
 	(*ReservedRecord)(nil), // 0: colonnade.v1.ReservedRecord
 	(*RetryKey)(nil),       // 1: colonnade.v1.RetryKey
 	(*TokenList)(nil),      // 2: colonnade.v1.TokenList
 	(*TokenEntry)(nil),     // 3: colonnade.v1.TokenEntry
 	(*OperatorToken)(nil),  // 4: colonnade.v1.OperatorToken
+	(*SamplingReport)(nil), // 5: colonnade.v1.SamplingReport
 }
 var file_publishing_proto_depIdxs = []int32{
 	1, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
@@ -377,7 +436,7 @@ func file_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_publishing_proto_rawDesc), len(file_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,9 +114,6 @@ type QueueOpened struct {
 	Spool Spool
 	// Encoder is nil for the zero CodecEncoder.
 	Encoder Encoder
-	// ReadPayload, if not nil, replaces the decoding of fetched cells, for an Encoder
-	// whose cells hold no payload. Jobs call it concurrently.
-	ReadPayload func(*round.Header, round.Extent) []byte
 	// Tokens is the stored table.
 	Tokens tokens.Table
 	// OperatorToken, if not empty, is a secret that the other publishers should admit too.
@@ -158,15 +155,6 @@ type TokenChangeRequested struct {
 type Delivered struct {
 	core.EventMarker
 	Acknowledgement
-}
-
-// RoundSigned is the notice of a header that is neither stored nor released yet.
-type RoundSigned struct {
-	core.EventMarker
-	Header *round.Header
-	// Trailer is the end of the payload before the padding: the record of
-	// round.ReservedNamespace, if there is one, and the index.
-	Trailer []byte
 }
 
 // Acknowledged is the notice of a queued submission that a committed checkpoint counts.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/backpressure"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -35,7 +36,7 @@ type producer struct {
 	// firstReleaseDeadline bounds postponeFirstRound. It is 0 once a draft has been closed.
 	firstReleaseDeadline time.Duration
 	isStopped            bool
-	window               rowWindow
+	window               *backpressure.Window
 	// tip is the newest signed round, or the term's parent.
 	tip round.ID
 	// open takes submissions. closed, if not nil, is the round before it.
@@ -54,7 +55,7 @@ func newProducer(owner *Publisher, grant core.TermStarted) *producer {
 	p := &producer{
 		context: context, queue: owner.queue, encoders: owner.encoders, lastRound: owner.lastRound, term: grant.Term,
 		follower: owner.follower, startedAt: context.Now,
-		window: rowWindow{context: context, rowLimit: context.Config.MaxRows},
+		window: backpressure.NewWindow(context),
 	}
 	delay := max(p.getClosingLead(), owner.notBefore.Sub(context.Wall))
 	if parent, interval := grant.Parent, context.Config.Interval; parent != nil {
@@ -78,7 +79,7 @@ func (p *producer) getClosingLead() time.Duration {
 }
 
 func (p *producer) getPackingLead() time.Duration {
-	return p.getClosingLead() + max(encodingLeadFactor*p.encoders.getRoundTime(p.window.getRowLimit()), p.context.Config.Interval/4)
+	return p.getClosingLead() + max(encodingLeadFactor*p.encoders.getRoundTime(p.window.GetRowLimit()), p.context.Config.Interval/4)
 }
 
 // advance takes every step that is due, and sets the timer for the next one.
@@ -125,7 +126,7 @@ func (p *producer) postponeFirstRound() bool {
 		queuedBytes += queued.Length + int64(queued.getEntryBytes())
 	}
 	rowCount := p.countEncodableRows()
-	isComplete := rowCount >= p.window.getRowLimit() || queuedBytes+MaxOverheadBytes <= int64(rowCount)*round.RowPayloadBytes
+	isComplete := rowCount >= p.window.GetRowLimit() || queuedBytes+MaxOverheadBytes <= int64(rowCount)*round.RowPayloadBytes
 	if isComplete && p.follower.isCurrent(p.term) {
 		return false
 	}
@@ -150,7 +151,7 @@ func (p *producer) countBatchRows() int {
 // packBatch gives an idle worker whole rows of the open draft, and reports whether
 // there were any. The last row stays free for late submissions and the index.
 func (p *producer) packBatch() bool {
-	target, rowLimit := p.open, p.window.getRowLimit()
+	target, rowLimit := p.open, p.window.GetRowLimit()
 	if p.encoders.countIdleWorkers() <= 0 || len(target.rows) >= rowLimit-1 || !p.follower.isCurrent(p.term) {
 		return false
 	}
@@ -173,7 +174,7 @@ func (p *producer) packBatch() bool {
 // time. That is at least one further row.
 func (p *producer) countEncodableRows() int {
 	rowCount := len(p.open.rows) + max(1, p.encoders.countIdleWorkers())*p.countBatchRows()
-	return max(min(rowCount, p.window.getRowLimit()), len(p.open.rows)+1)
+	return max(min(rowCount, p.window.GetRowLimit()), len(p.open.rows)+1)
 }
 
 // getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.

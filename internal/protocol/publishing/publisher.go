@@ -104,9 +104,6 @@ func (p *Publisher) HandleEvent(event core.Event) {
 }
 
 func (p *Publisher) openQueue(opened QueueOpened) {
-	if opened.ReadPayload != nil {
-		p.source = substitutingSource{p.source, opened.ReadPayload}
-	}
 	p.notBefore, p.lastRound = opened.NotBefore, opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.OperatorToken)

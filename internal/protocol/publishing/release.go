@@ -13,11 +13,9 @@ import (
 
 // signedRound is a round of the current term.
 type signedRound struct {
-	id        round.ID
-	releaseAt time.Duration
-	hasRows   bool
-	// rowLimit is the window's limit when the round was signed.
-	rowLimit              int
+	id                    round.ID
+	releaseAt             time.Duration
+	hasRows               bool
 	isCertified, isSealed bool
 }
 
@@ -37,8 +35,7 @@ func (p *producer) signRound() {
 	if err != nil {
 		panic(fmt.Sprintf("the draft of round %d is invalid: %v", p.tip.Number+1, err))
 	}
-	context.Notify(RoundSigned{Header: header, Trailer: source.trailer})
-	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0, rowLimit: p.window.getRowLimit()}
+	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
 			packed.source.firstRound, packed.source.firstOffset = header.ID, packed.Offset
@@ -110,7 +107,9 @@ func (p *producer) assembleRound(signed *signedRound, header *round.Header, rows
 			if !isHidden && !p.isStopped {
 				storeRound()
 			}
-			p.releaseRound(signed, core.RoundReleased{Header: header, Columns: columns})
+			if !p.isStopped {
+				context.Notify(core.RoundReleased{Header: header, Columns: columns})
+			}
 			finishStep()
 		})
 	})
@@ -120,25 +119,12 @@ func newBatch(header *round.Header, columns []commitment.VerifiedChunk) store.Ba
 	return store.Batch{Header: header, PinnedGroupCount: round.ColumnCount, Columns: slices.Collect(slices.Chunk(columns, 1))}
 }
 
-func (p *producer) releaseRound(signed *signedRound, released core.RoundReleased) {
-	if p.isStopped {
-		return
-	}
-	p.context.Notify(released)
-	p.context.After(p.window.getLagThreshold(), func() {
-		if !signed.isCertified {
-			p.window.shrinkAfter(signed)
-		}
-	})
-}
-
 func (p *producer) handleEvent(event core.Event) {
+	p.window.HandleEvent(event)
 	switch event := event.(type) {
 	case core.RoundCertified:
 		if signed := p.observeRound(event.Header.ID, event.IsDurabilityReduced); signed != nil {
 			signed.isCertified = true
-			p.window.growAfter(signed, p.context.Now-signed.releaseAt)
-			p.advance()
 		}
 	case core.RoundSealed:
 		if signed := p.observeRound(event.Header.ID, event.IsDurabilityReduced); signed != nil {

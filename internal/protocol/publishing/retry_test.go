@@ -23,24 +23,20 @@ import (
 // host is a publisher with its spool in a simulated network.
 type host struct {
 	*engine.Node
-	t       *testing.T
-	network *protocoltest.Network
-	spool   *publishingtest.Spool
-	// payloads is shared by the network's publishers.
-	payloads  *publishingtest.Payloads
+	t         *testing.T
+	network   *protocoltest.Network
+	spool     *publishingtest.Spool
 	committed *checkpoint.Checkpoint
 	// released holds its rounds that have rows.
 	released []round.ID
 }
 
-func newHost(t *testing.T, network *protocoltest.Network, node *engine.Node, payloads *publishingtest.Payloads) *host {
-	h := &host{Node: node, t: t, network: network, spool: publishingtest.NewSpool(), payloads: payloads}
+func newHost(t *testing.T, network *protocoltest.Network, node *engine.Node) *host {
+	h := &host{Node: node, t: t, network: network, spool: publishingtest.NewSpool()}
 	node.Observe = func(step engine.Step) {
 		for _, action := range step.Actions {
 			notice, _ := action.(core.Notice)
 			switch event := notice.Event.(type) {
-			case publishing.RoundSigned:
-				payloads.AddRound(event)
 			case core.CheckpointCommitted:
 				h.committed = event.Checkpoint
 			case core.RoundReleased:
@@ -58,20 +54,20 @@ func newHost(t *testing.T, network *protocoltest.Network, node *engine.Node, pay
 func startPublisher(t *testing.T) *host {
 	network := protocoltest.NewNetwork(t, 4, 1)
 	network.Run(time.Millisecond)
-	h := newHost(t, network, network.Publisher, &publishingtest.Payloads{})
+	h := newHost(t, network, network.Publisher)
 	network.Run(protocoltest.Interval)
 	return h
 }
 
 func (h *host) startStandby() *host {
-	standby := newHost(h.t, h.network, h.network.StartStandby().Node, h.payloads)
+	standby := newHost(h.t, h.network, h.network.StartStandby().Node)
 	h.network.Run(protocoltest.Interval)
 	return standby
 }
 
 func (h *host) openQueue() {
 	opened := h.spool.Open()
-	opened.Encoder, opened.ReadPayload = engine.Encoder{}, h.payloads.ReadPayload
+	opened.Encoder = engine.Encoder{}
 	h.Inject(opened)
 }
 
@@ -129,8 +125,8 @@ func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
 				counted = append(counted, second.released...)
 			}
 			counted = slices.DeleteFunc(counted, func(id round.ID) bool {
-				variant, _ := store.FindVariant(network.FullNodes[0].Store, id)
-				return !second.committed.CountsRound(id.Number) || variant.Hash != id.Hash || variant.IsSuperseded
+				_, variant, isFound := store.FindVariant(network.FullNodes[0].Store, id)
+				return !second.committed.CountsRound(id.Number) || !isFound || variant.IsSuperseded
 			})
 			require.Equal(t, []round.ID{reference.Round}, counted, "hasFailover %t, delay %s", hasFailover, delay)
 			if reference.Round != first.released[0] {

@@ -133,19 +133,3 @@ func (s NetworkSource) readRow(header *round.Header, part round.Extent, onFinish
 	timer = context.After(rowTimeout, request.OnFinished)
 	s.Engine.Start(request)
 }
-
-// substitutingSource applies QueueOpened.ReadPayload.
-type substitutingSource struct {
-	Source
-	readPayload func(*round.Header, round.Extent) []byte
-}
-
-func (s substitutingSource) ReadPayload(header *round.Header, extent round.Extent, onFinished func([]byte, error)) {
-	s.Source.ReadPayload(header, extent, func(_ []byte, err error) {
-		if errors.Is(err, errUnavailable) {
-			onFinished(nil, err)
-		} else {
-			onFinished(s.readPayload(header, extent), nil)
-		}
-	})
-}

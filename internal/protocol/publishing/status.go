@@ -66,7 +66,7 @@ func (p *Publisher) GetStatus() Status {
 	if p.producer == nil {
 		return status
 	}
-	status.RowLimit = p.producer.window.getRowLimit()
+	status.RowLimit = p.producer.window.GetRowLimit()
 	if stall, detail, since := p.findStall(); stall != "" {
 		status.Stall, status.StallDetail, status.StalledFor = stall, detail, p.context.Now-since
 	}

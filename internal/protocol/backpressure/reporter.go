@@ -1,0 +1,140 @@
+package backpressure
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// reporterCount is about how many voters report on one round.
+	reporterCount = 32
+	// maxExtrapolation bounds the factor from the time so far to the estimate.
+	maxExtrapolation = 4
+	// maxMeasurementCount exceeds the rounds that start within minBudget at a usual interval.
+	maxMeasurementCount = 32
+)
+
+// measurement is this member's progress in one round.
+type measurement struct {
+	header    *round.Header
+	startedAt time.Duration
+	// received holds the columns that have arrived, by the first row of their chunks.
+	received  map[int]round.ColumnSet
+	cellCount int
+	// longestPause is the longest time without a chunk of any round.
+	longestPause time.Duration
+	timer        *core.Timer
+}
+
+// Reporter is the core.Component that sends wire.SamplingReport. It uses only an
+// existing connection to the publisher, which every voter has.
+type Reporter struct {
+	context      *core.Context
+	measurements []*measurement
+	lastChunkAt  time.Duration
+	// unsampledCount counts the rounds with rows that have started since one was sampled.
+	unsampledCount int
+}
+
+// NewReporter returns an idle reporter.
+func NewReporter(context *core.Context) *Reporter { return &Reporter{context: context} }
+
+// HandleEvent implements core.Component.
+func (r *Reporter) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.RoundActivated:
+		if event.Header.RowCount() > 0 {
+			r.unsampledCount++
+			r.startMeasurement(event.Header)
+		}
+	case core.MessageReceived:
+		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && len(r.measurements) > 0 {
+			r.addChunk(chunk.ToChunk())
+		}
+	case core.ColumnGossiped:
+		r.addChunk(event.Column.Chunk())
+	case core.RoundSampled:
+		if event.Header.RowCount() > 0 {
+			r.unsampledCount = 0
+			r.finishMeasurement(event.Header.ID)
+		}
+	}
+}
+
+func (r *Reporter) startMeasurement(header *round.Header) {
+	voterCount := min(len(r.context.Directory.ListRecords()), membership.MaxCommitteeSize)
+	// The hash draws the reporters anew for each round.
+	isDrawn := int(header.Hash[0]^r.context.Config.NodeID[0])*voterCount < reporterCount*256
+	if !isDrawn || r.context.Peers.Get(identity.NodeID(header.Term.Publisher)) == nil {
+		return
+	}
+	started := &measurement{header: header, startedAt: r.context.Now, received: map[int]round.ColumnSet{}}
+	started.timer = r.context.After(getBudget(r.context.Config, reportPercent), func() { r.reportEstimate(started) })
+	r.measurements = core.AppendBounded(r.measurements, maxMeasurementCount, started)
+}
+
+func (r *Reporter) addChunk(chunk round.Chunk) {
+	for _, current := range r.measurements {
+		current.longestPause = r.getLongestPause(current)
+		columns := current.received[chunk.Rows.First]
+		if chunk.Round == current.header.ID && chunk.Rows.End() <= current.header.RowCount() && !columns.Has(chunk.Column) {
+			columns.Add(chunk.Column)
+			current.received[chunk.Rows.First], current.cellCount = columns, current.cellCount+chunk.Rows.Count
+		}
+	}
+	r.lastChunkAt = r.context.Now
+}
+
+func (r *Reporter) getLongestPause(current *measurement) time.Duration {
+	return max(current.longestPause, r.context.Now-max(r.lastChunkAt, current.startedAt))
+}
+
+// isWaiting reports whether the time so far went into waiting, as for a withheld round,
+// and not into a transfer that a smaller round would shorten.
+func (r *Reporter) isWaiting(current *measurement) bool {
+	return r.getLongestPause(current) > (r.context.Now-current.startedAt)*2/3
+}
+
+func (r *Reporter) reportEstimate(current *measurement) {
+	config, elapsed := r.context.Config, r.context.Now-current.startedAt
+	columnCount := min(round.ColumnCount, r.context.Custody.GetCount(current.header.Number)+sampling.SampleCount)
+	factor := float64(columnCount*current.header.RowCount()) / float64(max(1, current.cellCount))
+	estimate := time.Duration(float64(elapsed) * min(max(factor, 1), maxExtrapolation))
+	// A link can be so congested that no chunk is completed. Then the rounds of a whole budget fail.
+	if r.isWaiting(current) && time.Duration(r.unsampledCount-1)*config.Interval <= getBudget(config, 100) {
+		estimate = 0
+	}
+	r.sendReport(current, estimate)
+}
+
+func (r *Reporter) finishMeasurement(id round.ID) {
+	index := slices.IndexFunc(r.measurements, func(current *measurement) bool { return current.header.ID == id })
+	if index < 0 {
+		return
+	}
+	finished := r.measurements[index]
+	elapsed := max(time.Millisecond, r.context.Now-finished.startedAt)
+	if finished.timer.IsPending() || !r.isWaiting(finished) {
+		r.sendReport(finished, elapsed)
+	}
+	finished.timer.Stop()
+	r.measurements = slices.DeleteFunc(r.measurements, func(current *measurement) bool { return current == finished })
+}
+
+// sendReport also ends the measurements of earlier rounds, which would now be out of date.
+func (r *Reporter) sendReport(current *measurement, duration time.Duration) {
+	for len(r.measurements) > 0 && r.measurements[0].startedAt < current.startedAt {
+		r.measurements[0].timer.Stop()
+		r.measurements = slices.Delete(r.measurements, 0, 1)
+	}
+	r.context.Send(identity.NodeID(current.header.Term.Publisher), &wire.SamplingReport{
+		RowCount: uint32(current.header.RowCount()), Milliseconds: uint32(min(duration, time.Hour).Milliseconds()),
+	})
+}

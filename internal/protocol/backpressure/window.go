@@ -1,0 +1,102 @@
+// Package backpressure limits rounds to the size that the members sample within an interval.
+//
+// In each round, a Reporter on a few random members tells the publisher how long they
+// need. The publisher's Window scales the round's size by that. journal/back-pressure.md
+// has the measurements.
+package backpressure
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// minBudget exceeds the time to sample on a healthy network, which does not fall with the interval.
+	minBudget = 1700 * time.Millisecond
+
+	// These are percentages of the budget. A member reports at reportPercent at the latest,
+	// and the publisher decides at decisionPercent, before it packs the next round. Rounds
+	// shrink if they need more than latePercent.
+	reportPercent   = 50
+	decisionPercent = 60
+	latePercent     = 90
+)
+
+// getBudget returns a percentage of the time that a member may need for a round.
+func getBudget(config *core.Config, percent time.Duration) time.Duration {
+	return max(minBudget, config.Interval) * percent / 100
+}
+
+// getTargetTime returns the time for which rounds are sized. It leaves the links some idle time.
+func getTargetTime(config *core.Config) time.Duration {
+	return max(time.Second, config.Interval) * 4 / 5
+}
+
+// Window is the row limit of one term.
+type Window struct {
+	context  *core.Context
+	rowLimit int
+	// proposals holds each member's lowest limit since the last decision.
+	proposals map[identity.NodeID]int
+}
+
+// NewWindow returns a window that allows full rounds.
+func NewWindow(context *core.Context) *Window {
+	return &Window{context: context, rowLimit: round.RowCountLimit, proposals: map[identity.NodeID]int{}}
+}
+
+// GetRowLimit also keeps a round within what the members' advertised links carry,
+// which is known before the first report.
+func (w *Window) GetRowLimit() int {
+	config := w.context.Config
+	linkTime := getTargetTime(config)
+	return max(1, min(w.rowLimit, int(time.Duration(config.MaxRows)*linkTime/max(linkTime, w.context.FullRoundTime))))
+}
+
+// HandleEvent collects reports, and decides once after each release.
+func (w *Window) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.RoundReleased:
+		if event.Header.RowCount() == 0 { // Nobody reports on an idle network.
+			w.rowLimit = min(round.RowCountLimit, 2*w.rowLimit)
+		}
+		w.context.After(getBudget(w.context.Config, decisionPercent), w.decideLimit)
+	case core.MessageReceived:
+		if report, isReport := event.Message.(*wire.SamplingReport); isReport && w.context.Directory.GetRecord(event.Peer) != nil {
+			w.addReport(event.Peer, report)
+		}
+	}
+}
+
+func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) {
+	config, proposal := w.context.Config, w.rowLimit
+	if duration := time.Duration(report.Milliseconds) * time.Millisecond; duration > 0 {
+		scaleRows := func(available time.Duration) int {
+			return int(min(round.RowCountLimit, time.Duration(report.RowCount)*available/duration))
+		}
+		if lateTime := getBudget(config, latePercent); duration > lateTime {
+			proposal = min(proposal, scaleRows(getTargetTime(config)))
+		} else {
+			// Latency alone can exceed the target, so a timely round allows one more row.
+			proposal = max(proposal, scaleRows(getTargetTime(config)), min(int(report.RowCount)+1, scaleRows(lateTime)))
+		}
+	}
+	if earlier, hasReported := w.proposals[member]; !hasReported || proposal < earlier {
+		w.proposals[member] = proposal
+	}
+}
+
+// decideLimit takes the limit that suits three quarters of the reports, so that a few
+// slow or hostile members decide nothing.
+func (w *Window) decideLimit() {
+	if sorted := slices.Sorted(maps.Values(w.proposals)); len(sorted) > 0 {
+		w.rowLimit = max(1, sorted[len(sorted)/4])
+	}
+	clear(w.proposals)
+}
