@@ -41,7 +41,11 @@ func (p *pruner) getWindow() time.Duration { return p.context.Config.Network.Get
 func (p *pruner) observeHeader(header *round.Header) {
 	// The newest round of an earlier run is verified again at each start.
 	isRepeated := header.ID == p.newestID || p.newestID == round.ID{Number: header.Number}
-	isNewest := header.Number == p.context.GetChainHeight() && !isRepeated
+	// A stale peer's header, or a rotation's base, is the newest here without being new. Its
+	// storage time would also apply to all later rounds.
+	base := p.context.Config.Network.Base.Header
+	mayBeOld := !p.syncer.IsCaughtUp() || base != nil && base.ID == header.ID
+	isNewest := header.Number == p.context.GetChainHeight() && !isRepeated && !mayBeOld
 	if isNewest {
 		p.newestID = header.ID
 	}

@@ -57,6 +57,10 @@ func (k *Keeper) HandleEvent(event core.Event) {
 		k.context.Repeat(func() time.Duration { return k.context.Config.Interval / scrubsPerInterval }, k.scrubNextRound)
 	case core.HeaderVerified:
 		k.pruner.observeHeader(event.Header)
+	case headers.CaughtUp:
+		if event.NewestHeader != nil {
+			k.pruner.observeHeader(event.NewestHeader)
+		}
 	case serving.RepairNeeded:
 		if event.Err != nil {
 			k.status.DamageCount++

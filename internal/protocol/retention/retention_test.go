@@ -1,12 +1,16 @@
 package retention_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -109,4 +113,40 @@ func TestScrubFindsARoundThatIsNoLongerListed(t *testing.T) {
 	member.Store = damaged
 	require.False(t, network.HasCustody(member))
 	network.WaitForCustody(windowRounds/2*protocoltest.Interval, member)
+}
+
+func TestMemberThatMissedAKeyRotationAndTwoWindowsPrunesLikeItsPeers(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	network.RunRounds(3, 1)
+	member, peer := network.Members[0], network.FullNodes[0]
+	member.Kill()
+	network.RunRounds(2, 1)
+	protocoltest.KillAll(network.Nodes...)
+	rotated, err := network.GetNetworkFile().SignUpdate(network.GetRegistryKey(), networkfile.Change{
+		PublisherKey: identity.GetPublicKey(peer.Key), HasBase: true, BaseHeader: network.Headers[4].Encode(),
+	})
+	require.NoError(t, err)
+	peers := slices.Concat(network.FullNodes, network.Members[1:])
+	for range 2 * windowRounds {
+		network.Run(protocoltest.Interval)
+		header, err := round.HeaderFields{
+			NetworkID: rotated.NetworkID, Parent: network.GetNewestID(), ReleasedAt: peer.GetWallTime(),
+			Term: round.Term{Configuration: rotated.GetConfigurationVersion(), Counter: 1},
+		}.Sign(peer.Key)
+		require.NoError(t, err)
+		network.Headers = append(network.Headers, header)
+		network.StoreColumns(network.GetRound(header), round.AllColumns(), peers...)
+	}
+	// Each node learns of the rotation only after its start.
+	for _, nodes := range [][]*engine.Node{peers, {member}} {
+		for _, node := range nodes {
+			node.Start()
+			node.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().SetNetwork(rotated) }})
+		}
+		network.Run(2 * protocoltest.Interval)
+	}
+	require.EqualValues(t, 5+windowRounds+1, getOldestRound(peer))
+	require.Equal(t, getOldestRound(peer), getOldestRound(member))
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
 }
