@@ -163,3 +163,39 @@ func TestRebuildFetches64ColumnsAndReplacesARefusedOne(t *testing.T) {
 	}
 	require.Equal(t, s.round.Columns[5:6], request.Chunks[5])
 }
+
+func TestStalledSourcesDoNotHoldBackAnUrgentRequest(t *testing.T) {
+	s := newScript(t, 40)
+	s.context.Link.SetMeasuredRates(core.LinkRates{Uplink: 1e6, Downlink: 1e6})
+	s.startRequest(fetch.Request{Columns: round.AllColumns(), Priority: fetch.PriorityRepair})
+	s.wait(4 * time.Second)
+	sentCount := len(s.sent)
+	s.wait(2 * time.Second)
+	require.Len(t, s.sent, sentCount, "stalled sources must bound the requests of other priorities")
+	s.startRequest(fetch.Request{Columns: round.NewColumnSet(5)})
+	require.Len(t, s.sent, sentCount+1)
+}
+
+func TestWaitingQueriesFollowAChangeOfPriority(t *testing.T) {
+	s := newScript(t, 1)
+	first := s.startRequest(fetch.Request{Columns: round.AllColumns()})
+	second := s.startRequest(fetch.Request{Columns: round.DataColumns()})
+	s.startRequest(fetch.Request{Columns: round.NewColumnSet(100)})
+	s.step(fetch.Call{Function: func(*fetch.Engine) {
+		first.SetPriority(fetch.PriorityRepair)
+		second.SetPriority(fetch.PriorityRepair)
+	}})
+	s.sendRows(s.sent[0], served, 0, 1)
+	require.Equal(t, 100, s.sent[128].column)
+	require.NoError(t, s.context.CheckInvariants())
+}
+
+func TestSourceCannotClaimALongTimeoutWithItsRecord(t *testing.T) {
+	s := newScript(t, 2)
+	for _, peer := range s.context.Peers.List() {
+		peer.Record.UplinkBitsPerSecond = 1
+	}
+	s.startRequest(fetch.Request{Columns: round.NewColumnSet(5)})
+	s.wait(2 * time.Second)
+	require.Len(t, s.sent, 2)
+}

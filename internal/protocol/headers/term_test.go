@@ -12,7 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-func TestPushOfAnOlderTermIsAnsweredWithTheNewestHeader(t *testing.T) {
+func TestMemberOfAnOlderTermLearnsTheNewestHeaderFromTheReplyToItsHead(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 7, 2)
 	publisher, current, stale := network.NewSigner(network.Publisher), network.Members[0], network.Members[1]
 	publisher.ReleaseCertified()
@@ -26,19 +26,14 @@ func TestPushOfAnOlderTermIsAnsweredWithTheNewestHeader(t *testing.T) {
 	newest := publisher.ReleaseCertified()
 	stale.Host.SetPartition(0)
 	require.True(t, network.RunUntil(time.Minute, func() bool { return current.Machine.Peers.Get(stale.ID) != nil }))
-
-	var pushed [][]byte
-	current.Observe = func(step engine.Step) {
-		for _, action := range step.Actions {
-			sent, _ := action.(core.Send)
-			if push, isPush := sent.Message.(*wire.HeaderPush); isPush && sent.Peer == stale.ID {
-				pushed = append(pushed, push.Header)
-			}
-		}
-	}
-	current.Inject(core.MessageReceived{Peer: stale.ID, Message: &wire.HeaderPush{Header: superseded.Encode()}})
+	var replies []*wire.ChainHead
+	current.Observe = func(step engine.Step) { replies = append(replies, listSentHeads(step, stale)...) }
+	head := &wire.ChainHead{Term: superseded.Term.Encode(), Round: superseded.Number}
+	current.Inject(core.MessageReceived{Peer: stale.ID, Message: head})
 	network.Run(time.Millisecond)
-	require.Contains(t, pushed, newest.Encode())
+	require.NotEmpty(t, replies)
+	require.Equal(t, newest.Term.Encode(), replies[0].Term)
+	require.True(t, network.RunUntil(time.Second, func() bool { return stale.Machine.NewestHeader.ID == newest.ID }))
 }
 
 func TestNewTermsRoundsBelowTheJoinedRoundAreAccepted(t *testing.T) {
