@@ -109,7 +109,7 @@ func (l *eventLoop) handleEvent(now time.Duration, event core.Event) time.Durati
 	if isCall {
 		event = core.TimerExpired{} // The call must see the current time.
 	}
-	for _, action := range l.stepper.Step(core.Clock{Now: now, Wall: l.getWallTime()}, event) {
+	for _, action := range l.stepper.Step(protocol.ReadClock(l.stepper, now, l.getWallTime()), event) {
 		l.perform(action)
 	}
 	if isCall {

@@ -41,6 +41,15 @@ type Stepper interface {
 	GetDeadline() (deadline time.Duration, ok bool)
 }
 
+// ReadClock returns the clock for a step of stepper at now.
+func ReadClock(stepper Stepper, now time.Duration, wall time.Time) core.Clock {
+	clock := core.Clock{Now: now, Wall: wall}
+	if deadline, ok := stepper.GetDeadline(); ok {
+		clock.Lag = max(0, now-deadline)
+	}
+	return clock
+}
+
 // Machine is a node's protocol logic.
 type Machine struct {
 	*core.Context

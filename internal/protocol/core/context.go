@@ -25,6 +25,9 @@ type Clock struct {
 	Now time.Duration
 	// Wall is the local clock, which may be wrong and may jump.
 	Wall time.Time
+	// Lag is how long the machine's earliest timer has been due, or 0. Packets wait as long
+	// in the socket of a process that is not scheduled.
+	Lag time.Duration
 }
 
 // Component is one part of the protocol.
@@ -39,6 +42,7 @@ type Context struct {
 	Random *rand.Rand
 	Peers  *PeerTable
 	Link   *Link
+	Load   *Load
 	// Directory is replaced by each DirectoryChanged event before components see it.
 	Directory *membership.Directory
 	// MemberCount is the size of the registry, or 0 if that is not known.
@@ -99,7 +103,7 @@ func NewContext(config *Config, initial InitialState) *Context {
 		Equivocated:  map[round.Number]bool{},
 		jobCallbacks: map[uint64]func(){},
 	}
-	c.Peers = newPeerTable(c)
+	c.Peers, c.Load = newPeerTable(c), &Load{clock: &c.Clock}
 	return c
 }
 
@@ -112,6 +116,9 @@ func (c *Context) AddComponents(components ...Component) {
 // returns the resulting actions. The slice is valid until the next Step.
 func (c *Context) Step(clock Clock, event Event) []Action {
 	c.Clock = clock
+	if deadline, ok := c.GetDeadline(); ok && deadline <= c.Now {
+		c.Load.recordLag()
+	}
 	clear(c.actions)
 	c.actions = c.actions[:0]
 	switch event := event.(type) {

@@ -30,7 +30,7 @@ func (p *process) stepAndObserve(step Step) {
 	node := p.node
 	step.Now = node.Host.Now()
 	node.Host.UseCPU(node.Costs.Step)
-	step.Actions = p.stepper.Step(core.Clock{Now: step.Now, Wall: node.GetWallTime()}, step.Event)
+	step.Actions = p.stepper.Step(protocol.ReadClock(p.stepper, step.Now, node.GetWallTime()), step.Event)
 	if node.Observe != nil {
 		node.Observe(step)
 	}

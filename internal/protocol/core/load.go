@@ -1,0 +1,87 @@
+package core
+
+import (
+	"time"
+)
+
+const (
+	// maxLag bounds a sample, which can be a pause of the process.
+	maxLag = 2 * time.Second
+	// The lag falls by 1/lagDecayRatio with each timer, not with time. So it stays high while
+	// the node is rarely scheduled, and falls soon after a single pause.
+	lagDecayRatio = 6
+	// normalLag is the lateness of a timer on a node with spare CPU time.
+	normalLag = 20 * time.Millisecond
+	// overloadLag is well above a job's time slice, so it takes a queue for the core.
+	overloadLag = 100 * time.Millisecond
+)
+
+// WorkCost is the CPU time of a piece of work, in units of the receipt of one chunk.
+type WorkCost float64
+
+// The costs of optional work.
+const (
+	// CostHedge is a request for a chunk that a responsive peer is still to send.
+	CostHedge WorkCost = 1
+	CostPing  WorkCost = 1
+	// CostAudit is a spot check of a peer or of the store.
+	CostAudit WorkCost = 8
+	CostDial  WorkCost = 4
+	// CostTemporaryColumn is the temporary custody of one column for one round.
+	CostTemporaryColumn WorkCost = 12
+	// CostProbe is a link probe, and CostRecord a change of this node's record.
+	CostProbe  = maxCredit
+	CostRecord = maxCredit
+
+	// Optional work may add creditPerChunk to each useful chunk. creditPerSecond keeps
+	// it going while no chunk arrives.
+	creditPerChunk  WorkCost = 0.05
+	creditPerSecond WorkCost = 1
+	maxCredit       WorkCost = 16
+)
+
+// Load measures this node's own lag, and holds the one budget for optional work: work that
+// hastens a round on a node with spare CPU time, and delays it on one without.
+type Load struct {
+	clock *Clock
+	lag   time.Duration
+	// lostTime is the sum of all lags beyond normalLag.
+	lostTime time.Duration
+	// spent is the used part of maxCredit, as of spentAt.
+	spent   WorkCost
+	spentAt time.Duration
+}
+
+// recordLag takes Clock.Lag in a step in which a timer is due.
+func (l *Load) recordLag() {
+	l.lag = max(min(l.clock.Lag, maxLag), l.lag-l.lag/lagDecayRatio)
+	l.lostTime += max(0, l.clock.Lag-normalLag)
+}
+
+// GetRunningTime returns Clock.Now without the time for which this node was late. A peer's
+// silence is measured with it, because a reply may have been waiting in the socket.
+func (l *Load) GetRunningTime() time.Duration { return l.clock.Now - l.lostTime }
+
+// GetLag returns the decayed peak of the time for which events have waited for this node.
+func (l *Load) GetLag() time.Duration { return l.lag }
+
+// IsOverloaded reports whether this node is short of CPU time.
+func (l *Load) IsOverloaded() bool { return l.GetLag() > overloadLag }
+
+// RecordUsefulChunk refills the budget for a chunk that this node needed.
+func (l *Load) RecordUsefulChunk() { l.spent = max(0, l.spent-creditPerChunk) }
+
+// TrySpend reports whether optional work of cost may start now. Only an overloaded node
+// is charged or refused. A caller that is refused asks again later.
+func (l *Load) TrySpend(cost WorkCost) bool {
+	if !l.IsOverloaded() {
+		return true
+	}
+	now := l.clock.Now
+	l.spent, l.spentAt = max(0, l.spent-creditPerSecond*WorkCost((now-l.spentAt).Seconds())), now
+	if l.spent+cost > maxCredit {
+		return false
+	}
+	l.spent += cost
+	return true
+}
