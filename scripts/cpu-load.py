@@ -31,7 +31,7 @@ def parse_arguments():
     parser.add_argument("output_directory", help="new directory for the logs, the report and the history")
     parser.add_argument("--cores", required=True, type=lambda text: [int(core) for core in text.split(",")])
     parser.add_argument("--load", type=float, help="default: the members keep all of --cores")
-    parser.add_argument("--round-cost", type=float, default=0.075,
+    parser.add_argument("--round-cost", type=float, default=0.1,
                         help="core-seconds that a healthy member uses per interval; a run without --load prints it")
     parser.add_argument("--mode", choices=["steady", "cold", "transient", "pause"], default="steady",
                         help=f"steady: --load from the first round; cold: from the launch; transient: for "

@@ -18,7 +18,7 @@ func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *co
 	}
 	isOnTime := len(fetch.pending) == 1
 	// If much of the round is late, the fault lies upstream of any one source.
-	if !slices.Contains(fetch.pending, sender) || !isOnTime && state.lateShare > maxRatedLateShare {
+	if c.context.Load.IsOverloaded() || !slices.Contains(fetch.pending, sender) || !isOnTime && state.lateShare > maxRatedLateShare {
 		return
 	}
 	if fetch.parent != nil {
@@ -31,6 +31,9 @@ func (c *Confirmer) rateSources(state *roundState, chunk *chunkState, sender *co
 // assessRound compares a round, well after its expected end, with what the link and
 // the hubs were expected to deliver. A hub's record only claims its capacity.
 func (c *Confirmer) assessRound(state *roundState) {
+	if c.context.Load.IsOverloaded() {
+		return
+	}
 	if share := state.getMissingShare(); share > delayedShare && share < 1 {
 		c.context.Notify(core.RoundDelayed{})
 	}

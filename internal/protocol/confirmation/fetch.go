@@ -13,7 +13,7 @@ const (
 	// before a few hops and their verification can have passed.
 	minExpectedDuration = 400 * time.Millisecond
 	// The missing chunks are reviewed every reviewPeriod, and every
-	// slowReviewPeriod once the round is very late.
+	// slowReviewPeriod once the round is very late. Queueing delay lengthens both.
 	reviewPeriod     = 25 * time.Millisecond
 	slowReviewPeriod = 100 * time.Millisecond
 	// Under gossipsub, custody columns are pulled after 1/gossipRepairShare of the
@@ -172,7 +172,7 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	if c.context.Now-state.startedAt > 4*state.expectedDuration {
 		period = slowReviewPeriod
 	}
-	state.reviewTimer = c.context.After(period, func() { c.reviewFetches(state) })
+	state.reviewTimer = c.context.After(period+c.context.Peers.GetQueueingDelay()/2, func() { c.reviewFetches(state) })
 }
 
 // isOverdue reports whether hedging can help: the round is late, and the

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// watchPeriod is the time between two attempts to find holders of a chunk.
+	// watchPeriod is the time between two checks that enough holders are watched.
 	watchPeriod = 300 * time.Millisecond
 	// expansionPeriod is the time between two rounds of dials for one column.
 	expansionPeriod = 500 * time.Millisecond
@@ -26,7 +26,7 @@ const (
 	// behind the others.
 	timeoutPenalty = time.Second
 
-	// One attempt asks this many members, and this many full-custody nodes, to announce a chunk.
+	// This many members, and this many full-custody nodes, owe the announcement of a late chunk.
 	watchMemberCount = 4
 	watchFullCount   = 2
 	// requestWindow bounds the requested chunks, as downlink time: a round trip
@@ -85,7 +85,11 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	} else if isRepeat || len(members) < minSourceCount || !c.areMostHubsLost(fullCustody) {
 		c.addWatches(state, chunk, fullCustody, watchFullCount)
 	}
-	c.addWatches(state, chunk, members, watchMemberCount)
+	memberCount := watchMemberCount
+	if isRepeat && (len(fullCustody) == 0 || c.overlay.GetThinColumns().Has(chunk.column)) {
+		memberCount = maxThinSourceCount // Few of them may get the chunk.
+	}
+	c.addWatches(state, chunk, members, memberCount)
 	if publisher := c.overlay.GetPublisher(); publisher != nil && (isKept || holderCount == 0 || isRepeat && len(fullCustody) == 0) {
 		c.addWatches(state, chunk, []*core.Peer{publisher}, 1)
 	}
@@ -105,8 +109,15 @@ func (c *Confirmer) areMostHubsLost(responsive []*core.Peer) bool {
 	return c.overlay.GetCapacity().HasLostFullCustody || 2*len(responsive) < c.overlay.CountFullCustody()
 }
 
+// addWatches makes limit of candidates owe an announcement of a chunk. A watch stands until
+// the holder has the chunk, so only those that have announced or failed are replaced.
 func (c *Confirmer) addWatches(state *roundState, chunk *chunkState, candidates []*core.Peer, limit int) {
 	fetch := &chunk.fetch
+	for _, peer := range fetch.watched {
+		if slices.Contains(candidates, peer) && !slices.Contains(fetch.announcers, peer) && !slices.Contains(fetch.decliners, peer) {
+			limit--
+		}
+	}
 	// Chunks of one column prefer the same candidates, so their watches share messages.
 	start := int(state.getHashPrefix()>>40) + int(c.context.Config.NodeID[0]) + chunk.column
 	for offset := 0; offset < len(candidates) && limit > 0; offset++ {
@@ -122,6 +133,9 @@ func (c *Confirmer) addWatches(state *roundState, chunk *chunkState, candidates 
 }
 
 func (c *Confirmer) expandSources(state *roundState, column int, isKept bool) {
+	if c.context.Load.IsOverloaded() {
+		return // The holders may only seem silent.
+	}
 	if expandedAt, ok := state.expandedAt[column]; ok && c.context.Now-expandedAt < expansionPeriod || state.expansionCount >= maxExpansionCount {
 		return
 	}
@@ -148,18 +162,24 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 			return false
 		}
 	}
-	c.requestFrom(state, chunk, announcer)
-	return true
+	return c.requestFrom(state, chunk, announcer)
 }
 
-func (c *Confirmer) requestFrom(state *roundState, chunk *chunkState, source *core.Peer) {
+func isResponsive(peer *core.Peer) bool { return !peer.IsSuspect }
+
+// requestFrom requests a chunk from source, and reports whether the budget for hedges allowed that.
+func (c *Confirmer) requestFrom(state *roundState, chunk *chunkState, source *core.Peer) bool {
 	fetch := &chunk.fetch
+	if slices.ContainsFunc(fetch.pending, isResponsive) && !c.context.Load.TrySpend(core.CostHedge) {
+		return false
+	}
 	margin := max(requestMargin, upload.GetTransferTime(minMarginBytes, c.context.Link.GetDownlink()))
 	fetch.deadline = c.context.Now + min(c.estimateArrival(state, source), state.expectedDuration) +
 		(margin+2*c.context.Peers.GetQueueingDelay())<<min(max(0, len(fetch.pending)-1), maxBackoffShift)
 	state.addSource(fetch, source, sourceRequest)
 	control := c.editControl(state, source)
 	control.Request = append(control.Request, chunk.getIndex())
+	return true
 }
 
 // chooseAnnouncer returns the best announcer that is not being waited for, or nil.

@@ -55,6 +55,7 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 	if !target.hasArrived {
 		c.engine.RecordDelivery(peer, 0)
 		c.context.ExtendRound()
+		c.context.Load.RecordUsefulChunk()
 	}
 	state.lastArrivalAt = c.context.Now
 	if target.fetch.kind != sourceRequest {

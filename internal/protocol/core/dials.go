@@ -7,6 +7,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 )
 
+// essentialPeerCount connections reach some hub, and so every column.
+const essentialPeerCount = 12
+
 type dialState struct {
 	isPending bool
 	startedAt time.Duration
@@ -64,11 +67,21 @@ func (t *PeerTable) Connect(record *membership.Record) {
 	t.startDial(record, false)
 }
 
-// ConnectDirectly is Connect for a caller that can use another peer instead. It uses no NAT relay.
+// ConnectDirectly is Connect for a caller that can use another peer instead.
+// It uses no NAT relay, and is subject to the budget for optional work.
 func (t *PeerTable) ConnectDirectly(record *membership.Record) {
-	if !t.NeedsRelay(record.NodeID) {
+	if !t.NeedsRelay(record.NodeID) && t.canDial(record.NodeID) && t.TrySpendDial() {
 		t.startDial(record, true)
 	}
+}
+
+// TrySpendDial is Load.TrySpend for a dial. The first essentialPeerCount connections are not optional.
+func (t *PeerTable) TrySpendDial() bool {
+	return len(t.byID) < essentialPeerCount || t.context.Load.TrySpend(CostDial)
+}
+
+func (t *PeerTable) canDial(id identity.NodeID) bool {
+	return t.byID[id] == nil && !t.IsDialing(id) && t.IsReachable(id)
 }
 
 // NeedsRelay reports whether a recent dial to id ended with RelayRequired.
@@ -76,7 +89,7 @@ func (t *PeerTable) NeedsRelay(id identity.NodeID) bool { return t.needsRelayUnt
 
 func (t *PeerTable) startDial(record *membership.Record, isDirectOnly bool) {
 	id := record.NodeID
-	if t.byID[id] != nil || t.IsDialing(id) || !t.IsReachable(id) {
+	if !t.canDial(id) {
 		return
 	}
 	if t.dials[id] == nil {

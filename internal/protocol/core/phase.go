@@ -45,9 +45,10 @@ func (c *Context) GetIdleDelay(duration time.Duration) time.Duration {
 }
 
 // IsBetweenRounds reports whether connections may be opened and probed now. That
-// costs little, so it waits for a round for a third of the interval at most.
+// costs little, so only an overloaded node waits for a round for over a third of the interval.
 func (c *Context) IsBetweenRounds() bool {
-	return c.GetIdleDelay(time.Second) == 0 || c.IsRoundInProgress() && c.Now > c.phase.beganAt+c.Config.Interval/3
+	isRoundLate := c.IsRoundInProgress() && c.Now > c.phase.beganAt+c.Config.Interval/3
+	return c.GetIdleDelay(time.Second) == 0 || isRoundLate && !c.Load.IsOverloaded()
 }
 
 // ResetNewestRoundAge sets NewestRoundSeenAt, so that silence is measured from now until a header arrives.

@@ -55,11 +55,11 @@ type replyStatistics struct {
 	tail [tailReplyCount]time.Duration
 }
 
-// GetQueueingDelay returns how far the queueing delay of recent replies exceeds
-// normalQueueingDelay. It is 0 unless this node or its peers are overloaded. Timeouts
-// grow with it, because retries add to an overload.
+// GetQueueingDelay returns how far the queueing delay of recent replies, or this node's own
+// lag, exceeds normalQueueingDelay. It is 0 unless this node or its peers are overloaded.
+// Timeouts grow with it, because retries add to an overload.
 func (t *PeerTable) GetQueueingDelay() time.Duration {
-	return max(0, t.getPeakQueueingDelay()-normalQueueingDelay)
+	return max(0, max(t.getPeakQueueingDelay(), t.context.Load.GetLag())-normalQueueingDelay)
 }
 
 func (t *PeerTable) getPeakQueueingDelay() time.Duration {
@@ -68,7 +68,7 @@ func (t *PeerTable) getPeakQueueingDelay() time.Duration {
 }
 
 // ExpectReply marks peer suspect unless a message from it arrives within
-// timeout, or later if other peers are late too. An earlier expectation stays in force.
+// timeout, or later if this node or other peers are late too. An earlier expectation stays in force.
 func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	if peer.expectation.timer.IsPending() || t.byID[peer.ID] != peer {
 		return
@@ -77,9 +77,10 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 	startedAt, receivedCount := context.Now, replies.receivedCount
 	// A full-custody node's peers are few enough to fail together.
 	canStall := context.Custody.GetCount(context.NewestRound) < round.ColumnCount
+	runningSince := context.Load.GetRunningTime()
 	var check func()
 	check = func() {
-		extension := context.Now - startedAt - timeout
+		extension := context.Load.GetRunningTime() - runningSince - timeout
 		isStalled := canStall && replies.pendingCount >= minStallCount && replies.pendingCount > replies.receivedCount-receivedCount
 		isInTail := context.Now-startedAt-peer.RoundTrip < tailDelayRatio*replies.tail[0]
 		if extension < maxExtension && (isStalled || isInTail || extension < 2*t.GetQueueingDelay()) {

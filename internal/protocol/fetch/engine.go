@@ -40,6 +40,8 @@ const (
 	pollPeriod = 100 * time.Millisecond
 	// maxBlockedCount bounds the queries without a source that one pass skips.
 	maxBlockedCount = 512
+	// maxOverloadedAttempts leaves the CPU time of an overloaded node to the newest round.
+	maxOverloadedAttempts = 4
 	// maxUnverifiedCount replies wait for a core before requests stop.
 	maxUnverifiedCount = 256
 )
@@ -175,6 +177,9 @@ func (e *Engine) canSendRequest(priority Priority) bool {
 	delay := e.window.getDelay(priority)
 	if priority != PriorityUrgent && len(e.verifier.queue) >= maxUnverifiedCount {
 		delay = max(delay, burstDuration)
+	}
+	if priority.isPaced() && len(e.attempts) >= maxOverloadedAttempts && e.context.Load.IsOverloaded() {
+		delay = max(delay, e.context.Load.GetLag())
 	}
 	if delay > 0 {
 		e.schedulePass(delay)

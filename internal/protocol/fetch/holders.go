@@ -108,7 +108,7 @@ func (e *Engine) DialHolders(number round.Number, column int) {
 		if found.lost != nil {
 			found.dialable = append(found.dialable, found.lost)
 		}
-		if len(found.dialable) > 0 && peers.HasSpareDialCapacity() {
+		if len(found.dialable) > 0 && e.trySpendDial() {
 			peers.Connect(found.dialable[e.context.Random.IntN(len(found.dialable))])
 		}
 		return connectedCount

@@ -69,7 +69,7 @@ func (e *Engine) findSource(query *Query) (peer *core.Peer, isPromising bool) {
 		}
 		peer, lost = cmp.Or(peer, found.stalled), cmp.Or(lost, found.lost)
 	}
-	if lost != nil && len(query.dials) == 0 && e.context.Peers.HasSpareDialCapacity() {
+	if lost != nil && len(query.dials) == 0 && e.trySpendDial() {
 		e.context.Peers.Connect(lost)
 		query.dials = append(query.dials, lost.NodeID)
 	}
@@ -119,6 +119,10 @@ func (e *Engine) addUnconnected(found *candidates, record *membership.Record) {
 	}
 }
 
+func (e *Engine) trySpendDial() bool {
+	return e.context.Peers.HasSpareDialCapacity() && e.context.Peers.TrySpendDial()
+}
+
 // dialCandidates joins or starts dials, and reports whether to wait for this tier.
 func (e *Engine) dialCandidates(query *Query, found candidates, dialLimit int) bool {
 	isOwn := func(id identity.NodeID) bool { return slices.Contains(query.dials, id) }
@@ -126,7 +130,7 @@ func (e *Engine) dialCandidates(query *Query, found candidates, dialLimit int) b
 		query.dials = append(query.dials, found.dialing[0])
 	}
 	for len(found.dialable) > 0 && len(query.dials) < dialLimit && 2*len(found.dialing) <= len(query.dials)+query.ExtraDialCount {
-		if !e.context.Peers.HasSpareDialCapacity() {
+		if !e.trySpendDial() {
 			return true
 		}
 		index := e.context.Random.IntN(len(found.dialable))

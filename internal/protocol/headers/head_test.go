@@ -1,6 +1,7 @@
 package headers_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,43 +9,46 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-func countNodesWithHeader(network *protocoltest.Network, header *round.Header) (count int) {
-	for _, node := range network.Nodes {
-		if !header.IsNewerThan(node.Machine.NewestHeader) {
-			count++
+// waitForHeader reports whether nodeCount nodes know header within timeout.
+func waitForHeader(network *protocoltest.Network, header *round.Header, nodeCount int, timeout time.Duration) bool {
+	return network.RunUntil(timeout, func() bool {
+		lacksHeader := func(node *engine.Node) bool {
+			return node.Machine == nil || header.IsNewerThan(node.Machine.NewestHeader)
 		}
-	}
-	return count
+		return len(slices.DeleteFunc(slices.Clone(network.Nodes), lacksHeader)) >= nodeCount
+	})
 }
 
-// releaseWhileCutOff returns a network whose publisher alone has the newest round, and only on disk.
-func releaseWhileCutOff(t *testing.T, memberCount int) (*protocoltest.Network, *round.Header) {
+// newSilentNetwork returns a network whose publisher is down, and its last round, which no node has.
+func newSilentNetwork(t *testing.T) (*protocoltest.Network, engine.Round) {
 	t.Helper()
-	network := protocoltest.NewNetwork(t, memberCount, 1)
+	network := protocoltest.NewNetwork(t, 48, 1)
 	network.Run(10 * time.Second)
 	network.RunRounds(1, 1)
 	network.Publisher.Shutdown()
 	missed := network.AppendRound(1)
-	network.StoreColumns(missed, round.AllColumns(), network.Publisher)
-	network.Run(2 * protocoltest.Interval)
-	network.Publisher.Start()
-	network.Run(time.Millisecond)
-	return network, missed.Header
+	network.Run(protocoltest.Interval + time.Second)
+	return network, missed
 }
 
-func TestHeaderThatOnlyThePublisherHasReachesAllMembersAtOnce(t *testing.T) {
-	network, missed := releaseWhileCutOff(t, 48)
-	hasSpreadTo := func(count int) func() bool {
-		return func() bool { return countNodesWithHeader(network, missed) >= count }
-	}
-	require.True(t, network.RunUntil(protocoltest.Interval/2, hasSpreadTo(2)), "no member got the header")
-	require.True(t, network.RunUntil(2*time.Second, hasSpreadTo(45)), "the header spreads only periodically")
-	require.True(t, network.RunUntil(protocoltest.Interval/2, hasSpreadTo(len(network.Nodes))))
+func TestHeaderThatOnlyThePublisherHasReachesAllMembers(t *testing.T) {
+	network, missed := newSilentNetwork(t)
+	network.StoreColumns(missed, round.AllColumns(), network.Publisher)
+	network.Publisher.Start()
+	require.True(t, waitForHeader(network, missed.Header, len(network.Nodes), protocoltest.Interval/2))
+}
+
+func TestHeaderThatOneComparisonFindsSpreadsWithoutFurtherPeriods(t *testing.T) {
+	network, missed := newSilentNetwork(t)
+	network.Members[0].Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().ObserveHeader(missed.Header) }})
+	require.True(t, waitForHeader(network, missed.Header, 2, protocoltest.Interval/2))
+	require.True(t, waitForHeader(network, missed.Header, 46, time.Second))
 }
 
 func TestNewConnectionComparesHeads(t *testing.T) {

@@ -18,7 +18,9 @@ const (
 	replyTimeout = 1500 * time.Millisecond
 	// deadTimeout is how long a ping may stay unanswered on a silent connection.
 	deadTimeout = 6 * time.Second
-	idleTimeout = time.Minute
+	// queueingDelayRatio times the queueing delay of replies is added to it.
+	queueingDelayRatio = 8
+	idleTimeout        = time.Minute
 	// leaseTimeout is how long, beyond one interval, a call of RenewLease lasts.
 	leaseTimeout = 5 * time.Second
 )
@@ -27,6 +29,8 @@ type probeState struct {
 	nonce      uint64
 	sentAt     time.Duration
 	pingSeenAt time.Duration
+	// runningSince is Load.GetRunningTime at sentAt.
+	runningSince time.Duration
 }
 
 // Monitor is the core.Component that answers and sends pings.
@@ -83,13 +87,17 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	isLeased := peer.IsPinned || (peer.LeaseRenewedAt > 0 && now-peer.LeaseRenewedAt < leaseTimeout+m.context.Config.Interval)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
-		if now-probe.sentAt > deadTimeout {
+		if m.context.Load.GetRunningTime()-probe.runningSince > deadTimeout+queueingDelayRatio*m.context.Peers.GetQueueingDelay() {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
 	case !isLeased && now-max(peer.UsedAt, probe.pingSeenAt) > idleTimeout:
 		m.context.Peers.Disconnect(peer.ID, "connection is idle")
 	case peer.Record != nil && peer.IsSuspect, isLeased && m.isProbeDue(peer):
-		probe.nonce, probe.sentAt = m.context.AllocateID(), now
+		// The ping that keeps the peer from closing the connection as idle is not optional.
+		if now-max(peer.UsedAt, probe.sentAt) < idleTimeout/2 && !m.context.Load.TrySpend(core.CostPing) {
+			return
+		}
+		probe.nonce, probe.sentAt, probe.runningSince = m.context.AllocateID(), now, m.context.Load.GetRunningTime()
 		m.context.Send(peer.ID, &wire.Ping{Nonce: probe.nonce})
 		m.context.Peers.ExpectReply(peer, replyTimeout)
 	}

@@ -40,6 +40,9 @@ func (o *Overlay) RequestTemporaryCustody(requester *core.Peer, column int) bool
 	if own == nil || !assignment.IsTemporaryCustodian(directory, own, column) {
 		return false
 	}
+	if o.thin.leasedUntil[column] <= o.context.Now && !o.context.Load.TrySpend(core.CostTemporaryColumn) {
+		return false
+	}
 	// Temporary custodians ask each other, which must not renew the lease forever.
 	if !assignment.IsTemporaryCustodian(directory, requester.Record, column) {
 		o.thin.leasedUntil[column] = o.context.Now + temporaryCustodyRounds*o.context.Config.Interval

@@ -8,9 +8,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// An active round has stalled after a third of an interval if no chunk of it
-// came for an eighth, but never sooner than twice and once minStallTime.
-const minStallTime = 750 * time.Millisecond
+const (
+	// An active round has stalled after a third of an interval if no chunk of it
+	// came for an eighth, but never sooner than twice and once minStallTime.
+	minStallTime = 750 * time.Millisecond
+	// queueingDelayRatio times the queueing delay of replies is added, as a chunk takes several hops.
+	queueingDelayRatio = 4
+)
 
 // Phase says which component fetches the missing columns of one variant of a round.
 type Phase int
@@ -64,8 +68,10 @@ func (r *Round) RecordProgress() { r.activity.progressAt = r.table.context.Now }
 
 func (r *Round) checkProgress() {
 	context := r.table.context
-	if delay := r.activity.progressAt + max(context.Config.Interval/8, minStallTime) - context.Now; delay > 0 {
-		r.activity.stallTimer = context.After(delay, r.checkProgress)
+	stallTime := max(context.Config.Interval/8, minStallTime)
+	stallAt := r.activity.progressAt + stallTime + queueingDelayRatio*context.Peers.GetQueueingDelay()
+	if context.Now < stallAt {
+		r.activity.stallTimer = context.After(min(stallAt-context.Now, stallTime), r.checkProgress)
 	} else {
 		r.setPhase(PhaseStalled)
 	}
