@@ -27,10 +27,17 @@ func newSweepCommand() *cobra.Command {
 	workerCount := flags.Int("workers", runtime.GOMAXPROCS(0), "schedules to run in parallel")
 	isPrinting := flags.Bool("print", false, "print the first schedule as a scenario file for 'simulate', and run nothing")
 	hasPlainLinks := flags.Bool("plain-links", false, "leave out NAT, cross traffic, burst loss and rate variation")
+	hasNoCustomer := flags.Bool("no-customer", false, "leave out the customer, its readers, and their failovers and new registries")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		generateScenario := simulator.GenerateScenarioWithLinks
-		if *hasPlainLinks {
-			generateScenario = simulator.GenerateScenario
+		generateScenario := func(seed uint64) string {
+			text := simulator.GenerateScenarioWithLinks(seed)
+			if *hasPlainLinks {
+				text = simulator.GenerateScenario(seed)
+			}
+			if *hasNoCustomer {
+				return text
+			}
+			return simulator.AddCustomer(seed, text)
 		}
 		if *isPrinting {
 			_, err := io.WriteString(command.OutOrStdout(), generateScenario(*firstSeed))
@@ -54,13 +61,16 @@ func runSweep(ctx context.Context, output io.Writer, generateScenario func(seed 
 	failedCount := 0
 	for offset := uint64(0); offset < count && ctx.Err() == nil; offset++ {
 		group.Go(func() error {
-			result, err := simulator.RunText(ctx, generateScenario(firstSeed+offset))
-			if err != nil {
-				return fmt.Errorf("seed %d: %w", firstSeed+offset, err)
+			result, err := simulateSchedule(ctx, generateScenario(firstSeed+offset))
+			if ctx.Err() != nil {
+				return ctx.Err()
 			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if violations := result.Report.Violations; len(violations) > 0 {
+			if err != nil {
+				failedCount++
+				fmt.Fprintf(output, "seed %d: %v\n", firstSeed+offset, err)
+			} else if violations := result.Report.Violations; len(violations) > 0 {
 				failedCount++
 				first := violations[0]
 				fmt.Fprintf(output, "seed %d: %d violations, first: promise %d, %s, round %d: %s\n",
@@ -77,4 +87,14 @@ func runSweep(ctx context.Context, output io.Writer, generateScenario func(seed 
 	}
 	_, err := fmt.Fprintf(output, "%d schedules, no violation\n", count)
 	return err
+}
+
+// simulateSchedule returns a failed assertion of the product as an error, so that the other schedules still run.
+func simulateSchedule(ctx context.Context, text string) (result *simulator.Result, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return simulator.RunText(ctx, text)
 }

@@ -43,7 +43,7 @@ func (c *checker) checkReference(submission history.Submission) {
 	publisher, reference := c.nodes[submission.Node], submission.Reference
 	rounds := c.ListReferenceRounds(reference)
 	if len(rounds) == 0 || reference.Length != int64(submission.ByteCount) ||
-		!c.isSimulated() && reference.Digest != sha256.Sum256(history.GenerateSubmission(c.Run.Seed, submission.Number, submission.ByteCount)) {
+		reference.Digest != sha256.Sum256(history.GenerateSubmission(c.Run.Seed, submission.Number, submission.ByteCount)) {
 		c.addViolation(promiseAcknowledgement, publisher, reference.Round.Number, submission.End,
 			"reference %v does not name the released bytes of submission %d", reference, submission.Number)
 	}
@@ -111,7 +111,7 @@ func (c *checker) checkAcknowledgedRecovery(recovery history.Recovery) {
 	switch {
 	case recovery.Outcome == outcomeUnknownRound:
 		addViolation("an acknowledged reference was called unknown: %s", recovery.Error)
-	case isFetched && !c.isSimulated() && (int64(recovery.ByteCount) != recovery.Reference.Length || recovery.SHA256 != recovery.Reference.Digest):
+	case isFetched && (int64(recovery.ByteCount) != recovery.Reference.Length || recovery.SHA256 != recovery.Reference.Digest):
 		addViolation("fetched %d bytes with SHA-256 %v, which are not the acknowledged bytes", recovery.ByteCount, recovery.SHA256)
 	case !c.isRecoveryPromised(recovery):
 	case !isFetched:

@@ -54,6 +54,7 @@ func checkHistory(recorded *history.History, roundTime time.Duration) ([]history
 	c.checkRebuilding()
 	c.checkRecovery()
 	c.checkAcknowledgement()
+	c.checkListings()
 	c.checkProgress()
 	c.checkInventories()
 	for index, key := range c.keys {

@@ -104,6 +104,7 @@ func (n *nodeModel) getColumns(groupCount int) (columns round.ColumnSet) {
 // addFaultPeriods derives the node's spans from its faults.
 func (n *nodeModel) addFaultPeriods() {
 	n.stopped.setState(n.IsAbsent, history.Fault{At: minTime})
+	n.unregistered.setState(n.IsUnregistered, history.Fault{At: minTime})
 	hasProcess := !n.IsAbsent
 	for _, fault := range n.faults {
 		switch fault.Action {
@@ -116,6 +117,8 @@ func (n *nodeModel) addFaultPeriods() {
 			n.partitioned.setState(fault.Action == scenario.ActionPartition, fault)
 		case scenario.ActionFillDisk, scenario.ActionFreeDisk:
 			n.diskFull.setState(fault.Action == scenario.ActionFillDisk, fault)
+		case scenario.ActionRegister, scenario.ActionUnregister:
+			n.unregistered.setState(fault.Action == scenario.ActionUnregister, fault)
 		case scenario.ActionSlowDisk:
 			n.diskSlow.setState(fault.Delay > 0, fault)
 		}

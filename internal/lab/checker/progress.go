@@ -108,6 +108,11 @@ func (m *model) countHealthyVoters(period span) (voters fraction) {
 		lostAt, recovery := node.findLastDiskLoss(period.end), span{recoveredAt.Add(-m.roundTime), recoveredAt}
 		canVote := isComplete || lostAt == minTime && !node.IsAbsent || lostAt < recovery.start && node.isHealthy(recovery)
 		switch {
+		case node.IsUnregistered && node.isRegistered(span{period.end, period.end}):
+			// The committee with this node may or may not be the acting one.
+			if !canVote || !isWorking(node) {
+				voters.total++
+			}
 		case !node.isVoter():
 		case canVote && isWorking(node):
 			voters, columns = fraction{voters.matching + 1, voters.total + 1}, columns.Union(node.getColumns(node.GroupCount))

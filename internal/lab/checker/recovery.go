@@ -3,6 +3,7 @@ package checker
 import (
 	"crypto/sha256"
 	"math"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -40,9 +41,6 @@ func (c *checker) checkRecovery() {
 }
 
 func (c *checker) checkRecoveredBytes(recovery history.Recovery) {
-	if c.isSimulated() {
-		return
-	}
 	if released, _ := c.findRound(recovery.Round, recovery.HeaderHash, recovery.At); released != nil {
 		if variant := released.findVariant(recovery.HeaderHash); variant != nil {
 			data := c.Run.GenerateData(&variant.Release)
@@ -67,7 +65,19 @@ func (m *model) isRecoveryPromised(recovery history.Recovery) bool {
 	if isAcknowledged := recovery.Reference != (round.Reference{}); !isAcknowledged && (!isAccepted || !isDisclosed) {
 		return false
 	}
-	return m.hasHalfOfCustodians(released, span{recovery.At, recovery.End})
+	if m.hasHalfOfCustodians(released, span{recovery.At, recovery.End}) {
+		return true
+	}
+	// Whoever is down, a client must find what the inventories offer.
+	isLost := func(release *history.Release) bool {
+		_, variant := m.findVariant(release.GetID())
+		return !m.isObtainable(variant)
+	}
+	rounds := m.ListReferenceRounds(recovery.Reference)
+	if variant := released.findVariant(recovery.HeaderHash); variant != nil {
+		rounds = append(rounds, &variant.Release)
+	}
+	return len(rounds) > 0 && recovery.At >= m.inventoryAt && !slices.ContainsFunc(rounds, isLost)
 }
 
 // hasHalfOfCustodians reports whether the nodes that were honest and reachable

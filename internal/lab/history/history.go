@@ -26,6 +26,7 @@ type History struct {
 	Verdicts      []Verdict
 	Reads         []Read
 	Recoveries    []Recovery
+	Listings      []Listing
 	Commits       []Commit
 	Decodables    []Transition
 	Samplings     []Transition
@@ -59,6 +60,7 @@ type Record struct {
 	Verdict      *Verdict               `json:"verdict,omitempty"`
 	Read         *Read                  `json:"read,omitempty"`
 	Recovery     *Recovery              `json:"recovery,omitempty"`
+	Listing      *Listing               `json:"listing,omitempty"`
 	Commit       *Commit                `json:"commit,omitempty"`
 	Decodable    *Transition            `json:"decodable,omitempty"`
 	Sampling     *Transition            `json:"sampling,omitempty"`
@@ -144,6 +146,7 @@ func (h *History) getLists() []list {
 		newList(&h.Verdicts, func(r *Record) **Verdict { return &r.Verdict }, func(v *Verdict) (Time, int) { return v.At, v.Node }),
 		newList(&h.Reads, func(r *Record) **Read { return &r.Read }, func(v *Read) (Time, int) { return v.At, v.Node }),
 		newList(&h.Recoveries, func(r *Record) **Recovery { return &r.Recovery }, func(v *Recovery) (Time, int) { return v.At, 0 }),
+		newList(&h.Listings, func(r *Record) **Listing { return &r.Listing }, (*Listing).getKey),
 		newList(&h.Commits, func(r *Record) **Commit { return &r.Commit }, (*Commit).getKey),
 		newList(&h.Decodables, func(r *Record) **Transition { return &r.Decodable }, (*Transition).getKey),
 		newList(&h.Samplings, func(r *Record) **Transition { return &r.Sampling }, (*Transition).getKey),
@@ -180,6 +183,7 @@ func New(plan *scenario.Plan, mode Mode, proofBytes, hostCount int) *History {
 		h.Nodes = append(h.Nodes, Node{
 			Index: node.Index, Name: node.Name, Class: node.Class, Role: node.Role, Behavior: node.Behavior, HasSeat: plan.Network.Registry.GetCommittee().HasSeat(node.ID),
 			NodeID: node.ID, OfferedGroupCount: node.OfferedGroupCount, Stake: node.Stake, GroupCount: node.GroupCount, IsAbsent: node.IsAbsent,
+			IsUnregistered:      node.IsUnregistered,
 			UplinkBitsPerSecond: node.Link.UplinkBitsPerSecond, DownlinkBitsPerSecond: node.Link.DownlinkBitsPerSecond, NAT: node.Link.NAT,
 		})
 	}

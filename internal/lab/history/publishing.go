@@ -37,6 +37,8 @@ type Submission struct {
 	Number    uint64          `json:"number"`
 	ByteCount int             `json:"byte_count"`
 	Reference round.Reference `json:"reference,omitzero"`
+	// IsKeyed is set for the customer's submissions, which have an idempotency key and share a namespace.
+	IsKeyed bool `json:"is_keyed,omitempty"`
 }
 
 // GenerateSubmission returns the first byteCount bytes of variant 0 of GeneratePayload.

@@ -104,6 +104,8 @@ type Node struct {
 	Stake             uint64 `json:"stake"`
 	GroupCount        int    `json:"group_count"`
 	HasSeat           bool   `json:"has_seat,omitempty"`
+	// IsUnregistered is set for a node that enters the registry at its "register" fault.
+	IsUnregistered bool `json:"is_unregistered,omitempty"`
 	// IsAbsent is set for a node that first runs at its "start" fault.
 	IsAbsent              bool       `json:"is_absent,omitempty"`
 	UplinkBitsPerSecond   int64      `json:"uplink_bits_per_second"`
@@ -136,7 +138,7 @@ type Release struct {
 	RowCount   int        `json:"row_count,omitempty"`
 	DataBytes  int        `json:"data_bytes,omitempty"`
 	Fragments  []Fragment `json:"fragments,omitempty"`
-	// Parts and Index make up the payload of variant 0. A simulation has neither.
+	// Parts and Index make up the payload of variant 0. Index starts with the publisher's own record, if any.
 	Parts []Part `json:"parts,omitempty"`
 	Index []byte `json:"index,omitempty"`
 }

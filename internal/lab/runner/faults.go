@@ -73,7 +73,7 @@ func (n *node) performAction(ctx context.Context, fault scenario.Fault) error {
 		api, _, _ := n.getInterfaces()
 		return api.OfferGroups(ctx, fault.GroupCount)
 	}
-	// The publisher's host submits the registry of ActionSetStake, and the link emulator applies ActionSlowLink.
+	// The publisher's host submits new registries, and the link emulator applies ActionSlowLink.
 	return nil
 }
 

@@ -112,23 +112,27 @@ func (p *publisher) submitAfter(delay time.Duration, submissions []history.Submi
 	for _, submission := range p.waiting {
 		p.requests.Go(func() {
 			if worker.WaitUntil(p.ctx, history.Now().Add(delay)) {
-				p.submitData(submission)
+				reply := p.submitData(p.ctx, submission)
+				p.mutex.Lock()
+				defer p.mutex.Unlock()
+				p.submitter.ObserveReply(reply)
 			}
 		})
 	}
 	p.waiting = nil
 }
 
-func (p *publisher) submitData(submission history.Submission) {
+// submitData records submission, and returns it with its outcome.
+func (p *publisher) submitData(ctx context.Context, submission history.Submission) history.Submission {
 	run := p.node.run
 	api, _, _ := p.node.getInterfaces()
-	submission.Request, submission.Reference = api.SubmitData(p.ctx, workload.GetNamespace(submission.Number), history.GenerateSubmission(run.plan.Seed, submission.Number, submission.ByteCount))
+	namespace, key := workload.DescribeRequest(submission)
+	data := history.GenerateSubmission(run.plan.Seed, submission.Number, submission.ByteCount)
+	submission.Request, submission.Reference = api.SubmitData(ctx, namespace, key, data)
 	if submission.Outcome == history.OutcomeOK {
 		run.triggers.observeSignal(scenario.SignalAcknowledgement, submission.Reference.Round.Number, submission.End)
 		run.addAcknowledgement(submission.Reference)
 	}
 	run.writer.Write(history.Record{Submission: &submission})
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.submitter.ObserveReply(submission)
+	return submission
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 )
 
 const (
@@ -27,31 +27,29 @@ func (r *run) listenAsClient(random *rand.Rand) (*link.Conn, error) {
 	return r.newClientEndpoint(scenario.Link{}, scenario.Position{X: random.Float64(), Y: random.Float64()}, random.Uint64()).Listen()
 }
 
-// recoveryTarget is an acknowledged reference or, without one, the data of a round.
-type recoveryTarget struct {
-	release   history.Release
-	reference round.Reference
+// useNewReader calls use with a new client of the product, which knows only the network file.
+func (r *run) useNewReader(index int, use func(traffic.Reader)) error {
+	conn, err := r.listenAsClient(r.plan.NewRandom("recovery client", index))
+	if err != nil {
+		return err
+	}
+	client, err := reader.Open(reader.Options{Network: r.networkFile, PacketConn: conn})
+	if err != nil {
+		return err
+	}
+	use(traffic.Reader{Reader: client, GetTime: history.Now})
+	return client.Close()
 }
 
-// listRecoveryTargets covers the retained rounds that are acknowledged, or of which
-// 64 or more columns were released, oldest first.
-func (r *run) listRecoveryTargets() (targets []recoveryTarget) {
+func (r *run) listRecoveryTargets() []workload.RecoveryTarget {
 	oldest, count := r.getReadableRounds()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	var releases []history.Release
 	for number := oldest; number < oldest+uint64(count); number++ {
-		for _, release := range r.releases[number] {
-			references := r.acknowledged[release.GetID()]
-			for _, reference := range references {
-				targets = append(targets, recoveryTarget{release, reference})
-			}
-			if len(references) == 0 && release.Variant == 0 && !release.IsInterrupted && r.description.CountRows(&release) > 0 &&
-				r.plan.GetRound(number).ColumnLimit >= round.DataColumnCount {
-				targets = append(targets, recoveryTarget{release: release})
-			}
-		}
+		releases = append(releases, r.releases[number]...)
 	}
-	return targets
+	return workload.ListRecoveryTargets(r.plan, releases, r.acknowledged)
 }
 
 // runRecoveries recovers a random target periodically, starting between two confirmations.
@@ -68,56 +66,34 @@ func (r *run) runRecoveries(schedule schedule) error {
 	return recoveries.Wait()
 }
 
-// runFinalRecoveries recovers the newest target, the oldest and then random ones.
-// It adds the last acknowledgement of each term, which the term's end put at the most risk.
 func (r *run) runFinalRecoveries(ctx context.Context) error {
-	targets, count := r.listRecoveryTargets(), r.plan.Checks.FinalRecoveries
-	if len(targets) == 0 || count == 0 {
-		return nil
-	}
-	isSelected, lastAcknowledged := map[int]bool{}, map[round.Term]int{}
-	for _, index := range append([]int{len(targets) - 1, 0}, r.plan.NewRandom("recovery", 1).Perm(len(targets))...) {
-		if len(isSelected) < count {
-			isSelected[index] = true
-		}
-		if target := targets[index]; target.reference != (round.Reference{}) {
-			lastAcknowledged[target.release.Term] = max(lastAcknowledged[target.release.Term], index)
-		}
-	}
-	for _, index := range lastAcknowledged {
-		isSelected[index] = true
-	}
 	var recoveries errgroup.Group
 	recoveries.SetLimit(recoveryConcurrency)
-	for index := range isSelected {
-		recoveries.Go(func() error { return r.recoverTarget(ctx, targets[index]) })
+	if r.hasCustomer() {
+		recoveries.Go(func() error { return r.listWithNewReader(ctx) })
+	}
+	for _, target := range workload.SelectFinalTargets(r.plan, r.listRecoveryTargets()) {
+		recoveries.Go(func() error { return r.recoverTarget(ctx, target) })
 	}
 	return recoveries.Wait()
 }
 
 // recoverTarget records one recovery. It fails only if the client cannot be set up.
-func (r *run) recoverTarget(ctx context.Context, target recoveryTarget) error {
-	conn, err := r.listenAsClient(r.plan.NewRandom("recovery client", int(target.release.Round)))
-	if err != nil {
-		return err
-	}
+func (r *run) recoverTarget(ctx context.Context, target workload.RecoveryTarget) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	reference, isAcknowledged := target.reference, target.reference != round.Reference{}
-	if !isAcknowledged {
-		reference = workload.GetRoundReference(&r.description, &target.release)
-	}
-	recovery := traffic.Recover(ctx, conn, r.networkFile, reference, isAcknowledged)
-	r.writer.Write(history.Record{Recovery: &recovery})
-	return nil
+	return r.useNewReader(int(target.Release.Round), func(client traffic.Reader) {
+		recovery := client.Recover(ctx, target.GetReference(&r.description), target.IsAcknowledged())
+		r.writer.Write(history.Record{Recovery: &recovery})
+	})
 }
 
 // submitRegistries hands the bootstrap nodes a new registry for each change of
-// stake, as the cooperative would.
+// stake or membership, as the cooperative would.
 func (r *run) submitRegistries(schedule schedule) error {
 	random := r.plan.NewRandom("registry client", 0)
 	for index, fault := range r.plan.Faults {
-		if fault.Action != scenario.ActionSetStake || !schedule.waitUntil(r.getTime(fault.At)) {
+		if !fault.Action.IsRegistryChange() || !schedule.waitUntil(r.getTime(fault.At)) {
 			continue
 		}
 		registry, err := r.plan.SignRegistry(index + 1)
@@ -132,7 +108,7 @@ func (r *run) submitRegistries(schedule schedule) error {
 			return remote.SubmitRegistry(ctx, connection, r.networkFile, registry)
 		})
 		if err != nil {
-			return fmt.Errorf("submit the registry with changed stakes: %w", err)
+			return fmt.Errorf("submit the changed registry: %w", err)
 		}
 	}
 	return nil

@@ -231,6 +231,11 @@ func (r *run) runTimeline(parent context.Context) error {
 	if r.hasPublisher() {
 		group.Go(func() error { return r.runRecoveries(schedule) })
 	}
+	if r.hasCustomer() {
+		group.Go(func() error { r.runCustomer(schedule); return nil })
+		group.Go(func() error { return r.runFollower(schedule) })
+		group.Go(func() error { return r.runListings(schedule) })
+	}
 	for index := range r.plan.Clients {
 		if r.cluster.isLocal(index) {
 			group.Go(func() error { return r.runClient(schedule, index) })

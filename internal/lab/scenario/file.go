@@ -172,6 +172,8 @@ type ChecksSection struct {
 	ReadsPerNode    int      `toml:"reads_per_node"`
 	RecoveryEvery   Duration `toml:"recovery_every"`
 	FinalRecoveries int      `toml:"final_recoveries"`
+	// SubmitEvery, if set, adds a customer that retries, and clients that list its namespace.
+	SubmitEvery Duration `toml:"submit_every"`
 }
 
 // EventAction is what an Event does. Resolve expands it into Fault actions.
@@ -209,6 +211,9 @@ const (
 	methodStake  = "stake"
 	methodConfig = "config"
 )
+
+// methodRegistry makes a join or a leave change the registry too.
+const methodRegistry = "registry"
 
 // The built-in link profiles.
 const (

@@ -126,9 +126,11 @@ type Node struct {
 	OfferedGroupCount int
 	GroupCount        int
 	Columns           round.ColumnSet
-	// IsAbsent is set for a node that is in the registry but first runs, with an
+	// IsAbsent is set for a node that first runs, with an
 	// empty store, at its ActionStart.
 	IsAbsent bool
+	// IsUnregistered is set for an absent node that enters the registry at its ActionRegister.
+	IsUnregistered bool
 }
 
 // ReleaseBehavior is how the publisher treats one round.
@@ -226,7 +228,15 @@ const (
 	ActionConfigureGroups Action = "configure_groups"
 	// ActionSetStake issues a registry with the stake for Fault.GroupCount.
 	ActionSetStake Action = "set_stake"
+	// ActionRegister and ActionUnregister issue a registry with or without the nodes.
+	ActionRegister   Action = "register"
+	ActionUnregister Action = "unregister"
 )
+
+// IsRegistryChange reports whether the action issues a registry.
+func (a Action) IsRegistryChange() bool {
+	return a == ActionSetStake || a == ActionRegister || a == ActionUnregister
+}
 
 // Fault applies one action to some nodes at one time.
 type Fault struct {

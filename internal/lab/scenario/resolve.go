@@ -62,6 +62,11 @@ func (f *File) Resolve(overrides Overrides) (*Plan, error) {
 	timeline := newTimeline(plan)
 	timeline.addEvents(f.Events, lastRelease)
 	plan.Faults = timeline.listFaults()
+	registry, err := plan.SignRegistry(0)
+	if err != nil {
+		return nil, err
+	}
+	plan.Network.Registry = registry
 	if err := f.resolveRounds(plan, timeline); err != nil {
 		return nil, err
 	}
@@ -191,22 +196,29 @@ func (p *Plan) provisionNetwork(hasRandomIdentities bool) (err error) {
 		node := &p.Nodes[index]
 		node.Key, node.ID, node.Columns = provisioned.PrivateKey, provisioned.NodeID, custody.GetColumns(provisioned.NodeID, node.GroupCount)
 	}
-	p.Network.Registry, err = p.SignRegistry(0)
-	return err
+	return nil
 }
 
 // SignRegistry returns the registry after the first faultCount faults.
 func (p *Plan) SignRegistry(faultCount int) (*membership.Registry, error) {
-	members, version := make([]membership.Member, len(p.Nodes)), uint64(1)
-	for index, node := range p.Nodes {
-		members[index] = membership.Member{NodeID: node.ID, Stake: node.Stake}
-	}
+	nodes, version := slices.Clone(p.Nodes), uint64(1)
 	for _, fault := range p.Faults[:faultCount] {
-		if fault.Action == ActionSetStake {
-			version++
-			for _, index := range fault.Nodes {
-				members[index].Stake = uint64(fault.GroupCount) * p.StakePerGroup
+		if !fault.Action.IsRegistryChange() {
+			continue
+		}
+		version++
+		for _, index := range fault.Nodes {
+			if fault.Action == ActionSetStake {
+				nodes[index].Stake = uint64(fault.GroupCount) * p.StakePerGroup
+			} else {
+				nodes[index].IsUnregistered = fault.Action == ActionUnregister
 			}
+		}
+	}
+	var members []membership.Member
+	for _, node := range nodes {
+		if !node.IsUnregistered {
+			members = append(members, membership.Member{NodeID: node.ID, Stake: node.Stake})
 		}
 	}
 	return membership.SignRegistry(p.Network.RegistryKey, p.Network.File.NetworkID, version, members)

@@ -150,8 +150,14 @@ func (e *Event) listSteps() []Fault {
 	case EventKill:
 		return undo(kill, ActionStart)
 	case EventLeave:
+		if e.Method == methodRegistry {
+			return []Fault{stop, {Action: ActionUnregister}}
+		}
 		return []Fault{stop}
 	case EventJoin:
+		if e.Method == methodRegistry {
+			return []Fault{{Action: ActionRegister}, {At: defaultDowntime, Action: ActionStart}}
+		}
 		return []Fault{{Action: ActionStart}}
 	case EventPause:
 		return undo(Fault{Action: ActionPause}, ActionResume)
@@ -213,6 +219,9 @@ func (t *timeline) addSteps(event *Event, steps []Fault, at time.Duration, nodes
 	}
 	for _, node := range nodes {
 		t.plan.Nodes[node].IsAbsent = t.plan.Nodes[node].IsAbsent || event.Action == EventJoin
+		if steps[0].Action == ActionRegister {
+			t.plan.Nodes[node].IsUnregistered = true
+		}
 		if event.Action == EventPartition {
 			t.partitions[node] = append(t.partitions[node], outage)
 		} else {

@@ -125,6 +125,7 @@ func (v validator) checkSettings() {
 	checks := v.enterTable("checks")
 	checkRange(checks, "reads_per_node", f.Checks.ReadsPerNode, 0, round.ColumnCount)
 	checkRange(checks, "final_recoveries", f.Checks.FinalRecoveries, 0, maxRoundCount)
+	checks.checkPeriod("submit_every", f.Checks.SubmitEvery)
 	checks.checkPeriod("recovery_every", f.Checks.RecoveryEvery)
 }
 
@@ -174,6 +175,7 @@ func (v validator) checkEvent(event Event) {
 		EventAddressChange, EventClockError, EventCustodyChange, EventJoin, EventLeave)
 	v.checkTime(event.Round, event.Offset)
 	v.checkTrigger(event)
+	v.require(event.Method != methodRegistry || event.Trigger == "", "trigger", "is not allowed with method %q", event.Method)
 	v.require(event.Side == "" || event.Action == EventPartition, "side", "is allowed only for action %q", EventPartition)
 	v.require(!event.IsPartitioned || event.Action != EventPartition && event.Action != EventJoin, "partitioned", "is not allowed for action %q", event.Action)
 	v.checkDuration("spread", event.Spread)
@@ -203,7 +205,10 @@ func (v validator) checkEvent(event Event) {
 	case EventCustodyChange:
 		checkRange(v, "groups", event.GroupCount, custody.MinGroupCount, round.ColumnCount)
 		checkChoice(v, "method", cmp.Or(event.Method, methodAPI), methodAPI, methodStake, methodConfig)
+	case EventLeave:
+		checkChoice(v, "method", cmp.Or(event.Method, methodRegistry), methodRegistry)
 	case EventJoin:
+		checkChoice(v, "method", cmp.Or(event.Method, methodRegistry), methodRegistry)
 		v.require(event.Share > 0 || event.Count > 0, "share", "or count is required for action %q", event.Action)
 		v.require(event.Class != string(RolePublisher), "class", "cannot be %q for action %q", event.Class, event.Action)
 	}

@@ -62,6 +62,10 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 		n.Inject(discovery.CustodyOffered{GroupCount: fault.GroupCount})
 	case scenario.ActionConfigureGroups:
 		n.GroupCount = fault.GroupCount
+	case scenario.ActionRegister:
+		n.Register()
+	case scenario.ActionUnregister:
+		n.Unregister()
 	case scenario.ActionSetStake:
 		n.SetStake(uint64(fault.GroupCount) * n.simulation.plan.StakePerGroup)
 	default:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -26,10 +25,13 @@ import (
 type publisherState struct {
 	node                 *nodeState
 	spool, spoolSnapshot *publishingtest.Spool
+	observedSpool        *workload.ObservedSpool
 	submitter            *workload.Submitter
 	releases             workload.ReleaseTracker
 	// pending holds the submissions that await a reply.
-	pending []history.Submission
+	pending []*history.Submission
+	// isLeading is set while the process holds a term.
+	isLeading bool
 	// isReleased has this publisher's rounds, also before the simulation has recorded them.
 	isReleased map[round.ID]bool
 }
@@ -61,12 +63,13 @@ func (p *publisherState) wrapMachine(machine *protocol.Machine) protocol.Stepper
 
 func (p *publisherState) openQueue() {
 	node, opened := p.node, p.spool.Open()
-	opened.LastRound = node.simulation.plan.GetLastRound()
+	p.observedSpool = workload.NewObservedSpool(opened)
+	opened.Spool, opened.LastRound = p.observedSpool, node.simulation.plan.GetLastRound()
 	if remaining := node.simulation.origin - node.Host.Now(); remaining > 0 {
 		opened.NotBefore = node.GetWallTime().Add(remaining)
 	}
-	opened.Encoder = workload.ObservedEncoder{Encoder: engine.Encoder{}, OnSigned: func(header *round.Header, _ []commitment.EncodedRow) {
-		p.releases.AddHeader(header, workload.Layout{}, p.getTime())
+	opened.Encoder = workload.ObservedEncoder{Encoder: engine.Encoder{}, OnSigned: func(header *round.Header, rows []commitment.EncodedRow) {
+		p.releases.AddHeader(header, p.observedSpool.FindLayout(header, rows), p.getTime())
 	}}
 	node.Inject(opened)
 }
@@ -75,11 +78,13 @@ func (p *publisherState) observeNotice(notice core.Event) {
 	node, recorded, at := p.node, p.node.simulation.history, p.getTime()
 	switch notice := notice.(type) {
 	case core.TermStarted:
+		p.isLeading = true
 		node.deferCall(func() {
 			recorded.Terms = append(recorded.Terms, history.Term{At: at, Node: node.Index, Term: notice.Term})
 		})
 		p.submitAfter(p.submitter.GetTermDelay(node.Host.Now()-node.simulation.origin), p.submitter.StartTerm(cmp.Or(notice.Parent, &round.Header{}).Number))
 	case core.TermEnded:
+		p.isLeading = false
 		node.deferCall(func() {
 			recorded.Terms = append(recorded.Terms, history.Term{At: at, Node: node.Index, Term: notice.Term, IsEnd: true})
 		})
@@ -104,25 +109,44 @@ func (p *publisherState) recordReleases(releases ...history.Release) {
 	}
 }
 
+// handleRequest answers a customer's request as the HTTP API does. A paused process answers once it resumes.
+func (p *publisherState) handleRequest(submission history.Submission) {
+	if p.node.IsRunning() {
+		p.submitAfter(0, []history.Submission{submission})
+		return
+	}
+	submission.At = p.getTime()
+	p.finishSubmission(&submission, history.OutcomeUnreachable)
+}
+
 func (p *publisherState) submitAfter(delay time.Duration, submissions []history.Submission) {
 	for _, submission := range submissions {
 		submission.At = p.getTime().Add(delay)
-		p.pending = append(p.pending, submission)
-		p.node.InspectAfter(delay, func() {
-			namespace := workload.GetNamespace(submission.Number)
-			// Like the bytes of history.GenerateSubmission, digest depends on Number and ByteCount.
-			digest := sha256.Sum256(fmt.Appendf(nil, "%d/%d", submission.Number, submission.ByteCount))
-			p.node.Inject(publishing.Submitted{
-				Submission: p.spool.Add(namespace, int64(submission.ByteCount), digest),
-				OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
-					p.handleReply(submission, acknowledgement, err)
-				},
-			})
-		})
+		p.pending = append(p.pending, &submission)
+		p.node.InspectAfter(delay, func() { p.submitData(&submission) })
 	}
 }
 
-func (p *publisherState) handleReply(submission history.Submission, acknowledgement publishing.Acknowledgement, err error) {
+func (p *publisherState) submitData(submission *history.Submission) {
+	if !p.isLeading {
+		p.finishSubmission(submission, "standby")
+		return
+	}
+	var keyHash round.Hash
+	namespace, key := workload.DescribeRequest(*submission)
+	if key != "" {
+		keyHash = sha256.Sum256([]byte(key))
+	}
+	data := history.GenerateSubmission(p.node.simulation.plan.Seed, submission.Number, submission.ByteCount)
+	queued := p.spool.AddContent(namespace, data, keyHash)
+	p.observedSpool.AddSubmission(queued)
+	p.node.Inject(publishing.Submitted{
+		Submission: queued,
+		OnFinished: func(result publishing.Acknowledgement, err error) { p.handleReply(submission, result, err) },
+	})
+}
+
+func (p *publisherState) handleReply(submission *history.Submission, acknowledgement publishing.Acknowledgement, err error) {
 	switch {
 	case err == nil:
 		submission.Reference = acknowledgement.Reference
@@ -137,17 +161,24 @@ func (p *publisherState) handleReply(submission history.Submission, acknowledgem
 	}
 }
 
-func (p *publisherState) finishSubmission(submission history.Submission, outcome string) {
+func (p *publisherState) finishSubmission(submission *history.Submission, outcome string) {
 	submission.End, submission.Outcome = max(submission.At, p.getTime()), outcome
-	p.pending = slices.DeleteFunc(p.pending, func(other history.Submission) bool { return other.Number == submission.Number })
-	p.submitter.ObserveReply(submission)
-	recorded := p.node.simulation.history
-	p.node.deferCall(func() { recorded.Submissions = append(recorded.Submissions, submission) })
+	p.pending = slices.DeleteFunc(p.pending, func(other *history.Submission) bool { return other == submission })
+	if !submission.IsKeyed {
+		p.submitter.ObserveReply(*submission)
+	}
+	s := p.node.simulation
+	p.node.deferCall(func() {
+		s.history.Submissions = append(s.history.Submissions, *submission)
+		if submission.IsKeyed {
+			s.customer.ObserveReply(*submission, submission.End.Sub(convertTime(s.origin)))
+		}
+	})
 }
 
 // endProcess records what the end of the process or of the run cuts short.
 func (p *publisherState) endProcess(outcome string) {
-	for len(p.pending) > 0 {
+	for p.isLeading = false; len(p.pending) > 0; {
 		p.pending[0].At = min(p.pending[0].At, p.getTime())
 		p.finishSubmission(p.pending[0], outcome)
 	}

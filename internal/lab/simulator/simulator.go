@@ -23,6 +23,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
+	"github.com/cobalt-relay/colonnade/internal/lab/workload"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -79,6 +80,11 @@ type simulation struct {
 	// origin is the virtual time of the plan's time 0, the first release.
 	origin  time.Duration
 	clients []*client
+	// readers are the running clients of the product. customer is nil until it starts.
+	readers  []*readerProcess
+	customer *workload.Customer
+	// positions has one entry for each node of the engine.
+	positions []scenario.Position
 	// probeRate is the number of column reads per second at each node's API.
 	probeRate float64
 	// releasedAt holds the virtual release time of every variant of every round.
@@ -109,11 +115,14 @@ func (s *simulation) run(ctx context.Context) (*Result, error) {
 	advance := func(duration time.Duration) error {
 		for end := s.engine.Now() + duration; s.engine.Now() < end && ctx.Err() == nil; {
 			s.retryFailedStarts()
+			s.submitCustomerData()
 			s.engine.Run(min(end-s.engine.Now(), s.applyTriggeredFaults()))
 			s.deferred.runCalls()
+			s.stopReaders(false)
 		}
 		return ctx.Err()
 	}
+	defer s.stopReaders(true)
 	s.scheduleTasks()
 	for _, next := range s.tasks {
 		if err := advance(next.at - s.engine.Now()); err != nil {
@@ -125,6 +134,9 @@ func (s *simulation) run(ctx context.Context) (*Result, error) {
 		return nil, err
 	}
 	if err := s.waitForStores(advance); err != nil {
+		return nil, err
+	}
+	if err := s.runFinalReads(advance); err != nil {
 		return nil, err
 	}
 	for _, node := range s.nodes {
@@ -150,16 +162,15 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 		plan: plan, options: options, history: history.New(plan, history.ModeSimulation, costs.ProofBytes, 1),
 		origin: startupDuration + plan.WarmUp, releasedAt: map[round.ID]time.Duration{}, triggers: scenario.NewTriggers(plan), headerCounts: map[round.Number]int{},
 	}
-	var positions []scenario.Position
 	for index := range plan.Nodes {
-		positions = append(positions, plan.Nodes[index].Position)
+		s.positions = append(s.positions, plan.Nodes[index].Position)
 	}
 	s.engine = engine.New(engine.Options{
 		Network: plan.Network, HasDirectoryExchange: len(plan.Nodes) <= maxExchangeNodeCount, Design: plan.Design, Costs: costs,
 		Options: netmodel.Options{
 			Seed: plan.Seed, WorkerCount: options.WorkerCount, MinDelay: max(plan.MinRoundTrip/2, time.Millisecond),
 			GetDelay: func(from, to int) time.Duration {
-				return plan.GetDelay(positions[from], positions[to]) + options.Hosts.getDelay(from, to)
+				return plan.GetDelay(s.positions[from], s.positions[to]) + options.Hosts.getDelay(from, to)
 			},
 		},
 	})
@@ -174,12 +185,12 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 		if planned.Protocol == scenario.ProtocolHTTP {
 			s.probeRate += planned.Rate / float64(len(plan.Nodes))
 		} else {
-			positions = append(positions, planned.Position)
+			s.positions = append(s.positions, planned.Position)
 			s.addClient(planned)
 		}
 	}
 	if len(plan.Nodes) <= maxExchangeNodeCount {
-		positions = append(positions, positions[scenario.PublisherIndex])
+		s.positions = append(s.positions, s.positions[scenario.PublisherIndex])
 		s.addRegistrar()
 	}
 	for _, index := range plan.ListBootstrapNodes() {
@@ -201,7 +212,9 @@ func (s *simulation) getNode(id identity.NodeID) *nodeState {
 func (s *simulation) preloadRounds() error {
 	var present []*engine.Node
 	for _, node := range s.nodes {
-		node.Register()
+		if !node.planned.IsUnregistered {
+			node.Register()
+		}
 		if !node.planned.IsAbsent {
 			node.Join()
 			present = append(present, node.Node)
@@ -235,6 +248,13 @@ func (s *simulation) scheduleTasks() {
 	}
 	s.addTask(0, s.resetCounters)
 	s.startLinks()
+	if s.plan.Checks.SubmitEvery.Duration > 0 {
+		s.addTask(0, s.startCustomer)
+		// The period is no multiple of the interval, so that the listings meet every phase of a round.
+		for at := s.plan.Interval; at < s.plan.End; at += s.plan.Interval * 13 / 8 {
+			s.addTask(at, s.startListing)
+		}
+	}
 	if len(s.computers) > 0 {
 		s.scheduleLoadSamples()
 	}

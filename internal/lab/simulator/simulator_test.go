@@ -117,7 +117,7 @@ func TestCanceledContextEndsTheRun(t *testing.T) {
 
 func TestGeneratedScenariosAreValid(t *testing.T) {
 	for seed := range uint64(1000) {
-		_, err := scenario.Parse("sweep.toml", []byte(GenerateScenarioWithLinks(seed)))
+		_, err := scenario.Parse("sweep.toml", []byte(AddCustomer(seed, GenerateScenarioWithLinks(seed))))
 		require.NoError(t, err, "seed %d", seed)
 	}
 }

@@ -170,10 +170,14 @@ func (a API) getAuthorization() http.Header {
 	return http.Header{"Authorization": {"Bearer " + string(bytes.TrimSpace(token))}}
 }
 
-// SubmitData posts /v1/data, and waits for the reply until ctx ends.
-func (a API) SubmitData(ctx context.Context, namespace string, data []byte) (history.Request, round.Reference) {
+// SubmitData posts /v1/data, and waits for the reply until ctx ends. key may be empty.
+func (a API) SubmitData(ctx context.Context, namespace, key string, data []byte) (history.Request, round.Reference) {
 	var reply struct{ Reference round.Reference }
-	record, body := a.recordExchange(ctx, http.MethodPost, "/v1/data?namespace="+namespace, a.getAuthorization(), data)
+	header := a.getAuthorization()
+	if key != "" {
+		header.Set("Idempotency-Key", key)
+	}
+	record, body := a.recordExchange(ctx, http.MethodPost, "/v1/data?namespace="+namespace, header, data)
 	record = decodeReply(record, body, &reply)
 	return record, reply.Reference
 }

@@ -6,14 +6,19 @@ import (
 	"encoding/json"
 	"errors"
 	"hash"
-	"net"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/listing"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
+
+// Reader records the calls of the product's client, on a socket or in a simulation.
+type Reader struct {
+	*reader.Reader
+	GetTime func() history.Time
+}
 
 // digestWriter hashes and counts what is written to it.
 type digestWriter struct {
@@ -26,50 +31,83 @@ func (w *digestWriter) Write(data []byte) (int, error) {
 	return w.Hash.Write(data)
 }
 
-// Recover fetches reference with a new client of the product, which knows only
-// file, and the certificates of an acknowledged one. It closes conn.
-func Recover(ctx context.Context, conn net.PacketConn, file *network.File, reference round.Reference, isAcknowledged bool) history.Recovery {
-	record := history.Recovery{Request: history.Request{At: history.Now()}, Round: reference.Round.Number, HeaderHash: reference.Round.Hash, Offset: reference.Offset}
+// Recover fetches reference, and the certificates of an acknowledged one.
+func (r Reader) Recover(ctx context.Context, reference round.Reference, isAcknowledged bool) history.Recovery {
+	record := history.Recovery{Round: reference.Round.Number, HeaderHash: reference.Round.Hash, Offset: reference.Offset}
 	if isAcknowledged {
 		record.Reference = reference
 	}
-	output := &digestWriter{Hash: sha256.New()}
-	client, err := reader.Open(reader.Options{Network: file, PacketConn: conn})
+	startedAt, output := r.GetTime(), &digestWriter{Hash: sha256.New()}
+	err := r.Fetch(ctx, reference, output)
 	if err == nil {
-		err = client.Fetch(ctx, reference, output)
-		record.End = history.Now()
-		if err == nil && isAcknowledged {
-			if certificateError := verifyCertificates(ctx, client, file, reference); certificateError != nil {
-				record.End, record.CertificateError = history.Now(), certificateError.Error()
-			}
+		record.ByteCount, record.SHA256 = output.byteCount, round.Hash(output.Sum(nil))
+	}
+	if err == nil && isAcknowledged {
+		if certificateError := r.verifyCertificates(ctx, reference); certificateError != nil {
+			record.CertificateError = certificateError.Error()
 		}
-		err = errors.Join(err, client.Close())
 	}
-	switch {
-	case err == nil:
-		record.Outcome, record.ByteCount, record.SHA256 = history.OutcomeOK, output.byteCount, round.Hash(output.Sum(nil))
-		return record
-	case errors.Is(err, reader.ErrExpired):
-		record.Outcome = "expired"
-	case errors.Is(err, reader.ErrUnknown):
-		record.Outcome = "unknown_round"
-	case ctx.Err() != nil:
-		record.Outcome = history.OutcomeTimeout
-	default:
-		record.Outcome = history.OutcomeError
-	}
-	record.End, record.Error = history.Now(), err.Error()
+	record.Request = r.finishRequest(ctx, startedAt, err)
 	return record
 }
 
-func verifyCertificates(ctx context.Context, client *reader.Reader, file *network.File, reference round.Reference) error {
-	bundle, err := client.ReadBundle(ctx, reference)
+func (r Reader) finishRequest(ctx context.Context, startedAt history.Time, err error) history.Request {
+	request := history.Request{At: startedAt, End: r.GetTime(), Outcome: history.OutcomeOK}
+	switch {
+	case err == nil:
+		return request
+	case errors.Is(err, reader.ErrExpired):
+		request.Outcome = "expired"
+	case errors.Is(err, reader.ErrUnknown):
+		request.Outcome = "unknown_round"
+	case ctx.Err() != nil:
+		request.Outcome = history.OutcomeTimeout
+	default:
+		request.Outcome = history.OutcomeError
+	}
+	request.Error = err.Error()
+	return request
+}
+
+func (r Reader) verifyCertificates(ctx context.Context, reference round.Reference) error {
+	bundle, err := r.ReadBundle(ctx, reference)
 	if err != nil {
 		return err
 	}
 	document, err := json.Marshal(bundle)
 	if err == nil {
-		_, err = certificate.VerifyBundle(file, document)
+		_, err = certificate.VerifyBundle(r.GetNetwork(), document)
 	}
 	return err
+}
+
+// Lister records the calls of the product's lister. It is not safe for concurrent use.
+type Lister struct {
+	reader     Reader
+	isFollower bool
+	lister     listing.Lister
+}
+
+// NewLister returns a lister of namespace. isFollower is that of its records.
+func (r Reader) NewLister(namespace string, isFollower bool) *Lister {
+	return &Lister{reader: r, isFollower: isFollower, lister: listing.Lister{
+		Source: listing.ReaderSource{Reader: r.Reader}, Namespace: namespace, OnSkipped: func(round.Number) {},
+	}}
+}
+
+// ListRounds continues after the last call, or at round oldest if that is higher.
+func (l *Lister) ListRounds(ctx context.Context, oldest round.Number) history.Listing {
+	record, startedAt := history.Listing{IsFollower: l.isFollower}, l.reader.GetTime()
+	if l.lister.NextRound < oldest {
+		*l = *l.reader.NewLister(l.lister.Namespace, l.isFollower)
+		l.lister.NextRound = oldest
+	}
+	l.lister.OnEntry = func(reference round.Reference, lastRound round.Number) error {
+		record.Entries = append(record.Entries, history.ListEntry{Reference: reference, LastRound: lastRound})
+		return nil
+	}
+	record.FirstRound = l.lister.NextRound
+	record.Request = l.reader.finishRequest(ctx, startedAt, l.lister.ListRounds(ctx))
+	record.NextRound = l.lister.NextRound
+	return record
 }

@@ -53,6 +53,10 @@ func NewObservedSpool(opened publishing.QueueOpened) *ObservedSpool {
 func (s *ObservedSpool) AddSubmission(submission publishing.Submission) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if submission.Namespace == CustomerNamespace {
+		s.numbers[submission.Sequence] = firstCustomerNumber + uint64(submission.Length)
+		return
+	}
 	// Any other namespace gives 0, whose bytes the checker finds to differ.
 	s.numbers[submission.Sequence], _ = strconv.ParseUint(strings.TrimPrefix(submission.Namespace, namespacePrefix), 10, 64)
 }
@@ -85,7 +89,8 @@ func (s *ObservedSpool) FindLayout(header *round.Header, rows []commitment.Encod
 	defer s.mutex.Unlock()
 	// A short read can match by chance, so longer ones come first.
 	slices.SortStableFunc(s.reads, func(a, b spoolRead) int { return b.Length - a.Length })
-	for offset := 0; offset < header.DataBytes; {
+	offset := 0
+	for offset < header.DataBytes {
 		index := slices.IndexFunc(s.reads, func(read spoolRead) bool { return read.matches(payload[offset:header.DataBytes]) })
 		if index < 0 {
 			break
@@ -94,7 +99,9 @@ func (s *ObservedSpool) FindLayout(header *round.Header, rows []commitment.Encod
 		offset += s.reads[index].Length
 		s.reads = slices.Delete(s.reads, index, index+1)
 	}
-	layout.Index = slices.Clone(payload[header.DataBytes:][:header.IndexBytes])
+	if header.IndexBytes > 0 {
+		layout.Index = slices.Clone(payload[offset : header.DataBytes+header.IndexBytes])
+	}
 	return layout
 }
 
