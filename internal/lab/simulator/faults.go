@@ -3,6 +3,7 @@ package simulator
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
@@ -27,6 +28,14 @@ func (s *simulation) applyFault(fault scenario.Fault) {
 			node.pendingStart = &record
 		} else {
 			node.addRecord(&history.Record{Fault: &record})
+		}
+	}
+	canSpreadRecords := slices.ContainsFunc(s.nodes, func(node *nodeState) bool {
+		return node.isHonest() && node.isReachable() && !node.isAddressUnknown
+	})
+	for _, node := range s.nodes {
+		if node.isAddressUnknown {
+			node.isAddressUnknown, node.lastFaultAt = !canSpreadRecords || !node.isReachable(), s.engine.Now()
 		}
 	}
 }
@@ -55,6 +64,7 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 		n.Host.SetPartition(0)
 	case scenario.ActionSlowLink:
 	case scenario.ActionChangeAddress:
+		n.isAddressUnknown = true
 		n.ChangeAddress()
 	case scenario.ActionSetClock:
 		n.ClockOffset = fault.ClockError

@@ -35,7 +35,9 @@ type nodeState struct {
 	isDisturbed                               bool
 	lastFaultAt                               time.Duration
 	isUp, isPaused, isPartitioned, isDiskFull bool
-	diskSnapshot                              *storetest.Memory
+	// isAddressUnknown is set from a change of address until the node can reach another whose address is known.
+	isAddressUnknown bool
+	diskSnapshot     *storetest.Memory
 	// joinedRound is the first round that the node must accept without being
 	// asked. It is 0 while the disk is empty.
 	joinedRound round.Number
@@ -58,6 +60,8 @@ type nodeState struct {
 	traces   map[round.ID]*roundTrace
 	// pendingStart is the fault that started the node, until a start succeeds.
 	pendingStart *history.Fault
+	// nextCheckAt is the time from which the next step is followed by a check of the invariants.
+	nextCheckAt time.Duration
 	// records are not yet in the history.
 	records []*history.Record
 	violationLog
@@ -131,7 +135,7 @@ func (n *nodeState) isReachable() bool { return n.isUp && !n.isPaused && !n.isPa
 
 // wasReachableSince reports whether the node is reachable and no fault has hit it since start.
 func (n *nodeState) wasReachableSince(start time.Duration) bool {
-	return n.isReachable() && (!n.isDisturbed || n.lastFaultAt < start)
+	return n.isReachable() && !n.isAddressUnknown && (!n.isDisturbed || n.lastFaultAt < start)
 }
 
 func (n *nodeState) isHonest() bool { return n.planned.Behavior == scenario.BehaviorHonest }
@@ -180,6 +184,7 @@ func (n *nodeState) observeStep(step engine.Step) {
 	if n.wasUnconfirmed && !n.Machine.IsCustodyUnconfirmed {
 		n.checkAdvertisement()
 	}
+	n.checkInvariants(step.Now)
 	for _, action := range step.Actions {
 		switch action := action.(type) {
 		case core.Send:

@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -16,6 +17,19 @@ import (
 )
 
 // This file checks, at each step of an honest node, what must never happen.
+
+// invariantPeriodPerNode is the least time between two checks of one node's invariants, for each node of the network.
+const invariantPeriodPerNode = 200 * time.Microsecond
+
+func (n *nodeState) checkInvariants(now time.Duration) {
+	if now < n.nextCheckAt {
+		return
+	}
+	n.nextCheckAt = now + time.Duration(len(n.simulation.nodes))*invariantPeriodPerNode
+	if err := n.Machine.CheckInvariants(); err != nil {
+		n.addViolation(0, 0, "broken invariant: %s", strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+}
 
 // getStoredVariant returns what the node's store lists under id, or the zero value.
 func (n *nodeState) getStoredVariant(id round.ID) store.Variant {
