@@ -58,10 +58,8 @@ func (r *Reader) GetDirectory(ctx context.Context) (*membership.Directory, error
 // returns the newest known record of each member.
 func (r *Reader) RefreshDirectory(ctx context.Context) (*membership.Directory, error) {
 	if download := r.startDirectoryDownload(0); download != nil {
-		select {
-		case <-download.finished:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
+		if _, err := receiveValue(ctx, r, download.finished); err != nil {
+			return nil, err
 		}
 		if download.err != nil {
 			return nil, download.err

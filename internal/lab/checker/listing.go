@@ -64,8 +64,13 @@ func (m *model) findLastRound(reference round.Reference) round.Number {
 }
 
 // checkCompleteness verifies that a listing omits no acknowledged submission, and
-// that it reaches those from more than a round ago if the network lets it.
+// that it reaches those from more than a round ago if the network lets it. A follower
+// asks only a few random nodes in each call, so it has the liveness limit.
 func (c *checker) checkCompleteness(listing history.Listing) {
+	period := span{listing.At.Add(-c.roundTime), listing.End}
+	if listing.IsFollower {
+		period.start = listing.At.Add(-c.getLivenessLimit())
+	}
 	for _, submission := range c.Submissions {
 		if !submission.IsKeyed || submission.Outcome != history.OutcomeOK {
 			continue
@@ -75,7 +80,7 @@ func (c *checker) checkCompleteness(listing history.Listing) {
 			c.addViolation(promiseAcknowledgement, nil, entry.LastRound, listing.End,
 				"a list omits acknowledged submission %d", submission.Number)
 		}
-		if entry.LastRound >= listing.NextRound && submission.End.Add(c.roundTime) < listing.At && c.canList(listing) {
+		if entry.LastRound >= listing.NextRound && submission.End < period.start && c.canList(listing.NextRound, period) {
 			c.addViolation(promiseAcknowledgement, nil, entry.LastRound, listing.End,
 				"a list ended before round %d, %v after the acknowledgement: %s %s",
 				listing.NextRound, listing.At.Sub(submission.End), listing.Outcome, listing.Error)
@@ -83,12 +88,10 @@ func (c *checker) checkCompleteness(listing history.Listing) {
 	}
 }
 
-// canList reports whether a listing's next round was retained, and the condition of
-// promise 5 held from a round before the listing on.
-func (m *model) canList(listing history.Listing) bool {
-	next, _ := m.findRound(listing.NextRound, round.Hash{}, listing.At)
-	return next != nil && m.isRetained(next, listing.End) &&
-		m.hasHalfOfCustodians(next, span{listing.At.Add(-m.roundTime), listing.End})
+// canList reports whether round first was retained, and the condition of promise 5 held, throughout period.
+func (m *model) canList(first round.Number, period span) bool {
+	released, _ := m.findRound(first, round.Hash{}, period.end)
+	return released != nil && m.isRetained(released, period.end) && m.hasHalfOfCustodians(released, period)
 }
 
 // checkPublishedOnce verifies that the same bytes got no second reference while the first was retained.

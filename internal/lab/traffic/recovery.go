@@ -108,6 +108,6 @@ func (l *Lister) ListRounds(ctx context.Context, oldest round.Number) history.Li
 	}
 	record.FirstRound = l.lister.NextRound
 	record.Request = l.reader.finishRequest(ctx, startedAt, l.lister.ListRounds(ctx))
-	record.NextRound = l.lister.NextRound
+	record.NextRound, l.lister.IsPolling = l.lister.NextRound, true
 	return record
 }
