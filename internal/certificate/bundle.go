@@ -83,10 +83,19 @@ func (b *Bundle) AddIndex(codec commitment.Codec, last *round.Header, cells [][]
 // must list it. If only the index is absent, it returns the bundle without the reference,
 // and an error that wraps ErrReferenceUnproven.
 func VerifyBundle(file *network.File, text []byte) (*Bundle, error) {
+	codec, err := schemes.New(file.Scheme)
+	if err != nil {
+		return nil, err
+	}
+	return VerifyBundleWithCodec(file, codec, text)
+}
+
+// VerifyBundleWithCodec is VerifyBundle for a caller that has the network's codec.
+func VerifyBundleWithCodec(file *network.File, codec commitment.Codec, text []byte) (*Bundle, error) {
 	var claimed Bundle
 	err := json.Unmarshal(text, &claimed)
 	if err == nil {
-		err = claimed.verify(file, text)
+		err = claimed.verify(file, codec, text)
 	}
 	if err == nil && claimed.Version == versionWithoutIndex && claimed.Reference != (round.Reference{}) {
 		claimed.Reference = round.Reference{}
@@ -102,7 +111,7 @@ func VerifyBundle(file *network.File, text []byte) (*Bundle, error) {
 }
 
 // verify builds the bundle again from its signed parts, and compares the result with text.
-func (b *Bundle) verify(file *network.File, text []byte) (err error) {
+func (b *Bundle) verify(file *network.File, codec commitment.Codec, text []byte) (err error) {
 	if b.Version < versionWithoutIndex || b.Version > versionWithIndex || len(b.Rounds) == 0 {
 		return fmt.Errorf("document has version %d and %d rounds, expected version %d or %d and at least one round",
 			b.Version, len(b.Rounds), versionWithoutIndex, versionWithIndex)
@@ -133,11 +142,7 @@ func (b *Bundle) verify(file *network.File, text []byte) (err error) {
 		return err
 	}
 	if b.Version == versionWithIndex {
-		codec, err := schemes.New(file.Scheme)
-		if err == nil {
-			err = expected.AddIndex(codec, headers[len(headers)-1], b.IndexCells)
-		}
-		if err != nil {
+		if err := expected.AddIndex(codec, headers[len(headers)-1], b.IndexCells); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func (r *run) useNewReader(index int, use func(traffic.Reader)) error {
 	if err != nil {
 		return err
 	}
-	use(traffic.Reader{Reader: client, GetTime: history.Now})
+	use(traffic.Reader{Reader: client, Codec: r.source.Codec, GetTime: history.Now})
 	return client.Close()
 }
 

@@ -50,7 +50,9 @@ func (s *simulation) startReader(
 		if config.IsDirectorySupplied {
 			p.UseDirectory(initial.Directory)
 		}
-		client := traffic.Reader{Reader: p.Reader, GetTime: func() history.Time { return convertTime(p.Context.Now) }}
+		client := traffic.Reader{
+			Reader: p.Reader, Codec: s.engine.NewCodec(), GetTime: func() history.Time { return convertTime(p.Context.Now) },
+		}
 		p.Go(func(ctx context.Context) {
 			task(ctx, client, func(record history.Record) { p.records = append(p.records, &record) })
 			p.isFinished = true

@@ -8,6 +8,7 @@ import (
 	"hash"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/listing"
 	"github.com/cobalt-relay/colonnade/internal/reader"
@@ -17,6 +18,7 @@ import (
 // Reader records the calls of the product's client, on a socket or in a simulation.
 type Reader struct {
 	*reader.Reader
+	Codec   commitment.Codec
 	GetTime func() history.Time
 }
 
@@ -76,7 +78,7 @@ func (r Reader) verifyCertificates(ctx context.Context, reference round.Referenc
 	}
 	document, err := json.Marshal(bundle)
 	if err == nil {
-		_, err = certificate.VerifyBundle(r.GetNetwork(), document)
+		_, err = certificate.VerifyBundleWithCodec(r.GetNetwork(), r.Codec, document)
 	}
 	return err
 }
