@@ -80,15 +80,15 @@ func (s *Server) getHealth(writer http.ResponseWriter, request *http.Request) er
 
 func (s *Server) getReadiness(writer http.ResponseWriter, request *http.Request) error {
 	status, err := s.node.GetStatus(request.Context())
-	switch {
+	switch failure := health.FindFailure(status.Problems); {
 	case err != nil:
 		return err
-	case status.Health.IsReady():
-		return writeJSON(writer, probeReply{Status: "ready"})
-	case status.Health == health.StateStarting:
+	case failure != nil:
+		return newError(http.StatusServiceUnavailable, "not_ready", "%s: %s", failure.Code, failure.Message)
+	case status.PeerCount == 0 || !status.IsCaughtUp:
 		return newError(http.StatusServiceUnavailable, "not_ready", "node is starting and has not learned the newest round from its peers yet")
 	default:
-		return newError(http.StatusServiceUnavailable, "not_ready", "%s: %s", status.Problems[0].Code, status.Problems[0].Message)
+		return writeJSON(writer, probeReply{Status: "ready"})
 	}
 }
 

@@ -55,7 +55,9 @@ type Symptoms struct {
 	IsCaughtUp      bool
 	CatchUpDuration time.Duration
 	NewestRoundAge  time.Duration
-	Lag             Lag
+	// Lag describes the rounds that are not sampled, and SealLag the sampled ones that are not accepted.
+	Lag, SealLag Lag
+	Loss         Loss
 	// CommitDelay and VerifyDelay are how long the commit and the verification
 	// workers have been busy without a pause.
 	CommitDelay, VerifyDelay time.Duration
@@ -64,7 +66,9 @@ type Symptoms struct {
 	EquivocationCount        int
 
 	DiskUsedBytes, DiskFreeBytes, DiskRequiredBytes int64
-	StoreError, SpaceError                          error
+	// IsForecastPreliminary is set while DiskRequiredBytes rests on few rounds.
+	IsForecastPreliminary  bool
+	StoreError, SpaceError error
 	// DamageCount counts the reads of stored data that failed, the last one DamageAge ago.
 	DamageCount int
 	DamageAge   time.Duration
@@ -77,10 +81,10 @@ type Symptoms struct {
 func Diagnose(s Symptoms) (State, []Problem) {
 	problems := slices.Concat(s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(), s.diagnoseDisk(), s.diagnoseHistory())
 	// A critical problem is the cause of a stall, and says more than the stall itself.
-	if !hasSeverity(problems, SeverityCritical) {
+	if FindFailure(problems) == nil {
 		problems = append(problems, s.diagnoseStall()...)
 	}
-	problems = sortProblems(problems)
+	problems = sortProblems(slices.Concat(s.Loss.listProblems(), problems))
 	switch {
 	case hasSeverity(problems, SeverityCritical):
 		return StateFailing, problems
@@ -156,7 +160,7 @@ func (s Symptoms) diagnoseMismatch() (problems []Problem) {
 }
 
 func (s Symptoms) diagnoseDisk() (problems []Problem) {
-	if shortfall := s.DiskRequiredBytes - s.DiskUsedBytes - s.DiskFreeBytes; shortfall > 0 {
+	if shortfall := s.DiskRequiredBytes - s.DiskUsedBytes - s.DiskFreeBytes; shortfall > 0 && !s.IsForecastPreliminary {
 		problem := DiskLow.NewProblem("The disk will fill up: a whole retention window at the recent round size needs %s, and %s are used and %s free.",
 			units.FormatBytes(s.DiskRequiredBytes), units.FormatBytes(s.DiskUsedBytes), units.FormatBytes(s.DiskFreeBytes))
 		problems = append(problems, problem.WithRemedy("Free %s, or move the data directory to a larger disk.", units.FormatBytes(shortfall)))
@@ -207,6 +211,9 @@ func (s Symptoms) diagnoseStall() []Problem {
 	case isLagging:
 		return []Problem{RoundsNotAccepted.NewProblem("%s: peers have sent %s of columns since then. The link is too slow, or the columns were not released.",
 			lag, units.FormatBytes(s.Lag.ReceivedBytes))}
+	case s.SealLag.Duration > timeout:
+		return []Problem{RoundsNotSealed.NewProblem("This node sampled round %d %s ago, but neither it nor a later round has a seal, so none is accepted.",
+			s.SealLag.Round, s.SealLag.Duration.Round(time.Second))}
 	default:
 		return nil
 	}

@@ -21,7 +21,7 @@ type Severity string
 
 // The severities.
 const (
-	// SeverityCritical means that the node does not accept rounds or cannot serve them.
+	// SeverityCritical means that the node does not accept, serve or publish rounds, or that data is lost.
 	SeverityCritical Severity = "critical"
 	// SeverityWarning means that the node works, and that someone has to act.
 	SeverityWarning Severity = "warning"
@@ -70,6 +70,17 @@ func HasProblem(problems []Problem, code Code) bool {
 	return slices.ContainsFunc(problems, func(problem Problem) bool { return problem.Code == code })
 }
 
+// FindFailure returns the first critical problem of the node itself, or nil. DataLost is
+// none: it can last for a retention window at every node, while they serve all other rounds.
+func FindFailure(problems []Problem) *Problem {
+	for _, problem := range problems {
+		if problem.Severity == SeverityCritical && problem.Code != DataLost.Code {
+			return &problem
+		}
+	}
+	return nil
+}
+
 func hasSeverity(problems []Problem, severity Severity) bool {
 	return slices.ContainsFunc(problems, func(problem Problem) bool { return problem.Severity == severity })
 }
@@ -102,5 +113,5 @@ const (
 	StateFailing  State = "failing"
 )
 
-// IsReady reports whether a node in this state should receive requests.
+// IsReady reports whether a node in this state passes "status --check".
 func (s State) IsReady() bool { return s == StateHealthy || s == StateDegraded }

@@ -62,6 +62,11 @@ func TestEachSymptomGivesItsProblemAndState(t *testing.T) {
 		{StateFailing, "rounds_not_accepted", "waited for the CPU", func(s *Symptoms) { s.Lag, s.VerifyDelay = lag, 30*time.Second }},
 		{StateFailing, "rounds_not_accepted", "Round 7 arrived 31s ago", func(s *Symptoms) { s.Lag = lag }},
 		{StateFailing, "rounds_not_accepted", "2.0 kB", func(s *Symptoms) { s.Lag, s.Interval = lag, time.Hour }},
+		{StateDegraded, "rounds_not_sealed", "sampled round 7 31s ago", func(s *Symptoms) { s.SealLag = lag }},
+		{StateHealthy, "", "", func(s *Symptoms) { s.DiskRequiredBytes, s.IsForecastPreliminary = 105e9, true }},
+		{StateHealthy, "", "", func(s *Symptoms) { s.Loss.UnreadCount = 3 }},
+		{StateFailing, "data_lost", "179, 180. At least 3 more", func(s *Symptoms) { s.Loss = Loss{[]round.Number{179, 180}, 3} }},
+		{StateFailing, "data_lost", "0, and 2 more.", func(s *Symptoms) { s.Loss.Rounds = make([]round.Number, maxListedCount+2) }},
 		{StateFailing, "catching_up", "for 31s", func(s *Symptoms) { s.IsCaughtUp, s.CatchUpDuration = false, 31*time.Second }},
 	} {
 		symptoms := newHealthySymptoms()
@@ -87,6 +92,17 @@ func TestReportedProblemsAreMergedBySeverityAndCode(t *testing.T) {
 	state, problems := Diagnose(symptoms)
 	require.Equal(t, StateFailing, state)
 	require.Equal(t, []Problem{members, clock}, problems)
+}
+
+func TestLossLeadsAndHidesNoOtherProblem(t *testing.T) {
+	symptoms := newHealthySymptoms()
+	symptoms.Loss.Rounds = []round.Number{1}
+	_, problems := Diagnose(symptoms)
+	require.Nil(t, FindFailure(problems))
+	symptoms.Lag.Duration = time.Hour
+	_, problems = Diagnose(symptoms)
+	require.Equal(t, DataLost.Code, problems[0].Code)
+	require.Equal(t, RoundsNotAccepted.Code, FindFailure(problems).Code)
 }
 
 func TestLagCountsFromTheOldestRoundAboveTheAcceptedOne(t *testing.T) {

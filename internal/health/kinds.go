@@ -46,6 +46,10 @@ var (
 		"Leave the node running. If this lasts, check the link, and ask the cooperative whether most members are up."}
 	RoundsNotAccepted = Kind{"rounds_not_accepted", SeverityCritical,
 		"Check for other traffic on the link. If 'colonnade sample' also fails from another network, tell the cooperative."}
+	RoundsNotSealed = Kind{"rounds_not_sealed", SeverityWarning,
+		"Keep this node running and tell the cooperative. The publisher's status names the missing signers."}
+	DataLost = Kind{"data_lost", SeverityCritical,
+		"Run 'colonnade audit --all-rounds' and start the members that are down. If that recovers nothing, the data must be published again."}
 	Backfilling = Kind{"backfilling", SeverityInfo,
 		"Leave the node running."}
 )

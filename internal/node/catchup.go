@@ -55,3 +55,30 @@ func (l *arrivalLog) isCatchUp(id round.ID, latency time.Duration) bool {
 func (n *Node) IsCatchUp(state RoundState) bool {
 	return state.Status == VerdictAccepted && n.observed.arrivals.isCatchUp(state.ID, state.Verdict.AcceptedAt.Sub(state.ReleasedAt))
 }
+
+// initialRound is the newest round that the node found in its store or at its first catch-up.
+// Until a later one arrives, only the wall clock can tell how long the publisher has been silent.
+type initialRound struct {
+	number     round.Number
+	releasedAt time.Time
+	// isFinal is set at the first catch-up, and hasSuccessor at the first later round.
+	isFinal, hasSuccessor bool
+}
+
+func (r *initialRound) recordRound(number round.Number, releasedAt time.Time) {
+	switch {
+	case number <= r.number && !releasedAt.After(r.releasedAt):
+	case r.isFinal:
+		r.hasSuccessor = true
+	default:
+		r.number, r.releasedAt = number, releasedAt
+	}
+}
+
+// getAge returns 0 unless the round is the network's newest.
+func (r *initialRound) getAge(now time.Time) time.Duration {
+	if !r.isFinal || r.hasSuccessor || r.number == 0 {
+		return 0
+	}
+	return now.Sub(r.releasedAt)
+}

@@ -10,7 +10,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/transport"
 )
 
@@ -36,12 +35,15 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 	if status.DamagedReadCount > observed.damageCount {
 		observed.damageCount, observed.damagedAt = status.DamagedReadCount, machine.Now
 	}
+	_, forecastCount := observed.roundSizes.getMeanRowCount()
 	return health.Symptoms{
 		NodeID: status.NodeID, Uptime: machine.Now, Interval: machine.Config.Interval,
 		HasRegistry: membership.RegistryVersion > 0, IsRegistered: membership.IsInRegistry,
 		PeerCount: status.PeerCount, RecordCount: status.DirectoryRecordCount, ClockOffset: estimateClockOffset(observed.headerDelays),
 		IsCaughtUp: status.IsCaughtUp, CatchUpDuration: machine.Now - observed.caughtUpAt,
-		NewestRoundAge: machine.Now - machine.NewestRoundSeenAt, Lag: observed.progress.GetLag(machine.Now, observed.receivedColumnBytes),
+		NewestRoundAge: max(machine.Now-machine.NewestRoundSeenAt, observed.initialRound.getAge(machine.Wall)),
+		Lag:            observed.progress.GetLag(machine.Now, observed.receivedColumnBytes), SealLag: observed.sealProgress.GetLag(machine.Now, 0),
+		Loss: *cmp.Or(observed.loss.Load(), &health.Loss{}), IsForecastPreliminary: forecastCount < minForecastRoundCount,
 		MissingColumnCount: backfill.MissingColumnCount - backfill.UnobtainableColumnCount, BackfillTime: backfill.RemainingTime,
 		EquivocationCount: machine.Headers.CountEquivocatedRounds(),
 		StoreError:        cmp.Or(observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError, machine.Retention.GetStatus().PruneError),
@@ -64,34 +66,48 @@ func (n *Node) diagnoseNode(status *Status, symptoms health.Symptoms, connection
 	status.Health, status.Problems = health.Diagnose(symptoms)
 }
 
-// loadProgress initializes the observations. It keeps the newest stored round from counting as lag if it is accepted.
+// loadProgress initializes the observations from the recent stored rounds.
 func (n *Node) loadProgress() {
-	n.observed.arrivals.setInterval(n.machine.Config.Interval)
+	observed := &n.observed
+	observed.arrivals.setInterval(n.machine.Config.Interval)
 	_, newest := n.Store.GetBounds()
-	rounds, _ := n.Store.ListRounds(newest, newest) // An unreadable round is confirmed again.
-	if len(rounds) > 0 && slices.ContainsFunc(rounds[0].Variants, func(variant store.Variant) bool { return variant.IsAccepted }) {
-		n.observed.progress.RecordAcceptance(newest)
+	rounds, _ := n.Store.ListRounds(newest-min(newest, forecastRoundCount-1), newest) // An unreadable round is fetched again.
+	for _, stored := range rounds {
+		for _, variant := range stored.Variants {
+			observed.roundSizes.recordRound(stored.Number, variant.RowCount)
+			observed.initialRound.recordRound(stored.Number, variant.ReleasedAt)
+			if variant.IsAccepted || !variant.SampledAt.IsZero() {
+				observed.progress.RecordAcceptance(stored.Number)
+			}
+			if variant.IsAccepted {
+				observed.sealProgress.RecordAcceptance(stored.Number)
+			}
+		}
+	}
+}
+
+// runPeriodically calls run after each period until ctx ends.
+func runPeriodically(ctx context.Context, period time.Duration, run func()) {
+	ticker := time.NewTicker(period)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		select {
+		case <-ticker.C:
+			run()
+		case <-ctx.Done():
+		}
 	}
 }
 
 // logProblems logs each problem when it begins and when it ends, until ctx ends.
 func (n *Node) logProblems(ctx context.Context) {
-	ticker := time.NewTicker(healthCheckInterval)
-	defer ticker.Stop()
 	var previous Status
-	for {
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-			return
+	runPeriodically(ctx, healthCheckInterval, func() {
+		if current, err := n.GetStatus(ctx); err == nil { // It fails only on a stopping node.
+			logProblemChanges(ctx, n.Logger, previous, current)
+			previous = current
 		}
-		current, err := n.GetStatus(ctx)
-		if err != nil {
-			return // GetStatus fails only on a stopping node.
-		}
-		logProblemChanges(ctx, n.Logger, previous, current)
-		previous = current
-	}
+	})
 }
 
 func logProblemChanges(ctx context.Context, logger *slog.Logger, previous, current Status) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/health"
@@ -12,20 +13,22 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// rowCountWeight is the weight of the newest round in the mean row count.
-const rowCountWeight = 1.0 / 64
-
 // observations are what the driver derives from events and notices for GetStatus.
 type observations struct {
 	receivedColumnBytes int64
 	// headerDelays are the local times at which recent headers arrived, less their release times.
 	headerDelays []time.Duration
-	meanRowCount float64
+	roundSizes   roundSizes
 	// commitError is the last failed commit, at commitFailedAt.
 	commitError    error
 	commitFailedAt time.Duration
-	progress       health.Progress
-	arrivals       arrivalLog
+	// progress follows rounds from their header to their sampling, and sealProgress from there to acceptance.
+	progress, sealProgress health.Progress
+	// initialRound is the newest round of those released before the start.
+	initialRound initialRound
+	// loss is written by the lossMonitor's goroutine.
+	loss     atomic.Pointer[health.Loss]
+	arrivals arrivalLog
 	// caughtUpAt is the last time at which the node was seen to know the newest round.
 	caughtUpAt time.Duration
 	// damagedAt is the time at which the failed reads were first seen to number damageCount.
@@ -34,11 +37,6 @@ type observations struct {
 }
 
 func (o *observations) addRound(header *round.Header, now time.Time) {
-	weight := rowCountWeight
-	if len(o.headerDelays) == 0 {
-		weight = 1
-	}
-	o.meanRowCount += weight * (float64(header.RowCount()) - o.meanRowCount)
 	o.headerDelays = core.AppendBounded(o.headerDelays, clockSampleCount, now.Sub(header.ReleasedAt))
 }
 
@@ -76,8 +74,14 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.observed.arrivals.recordHeader(notice.Header, n.machine.Wall, n.machine.Now, estimateClockOffset(n.observed.headerDelays), n.machine.Config.Interval)
 	case core.HeaderVerified:
 		n.observed.progress.RecordHeader(notice.Header.Number, n.machine.Now, n.observed.receivedColumnBytes)
+		n.observed.roundSizes.recordRound(notice.Header.Number, notice.Header.RowCount())
+		n.observed.initialRound.recordRound(notice.Header.Number, notice.Header.ReleasedAt)
+	case core.RoundSampled:
+		n.observed.progress.RecordAcceptance(notice.Header.Number)
+		n.observed.sealProgress.RecordHeader(notice.Header.Number, n.machine.Now, 0)
 	case core.RoundAccepted:
 		n.observed.progress.RecordAcceptance(notice.Header.Number)
+		n.observed.sealProgress.RecordAcceptance(notice.Header.Number)
 		latency := notice.Verdict.AcceptedAt.Sub(notice.Header.ReleasedAt)
 		isCatchUp := n.observed.arrivals.isCatchUp(notice.Header.ID, latency)
 		if !isCatchUp {
@@ -116,6 +120,7 @@ func (n *Node) handleNotice(notice core.Event) {
 	case core.TermEnded:
 		n.Logger.Warn("term ended", "term", notice.Term)
 	case headers.CaughtUp:
+		n.observed.initialRound.isFinal = true
 		n.Logger.Info("headers caught up", "latest_round", n.machine.NewestRound)
 	}
 	if n.publisher != nil {

@@ -108,6 +108,7 @@ func (n *Node) GetStatus(ctx context.Context) (status Status, err error) {
 func (n *Node) readMachine(machine *protocol.Machine) Status {
 	membership, backfill := machine.Discovery.GetStatus(), machine.Backfill.GetStatus()
 	groupCount, rates := machine.Custody.GetCurrentCount(), machine.Link.GetMeasuredRates()
+	meanRowCount, _ := n.observed.roundSizes.getMeanRowCount()
 	status := Status{
 		NodeID: n.config.NodeID, NetworkID: n.config.NetworkID, Version: version.Get(), Role: n.getRole(), Dissemination: n.config.Design,
 		UptimeSeconds: machine.Now.Seconds(), LatestRound: machine.GetChainHeight(), IsCaughtUp: machine.Headers.IsCaughtUp(),
@@ -117,7 +118,7 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 		ReceivedColumnBytes: n.observed.receivedColumnBytes - machine.Fetch.GetStatus().ReadBytes,
 		PeerCount:           len(machine.Peers.List()), DirectoryRecordCount: membership.RecordCount,
 		MeasuredUplinkMbit: float64(rates.Uplink) / 1e6, MeasuredDownlinkMbit: float64(rates.Downlink) / 1e6,
-		DiskRequiredBytes: custody.GetStorageBytes(groupCount, machine.Config.RetentionRounds, n.observed.meanRowCount, n.config.ProofBytes),
+		DiskRequiredBytes: custody.GetStorageBytes(groupCount, machine.Config.RetentionRounds, meanRowCount, n.config.ProofBytes),
 		DamagedReadCount:  machine.Retention.GetStatus().DamageCount,
 	}
 	for _, step := range machine.Custody {

@@ -34,3 +34,8 @@ func getFreeBytes(path string) (int64, error) {
 	// The field types differ between systems. FreeBSD's Bavail is negative once reserved blocks are in use.
 	return max(0, int64(volume.Bavail)*int64(volume.Bsize)), err //nolint:unconvert
 }
+
+func isSameDevice(firstPath, secondPath string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(firstPath, &first) == nil && unix.Stat(secondPath, &second) == nil && first.Dev == second.Dev
+}

@@ -66,3 +66,6 @@ func getFreeBytes(path string) (int64, error) {
 	err = windows.GetDiskFreeSpaceEx(name, &freeBytes, nil, nil)
 	return int64(freeBytes), err
 }
+
+// isSameDevice is called for a path and its parent, so only drives count as volumes.
+func isSameDevice(string, string) bool { return true }

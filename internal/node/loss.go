@@ -1,0 +1,128 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// maxSuspectCount bounds the suspects that a checkpoint counts, and again the others.
+	maxSuspectCount = 2048
+	// A check reads one row, about 130 kB, of this many suspects.
+	memberReadCount, fullCustodyReadCount = 1, 32
+	// suspectRetryPeriod separates two reads of one suspect.
+	suspectRetryPeriod = 5 * time.Minute
+)
+
+// suspect is a round that backfill cannot complete. That proves no loss: the publisher may have
+// withheld the round, or 64 other columns may exist. So a read of one row decides.
+type suspect struct {
+	// isCounted is set if a committed checkpoint counts the round.
+	isCounted, isRead, isLost bool
+	// readAt is the uptime of the next read.
+	readAt time.Duration
+}
+
+// lossMonitor finds the acknowledged or accepted rounds that the network cannot supply.
+type lossMonitor struct {
+	node     *Node
+	suspects map[round.Number]*suspect
+}
+
+// monitorLoss keeps observations.loss current until ctx ends.
+func (n *Node) monitorLoss(ctx context.Context) {
+	m := lossMonitor{node: n, suspects: map[round.Number]*suspect{}}
+	runPeriodically(ctx, healthCheckInterval, func() {
+		var due []round.Number
+		if n.Inspect(ctx, func(machine *protocol.Machine) { due = m.updateSuspects(machine) }) != nil {
+			return // The node is stopping.
+		}
+		n.observed.loss.Store(m.getLoss())
+		var reads sync.WaitGroup
+		for _, number := range due {
+			s := m.suspects[number]
+			reads.Go(func() { s.isRead, s.isLost = true, m.isRoundLost(ctx, number, s.isCounted) })
+		}
+		reads.Wait()
+		n.observed.loss.Store(m.getLoss())
+	})
+}
+
+// updateSuspects runs on the event loop, and returns the suspects to read now.
+func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Number) {
+	isCounted := func(number round.Number) bool {
+		return machine.Proof != nil && machine.Proof.Checkpoint.CountsRound(number)
+	}
+	maps.DeleteFunc(m.suspects, func(number round.Number, _ *suspect) bool { return !machine.Backfill.NeedsDownload(number) })
+	if len(machine.Peers.List()) == 0 || !machine.Headers.IsCaughtUp() {
+		return nil
+	}
+	suspectCounts := map[bool]int{}
+	for number, s := range m.suspects {
+		s.isCounted = isCounted(number)
+		suspectCounts[s.isCounted]++
+	}
+	for number := range machine.Backfill.IterateUnobtainableRounds() {
+		if s := m.suspects[number]; s != nil && s.readAt <= machine.Now {
+			due = append(due, number)
+		} else if counts := isCounted(number); s == nil && suspectCounts[counts] < maxSuspectCount {
+			m.suspects[number] = &suspect{isCounted: counts, readAt: machine.Now + 2*machine.Config.GetVerdictTimeout()}
+			suspectCounts[counts]++
+		}
+	}
+	slices.SortStableFunc(due, func(a, b round.Number) int { return cmp.Compare(m.suspects[a].readAt, m.suspects[b].readAt) })
+	readCount := fullCustodyReadCount
+	if m.node.IsMemberSized {
+		readCount = memberReadCount
+	}
+	due = due[:min(len(due), readCount)]
+	for _, number := range due {
+		m.suspects[number].readAt = machine.Now + suspectRetryPeriod
+	}
+	return due
+}
+
+func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCounted bool) bool {
+	rounds, _ := m.node.Store.ListRounds(number, number) // Peers supply the header of an unreadable round.
+	if len(rounds) == 0 {
+		return isCounted && m.isUnavailable(ctx, round.ID{Number: number})
+	}
+	for _, variant := range rounds[0].Variants {
+		isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
+		if isPromised && variant.RowCount > 0 && m.isUnavailable(ctx, round.ID{Number: number, Hash: variant.Hash}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m lossMonitor) isUnavailable(ctx context.Context, id round.ID) bool {
+	header, err := m.node.Reader.ReadHeader(ctx, id)
+	if err == nil {
+		_, err = m.node.Reader.ReadPayload(ctx, header, round.Extent{Length: min(header.PayloadBytes(), round.RowPayloadBytes)})
+	}
+	return errors.Is(err, reader.ErrUnavailable)
+}
+
+func (m lossMonitor) getLoss() *health.Loss {
+	var loss health.Loss
+	for number, s := range m.suspects {
+		if s.isLost {
+			loss.Rounds = append(loss.Rounds, number)
+		} else if s.isCounted && !s.isRead {
+			loss.UnreadCount++
+		}
+	}
+	slices.Sort(loss.Rounds)
+	return &loss
+}

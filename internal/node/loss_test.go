@@ -1,0 +1,112 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func waitForStatus(t *testing.T, described devnet.Node, description string, isMet func(node.Status) bool) (status node.Status) {
+	t.Helper()
+	devnettest.WaitUntil(t, described.Name+": "+description, func() bool {
+		var err error
+		status, err = described.GetClient().GetNode(t.Context())
+		return err == nil && isMet(status)
+	})
+	return status
+}
+
+func waitForProblem(t *testing.T, described devnet.Node, kind health.Kind) node.Status {
+	t.Helper()
+	return waitForStatus(t, described, string(kind.Code), func(status node.Status) bool { return health.HasProblem(status.Problems, kind.Code) })
+}
+
+// eraseCells overwrites cells in the segments of a stopped node.
+func eraseCells(t *testing.T, described devnet.Node, cells [][]byte) {
+	paths, err := filepath.Glob(filepath.Join(described.DataDirectory, node.StoreDirectoryName, "segments", "*.log"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, cell := range cells {
+			content = bytes.ReplaceAll(content, cell, make([]byte, len(cell)))
+		}
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+	}
+}
+
+func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
+	t.Parallel()
+	const intactIndex = 1
+	network := devnettest.Create(t, 2, 3)
+	publisher, stops := network.Nodes[0], network.StartAll()
+	_, publication := network.Publish(round.RowPayloadBytes)
+	var cells [][]byte
+	for _, described := range network.Nodes {
+		devnettest.WaitForAcceptance(t, described, publication.Round)
+	}
+	getColumnPath := func(index int) string { return fmt.Sprintf("/v1/rounds/%d/columns/%d", publication.Round, index) }
+	for index := range round.ColumnCount {
+		var column api.Column
+		require.NoError(t, publisher.GetClient().GetJSON(t.Context(), getColumnPath(index), &column))
+		cells = append(cells, column.Cells[0])
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	for index, described := range network.Nodes {
+		if index != intactIndex {
+			eraseCells(t, described, cells)
+			network.StartNode(network.GetOptions(index))
+		}
+	}
+	observers := []devnet.Node{publisher, network.Nodes[3]}
+	for _, observer := range observers {
+		status := waitForStatus(t, observer, "caught up", func(status node.Status) bool { return status.IsCaughtUp })
+		for _, index := range status.AdvertisedColumns {
+			require.ErrorContains(t, observer.GetClient().GetJSON(t.Context(), getColumnPath(index), new(any)), "backfilling")
+		}
+	}
+	for _, observer := range observers {
+		status := waitForProblem(t, observer, health.DataLost)
+		require.Equal(t, health.StateFailing, status.Health)
+		require.Contains(t, status.Problems[0].Message, fmt.Sprintf("that are up: %d.", publication.Round))
+		require.NoError(t, observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)), "the node serves all other rounds")
+	}
+
+	network.StartNode(network.GetOptions(intactIndex))
+	for _, observer := range observers {
+		waitForStatus(t, observer, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
+	}
+}
+
+func TestRestartKeepsTheForecastAndThePublishersOutage(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 2, 1)
+	member, stops := network.Nodes[3], network.StartAll()
+	_, publication := network.Publish(round.RowPayloadBytes)
+	devnettest.WaitForAcceptance(t, member, publication.Round+1)
+	stops[0]()
+	before := waitForProblem(t, member, health.NoNewRounds)
+	require.Positive(t, before.DiskRequiredBytes)
+
+	stops[3]()
+	network.StartNode(network.GetOptions(3))
+	after := waitForStatus(t, member, "started", func(status node.Status) bool { return status.Health != health.StateStarting })
+	require.True(t, health.HasProblem(after.Problems, health.NoNewRounds.Code), "%+v", after.Problems)
+	require.Equal(t, before.DiskRequiredBytes, after.DiskRequiredBytes)
+
+	network.StartNode(network.GetOptions(0))
+	waitForStatus(t, member, "the outage ends", func(status node.Status) bool { return status.Health == health.StateHealthy })
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+// volumeFileName holds the mount point of the store, if that is not the data directory's.
+const volumeFileName = "store-volume"
+
+// checkStoreVolume refuses an empty store whose volume is not mounted. Backfill would
+// otherwise fill the disk below the mount point. An empty store on that volume is a wiped one.
+func (n *Node) checkStoreVolume() error {
+	recordPath, storePath := filepath.Join(n.DataDirectory, volumeFileName), filepath.Join(n.DataDirectory, StoreDirectoryName)
+	text, err := os.ReadFile(recordPath)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	recorded, current := strings.TrimSuffix(string(text), "\n"), vfs.FindMountPoint(storePath)
+	if current == vfs.FindMountPoint(n.DataDirectory) && current != recorded {
+		current = ""
+	}
+	entries, _ := os.ReadDir(storePath) // A missing store is empty, and store.Open reports other errors.
+	switch {
+	case current == recorded:
+		return nil
+	case recorded != "" && len(entries) == 0:
+		return fmt.Errorf("store %s is empty, and its volume is not mounted at %s; mount it, or delete %s to download the columns again",
+			storePath, recorded, recordPath)
+	case current == "":
+		err = vfs.RemoveIfExists(vfs.OS, recordPath)
+	default:
+		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"))
+	}
+	if err != nil {
+		n.Logger.Warn("cannot record the store's volume", "error", err)
+	}
+	return nil
+}

@@ -1,0 +1,32 @@
+package backfill
+
+import (
+	"iter"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// IterateUnobtainableRounds yields, newest first, the rounds whose missing columns no
+// connected member has, and those without a header while requests for headers fail.
+func (b *Backfiller) IterateUnobtainableRounds() iter.Seq[round.Number] {
+	return func(yield func(round.Number) bool) {
+		for _, p := range b.inventory.pages {
+			isAnswered, announced := b.getAnswers(p)
+			for index := pageRounds - 1; index >= 0; index-- {
+				deficit := p.entries[index]
+				lacksColumns := deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0
+				lacksHeader := deficit.state == stateHeaderMissing || deficit.state == stateHeaderRequested
+				isUnobtainable := lacksColumns || lacksHeader && b.schedule.headerBackoff > 0
+				if number := p.first + round.Number(index); isUnobtainable && b.NeedsDownload(number) && !yield(number) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// NeedsDownload reports whether a round lacks advertised columns that the stored ones cannot rebuild.
+func (b *Backfiller) NeedsDownload(number round.Number) bool {
+	deficit := b.inventory.getEntry(number)
+	return deficit.missingCount > 0 && !deficit.canRebuild
+}
