@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -139,6 +140,11 @@ func TestDashboardWithFixedReplies(t *testing.T) {
 	var report coverage.Report
 	require.NoError(t, member.GetClient().GetJSON(t.Context(), "/v1/coverage", &report))
 	report.Failures, report.Versions = []coverage.Failure{{Reason: coverage.OutcomeSilent, Addresses: []string{markup}}}, map[string]int{markup: 1}
+	report.Quorum.State = coverage.QuorumLost
+	for index := range report.Columns {
+		report.Columns[index].Advertised = 1
+	}
+	status["publisher"] = node.PublisherStatus{State: "standby", QueuedCount: 2, OldestQueuedSeconds: 120, LastAcknowledgedRound: 3, LastAcknowledgedAt: time.Now()}
 	replies := map[string]any{"/v1/node": status, "/v1/coverage": report, "/v1/rounds/4": api.Round{Round: 4, Status: node.VerdictUnavailable}}
 	for number, latency := range map[uint64]time.Duration{1: 5 * time.Minute, 2: 4 * time.Minute, 3: 100 * time.Millisecond} {
 		releasedAt := time.Unix(1000, 0)
@@ -155,6 +161,18 @@ func TestDashboardWithFixedReplies(t *testing.T) {
 		page.waitForText(selector, markup)
 	}
 	require.Equal(t, true, page.evaluateExpression(`document.getElementById("injected") === null`))
+
+	page.waitForText("#tile-state", "Standby")
+	page.waitForText("#tile-acknowledged", "Round 3")
+	page.waitForText("#tile-queue", "2 waiting, the oldest for 2 min")
+	page.waitForText("#margin-voters", "None")
+	require.Equal(t, true, page.evaluateExpression(`[...document.querySelectorAll(".figure strong")].every((e) => e.scrollWidth <= e.clientWidth + 1)`))
+	require.Equal(t, true, page.evaluateExpression(`document.querySelectorAll("#heat-map .thin").length === 128`))
+
+	status = maps.Clone(status)
+	status["health"], status["problems"] = health.StateFailing, []health.Problem{health.DataLost.NewProblem("Round 1.")}
+	page.openTab(startProxy(t, member, map[string]any{"/v1/node": status}))
+	page.waitForText("#health-statement", "Published data cannot be recovered.")
 
 	// A browser has six connections to one host.
 	for range 8 {

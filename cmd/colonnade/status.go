@@ -12,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/units"
@@ -52,7 +53,7 @@ func newStatusCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&client.URL, "api", "http://"+node.DefaultConfig().APIAddress, "URL of the node's HTTP API")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
-	command.Flags().BoolVar(&isChecking, "check", false, "exit with status 1 unless the node is ready")
+	command.Flags().BoolVar(&isChecking, "check", false, "exit with status 1 if the node is not ready or knows of lost data")
 	return command
 }
 
@@ -84,11 +85,32 @@ func formatLinkRate(mbit float64) string {
 	return fmt.Sprintf("%.1f Mbit/s", mbit)
 }
 
+func (r statusReport) writePublisherRows(table io.Writer) {
+	publisher := r.Publisher
+	state, acknowledged, queue := string(publisher.State), "nothing within the last hour", "empty"
+	if health.HasProblem(r.Problems, health.PublisherKeyRevoked.Code) {
+		state = "its key is revoked"
+	} else if publisher.Stall != "" {
+		state += ", but stalled: " + strings.ReplaceAll(string(publisher.Stall), "_", " ")
+	}
+	if publisher.LastAcknowledgedRound > 0 {
+		acknowledged = fmt.Sprintf("last in round %d, at %s", publisher.LastAcknowledgedRound, publisher.LastAcknowledgedAt.Format(time.RFC3339))
+	}
+	if publisher.QueuedCount > 0 {
+		queue = fmt.Sprintf("%d waiting, %s, the oldest for %s",
+			publisher.QueuedCount, units.FormatBytes(r.QueuedBytes), time.Duration(publisher.OldestQueuedSeconds)*time.Second)
+	}
+	fmt.Fprintf(table, "Publisher\t%s\nAcknowledged\t%s\nQueue\t%s\n", state, acknowledged, queue)
+}
+
 func (r statusReport) writeText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	uptime := time.Duration(r.UptimeSeconds) * time.Second
 	fmt.Fprintf(table, "Node\t%s (%s, version %s, up %s)\n", r.NodeID, r.Role, r.Version, uptime)
 	fmt.Fprintf(table, "Health\t%s\n", r.Health)
+	if r.Publisher != nil {
+		r.writePublisherRows(table)
+	}
 	fmt.Fprintf(table, "Peers\t%d connected, %d members known; reachability: %s\n", r.PeerCount, r.DirectoryRecordCount, r.Reachability)
 	fmt.Fprintf(table, "Link\tdownlink %s, uplink %s\n", formatLinkRate(r.MeasuredDownlinkMbit), formatLinkRate(r.MeasuredUplinkMbit))
 	columns := strings.Trim(fmt.Sprint(r.AdvertisedColumns), "[]")
@@ -97,7 +119,8 @@ func (r statusReport) writeText(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "Custody\t%d columns advertised, %d required: %s\n", len(r.AdvertisedColumns), r.RequiredGroupCount, columns)
 	fmt.Fprintf(table, "Backfill\t%d columns missing\n", r.MissingColumnCount)
-	fmt.Fprintf(table, "Disk\t%s used, %s free\n", units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes))
+	fmt.Fprintf(table, "Disk\t%s used, %s free; grows to %s at the recent round size\n",
+		units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes), units.FormatBytes(max(r.DiskUsedBytes, r.DiskRequiredBytes)))
 	for _, recent := range r.RecentRounds {
 		fmt.Fprintf(table, "Round %d\t%s", recent.Round, recent.Status)
 		if recent.Status == node.VerdictAccepted {

@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "Fewer than 64 columns have a working custodian."
           description: Run colonnade audit, and bring the members that it names back before their disks are lost.
+      - alert: ColonnadeDataLost
+        # Only the nodes that lack a round know of its loss, so one report counts.
+        expr: count by (job) (colonnade_problem{code="data_lost"})
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} nodes report rounds that cannot be recovered."
+          description: Run colonnade audit --all-rounds, and bring the members that are down back.
       - alert: ColonnadeColumnUncovered
         expr: quantile by (job) (0.5, colonnade_coverage_min_custodians{state="presumed"}) == 0
         for: 5m
@@ -39,14 +46,20 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "The committee is close to losing its quorum, or has lost it."
-          description: Run colonnade audit. Bring the voters back, or remove them from the registry while a quorum remains.
+          summary: "The margin for sealing, committing or electing is nearly or wholly lost."
+          description: Run colonnade audit, which names the members that are down and the command that helps.
       - alert: ColonnadeNoNewRounds
         expr: count by (job) (colonnade_problem{code="no_new_rounds"}) >= count by (job) (colonnade_node_info) / 2
         labels: {severity: critical}
         annotations:
           summary: "Most nodes have seen no new round for three intervals."
           description: Check the publisher.
+      - alert: ColonnadeRoundsNotSealed
+        expr: count by (job) (colonnade_problem{code="rounds_not_sealed"}) >= count by (job) (colonnade_node_info) / 2
+        labels: {severity: critical}
+        annotations:
+          summary: "Most nodes accept no round, because no seal arrives."
+          description: Run colonnade status on the publisher, which names the missing signers.
       - alert: ColonnadeEquivocation
         expr: sum by (job) (colonnade_problem{code="equivocation"}) > 0
         labels: {severity: critical}
@@ -89,14 +102,14 @@ groups:
           summary: "{{ $labels.instance }} cannot write to its disk."
           description: Free space or replace the disk.
       - alert: ColonnadeNodeFailing
-        expr: colonnade_problem{severity="critical",code!="store_failure"} > 0
+        expr: colonnade_problem{severity="critical",code!~"store_failure|data_lost"} > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is not ready: {{ $labels.code }}."
           description: Run colonnade status, which says what to do.
       - alert: ColonnadeNodeProblem
         # The excluded codes describe the network, and every node reports them.
-        expr: colonnade_problem{severity="warning",code!~"no_new_rounds|equivocation|quorum_at_risk|members_down"} > 0
+        expr: colonnade_problem{severity="warning",code!~"no_new_rounds|rounds_not_sealed|equivocation|quorum_at_risk|members_down"} > 0
         for: 5m
         labels: {severity: warning}
         annotations:

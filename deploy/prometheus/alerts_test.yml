@@ -216,7 +216,33 @@ tests:
         exp_alerts: &quorum_alerts
           - exp_labels: {job: colonnade, severity: critical}
             exp_annotations:
-              summary: The committee is close to losing its quorum, or has lost it.
-              description: Run colonnade audit. Bring the voters back, or remove them from the registry while a quorum remains.
+              summary: The margin for sealing, committing or electing is nearly or wholly lost.
+              description: Run colonnade audit, which names the members that are down and the command that helps.
       - {alertname: ColonnadeQuorumAtRisk, eval_time: 18m}
       - {alertname: ColonnadeQuorumAtRisk, eval_time: 22m, exp_alerts: *quorum_alerts}
+  - name: one report of a loss, and missing seals at most nodes, are network alerts
+    interval: 1m
+    input_series:
+      - series: colonnade_node_info{job="colonnade",instance="a"}
+        values: 1x10
+      - series: colonnade_problem{job="colonnade",instance="a",code="data_lost",severity="critical"}
+        values: 1x10
+      - series: colonnade_problem{job="colonnade",instance="a",code="rounds_not_sealed",severity="warning"}
+        values: 1x10
+    alert_rule_test:
+      - {alertname: ColonnadeNodeFailing, eval_time: 8m}
+      - {alertname: ColonnadeNodeProblem, eval_time: 8m}
+      - alertname: ColonnadeDataLost
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: colonnade, severity: critical}
+            exp_annotations:
+              summary: 1 nodes report rounds that cannot be recovered.
+              description: Run colonnade audit --all-rounds, and bring the members that are down back.
+      - alertname: ColonnadeRoundsNotSealed
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {job: colonnade, severity: critical}
+            exp_annotations:
+              summary: Most nodes accept no round, because no seal arrives.
+              description: Run colonnade status on the publisher, which names the missing signers.

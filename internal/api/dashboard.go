@@ -22,7 +22,7 @@ var (
 // joinDashboardScripts returns the scripts in the order in which they must run.
 func joinDashboardScripts() string {
 	var joined strings.Builder
-	for _, name := range []string{"page", "health", "rounds", "traffic", "coverage", "main"} {
+	for _, name := range []string{"page", "health", "publisher", "rounds", "traffic", "coverage", "main"} {
 		text, _ := dashboardScripts.ReadFile("dashboard/" + name + ".js") // The files are embedded.
 		joined.Write(text)
 	}

@@ -73,15 +73,18 @@ type Symptoms struct {
 	DamageCount int
 	DamageAge   time.Duration
 
+	Publisher PublisherSymptoms
 	// Reported are the problems of the node's Reporters. They replace diagnosed ones with the same code.
 	Reported []Problem
 }
 
 // Diagnose returns a node's state, and its problems with the most severe first.
 func Diagnose(s Symptoms) (State, []Problem) {
-	problems := slices.Concat(s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(), s.diagnoseDisk(), s.diagnoseHistory())
+	problems := slices.Concat(s.diagnosePublisher(), s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(),
+		s.diagnoseDisk(), s.diagnoseHistory(), s.diagnoseQueue())
 	// A critical problem is the cause of a stall, and says more than the stall itself.
-	if FindFailure(problems) == nil {
+	isEffect := func(problem Problem) bool { return problem.Code == NotAcknowledging.Code }
+	if FindFailure(slices.DeleteFunc(slices.Clone(problems), isEffect)) == nil {
 		problems = append(problems, s.diagnoseStall()...)
 	}
 	problems = sortProblems(slices.Concat(s.Loss.listProblems(), problems))
@@ -191,10 +194,15 @@ func (s Symptoms) diagnoseHistory() (problems []Problem) {
 	return problems
 }
 
+// GetStallTimeout returns how long one round may lack progress before that is a problem.
+func GetStallTimeout(interval time.Duration) time.Duration {
+	return min(max(stallIntervalCount*interval, minStallTimeout), maxStallTimeout)
+}
+
 // diagnoseStall names the reason why a node without errors accepts no rounds.
 func (s Symptoms) diagnoseStall() []Problem {
 	silenceTimeout := max(stallIntervalCount*s.Interval, minStallTimeout)
-	timeout := min(silenceTimeout, maxStallTimeout)
+	timeout := GetStallTimeout(s.Interval)
 	isLagging := s.Lag.Duration > timeout
 	lag := fmt.Sprintf("Round %d arrived %s ago, and neither it nor a later round is accepted", s.Lag.Round, s.Lag.Duration.Round(time.Second))
 	switch {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -67,6 +68,14 @@ func TestEachSymptomGivesItsProblemAndState(t *testing.T) {
 		{StateHealthy, "", "", func(s *Symptoms) { s.Loss.UnreadCount = 3 }},
 		{StateFailing, "data_lost", "179, 180. At least 3 more", func(s *Symptoms) { s.Loss = Loss{[]round.Number{179, 180}, 3} }},
 		{StateFailing, "data_lost", "0, and 2 more.", func(s *Symptoms) { s.Loss.Rounds = make([]round.Number, maxListedCount+2) }},
+		{StateFailing, "publisher_key_revoked", "nor take over", func(s *Symptoms) { s.Publisher.IsKeyRevoked = true }},
+		{StateFailing, "not_acknowledging", "suspended", func(s *Symptoms) { s.Publisher.IsSuspended = true }},
+		{StateFailing, "not_acknowledging", "Read-only.", func(s *Symptoms) { s.Publisher.LocalFailure = "Read-only." }},
+		{StateHealthy, "", "", func(s *Symptoms) { s.Publisher.QueueBlockedFor, s.Publisher.UnsealedFor = 4*s.Interval, 2*s.Interval }},
+		{StateFailing, "not_acknowledging", "committed for 1m0s", func(s *Symptoms) { s.Publisher.QueueBlockedFor = time.Minute }},
+		{StateFailing, "not_acknowledging", "a seal needs 64. These members have not signed: " + identity.NodeID{7}.String()[:12], func(s *Symptoms) {
+			s.Publisher = PublisherSymptoms{UnsealedFor: time.Hour, QueueBlockedFor: time.Hour, MissingSigners: []identity.NodeID{{7}}}
+		}},
 		{StateFailing, "catching_up", "for 31s", func(s *Symptoms) { s.IsCaughtUp, s.CatchUpDuration = false, 31*time.Second }},
 	} {
 		symptoms := newHealthySymptoms()

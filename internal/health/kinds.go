@@ -60,6 +60,10 @@ var (
 		"Ask the cooperative whether the publisher is running. Stored rounds are still served."}
 	Equivocation = Kind{"equivocation", SeverityWarning,
 		"Tell the cooperative: the publisher key may be in use twice."}
+	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,
+		"Run 'colonnade audit'. Start, repair or upgrade the members that do not sign, and 'colonnade registry remove' those that have left."}
+	PublisherKeyRevoked = Kind{"publisher_key_revoked", SeverityCritical,
+		"Copy the new publisher.key over that file. The node loads it without a restart."}
 	TooFewMembers = Kind{"too_few_members", SeverityCritical,
 		"Start more committee members. If they are gone for good, replace the committee with 'colonnade network update'."}
 )

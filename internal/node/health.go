@@ -49,7 +49,7 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 		StoreError:        cmp.Or(observed.getRecentCommitError(machine.Now), membership.StoreError, backfill.StoreError, machine.Retention.GetStatus().PruneError),
 		SpaceError:        membership.SpaceError,
 		DamageCount:       observed.damageCount, DamageAge: machine.Now - observed.damagedAt,
-		Reported: machine.CollectProblems(),
+		Publisher: n.readPublisherSymptoms(machine), Reported: machine.CollectProblems(),
 	}
 }
 

@@ -87,7 +87,7 @@ type Node struct {
 func Open(options Options) (*Node, error) {
 	options.applyDefaults()
 	n := &Node{Options: options, columnReads: make(chan struct{}, core.ReadWorkerCount)}
-	for _, step := range []func() error{n.Config.Validate, n.loadIdentity, n.openStore, n.createMachine, n.openTransport, n.openPublisher} {
+	for _, step := range []func() error{n.Config.Validate, n.loadIdentity, n.checkStoreVolume, n.openStore, n.createMachine, n.openTransport, n.openPublisher} {
 		if err := step(); err != nil {
 			if n.Transport == nil && n.PacketConn != nil {
 				_ = n.PacketConn.Close() // A failed transport.Open has closed it already.
@@ -235,6 +235,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loadProgress()
 	group.Go(func() error { n.logProblems(ctx); return nil })
+	group.Go(func() error { n.monitorLoss(ctx); return nil })
 	n.loop.run(ctx, countingSource{n.Transport, &n.observed})
 	for _, pool := range n.pools {
 		pool.stop()

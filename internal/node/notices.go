@@ -26,6 +26,9 @@ type observations struct {
 	progress, sealProgress health.Progress
 	// initialRound is the newest round of those released before the start.
 	initialRound initialRound
+	// committedRound is that of the publisher's last checkpoint. One last counted new data at dataCommittedAt.
+	committedRound  round.Number
+	dataCommittedAt time.Duration
 	// loss is written by the lossMonitor's goroutine.
 	loss     atomic.Pointer[health.Loss]
 	arrivals arrivalLog
@@ -115,6 +118,8 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.Logger.Warn("disk is too small for the required custody", "error", notice.Err)
 	case audit.CustodianFailed:
 		n.Logger.Warn("custodian failed a spot check", "peer", notice.NodeID, "reason", notice.Outcome, "round", notice.Cell.Round, "column", notice.Cell.Column)
+	case core.CheckpointCommitted:
+		n.recordCommit(notice.Checkpoint)
 	case core.TermStarted:
 		n.Logger.Info("term started", "term", notice.Term, "committee_version", notice.Committee.Version)
 	case core.TermEnded:

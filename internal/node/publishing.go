@@ -6,6 +6,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -83,6 +84,13 @@ type PublisherStatus struct {
 	IsReady bool `json:"is_ready"`
 	// Stall is the reason why an active publisher acknowledges nothing.
 	Stall publishing.Stall `json:"stall,omitempty"`
+	// QueuedCount counts the complete submissions that are not acknowledged yet.
+	QueuedCount         int     `json:"queued_count"`
+	OldestQueuedSeconds float64 `json:"oldest_queued_seconds"`
+	// LastAcknowledgedRound ends the newest acknowledged submission of any publisher. It is
+	// 0 if there is none since an hour before the start.
+	LastAcknowledgedRound round.Number `json:"last_acknowledged_round,omitzero"`
+	LastAcknowledgedAt    time.Time    `json:"last_acknowledged_at,omitzero"`
 }
 
 // GetPublisherStatus returns the state of this node's publisher.
@@ -90,13 +98,17 @@ func (n *Node) GetPublisherStatus(ctx context.Context) (status PublisherStatus, 
 	if n.publisher == nil {
 		return status, ErrNotPublisher
 	}
-	err = n.Inspect(ctx, func(machine *protocol.Machine) {
-		candidate, queue := machine.Candidate.GetStatus(), machine.Publishing.GetStatus()
-		status = PublisherStatus{
-			State: candidate.State, Term: candidate.Term, RowLimit: queue.RowLimit, IsReady: queue.IsReady, Stall: queue.Stall,
-		}
-	})
+	err = n.Inspect(ctx, func(machine *protocol.Machine) { status = readPublisherStatus(machine) })
 	return status, err
+}
+
+func readPublisherStatus(machine *protocol.Machine) PublisherStatus {
+	candidate, queue := machine.Candidate.GetStatus(), machine.Publishing.GetStatus()
+	return PublisherStatus{
+		State: candidate.State, Term: candidate.Term, RowLimit: queue.RowLimit, IsReady: queue.IsReady, Stall: queue.Stall,
+		QueuedCount: queue.QueuedCount, OldestQueuedSeconds: queue.OldestQueuedFor.Seconds(),
+		LastAcknowledgedRound: queue.LastAcknowledgedRound, LastAcknowledgedAt: queue.LastAcknowledgedAt.UTC(),
+	}
 }
 
 // checkNotStandby returns ErrStandby or ErrNotPublisher if requests belong to another node.

@@ -74,6 +74,8 @@ type Status struct {
 
 	// QueuedBytes is the data that waits for a round. It is 0 except on the publisher.
 	QueuedBytes int64 `json:"queued_bytes"`
+	// Publisher is nil on other nodes.
+	Publisher *PublisherStatus `json:"publisher,omitempty"`
 
 	Health health.State `json:"health"`
 	// Problems has the most severe first.
@@ -120,6 +122,9 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 		MeasuredUplinkMbit: float64(rates.Uplink) / 1e6, MeasuredDownlinkMbit: float64(rates.Downlink) / 1e6,
 		DiskRequiredBytes: custody.GetStorageBytes(groupCount, machine.Config.RetentionRounds, meanRowCount, n.config.ProofBytes),
 		DamagedReadCount:  machine.Retention.GetStatus().DamageCount,
+	}
+	if n.publisher != nil {
+		status.Publisher = new(readPublisherStatus(machine))
 	}
 	for _, step := range machine.Custody {
 		status.CustodyHistory = append(status.CustodyHistory, CustodyStep(step))

@@ -2,6 +2,8 @@
 
 const MAX_FAILURE_ROWS = 100;
 const MAX_VERSION_ROWS = 5;
+// A column with fewer custodians is thin, as in the alert rules.
+const MIN_SAFE_CUSTODIAN_COUNT = 4;
 const FINDINGS = {
   invalid: "Sent invalid data",
   refused: "Refused data that it advertises",
@@ -20,8 +22,8 @@ function describeColumn(column) {
 
 function renderHeatMap() {
   const counts = heatMap.columns.map((column) => heatMap.view === "working" ? column.advertised - column.failed : column[heatMap.view]);
-  const highest = Math.max(1, ...counts);
-  const lowest = Math.min(highest, ...counts.filter((count) => count > 0));
+  const lowest = MIN_SAFE_CUSTODIAN_COUNT;
+  const highest = Math.max(2 * lowest, ...counts);
   const selectedColumn = heatMap.selectedColumn ?? heatMap.ownColumns[0];
   for (const column of heatMap.columns) {
     const cell = getElement("heat-map").children[column.index];
@@ -29,8 +31,9 @@ function renderHeatMap() {
     setText(cell, String(count));
     cell.title = cell.ariaLabel = describeColumn(column);
     cell.ariaPressed = column.index === selectedColumn;
-    cell.style.setProperty("--level", `${highest > lowest ? 100 * Math.max(0, count - lowest) / (highest - lowest) : 100}%`);
+    cell.style.setProperty("--level", `${100 * Math.max(0, count - lowest) / (highest - lowest)}%`);
     cell.classList.toggle("empty", count === 0);
+    cell.classList.toggle("thin", count > 0 && count < lowest);
     cell.classList.toggle("own", heatMap.ownColumns.includes(column.index));
     cell.classList.toggle("failed", column.failed > 0);
     if (column.index === selectedColumn) {
@@ -48,13 +51,21 @@ function renderFigure(figureID, captionID, [className, figure, caption]) {
   setText(getElement(captionID), caption);
 }
 
-function renderMargins({members, quorum, versions, presumed_margin: margin, full_custody_count: fullCount}) {
+function describeMargin(state, margin, caption, lostCaption) {
+  if (state === "unknown") return ["unknown", "–", "This margin is not known yet."];
+  return state === "lost" ? ["bad", "None", lostCaption] : [state === "at_risk" ? "warning" : "", formatCount(margin), caption];
+}
+
+function renderMargins({members, quorum, sealing, versions, presumed_margin: margin, full_custody_count: fullCount}) {
   renderFigure("margin-custodians", "margin-caption", margin.column_count < 0 ?
     ["bad", "None", "Too few columns have a working custodian to recover a round."] :
     [margin.custodian_count === 0 ? "warning" : "", formatCount(margin.custodian_count), "or more members, whichever they are, can fail without a loss of data."]);
-  renderFigure("margin-voters", "quorum-caption", quorum.state === "lost" ?
-    ["bad", "None", "The voters that are up cannot certify new data."] :
-    [quorum.state === "at_risk" ? "warning" : "", formatCount(quorum.margin), `of the ${quorum.live_count} working voters can fail before new data gets no certificate.`]);
+  renderFigure("margin-voters", "quorum-caption", describeMargin(quorum.state, quorum.margin,
+    `of the ${quorum.live_count} working voters can fail before no submission is acknowledged.`, "The voters that are up cannot acknowledge new data."));
+  renderFigure("margin-election", "election-caption", describeMargin(quorum.election_state, quorum.election_margin,
+    "voters can fail before no publisher can start or take over.", "Too few voters are up for a publisher to start or take over."));
+  renderFigure("margin-sealing", "sealing-caption", describeMargin(sealing.state, sealing.margin,
+    "members can fail before new rounds get no seal.", "Too few custodians are up to seal a round, so none is accepted."));
   renderDetails("margin-details", [
     ["Columns with a custodian", `${margin.column_count + DATA_COLUMN_COUNT} (${DATA_COLUMN_COUNT} needed)`],
     ["Members advertised", `${formatCount(members.advertised)}, ${formatCount(fullCount)} with every column`],
@@ -91,8 +102,9 @@ function renderCoverage(node, coverage) {
   // Without a peer, the node knows nothing about the network's present state.
   for (const panel of document.querySelectorAll(".coverage, .margin, .failures")) panel.classList.toggle("stale", node.peer_count === 0);
   if (node.peer_count === 0) {
-    renderFigure("margin-custodians", "margin-caption", ["unknown", "–", "The margin of the data is unknown without peers."]);
-    renderFigure("margin-voters", "quorum-caption", ["unknown", "–", "The margin of the committee is unknown without peers."]);
+    for (const {children: [figure, caption]} of document.querySelectorAll(".figure")) {
+      renderFigure(figure.id, caption.id, ["unknown", "–", "This margin is unknown without peers."]);
+    }
   }
 }
 

@@ -19,7 +19,7 @@ function renderHealth(health, detail, problems) {
   getElement("health").dataset.state = health;
   document.title = `Colonnade: ${health}`;
   document.querySelector("main").className = health === "unanswered" ? "stale" : "";
-  setText(getElement("health-statement"), HEALTH_STATEMENTS[health]);
+  setText(getElement("health-statement"), problems[0]?.code === "data_lost" ? "Published data cannot be recovered." : HEALTH_STATEMENTS[health]);
   setText(getElement("health-detail"), detail);
   updateChildren(getElement("problems"), problems.map((problem) => createElement("li", problem.severity, problem.message, createElement("span", "", problem.remedy))));
 }
@@ -34,6 +34,7 @@ function describeHealth(node) {
 
 function renderNode(node) {
   renderHealth(node.health, describeHealth(node), node.problems);
+  renderPublisher(node);
   setText(getElement("role"), node.role === "full" ? "full custody" : node.role);
   setText(getElement("node-id"), node.node_id);
   setText(getElement("version"), `version ${node.version}, up ${formatDuration(node.uptime_seconds)}`);

@@ -2,12 +2,16 @@ package audit
 
 import (
 	"cmp"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
@@ -91,8 +95,26 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 	if a.registry == nil || downCount == 0 && a.context.Now < probeAge {
 		return problems
 	}
-	if risks := a.GetMargins().Risks; len(risks) > 0 {
-		problems = append(problems, health.QuorumAtRisk.NewProblem("%s", risks[0].Message).WithRemedy("%s", risks[0].Remedy))
+	risks := a.GetMargins().Risks
+	if len(risks) == 0 {
+		return problems
 	}
-	return problems
+	if downCount > 0 && a.context.NewestRound > 0 && risks[0].IsLost() {
+		if margin := a.GetCoverage().PresumedMargin.ColumnCount; margin < 0 {
+			problems = append(problems, health.DataLost.NewProblem("Only %d columns have a working custodian, and recovering a round needs %d.",
+				round.DataColumnCount+margin, round.DataColumnCount))
+		}
+	}
+	return append(problems, combineRisks(risks))
+}
+
+func combineRisks(risks []coverage.Risk) health.Problem {
+	var messages, remedies []string
+	for _, risk := range risks {
+		messages = append(messages, risk.Message)
+		if !slices.Contains(remedies, risk.Remedy) {
+			remedies = append(remedies, risk.Remedy)
+		}
+	}
+	return health.QuorumAtRisk.NewProblem("%s", strings.Join(messages, " ")).WithRemedy("%s", strings.Join(remedies, " "))
 }

@@ -1,0 +1,59 @@
+package health
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// PublisherSymptoms are the facts about an active or standby publisher. They are zero on other nodes.
+type PublisherSymptoms struct {
+	IsKeyRevoked, IsSuspended bool
+	// LocalFailure is a sentence about a failure of the publisher itself, or empty.
+	LocalFailure string
+	// UnsealedRound has had no seal for UnsealedFor. MissingSigners have not attested it.
+	UnsealedRound   round.Number
+	UnsealedFor     time.Duration
+	HeldColumnCount int
+	MissingSigners  []identity.NodeID
+	// QueueBlockedFor is how long submissions have waited while no round with data was committed.
+	QueueBlockedFor time.Duration
+}
+
+// NewStall returns a NotAcknowledging problem with a formatted cause, and the members whose signatures it awaits.
+func NewStall(missing []identity.NodeID, format string, arguments ...any) Problem {
+	problem := NotAcknowledging.NewProblem("No submission is acknowledged, because %s.", fmt.Sprintf(format, arguments...))
+	if len(missing) > 0 {
+		problem.Message += fmt.Sprintf(" These members have not signed: %s.", formatList("%.12s", missing))
+	}
+	return problem
+}
+
+// diagnosePublisher returns the causes that precede those of the node's Reporters.
+func (s Symptoms) diagnosePublisher() []Problem {
+	switch p := s.Publisher; {
+	case p.IsKeyRevoked:
+		return []Problem{PublisherKeyRevoked.NewProblem("The key in publisher_key_file is revoked, so this node can neither publish nor take over.")}
+	case p.IsSuspended:
+		return []Problem{NewStall(nil, "a configuration update has suspended publishing").
+			WithRemedy("If 'colonnade network update' was interrupted, run it again.")}
+	case p.LocalFailure != "":
+		return []Problem{NotAcknowledging.NewProblem("No submission is acknowledged. %s", p.LocalFailure).
+			WithRemedy("Check this node's disk and log. If earlier rounds cannot be read, run 'colonnade audit'.")}
+	case p.UnsealedFor > GetStallTimeout(s.Interval):
+		return []Problem{NewStall(p.MissingSigners, "%d columns of round %d are attested by most of their custodians, and a seal needs %d",
+			p.HeldColumnCount, p.UnsealedRound, round.DataColumnCount)}
+	default:
+		return nil
+	}
+}
+
+// diagnoseQueue does not count empty rounds as progress.
+func (s Symptoms) diagnoseQueue() []Problem {
+	if blockedFor := s.Publisher.QueueBlockedFor; blockedFor > 2*s.Interval+GetStallTimeout(s.Interval) {
+		return []Problem{NewStall(nil, "no round with the queued data has been committed for %s", blockedFor.Round(time.Second))}
+	}
+	return nil
+}

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+)
+
+// recordCommit notes whether committed is the first checkpoint to count some round with data.
+func (n *Node) recordCommit(committed *checkpoint.Checkpoint) {
+	observed := &n.observed
+	for _, entry := range observed.roundSizes.entries[:] {
+		if entry.number > observed.committedRound && entry.rowCount > 0 && committed.CountsRound(entry.number) {
+			observed.dataCommittedAt = n.machine.Now
+		}
+	}
+	observed.committedRound = committed.Round.Number
+}
+
+// readPublisherSymptoms runs on the event loop.
+func (n *Node) readPublisherSymptoms(machine *protocol.Machine) health.PublisherSymptoms {
+	if n.publisher == nil {
+		return health.PublisherSymptoms{}
+	}
+	queue := machine.Publishing.GetStatus()
+	symptoms := health.PublisherSymptoms{
+		IsKeyRevoked: !machine.Config.HasPublisherKey(), IsSuspended: machine.Config.Network.IsSuspended,
+		QueueBlockedFor: min(queue.OldestQueuedFor, machine.Now-n.observed.dataCommittedAt),
+	}
+	switch queue.Stall {
+	case publishing.StallNotSealed:
+		if unsealed := machine.Sealing.GetStatus(); len(unsealed.MissingSigners) > 0 {
+			symptoms.UnsealedRound, symptoms.UnsealedFor = unsealed.Round, queue.StalledFor
+			symptoms.HeldColumnCount, symptoms.MissingSigners = unsealed.HeldColumnCount, unsealed.MissingSigners
+		}
+	case publishing.StallNotCertified, publishing.StallNotCommitted: // Package certification reports the missing voters.
+	default:
+		symptoms.LocalFailure = queue.StallDetail
+	}
+	return symptoms
+}

@@ -1,0 +1,51 @@
+package certification
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func hasStalled(context *core.Context, startedAt time.Duration) bool {
+	return context.Now-startedAt > health.GetStallTimeout(context.Config.Interval)
+}
+
+// ListProblems implements health.Reporter. It describes the oldest round without a stored certificate.
+func (c *Collector) ListProblems() []health.Problem {
+	if len(c.pending) == 0 || !hasStalled(c.context, c.pending[0].releasedAt) {
+		return nil
+	}
+	oldest := c.pending[0]
+	if oldest.distribution != nil {
+		return []health.Problem{health.NewStall(nil, "too few members have stored the certificate of round %d", oldest.header.Number)}
+	}
+	var columns round.ColumnSet
+	for _, receipt := range oldest.receipts {
+		columns = columns.Union(receipt.GetColumns())
+	}
+	voters := c.tenure.Committee.ListVoters(c.context.Directory)
+	return []health.Problem{health.NewStall(slices.DeleteFunc(slices.Clone(voters), oldest.hasReceipt),
+		"round %d has %d receipts for %d columns, and a certificate needs %d for %d",
+		oldest.header.Number, len(oldest.receipts), columns.Len(), membership.GetQuorum(len(voters)), round.DataColumnCount)}
+}
+
+// ListProblems implements health.Reporter. It describes a checkpoint that is not committed.
+func (p *Proposer) ListProblems() []health.Problem {
+	current := p.proposal
+	if current == nil || !hasStalled(p.context, current.releasedAt) {
+		return nil
+	}
+	number := current.Checkpoint.Round.Number
+	if current.distribution != nil {
+		return []health.Problem{health.NewStall(nil, "too few members have stored the checkpoint of round %d", number)}
+	}
+	voters := p.Committee.ListVoters(p.context.Directory)
+	missing := slices.DeleteFunc(slices.Clone(voters), func(id identity.NodeID) bool { return current.hasVoted[id] })
+	return []health.Problem{health.NewStall(missing, "the checkpoint of round %d has %d votes, and needs %d",
+		number, len(voters)-len(missing), membership.GetQuorum(len(voters)))}
+}
