@@ -42,13 +42,17 @@ func getTargetTime(config *core.Config) time.Duration {
 type Window struct {
 	context  *core.Context
 	rowLimit int
-	// proposals holds each member's lowest limit since the last decision.
-	proposals map[identity.NodeID]int
+	// proposals holds each member's lowest limit since the last decision, and
+	// recentProposals its newest since the last release.
+	proposals, recentProposals map[identity.NodeID]int
 }
 
 // NewWindow returns a window that allows full rounds.
 func NewWindow(context *core.Context) *Window {
-	return &Window{context: context, rowLimit: round.RowCountLimit, proposals: map[identity.NodeID]int{}}
+	return &Window{
+		context: context, rowLimit: round.RowCountLimit,
+		proposals: map[identity.NodeID]int{}, recentProposals: map[identity.NodeID]int{},
+	}
 }
 
 // GetRowLimit also keeps a round within what the members' advertised links carry,
@@ -66,9 +70,11 @@ func (w *Window) HandleEvent(event core.Event) {
 		if event.Header.RowCount() == 0 { // Nobody reports on an idle network.
 			w.rowLimit = min(round.RowCountLimit, 2*w.rowLimit)
 		}
+		clear(w.recentProposals)
 		w.context.After(getBudget(w.context.Config, decisionPercent), w.decideLimit)
 	case core.MessageReceived:
-		if report, isReport := event.Message.(*wire.SamplingReport); isReport && w.context.Directory.GetRecord(event.Peer) != nil {
+		report, isReport := event.Message.(*wire.SamplingReport)
+		if isReport && w.context.Directory.GetRecord(event.Peer) != nil {
 			w.addReport(event.Peer, report)
 		}
 	}
@@ -87,16 +93,31 @@ func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) 
 			proposal = max(proposal, scaleRows(getTargetTime(config)), min(int(report.RowCount)+1, scaleRows(lateTime)))
 		}
 	}
+	w.recentProposals[member] = proposal
 	if earlier, hasReported := w.proposals[member]; !hasReported || proposal < earlier {
 		w.proposals[member] = proposal
 	}
 }
 
-// decideLimit takes the limit that suits three quarters of the reports, so that a few
-// slow or hostile members decide nothing.
 func (w *Window) decideLimit() {
-	if sorted := slices.Sorted(maps.Values(w.proposals)); len(sorted) > 0 {
-		w.rowLimit = max(1, sorted[len(sorted)/4])
+	if len(w.proposals) == 0 {
+		return
+	}
+	// Much faster sampling ends an overload, whatever the round before has needed.
+	recent := selectLimit(w.recentProposals)
+	if 3*len(w.recentProposals) >= len(w.proposals) && recent >= min(2*w.rowLimit, round.RowCountLimit) {
+		w.rowLimit = recent
+	} else {
+		w.rowLimit = max(1, selectLimit(w.proposals))
 	}
 	clear(w.proposals)
+}
+
+// selectLimit returns the limit that suits three quarters of proposals, so that a few
+// slow or hostile members decide nothing, or 0 if there are none.
+func selectLimit(proposals map[identity.NodeID]int) int {
+	if len(proposals) == 0 {
+		return 0
+	}
+	return slices.Sorted(maps.Values(proposals))[len(proposals)/4]
 }

@@ -1,0 +1,126 @@
+package backpressure
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	interval    = 12 * time.Second
+	maxRows     = 48
+	columnCount = 16
+)
+
+// loopback is one machine that is both a member and the publisher that it reports to.
+type loopback struct {
+	*core.Context
+	window  *Window
+	records []*membership.Record
+	number  round.Number
+}
+
+func newLoopback() *loopback {
+	l := &loopback{}
+	for index := range byte(8) {
+		key := append(make([]byte, ed25519.PublicKeySize-1), index)
+		l.records = append(l.records, membership.NewRecord(key, nil, 1, custody.NewHistory(8)))
+	}
+	config := &core.Config{Parameters: round.Parameters{MaxRows: maxRows, Interval: interval}}
+	l.Context = core.NewContext(config, core.InitialState{
+		Directory: membership.NewDirectory(l.records), Custody: custody.NewHistory(8),
+	})
+	l.window = NewWindow(l.Context)
+	l.AddComponents(l.window, NewReporter(l.Context))
+	for _, record := range l.records {
+		l.Step(l.Clock, core.PeerConnected{Peer: record.NodeID})
+	}
+	return l
+}
+
+// runRound releases a round at the limit and returns its size. The first deliveredCount
+// columns arrive one by one, each after cellTime per row.
+func (l *loopback) runRound(deliveredCount int, cellTime time.Duration) (rowCount int) {
+	publisher, rowCount := l.records[0].NodeID, l.window.GetRowLimit()
+	l.number++
+	header := &round.Header{
+		ID: round.ID{Number: l.number}, Term: round.Term{Publisher: round.Hash(publisher)},
+		Commitments: make([][]byte, rowCount),
+	}
+	notifyAfter := func(delay time.Duration, event core.Event) { l.After(delay, func() { l.Notify(event) }) }
+	notifyAfter(0, core.RoundReleased{Header: header})
+	notifyAfter(0, core.RoundActivated{Header: header})
+	columnTime := cellTime * time.Duration(rowCount)
+	for column := range deliveredCount {
+		chunk := &wire.Chunk{Round: l.number, HeaderHash: header.Hash[:], Column: uint32(column), RowCount: uint32(rowCount)}
+		notifyAfter(time.Duration(column+1)*columnTime, core.MessageReceived{Peer: publisher, Message: chunk})
+	}
+	if deliveredCount == columnCount {
+		notifyAfter(columnCount*columnTime+time.Millisecond, core.RoundSampled{Header: header})
+	}
+	for end := l.Now + interval; l.Now < end; {
+		for _, action := range l.Step(core.Clock{Now: l.Now + 10*time.Millisecond}, core.TimerExpired{}) {
+			if sent, isSent := action.(core.Send); isSent {
+				notifyAfter(0, core.MessageReceived{Peer: publisher, Message: sent.Message})
+			}
+		}
+	}
+	return rowCount
+}
+
+// getCellTime returns the cellTime at which a full round needs load intervals.
+func getCellTime(load float64) time.Duration {
+	return time.Duration(load * float64(interval) / maxRows / columnCount)
+}
+
+func TestRoundsFitTheIntervalAfterOneRoundAndRegainTheirSizeAfterOne(t *testing.T) {
+	for load, expected := range map[float64]int{0.7: 48, 1.2: 32, 2: 19} {
+		l := newLoopback()
+		require.Equal(t, maxRows, l.runRound(columnCount, getCellTime(load)))
+		for range 5 {
+			require.InEpsilon(t, expected, l.runRound(columnCount, getCellTime(load)), 0.15, "load %v", load)
+		}
+		l.runRound(columnCount, getCellTime(0.06))
+		require.Equal(t, maxRows, l.window.GetRowLimit())
+	}
+}
+
+func TestWithheldRoundsShrinkNothing(t *testing.T) {
+	l := newLoopback()
+	for _, deliveredCount := range []int{0, columnCount / 2, columnCount, 0, columnCount} {
+		require.Equal(t, maxRows, l.runRound(deliveredCount, getCellTime(0.06)))
+	}
+}
+
+func TestRoundsShrinkIfNoChunkIsCompletedForSeveral(t *testing.T) {
+	l := newLoopback()
+	for range 3 {
+		l.runRound(0, 0)
+	}
+	require.Less(t, l.window.GetRowLimit(), maxRows/2)
+}
+
+func TestAQuarterOfTheReportersCannotShrinkRounds(t *testing.T) {
+	for slowCount, expected := range map[int]int{2: maxRows, 3: 1} {
+		l := newLoopback()
+		for index, record := range l.records {
+			report := &wire.SamplingReport{RowCount: maxRows, Milliseconds: 800}
+			if index < slowCount {
+				report.Milliseconds = 1 << 31
+			}
+			for range 1 + 10*max(0, slowCount-index) {
+				l.Step(l.Clock, core.MessageReceived{Peer: record.NodeID, Message: report})
+			}
+		}
+		l.window.decideLimit()
+		require.Equal(t, expected, l.window.GetRowLimit())
+	}
+}
