@@ -18,7 +18,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/units"
 )
 
-const tokenRequestTimeout = 30 * time.Second
+// tokenRequestTimeout exceeds the publisher's own wait for an election and a commit at the default interval.
+const tokenRequestTimeout = 90 * time.Second
 
 // tokenClient calls the token routes of a publisher.
 type tokenClient struct{ api.Client }

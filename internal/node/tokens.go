@@ -46,7 +46,9 @@ func (n *Node) FindNamespace(ctx context.Context, secret string) (namespace stri
 		return "", tokens.ErrUnknown
 	}
 	err := n.repeatUntilReady(ctx, func() (isWorthWaiting bool, refusal error) {
-		err := n.Inspect(ctx, func(machine *protocol.Machine) { namespace, refusal = machine.Publishing.FindNamespace(secret) })
+		err := n.Inspect(ctx, func(machine *protocol.Machine) {
+			namespace, refusal = machine.Publishing.FindNamespace(secret)
+		})
 		return namespace != "", cmp.Or(err, refusal)
 	})
 	return namespace, err

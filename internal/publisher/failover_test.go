@@ -263,7 +263,8 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 			content, key := []byte{byte(1 + index)}, round.Hash(sha256.Sum256([]byte{byte('1' + index)}))
 			digest, state := round.Hash(sha256.Sum256(content)), `"is_delivered":true`
 			if index > 0 {
-				state = fmt.Sprintf(`"pending_rounds":[{"Number":%d,"Hash":"%s"}]`, reference.Round.Number, reference.Round.Hash)
+				state = fmt.Sprintf(`"pending_rounds":[{"Number":%d,"Hash":"%s"}]`,
+					reference.Round.Number, reference.Round.Hash)
 				name := fmt.Sprintf("%020d-%s-%s-default", index, digest, key)
 				require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, name), content, 0o600))
 			}

@@ -175,7 +175,8 @@ func (n *network) listReferences(namespace string) []round.Reference {
 	return n.listEntries(namespace, func(_, _ round.Number) bool { return true })
 }
 
-func (n *network) listEntries(namespace string, isListed func(first, last round.Number) bool) (references []round.Reference) {
+func (n *network) listEntries(namespace string, isListed func(first, last round.Number) bool) []round.Reference {
+	var references []round.Reference
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	for index, header := range n.headers {

@@ -98,12 +98,12 @@ func Open(options Options) (*Publisher, error) {
 		files: map[uint64]*queueFile{}, allocations: map[*allocation]struct{}{},
 	}
 	p.SetParameters(options.Parameters)
-	stored, err := tokens.LoadTable(options.Store)
+	stored, storedRound, err := tokens.LoadTable(options.Store)
 	if err != nil {
 		return nil, err
 	}
 	p.SetTokens(stored)
-	p.recovered = &publishing.QueueOpened{Spool: p, Tokens: stored}
+	p.recovered = &publishing.QueueOpened{Spool: p, Tokens: stored, TokensRound: storedRound}
 	if err := p.recoverQueue(p.recovered); err != nil {
 		return nil, fmt.Errorf("open publisher queue: %w", err)
 	}

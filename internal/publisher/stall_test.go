@@ -25,7 +25,8 @@ func (h *host) isStalled() (isStalled bool) {
 }
 
 func TestUnwritableDiskStallsThePublisherUntilAnUploadSucceeds(t *testing.T) {
-	for cause, expected := range map[error]error{syscall.EROFS: publishing.ErrDiskFailure, syscall.ENOSPC: publisher.ErrQueueFull} {
+	refusals := map[error]error{syscall.EROFS: publishing.ErrDiskFailure, syscall.ENOSPC: publisher.ErrQueueFull}
+	for cause, expected := range refusals {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.startPublisher()
 			reference := h.publishKeyed("key", 1)

@@ -2,6 +2,8 @@ package publisher_test
 
 import (
 	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/sha256"
 	"fmt"
 	"slices"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // In these tests, the secret of a token is its name.
@@ -41,7 +44,8 @@ func (h *host) storeTokens(count int) {
 	for index := range count {
 		hash := tokens.HashSecret(fmt.Sprint(index))
 		entry := protowire.AppendBytes(append(protowire.AppendString([]byte{0x0a}, fmt.Sprint(index)), 0x12), hash[:])
-		list = protowire.AppendBytes(append(list, 0x0a), append(entry, 0x18, 1, 0x20, byte(protowire.EncodeBool(index == 0))))
+		list = protowire.AppendBytes(append(list, 0x0a),
+			append(entry, 0x18, 1, 0x20, byte(protowire.EncodeBool(index == 0))))
 	}
 	require.NoError(h.network.t, h.openPublisher())
 	require.NoError(h.network.t, h.disk.WriteState("publisher-tokens", list))
@@ -68,6 +72,23 @@ func TestTokenChangesSurviveEmptyAndOldDisks(t *testing.T) {
 			require.ErrorIs(t, h.checkToken("unknown"), tokens.ErrUnknown)
 			h.stop()
 		}
+	})
+}
+
+func TestQueueWithoutItsStoreDoesNotExcuseAnUnreadableRound(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		h.publishKeyed("", 1)
+		h.stop()
+		h = h.copyQueue()
+		h.startPublisher()
+		time.Sleep(interval)
+		require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
+		h.network.unreadable.Clear()
+		time.Sleep(interval)
+		require.NoError(t, h.checkToken("rollup"))
 	})
 }
 
@@ -143,8 +164,18 @@ func TestOperatorTokenWorksAtTheOtherPublisherUntilItIsReplaced(t *testing.T) {
 			require.NoError(t, second.checkToken(secret))
 		}
 		require.ErrorIs(t, second.checkToken("original"), tokens.ErrRevoked)
-		require.NoError(t, second.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+
+		// A standby announces its new token.
+		second.injectEvent(core.PeerConnected{Peer: first.config.NodeID})
+		digest := hmac.New(sha256.New, testKey)
+		digest.Write([]byte("colonnade/operator-token/v1" + "announced"))
+		announcement := &wire.OperatorToken{Hash: digest.Sum(nil)}
+		second.injectEvent(core.MessageReceived{Peer: first.config.NodeID, Message: announcement})
+		time.Sleep(interval + time.Second)
 		require.ErrorIs(t, second.checkToken("replacement"), tokens.ErrRevoked)
+		require.NoError(t, second.checkToken("announced"))
+		require.NoError(t, second.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+		require.ErrorIs(t, second.checkToken("announced"), tokens.ErrRevoked)
 		second.stop()
 		guessable := tokens.HashSecret("original")
 		require.NotContains(t, string(slices.Concat(first.network.payloads...)), string(guessable[:]))

@@ -143,8 +143,10 @@ func (x *RetryKey) GetHash() []byte {
 
 // TokenList is a publisher's stored copy of the token table.
 type TokenList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*TokenEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*TokenEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// The entries include every change of the chain up to this round.
+	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *TokenList) GetEntries() []*TokenEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *TokenList) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
 }
 
 type TokenEntry struct {
@@ -376,9 +385,10 @@ const file_publishing_proto_rawDesc = "" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"E\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"[\n" +
 	"\tTokenList\x122\n" +
-	"\aentries\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\aentriesJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\aentries\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05roundJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
 	"TokenEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

@@ -103,7 +103,8 @@ func (d *draft) listDemands(source *queue, closed *draft, capacityBytes int) (de
 			freeCount--
 		}
 		for _, queued := range requested.pending {
-			requested.bytes = int(min(int64(capacityBytes), int64(requested.bytes+queued.getEntryBytes())+queued.Length-queued.packedBytes))
+			addedBytes := int64(queued.getEntryBytes()) + queued.Length - queued.packedBytes
+			requested.bytes = int(min(int64(capacityBytes), int64(requested.bytes)+addedBytes))
 		}
 		demands = append(demands, requested)
 	}

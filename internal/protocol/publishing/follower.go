@@ -32,7 +32,8 @@ type follower struct {
 	scan *chainScan
 	// failingSince is target's round at the first failed read of scan, or 0.
 	failingSince round.Number
-	// storedRound is a round up to which this publisher's disk had the tables at its start.
+	// storedRound is a round up to which this publisher's disk had, at the start, the token
+	// changes and the acknowledgements of its own terms.
 	storedRound round.Number
 }
 
@@ -69,7 +70,10 @@ func (f *follower) startScan() {
 	f.scan.advance()
 }
 
-func (f *follower) isLost(number round.Number) bool {
+func (f *follower) isLost(header *round.Header) bool {
+	if header != nil && header.Number <= f.storedRound && header.Term.Publisher == round.Hash(f.context.Config.NodeID) {
+		return true
+	}
 	newest := f.target.Round.Number
 	if f.failingSince == 0 || f.failingSince > newest {
 		f.failingSince = newest
@@ -80,7 +84,7 @@ func (f *follower) isLost(number round.Number) bool {
 			countedTime += f.context.Config.Interval
 		}
 	}
-	return number <= f.storedRound || countedTime >= LossTimeout
+	return countedTime >= LossTimeout
 }
 
 func (f *follower) applyScan() {

@@ -79,7 +79,8 @@ func (p *producer) getClosingLead() time.Duration {
 }
 
 func (p *producer) getPackingLead() time.Duration {
-	return p.getClosingLead() + max(encodingLeadFactor*p.encoders.getRoundTime(p.window.GetRowLimit()), p.context.Config.Interval/4)
+	encodingTime := p.encoders.getRoundTime(p.window.GetRowLimit())
+	return p.getClosingLead() + max(encodingLeadFactor*encodingTime, p.context.Config.Interval/4)
 }
 
 // advance takes every step that is due, and sets the timer for the next one.
@@ -95,7 +96,8 @@ func (p *producer) advance() {
 	}
 	for !p.isStopped && (p.lastRound == 0 || p.tip.Number < p.lastRound) {
 		switch {
-		case p.closed != nil && p.closed.encodingJobCount == 0 && p.pendingStepCount == 0 && isDue(p.closed.releaseAt-p.getSigningLead()):
+		case p.closed != nil && p.closed.encodingJobCount == 0 && p.pendingStepCount == 0 &&
+			isDue(p.closed.releaseAt-p.getSigningLead()):
 			p.signRound()
 		case p.closed == nil && isDue(p.open.releaseAt-p.getClosingLead()):
 			if !p.postponeFirstRound() {
@@ -126,7 +128,8 @@ func (p *producer) postponeFirstRound() bool {
 		queuedBytes += queued.Length + int64(queued.getEntryBytes())
 	}
 	rowCount := p.countEncodableRows()
-	isComplete := rowCount >= p.window.GetRowLimit() || queuedBytes+MaxOverheadBytes <= int64(rowCount)*round.RowPayloadBytes
+	isComplete := rowCount >= p.window.GetRowLimit() ||
+		queuedBytes+MaxOverheadBytes <= int64(rowCount)*round.RowPayloadBytes
 	if isComplete && p.follower.isCurrent(p.term) {
 		return false
 	}

@@ -107,10 +107,12 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = opened.NotBefore, opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.OperatorToken)
-	p.follower = &follower{context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer}
+	p.follower = &follower{
+		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
+	}
 	for _, record := range opened.Acknowledgements {
-		if !record.IsTentative() {
-			p.follower.storedRound = max(p.follower.storedRound, record.Reference.Round.Number)
+		if record.EndsSubmission() {
+			p.follower.storedRound = max(p.follower.storedRound, min(record.Reference.Round.Number, opened.TokensRound))
 		}
 	}
 	p.observeHeader(p.context.NewestHeader)

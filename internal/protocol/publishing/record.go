@@ -55,7 +55,8 @@ func (d *draft) encodeTrailer(number round.Number, keeper *tokens.Keeper, reserv
 	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.
 	if len(encoded) > 0 {
 		index = round.IndexEntry{Namespace: round.ReservedNamespace, Reference: round.Reference{
-			Round: round.ID{Number: number}, Offset: d.dataBytes, Length: int64(len(encoded)), Digest: sha256.Sum256(encoded),
+			Round: round.ID{Number: number}, Offset: d.dataBytes, Length: int64(len(encoded)),
+			Digest: sha256.Sum256(encoded),
 		}}.AppendEncoding(index)
 	}
 	d.recordBytes, d.trailer = len(encoded), append(encoded, index...)

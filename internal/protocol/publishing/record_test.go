@@ -28,7 +28,8 @@ func FuzzDecodeTrailer(f *testing.F) {
 	index := entry.AppendEncoding(nil)
 	entry.Namespace = round.ReservedNamespace
 	seed, err := proto.Marshal(&wire.ReservedRecord{
-		Keys: []*wire.RetryKey{{Hash: make([]byte, 32)}}, Tokens: tokens.Table{{Name: round.DefaultNamespace}}.EncodeEntries(),
+		Keys:   []*wire.RetryKey{{Hash: make([]byte, 32)}},
+		Tokens: tokens.Table{{Name: round.DefaultNamespace}}.EncodeEntries(),
 	})
 	require.NoError(f, err)
 	f.Add(entry.AppendEncoding(index), seed)

@@ -49,7 +49,8 @@ func (p *producer) signRound() {
 		}
 	}
 	p.tip, p.closed = header.ID, nil
-	p.rounds = slices.DeleteFunc(core.AppendBounded(p.rounds, core.MaxUncertifiedRounds, signed), func(old *signedRound) bool {
+	p.rounds = core.AppendBounded(p.rounds, core.MaxUncertifiedRounds, signed)
+	p.rounds = slices.DeleteFunc(p.rounds, func(old *signedRound) bool {
 		return old.id.Number <= p.queue.committedRound && header.Number-old.id.Number >= round.VouchedRoundCount
 	})
 	p.assembleRound(signed, header, source.rows)
@@ -162,6 +163,9 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	if p.queue.restartUncounted(committed) {
 		p.discardDrafts(0)
 	}
-	p.queue.acknowledgeCommitted(event)
+	previousRound := p.queue.committedRound
+	if p.queue.acknowledgeCommitted(event); p.queue.lastAcknowledgedRound > previousRound {
+		p.follower.tokens.StoreTable(committed.Round.Number)
+	}
 	p.advance()
 }

@@ -72,7 +72,9 @@ func (h *host) openQueue() {
 }
 
 func (h *host) waitForTerm() {
-	require.True(h.t, h.network.RunUntil(time.Minute, func() bool { return h.Machine != nil && h.Machine.Publishing.GetStatus().IsReady }))
+	require.True(h.t, h.network.RunUntil(time.Minute, func() bool {
+		return h.Machine != nil && h.Machine.Publishing.GetStatus().IsReady
+	}))
 }
 
 // startSubmission returns a reference that is zero until the acknowledgement.

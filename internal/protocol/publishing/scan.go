@@ -46,7 +46,8 @@ type chainScan struct {
 	// becomes zero if target does not descend from it.
 	base round.ID
 	// isLost reports whether to give up a round that an attempt has failed to read.
-	isLost     func(round.Number) bool
+	// The header is nil if that is what failed.
+	isLost     func(*round.Header) bool
 	onFinished func()
 
 	// next is the newest round that is not in rounds.
@@ -84,7 +85,8 @@ func (s *chainScan) advance() {
 			}
 			return
 		}
-		if index := slices.IndexFunc(s.headers, func(header *round.Header) bool { return header.ID == s.next }); index >= 0 {
+		index := slices.IndexFunc(s.headers, func(header *round.Header) bool { return header.ID == s.next })
+		if index >= 0 {
 			s.addRound(s.headers[index])
 		} else {
 			s.loadHeaders()
@@ -114,7 +116,7 @@ func (s *chainScan) loadHeaders() {
 	s.source.ReadHeaders(s.next, first, func(headers []*round.Header) {
 		if len(headers) == 0 {
 			err := fmt.Errorf("the header of round %d: %w", s.next.Number, errUnavailable)
-			if s.scheduleRetry(s.next.Number, err, s.loadHeaders) {
+			if s.scheduleRetry(s.next.Number, nil, err, s.loadHeaders) {
 				return
 			}
 			s.next = s.base // Nothing links the earlier rounds to the checkpoint.
@@ -148,7 +150,7 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 	read := func(extent round.Extent, parse func([]byte) error) {
 		s.source.ReadPayload(header, extent, func(payload []byte, err error) {
 			if err != nil {
-				if !s.scheduleRetry(header.Number, err, func() { s.readRound(header, counted) }) {
+				if !s.scheduleRetry(header.Number, header, err, func() { s.readRound(header, counted) }) {
 					finish()
 				}
 			} else if err := parse(payload); err != nil {
@@ -194,11 +196,11 @@ func (s *chainScan) readSeal(counted *countedRound, onFinished func()) {
 }
 
 // scheduleRetry reports whether it will call retry, or else the round is given up.
-func (s *chainScan) scheduleRetry(number round.Number, err error, retry func()) bool {
+func (s *chainScan) scheduleRetry(number round.Number, header *round.Header, err error, retry func()) bool {
 	switch s.lastFailure = err; {
 	case number < s.source.GetFloorRound():
 		return false
-	case s.isLost(number):
+	case s.isLost(header):
 		s.context.Notify(RoundSkipped{Number: number, Err: err})
 		return false
 	}

@@ -51,9 +51,10 @@ type packedRound struct {
 
 // Keeper holds a publisher's table, and chooses the tokens for each round.
 type Keeper struct {
-	context        *core.Context
-	table          Table
-	hasFailedWrite bool
+	context *core.Context
+	table   Table
+	// storedRound is the argument of the last StoreTable.
+	storedRound round.Number
 	// writtenRounds has the newest counted round that holds each token as table has it.
 	writtenRounds map[round.Hash]round.Number
 	packed        []packedRound
@@ -178,9 +179,7 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 	if len(added) > 0 && !slices.Equal(merged, k.table) {
 		k.table = merged
 		k.context.Notify(TableChanged{Table: merged})
-		k.storeTable()
-	} else if k.hasFailedWrite {
-		k.storeTable()
+		k.StoreTable(k.storedRound)
 	}
 	k.finishRequests()
 }
@@ -189,9 +188,15 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 // and so is written again.
 func (k *Keeper) ForgetRounds() { clear(k.writtenRounds) }
 
-func (k *Keeper) storeTable() {
-	list := &wire.TokenList{Entries: k.table.EncodeEntries()}
-	k.hasFailedWrite = false
-	k.context.WriteState(core.QueueCommit, stateKey, func() ([]byte, error) { return proto.Marshal(list) },
-		func(err error) { k.hasFailedWrite = err != nil })
+// StoreTable stores the table, which must have every change up to round number.
+// After a failure the older copy remains, and the chain has the rest.
+func (k *Keeper) StoreTable(number round.Number) {
+	list := &wire.TokenList{Entries: k.table.EncodeEntries(), Round: number}
+	k.storedRound = number
+	encodeList := func() ([]byte, error) { return proto.Marshal(list) }
+	k.context.WriteState(core.QueueCommit, stateKey, encodeList, func(err error) {
+		if err != nil {
+			k.context.Notify(core.CommitFailed{Err: err})
+		}
+	})
 }

@@ -71,20 +71,21 @@ func (t Token) getEncodedBytes() int {
 // Table is an immutable list of tokens, revoked ones included.
 type Table []Token
 
-// LoadTable returns the stored table. A damaged one is empty, and the chain replaces it.
-func LoadTable(states store.Store) (Table, error) {
+// LoadTable returns the stored table, and a round up to which it has every change of
+// the chain. A damaged one is empty, and the chain replaces it.
+func LoadTable(states store.Store) (Table, round.Number, error) {
 	var list wire.TokenList
 	encoded, err := states.ReadState(stateKey)
 	if store.IsMissingOrDamaged(err) {
-		return nil, nil
+		return nil, 0, nil
 	}
 	if err == nil {
 		err = errors.Join(proto.Unmarshal(encoded, &list), list.Validate())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", stateKey, err)
+		return nil, 0, fmt.Errorf("read %s: %w", stateKey, err)
 	}
-	return DecodeEntries(list.Entries), nil
+	return DecodeEntries(list.Entries), list.Round, nil
 }
 
 // CountCustomers returns the number of customers' tokens that are not revoked.

@@ -19,7 +19,7 @@ func FuzzLoadTable(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		states := storetest.NewMemory()
 		require.NoError(t, states.WriteState(stateKey, encoded))
-		table, err := LoadTable(states)
+		table, _, err := LoadTable(states)
 		if err != nil {
 			return
 		}
