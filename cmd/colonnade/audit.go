@@ -82,7 +82,7 @@ func runAudit(command *cobra.Command, flags *clientFlags, options reader.AuditOp
 // checkLosses returns the failures that no flag can allow.
 func checkLosses(result reader.Audit) (err error) {
 	if len(result.LostRounds) > 0 {
-		err = fmt.Errorf("rounds that cannot be recovered: %s", formatRounds(result.LostRounds))
+		err = fmt.Errorf("rounds that cannot be recovered: %s", formatNumbers(result.LostRounds))
 	}
 	for _, risk := range result.Risks {
 		if risk.IsLost() {

@@ -143,7 +143,7 @@ func writeRounds(text *bytes.Buffer, result reader.Audit) {
 	switch {
 	case len(result.LostRounds) > 0:
 		fmt.Fprintf(text, "Rounds: LOST. The members that are up cannot recover %d of %d rounds: %s.\n",
-			len(result.LostRounds), result.WindowRoundCount, formatRounds(result.LostRounds))
+			len(result.LostRounds), result.WindowRoundCount, formatNumbers(result.LostRounds))
 	case result.AreAllRoundsChecked:
 		fmt.Fprintf(text, "Rounds: none of %d is lost, by the members' inventories and a spot check of each.\n", result.WindowRoundCount)
 	default:
@@ -154,12 +154,12 @@ func writeRounds(text *bytes.Buffer, result reader.Audit) {
 		return isLost
 	})
 	if len(unacknowledged) > 0 {
-		fmt.Fprintf(text, "Rounds that do not count, and have fewer than %d columns: %s.\n", round.DataColumnCount, formatRounds(unacknowledged))
+		fmt.Fprintf(text, "Rounds that do not count, and have fewer than %d columns: %s.\n", round.DataColumnCount, formatNumbers(unacknowledged))
 	}
 }
 
-// formatRounds joins ascending round numbers.
-func formatRounds(numbers []round.Number) string {
+// formatNumbers joins ascending numbers.
+func formatNumbers(numbers []round.Number) string {
 	var parts []string
 	for len(numbers) > 0 {
 		length := 1

@@ -74,3 +74,15 @@ func TestAuditThresholds(t *testing.T) {
 	requireExit(t, 2, "--cells is 0", append(arguments, "--cells", "0")...)
 	requireExit(t, 2, "--network is required", "audit")
 }
+
+func TestAuditIgnoresTheLossOfARoundThatWasGivenUp(t *testing.T) {
+	n := startMockNetwork(t)
+	withheld := n.Publish(0, []byte("data")).Round
+	next := n.ReleaseInTerm(withheld, n.GetFirstTerm())
+	n.Withhold(round.AllColumns())
+	arguments := []string{"audit", "--all-rounds", "--min-custodians", "0", "--network", n.File.Path}
+	n.Mocks[0].Proof.Store(n.SignProof(next.ID))
+	requireExit(t, 0, "", arguments...)
+	n.Mocks[0].Proof.Store(n.SignProof(withheld, next.ID))
+	requireExit(t, 1, "rounds that cannot be recovered: 1", arguments...)
+}

@@ -112,9 +112,17 @@ func (f *registryFlags) newImportCommand() *cobra.Command {
 		Short: "Add or update members from a CSV file with the columns node_id and stake",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			members, err := readMembersFile(arguments[0], command.InOrStdin())
+			var skippedRows []uint64
+			onMissingID := func(rowNumber int) { skippedRows = append(skippedRows, uint64(rowNumber)) }
+			if isReplacing {
+				onMissingID = nil // A cell that was cleared by accident would remove a member.
+			}
+			members, err := readMembersFile(arguments[0], command.InOrStdin(), onMissingID)
 			if err != nil {
 				return err
+			}
+			if len(skippedRows) > 0 {
+				command.PrintErrf("Skipped the rows without a node ID: %s.\n", formatNumbers(skippedRows))
 			}
 			return f.editRegistry(command, registrar.Edit{IsReplacement: isReplacing, Apply: func(stakes registrar.Stakes) error {
 				maps.Copy(stakes, registrar.NewStakes(members))
@@ -126,7 +134,7 @@ func (f *registryFlags) newImportCommand() *cobra.Command {
 	return command
 }
 
-func readMembersFile(path string, input io.Reader) ([]membership.Member, error) {
+func readMembersFile(path string, input io.Reader, onMissingID func(rowNumber int)) ([]membership.Member, error) {
 	if path != "-" {
 		file, err := os.Open(path)
 		if err != nil {
@@ -135,7 +143,7 @@ func readMembersFile(path string, input io.Reader) ([]membership.Member, error) 
 		defer file.Close()
 		input = file
 	}
-	members, err := registrar.ParseMembersCSV(input)
+	members, err := registrar.ParseMembersCSV(input, onMissingID)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was imported from %s:\n%w", path, err)
 	}

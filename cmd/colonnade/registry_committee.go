@@ -13,7 +13,7 @@ func (f *registryFlags) newCommitteeCommand() *cobra.Command {
 	var isReseating bool
 	command := &cobra.Command{
 		Use:   "committee --network PATH [--reseat]",
-		Short: "Show the committee that certifies rounds, or seat it again",
+		Short: "Show the registry's committee, or seat it again",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if isReseating {
@@ -22,7 +22,7 @@ func (f *registryFlags) newCommitteeCommand() *cobra.Command {
 			return f.showCommittee(command)
 		},
 	}
-	command.Flags().BoolVar(&isReseating, "reseat", false, "Sign a new committee of members that have started.")
+	command.Flags().BoolVar(&isReseating, "reseat", false, "Sign a new committee of members that are up.")
 	return f.addEditFlags(command)
 }
 

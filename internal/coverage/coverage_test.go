@@ -1,7 +1,6 @@
 package coverage
 
 import (
-	"crypto/ed25519"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -80,12 +79,7 @@ func TestLossWithinMarginLeavesEnoughColumns(t *testing.T) {
 func TestReportCountsVersionsAndTheQuorum(t *testing.T) {
 	records := newRecords(40)
 	records[0].SoftwareVersion, records[1].SoftwareVersion, records[39].IsPublisher = "v2.0.0", "v2.0.0", true
-	var members []membership.Member
-	for _, record := range records {
-		members = append(members, membership.Member{NodeID: record.NodeID})
-	}
-	registry, err := membership.SignRegistry(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), round.Hash{1}, 1, members)
-	require.NoError(t, err)
+	registry := signRegistry(t, 1, records)
 	for downCount, expected := range map[int]QuorumState{0: QuorumSafe, 12: QuorumSafe, 13: QuorumAtRisk, 19: QuorumAtRisk, 20: QuorumLost} {
 		findings := map[identity.NodeID]Finding{records[38].NodeID: {IsLive: true, Outcome: OutcomeBackfilling}}
 		for _, record := range records[:downCount] {

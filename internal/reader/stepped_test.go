@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -16,15 +15,13 @@ import (
 )
 
 // runSimulatedClient calls run on a new client of n, and returns the virtual time that it took.
-func runSimulatedClient(t *testing.T, n *protocoltest.Network, run func(context.Context, *reader.Reader)) time.Duration {
+func runSimulatedClient(t testing.TB, n *protocoltest.Network, run func(context.Context, *reader.Reader)) time.Duration {
 	t.Helper()
-	codec, err := schemes.New("sha256")
-	require.NoError(t, err)
 	var client *reader.SteppedClient
 	startedAt, finishedAt := n.Now(), time.Duration(0)
 	options := engine.NewNodeOptions(0)
 	options.NewClient = func(config *core.Config, initial core.InitialState) protocol.Stepper {
-		client = reader.NewSteppedClient(config, codec, 0)
+		client = reader.NewSteppedClient(config, n.NewCodec(), 10*time.Second)
 		client.UseDirectory(initial.Directory)
 		client.Go(func(ctx context.Context) {
 			run(ctx, client.Reader)
@@ -66,5 +63,5 @@ func TestSteppedClientTimesOutInVirtualTime(t *testing.T) {
 	var err error
 	duration := runSimulatedClient(t, n, func(ctx context.Context, r *reader.Reader) { _, err = r.ReadNewestHeader(ctx) })
 	require.ErrorIs(t, err, reader.ErrUnavailable)
-	require.Equal(t, reader.DefaultTimeout, duration.Round(time.Second))
+	require.Equal(t, 10*time.Second, duration.Round(time.Second))
 }

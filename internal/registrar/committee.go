@@ -5,7 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"slices"
+	"fmt"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -51,10 +51,12 @@ func (a assessment) signRegistry(key ed25519.PrivateKey, previous *membership.Re
 	members := a.after.listMembers()
 	var seats []identity.NodeID
 	if isReseating {
-		seats = membership.SeatCommittee(key, members, a.getKnownRecords())
+		seats = membership.SeatCommittee(key, members, cmp.Or(a.live, a.getKnownRecords()))
 		if len(seats) == 0 {
-			return nil, errors.New("no member can be seated, because no node supplied the record of one")
+			return nil, errors.New("no member can be seated, because none has a record and is up")
 		}
+	} else if a.live != nil && len(membership.SeatCommittee(key, members, a.live)) > 0 {
+		seats = membership.ChooseSeats(key, previous, members, a.live)
 	} else {
 		seats = membership.ChooseSeats(key, previous, members, a.directory)
 	}
@@ -80,19 +82,51 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 	before, after := a.getQuorumStatus(committee.Before), a.getQuorumStatus(committee.After)
 	impact.VoterCount, impact.Quorum = Comparison[int]{before.VoterCount, after.VoterCount}, Comparison[int]{before.Quorum, after.Quorum}
 	impact.StartedVoterCount = Comparison[int]{before.LiveCount, after.LiveCount}
-	remaining := slices.DeleteFunc(a.listVoters(committee.Before), func(id identity.NodeID) bool {
-		_, isMember := a.after[id]
-		return !isMember || a.directory != nil && a.getRecord(id) == nil
-	})
-	hadQuorum := a.isLaunched() && before.VoterCount > 0 && (a.directory == nil || before.Margin >= 0)
+	acting := cmp.Or(a.acting, committee.Before)
+	hadConsent := a.countConsent(acting, a.before).isSufficient()
+	consent := a.countConsent(acting, a.after)
+	if a.live != nil && !hadConsent && !consent.isSufficient() {
+		impact.Warnings = append(impact.Warnings, fmt.Sprintf("Only %d voters of the acting committee are up, and %d must consent to the next one. "+
+			"Start more, or run 'colonnade network update --replace-committee'.", consent.liveCount, consent.getQuorum()))
+	}
 	switch {
-	case hadQuorum && len(remaining) < before.Quorum:
+	case a.isLaunched() && hadConsent && !consent.isSufficient():
 		impact.addHazard("Only %d voters of the current committee remain, and %d must consent to the next one, so acknowledgements stop. Remove members in smaller steps.",
-			len(remaining), before.Quorum)
+			consent.liveCount, consent.getQuorum())
+	case a.live != nil && 2*after.VoterCount < min(before.VoterCount, a.seatableCount):
+		impact.addHazard("Only %d members answered and get a seat. Check this machine's connection.", after.VoterCount)
 	case before.ColumnCount >= round.DataColumnCount && after.ColumnCount < round.DataColumnCount:
 		impact.addHazard("The voters keep only %d columns and a certificate needs %d, so acknowledgements stop.", after.ColumnCount, round.DataColumnCount)
-	case a.directory != nil && after.Margin < 0:
+	case a.directory != nil && after.ElectionMargin < 0:
 		impact.Warnings = append(impact.Warnings, "Too few voters have started for a quorum, so the new committee cannot take over. "+
 			"Start them, or run 'colonnade registry committee --reseat'.")
 	}
+}
+
+// consent counts the voters of an outgoing committee.
+type consent struct {
+	voterCount int
+	// liveCount and downCount count those that have started and are still members.
+	liveCount, downCount int
+}
+
+// countConsent takes a voter for live unless it is known to be down or never to have started.
+func (a assessment) countConsent(committee *membership.Committee, members Stakes) (counts consent) {
+	for _, id := range a.listVoters(committee) {
+		counts.voterCount++
+		switch _, isMember := members[id]; {
+		case !isMember || a.directory != nil && a.getRecord(id) == nil:
+		case a.live != nil && a.live.GetRecord(id) == nil:
+			counts.downCount++
+		default:
+			counts.liveCount++
+		}
+	}
+	return counts
+}
+
+func (c consent) getQuorum() int { return membership.GetElectionQuorum(c.voterCount) }
+
+func (c consent) isSufficient() bool {
+	return c.liveCount >= c.getQuorum() || 2*c.liveCount >= c.voterCount && c.downCount == 0
 }

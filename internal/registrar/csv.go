@@ -27,7 +27,9 @@ const (
 // the first row with a node ID column and a stake column; rows above it, empty
 // rows, totals and other columns are ignored. The delimiter is a comma, semicolon or tab.
 // Errors name the row as the spreadsheet numbers it.
-func ParseMembersCSV(input io.Reader) ([]membership.Member, error) {
+//
+// onMissingID, if not nil, receives each row whose node ID is empty, which is then no error.
+func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]membership.Member, error) {
 	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), maxCSVBytes+1))
 	if err != nil {
 		return nil, err
@@ -47,7 +49,7 @@ func ParseMembersCSV(input io.Reader) ([]membership.Member, error) {
 				return nil, fmt.Errorf("row %d: the header has several node_id or stake columns", row.number)
 			}
 			layout := csvLayout{delimiter: delimiter, idColumn: idColumns[0], stakeColumn: stakeColumns[0], columnCount: len(row.cells)}
-			return layout.parseMembers(rows[index+1:])
+			return layout.parseMembers(rows[index+1:], onMissingID)
 		}
 	}
 	return nil, errors.New("no row has the column names node_id and stake; save the sheet as CSV with that header")
@@ -100,12 +102,16 @@ type csvLayout struct {
 	idColumn, stakeColumn, columnCount int
 }
 
-func (l csvLayout) parseMembers(rows []csvRow) ([]membership.Member, error) {
+func (l csvLayout) parseMembers(rows []csvRow, onMissingID func(rowNumber int)) ([]membership.Member, error) {
 	var members []membership.Member
 	var errs []error
 	rowNumbers := map[identity.NodeID]int{}
 	for index, row := range rows {
 		if l.isTotalRow(row, members, index == len(rows)-1) {
+			continue
+		}
+		if onMissingID != nil && l.lacksNodeID(row) {
+			onMissingID(row.number)
 			continue
 		}
 		member, err := l.parseMember(row)
@@ -154,6 +160,11 @@ func (l csvLayout) isTotalRow(row csvRow, members []membership.Member, isLast bo
 		sum += member.Stake
 	}
 	return err == nil && stake == sum && sum > 0
+}
+
+// lacksNodeID is false for a row whose node ID may be in another column.
+func (l csvLayout) lacksNodeID(row csvRow) bool {
+	return row.err == nil && l.padCells(row)[l.idColumn] == "" && !slices.ContainsFunc(row.cells, hexPattern.MatchString)
 }
 
 // padCells returns the cells of row, with at least as many as the header has.

@@ -16,7 +16,7 @@ import (
 var idReplacer = strings.NewReplacer("$1", identity.NodeID{0xa1}.String(), "$2", identity.NodeID{0xb2}.String())
 
 func parseTestCSV(text string) ([]membership.Member, error) {
-	return ParseMembersCSV(strings.NewReader(idReplacer.Replace(text)))
+	return ParseMembersCSV(strings.NewReader(idReplacer.Replace(text)), nil)
 }
 
 func TestCSVAsSpreadsheetsSaveIt(t *testing.T) {
@@ -60,6 +60,17 @@ func TestCSVErrorsNameTheRow(t *testing.T) {
 		_, err := parseTestCSV(text)
 		require.ErrorContains(t, err, idReplacer.Replace(expected), "%q", text)
 	}
+}
+
+func TestCSVRowWithoutANodeIDCanBeSkipped(t *testing.T) {
+	var skipped []int
+	skipRow := func(number int) { skipped = append(skipped, number) }
+	members, err := ParseMembersCSV(strings.NewReader(idReplacer.Replace("name,node_id,stake\na,$1,1\nb,,5\nc,$2,1\nd")), skipRow)
+	require.NoError(t, err)
+	require.Len(t, members, 2)
+	require.Equal(t, []int{3, 5}, skipped)
+	_, err = ParseMembersCSV(strings.NewReader(idReplacer.Replace("name,node_id,stake\na,$1,1\n$2,,5")), skipRow)
+	require.ErrorContains(t, err, "row 3: node_id")
 }
 
 func FuzzParseMembersCSV(f *testing.F) {

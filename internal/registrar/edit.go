@@ -51,7 +51,7 @@ type Edit struct {
 	// Apply, if not nil, changes the newest registry's stakes, or empty ones if IsReplacement is set.
 	Apply         func(Stakes) error
 	IsReplacement bool
-	// IsReseating seats the committee again, from the members that have started.
+	// IsReseating seats the committee again, from the members that are up.
 	IsReseating bool
 	// IsDryRun stops the edit before anything is written or sent.
 	IsDryRun bool
@@ -98,6 +98,12 @@ func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error)
 	assessed, err := r.applyEdit(ctx, registry, edit)
 	if err != nil {
 		return Change{}, err
+	}
+	needsList := edit.IsReseating || registry.GetCommittee().IsList() || len(assessed.after) > membership.MaxCommitteeSize
+	if assessed.directory != nil && (needsList || len(assessed.before.listAbsentFrom(assessed.after)) > 0) {
+		if assessed.liveness, err = r.probeMembers(ctx, key, assessed); err != nil {
+			return Change{}, err
+		}
 	}
 	next, err := assessed.signRegistry(key, registry, edit.IsReseating)
 	if err != nil {

@@ -50,7 +50,9 @@ type assessment struct {
 	network    *network.File
 	proofBytes int
 	// directory is nil if no node supplied one.
-	directory     *membership.Directory
+	directory *membership.Directory
+	// liveness is zero unless members were dialed.
+	liveness
 	before, after Stakes
 	// isReplacement is set if members are removed by omission and not by name.
 	isReplacement bool
