@@ -123,6 +123,16 @@ func AssessMargins(directory *membership.Directory, committees Committees, getFi
 	return m
 }
 
+// AssessUpgrade returns the margins if the publishers, and no other outdated members, were upgraded now.
+func AssessUpgrade(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) Margins {
+	committees.IsSealing = true
+	return AssessMargins(directory, committees, func(id identity.NodeID) Finding {
+		finding := getFinding(id)
+		finding.IsOutdated = finding.IsOutdated && !directory.GetRecord(id).IsPublisher
+		return finding
+	})
+}
+
 func classifyMargin(margin, fullMargin int) QuorumState {
 	switch {
 	case margin < 0:

@@ -119,8 +119,7 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
 	if a.newestRound > 0 && !committees.IsSealing {
-		committees.IsSealing = true
-		result.Upgraded = new(coverage.AssessMargins(directory, committees, getFinding))
+		result.Upgraded = new(coverage.AssessUpgrade(directory, committees, getFinding))
 	}
 	return result, nil
 }
