@@ -50,14 +50,15 @@ func (r *Registrar) DescribeCommittee(ctx context.Context) (CommitteeDescription
 func (a assessment) signRegistry(key ed25519.PrivateKey, previous *membership.Registry, isReseating bool) (*membership.Registry, error) {
 	members := a.after.listMembers()
 	var seats []identity.NodeID
-	if isReseating {
+	switch {
+	case isReseating:
 		seats = membership.SeatCommittee(key, members, cmp.Or(a.live, a.getKnownRecords()))
 		if len(seats) == 0 {
 			return nil, errors.New("no member can be seated, because none has a record and is up")
 		}
-	} else if a.live != nil && len(membership.SeatCommittee(key, members, a.live)) > 0 {
+	case a.live != nil && len(membership.SeatCommittee(key, members, a.live)) > 0:
 		seats = membership.ChooseSeats(key, previous, members, a.live)
-	} else {
+	default:
 		seats = membership.ChooseSeats(key, previous, members, a.directory)
 	}
 	return membership.SignSeatedRegistry(key, a.network.NetworkID, previous.GetHead().Version+1, members, seats, previous)
