@@ -52,7 +52,7 @@ func TestNewClientFetchesAndSamplesAtOnceThroughOneNode(t *testing.T) {
 }
 
 func TestBlockedConsumersDelayNoOtherFetchAndBufferLittle(t *testing.T) {
-	const blockedCount, rowCount = 8, 120
+	const blockedCount, rowCount = 128, 120
 	n := startNetwork(t, 128)
 	reference, data := publishRandom(n, 0, rowCount*rowBytes)
 	r, unblocked := openReader(t, n, 0), make(chan struct{})
@@ -70,7 +70,7 @@ func TestBlockedConsumersDelayNoOtherFetchAndBufferLittle(t *testing.T) {
 	}
 	blocked.Wait()
 	requireFetch(t, r, reference, data)
-	// The eight would buffer 768 rows without the common limit of 288.
+	// They would buffer 788 rows with four rows each beyond the common limit of 288.
 	assert.Less(t, n.ServedBytes.Load(), int64((600+rowCount)*round.RowBytes))
 	close(unblocked)
 	finished.Wait()

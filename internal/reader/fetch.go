@@ -6,6 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -14,10 +18,18 @@ import (
 const (
 	// One download reads up to windowRows ahead, which keeps the link busy while a
 	// part finishes, and all downloads together maxBufferedRows. Beyond that each
-	// still reads fallbackRows at a time, so slow consumers block nobody else.
+	// still reads one small part at a time, so slow consumers block nobody else. It
+	// has fallbackRows while all such parts have at most maxFallbackRows, and else one row.
 	windowRows      = 2 * maxPartRows
-	maxBufferedRows = 3 * windowRows
+	maxBufferedRows = 3 * maxPartRows
 	fallbackRows    = 4
+	maxFallbackRows = 2 * fallbackTokenCount * fallbackRows
+	// A large download needs one of fallbackTokenCount tokens to request a small part. The
+	// token returns with the part, or after fallbackTokenTimeout if that is unavailable.
+	fallbackTokenCount   = 6
+	fallbackTokenTimeout = 2 * time.Second
+	// clientBudgetScale multiplies the shared limits in a client, which need not fit a member's memory.
+	clientBudgetScale = 2
 	// maxUrgentBytes is the size up to which a download overtakes larger ones, and
 	// does not pause for a node's new round.
 	maxUrgentBytes = 1 << 20
@@ -95,19 +107,30 @@ func (r *Reader) ReadPayload(ctx context.Context, header *round.Header, extent r
 type download struct {
 	reader *Reader
 	// ctx ends with the first error of any part.
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
-	priority fetch.Priority
-	flow     fetch.Flow
-	write    func([]byte) error
-	pending  []pendingPart
-	// pendingRows is the download's share of Reader.bufferedRows.
+	ctx         context.Context
+	cancel      context.CancelCauseFunc
+	priority    fetch.Priority
+	flow        fetch.Flow
+	write       func([]byte) error
+	pending     []pendingPart
 	pendingRows int64
 }
 
 type pendingPart struct {
+	// rowCount rows of budget, which may be nil, are reserved until the part is written.
+	budget   *semaphore.Weighted
 	rowCount int64
 	payload  chan []byte
+}
+
+func newPendingPart(part round.Extent, budget *semaphore.Weighted) pendingPart {
+	return pendingPart{budget: budget, rowCount: int64(part.GetRows().Count), payload: make(chan []byte, 1)}
+}
+
+func (p pendingPart) releaseRows() {
+	if p.budget != nil {
+		p.budget.Release(p.rowCount)
+	}
 }
 
 // startDownload returns a download of length bytes. The caller must call close.
@@ -122,13 +145,15 @@ func (r *Reader) startDownload(ctx context.Context, length int64, write func([]b
 
 func (d *download) close() {
 	d.cancel(nil)
-	d.reader.bufferedRows.Release(d.pendingRows)
+	for _, unwritten := range d.pending {
+		unwritten.releaseRows()
+	}
 }
 
 func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 	for extent.Length > 0 {
 		part, isReserved := cutPart(extent, maxPartRows), false
-		next := pendingPart{rowCount: int64(part.GetRows().Count), payload: make(chan []byte, 1)}
+		next, returnToken := newPendingPart(part, d.reader.bufferedRows), func() {}
 		err := d.flushUntil(func() bool {
 			isReserved = d.pendingRows+next.rowCount <= windowRows && d.reader.bufferedRows.TryAcquire(next.rowCount)
 			return isReserved
@@ -137,10 +162,14 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 			return err
 		}
 		if !isReserved {
-			part, next.rowCount = cutPart(extent, fallbackRows), 0
+			if returnToken, err = d.takeFallbackToken(); err != nil {
+				return err
+			}
+			part, next = d.reserveFallbackPart(extent)
 		}
 		d.pending, d.pendingRows = append(d.pending, next), d.pendingRows+next.rowCount
 		d.reader.scheduler.startTask(func() {
+			defer returnToken()
 			if payload, err := d.reader.readPart(d.ctx, &fetch.Request{Header: header, Priority: d.priority, Flow: &d.flow}, part); err != nil {
 				d.cancel(err)
 			} else {
@@ -150,6 +179,28 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 		extent = round.Extent{Offset: part.End(), Length: extent.Length - part.Length}
 	}
 	return nil
+}
+
+func (d *download) takeFallbackToken() (returnToken func(), _ error) {
+	r := d.reader
+	if d.priority == fetch.PriorityUrgent {
+		return func() {}, nil
+	}
+	if _, err := receiveValue(d.ctx, r, r.fallbackTokens); err != nil {
+		return nil, err
+	}
+	returnToken = sync.OnceFunc(func() { r.fallbackTokens <- struct{}{} })
+	r.scheduler.startTimer(fallbackTokenTimeout, returnToken)
+	return returnToken, nil
+}
+
+func (d *download) reserveFallbackPart(extent round.Extent) (round.Extent, pendingPart) {
+	part := cutPart(extent, fallbackRows)
+	if next := newPendingPart(part, d.reader.fallbackRows); next.budget.TryAcquire(next.rowCount) {
+		return part, next
+	}
+	part = cutPart(extent, 1)
+	return part, newPendingPart(part, nil)
 }
 
 // flushUntil writes the oldest pending parts until isDone returns true or none is left.
@@ -164,7 +215,7 @@ func (d *download) flushUntil(isDone func() bool) error {
 			return err
 		}
 		d.pending, d.pendingRows = d.pending[1:], d.pendingRows-oldest.rowCount
-		d.reader.bufferedRows.Release(oldest.rowCount)
+		oldest.releaseRows()
 	}
 	return nil
 }

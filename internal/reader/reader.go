@@ -64,10 +64,11 @@ type Reader struct {
 	// lifetime ends, with cause ErrClosed, when the reader closes.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
-	// bufferedRows bounds the memory of all fetches together.
-	bufferedRows *semaphore.Weighted
-	directory    directoryCache
-	proofs       proofCache
+	// These bound the memory of all fetches together.
+	bufferedRows, fallbackRows *semaphore.Weighted
+	fallbackTokens             chan struct{}
+	directory                  directoryCache
+	proofs                     proofCache
 	// proven holds headers that were signed before their key was revoked.
 	proven *lru.Cache[round.ID, struct{}]
 }
@@ -75,7 +76,15 @@ type Reader struct {
 // Attach returns a reader that uses a node's identity, connections and store.
 func Attach(host Host) *Reader {
 	r := &Reader{host: host, timeout: DefaultTimeout, scheduler: systemScheduler{}}
-	r.bufferedRows = semaphore.NewWeighted(maxBufferedRows)
+	scale := int64(1)
+	if host.Store == nil {
+		scale = clientBudgetScale
+	}
+	r.bufferedRows, r.fallbackRows = semaphore.NewWeighted(scale*maxBufferedRows), semaphore.NewWeighted(scale*maxFallbackRows)
+	r.fallbackTokens = make(chan struct{}, scale*fallbackTokenCount)
+	for range cap(r.fallbackTokens) {
+		r.fallbackTokens <- struct{}{}
+	}
 	r.proven, _ = lru.New[round.ID, struct{}](maxProvenHeaders) // The size is positive.
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	return r
