@@ -24,7 +24,8 @@ func signVersions(t testing.TB, memberCounts ...int) (registry *membership.Regis
 		for index := range members {
 			members[index].NodeID = identity.NodeID{byte(index)}
 		}
-		signed, err := membership.SignSeatedRegistry(seatingKey, round.Hash{}, registry.GetHead().Version+1, members, nil, registry)
+		signed, err := membership.SignSeatedRegistry(seatingKey, round.Hash{}, registry.GetHead().Version+1,
+			members, nil, registry)
 		require.NoError(t, err)
 		registry, err = decodeRegistry(signed.EncodeUpdate(nil))
 		require.NoError(t, err)

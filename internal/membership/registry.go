@@ -214,8 +214,9 @@ func (r *Registry) HasMember(id identity.NodeID) bool {
 }
 
 // EncodeUpdate returns any first committee, the head, the committee list as in the
-// digest, and the members that differ from base in ascending order. A removed member has the stake 2^64-1. With a nil base the
-// update is the whole registry, which is also the format of a registry file.
+// digest, and the members that differ from base in ascending order. A removed member
+// has the stake 2^64-1. With a nil base the update is the whole registry,
+// which is also the format of a registry file.
 func (r *Registry) EncodeUpdate(base *Registry) []byte {
 	var changes []Member
 	for _, member := range r.members {

@@ -16,7 +16,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	m.AddComponents(keeper, proofs, certification.NewServer(m.Context, scheduler, keeper, proofs, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
-		m.AddComponents(m.Candidate, certification.NewCollector(m.Context, m.Candidate))
+		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
 		m.AddComponents(certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers))
 		return
 	}

@@ -57,7 +57,9 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 
 // listCommittees returns those that may have certified tip or a later round: that of its
 // term, and the registry's if a later term names another. certifying may be nil.
-func (r checkpointReports) listCommittees(tip *round.Header, certifying, registered *membership.Committee) []*membership.Committee {
+func (r checkpointReports) listCommittees(
+	tip *round.Header, certifying, registered *membership.Committee,
+) []*membership.Committee {
 	if r.proof != nil && tip != nil && r.proof.Committee.Hash == tip.Term.Committee {
 		certifying = r.proof.Committee
 	}

@@ -39,7 +39,9 @@ func TestBaseNamesTheNewestCheckpointThatMayBeCommitted(t *testing.T) {
 	reports := checkpointReports{
 		proof: &checkpoint.Proof{Checkpoint: countRounds(1, 2)}, signed: []*checkpoint.Checkpoint{genuine, forged},
 	}
-	for base, expected := range map[byte]*checkpoint.Checkpoint{7: genuine, 4: countRounds(1, 2, 4), 3: countRounds(1, 2)} {
+	for base, expected := range map[byte]*checkpoint.Checkpoint{
+		7: genuine, 4: countRounds(1, 2, 4), 3: countRounds(1, 2),
+	} {
 		require.Equal(t, expected.EncodeContents(), reports.encodeBase(file, getHeader(base), readHeader), base)
 	}
 	require.Nil(t, checkpointReports{}.encodeBase(file, getHeader(7), readHeader))

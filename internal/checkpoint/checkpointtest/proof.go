@@ -11,7 +11,8 @@ import (
 
 // SignProof returns the proof of signed with a vote by each of voterKeys.
 func SignProof(
-	networkID round.Hash, signed *checkpoint.Checkpoint, electorate certificate.Electorate, voterKeys ...ed25519.PrivateKey,
+	networkID round.Hash, signed *checkpoint.Checkpoint, electorate certificate.Electorate,
+	voterKeys ...ed25519.PrivateKey,
 ) *checkpoint.Proof {
 	proof := &checkpoint.Proof{Checkpoint: signed, Electorate: electorate}
 	for _, key := range voterKeys {

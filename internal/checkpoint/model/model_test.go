@@ -86,8 +86,10 @@ func TestProtocolIsSafeWithOneMoreHeader(t *testing.T) {
 }
 
 func TestFaultsBeyondTheOverlapAreUnsafe(t *testing.T) {
-	runScenario(t, "one of three", scenario{voterCount: 3, faultyCount: 1, termCount: 2, headerCount: 1, expected: retraction})
-	runScenario(t, "two of four", scenario{voterCount: 4, faultyCount: 2, termCount: 2, headerCount: 1, expected: retraction})
+	runScenario(t, "one of three",
+		scenario{voterCount: 3, faultyCount: 1, termCount: 2, headerCount: 1, expected: retraction})
+	runScenario(t, "two of four",
+		scenario{voterCount: 4, faultyCount: 2, termCount: 2, headerCount: 1, expected: retraction})
 }
 
 func TestDeviationsAreUnsafe(t *testing.T) {

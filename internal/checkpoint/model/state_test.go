@@ -142,7 +142,8 @@ func (s *search) checkState(current *state) string {
 	var committed []*checkpoint.Checkpoint
 	for term, process := range current.leaders {
 		for _, earlier := range certified {
-			if (process.headerCount > 0 || term == s.rotationTerm && process.proposalCount > 0) && !s.hasAncestor(process.tip, earlier) {
+			if (process.headerCount > 0 || term == s.rotationTerm && process.proposalCount > 0) &&
+				!s.hasAncestor(process.tip, earlier) {
 				return supersededRound
 			}
 		}
@@ -176,7 +177,8 @@ func (s *search) checkList(committed *checkpoint.Checkpoint, certified []headerI
 	for index := getHeaderIndex(committed.Round); index != 0; index = s.headers[index].parent {
 		last := s.headers[index]
 		number := round.Number(last.number)
-		isCounted := committed.CountsRange(number-1, number) || s.deviation == lastRoundSuffices && committed.CountsRound(number)
+		isCounted := committed.CountsRange(number-1, number) ||
+			s.deviation == lastRoundSuffices && committed.CountsRound(number)
 		switch {
 		case last.fragment != lastFragment || !isCounted:
 		case isListed:

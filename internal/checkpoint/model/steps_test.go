@@ -216,7 +216,8 @@ func (s *search) visitProposals(current state, term uint8, visit func(state)) {
 func (s *search) visitSignatures(current state, term uint8, visit func(state)) {
 	process := current.leaders[term]
 	isEligible := func(signer voter) bool { return signer.term <= term || s.deviation == votersSignLowerTerms }
-	for _, quorum := range s.listQuorums(current.voters[process.committee], membership.GetQuorum(s.voterCount), isEligible) {
+	size := membership.GetQuorum(s.voterCount)
+	for _, quorum := range s.listQuorums(current.voters[process.committee], size, isEligible) {
 		addSignatures := func(released headerIndex, proposed checkpointIndex) state {
 			next := current
 			next.updateVoters(process.committee, quorum, func(signer *voter) {

@@ -178,7 +178,7 @@ func TestFullDiskAtThePublisherDoesNotDelayACertificate(t *testing.T) {
 	publisher.WaitForCertificate(header)
 }
 
-func TestTermEndsAfterAnOutageThatOutlastedThePendingRounds(t *testing.T) {
+func TestOldestRoundIsGivenUpAfterAnOutageThatOutlastedThePendingRounds(t *testing.T) {
 	network, publisher := newNetwork(t, 0, 1)
 	protocoltest.SetPartition(1, publisher.Node)
 	dropped := publisher.Release(0)
@@ -187,6 +187,7 @@ func TestTermEndsAfterAnOutageThatOutlastedThePendingRounds(t *testing.T) {
 		network.Run(10 * time.Millisecond)
 	}
 	protocoltest.SetPartition(0, publisher.Node)
-	require.True(t, network.RunUntil(2*time.Minute, func() bool { return len(publisher.Terms) == 2 }))
-	require.False(t, publisher.IsCertified(dropped))
+	isDecided := func() bool { return publisher.Checkpoint.Round.Number > dropped.Number }
+	require.True(t, network.RunUntil(2*time.Minute, isDecided))
+	require.False(t, publisher.IsCertified(dropped) || publisher.IsCounted(dropped))
 }

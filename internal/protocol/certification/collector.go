@@ -9,7 +9,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -42,23 +41,16 @@ func (p *pendingRound) hasReceipt(signer identity.NodeID) bool {
 
 // Collector is the component with which a publisher certifies its rounds.
 type Collector struct {
-	context   *core.Context
-	candidate *election.Candidate
-	// tenure is zero between terms.
-	tenure core.TermStarted
+	context *core.Context
+	// current is zero between terms.
+	current core.TermStarted
 	// pending is ordered by round number.
-	pending          []*pendingRound
-	hasDroppedRounds bool
-	requestedAt      time.Duration
-	queries          []*query
-	// certifiedReleaseAt is the latest release time of a certified round.
-	certifiedReleaseAt time.Duration
+	pending     []*pendingRound
+	requestedAt time.Duration
 }
 
-// NewCollector returns a collector for the terms of candidate.
-func NewCollector(context *core.Context, candidate *election.Candidate) *Collector {
-	return &Collector{context: context, candidate: candidate}
-}
+// NewCollector returns a collector without a term.
+func NewCollector(context *core.Context) *Collector { return &Collector{context: context} }
 
 // HandleEvent implements core.Component.
 func (c *Collector) HandleEvent(event core.Event) {
@@ -66,13 +58,9 @@ func (c *Collector) HandleEvent(event core.Event) {
 	case core.Started:
 		c.context.Every(checkPeriod, c.retryRounds)
 	case core.TermStarted:
-		c.tenure = event
+		c.current = event
 	case core.TermEnded:
-		c.tenure, c.pending, c.queries, c.hasDroppedRounds = core.TermStarted{}, nil, nil, false
-	case core.CertificateQueried:
-		if c.tenure.Committee != nil {
-			c.startQuery(event.Round)
-		}
+		c.current, c.pending = core.TermStarted{}, nil
 	case core.RoundReleased:
 		c.addRound(event.Header)
 	case core.CheckpointCommitted:
@@ -84,8 +72,6 @@ func (c *Collector) HandleEvent(event core.Event) {
 			if pending := c.findRound(message.Round, message.HeaderHash); pending != nil && pending.distribution == nil {
 				c.addReceipt(pending, event.Peer, message.Receipt)
 			}
-		case *wire.CertificateReply:
-			c.handleQueryReply(event.Peer, message)
 		case *wire.CertificateStored:
 			if pending := c.findRound(message.Round, message.HeaderHash); pending != nil && pending.distribution != nil {
 				pending.distribution.markStored(event.Peer)
@@ -110,22 +96,17 @@ func (c *Collector) findRound(number round.Number, hash []byte) *pendingRound {
 
 func (c *Collector) addRound(header *round.Header) {
 	index, isFound := c.searchRound(header.Number)
-	if isFound || c.tenure.Committee == nil || header.Term != c.tenure.Term {
+	if isFound || c.current.Committee == nil || header.Term != c.current.Term {
 		return
 	}
-	c.insertRound(index, header)
-	if len(c.pending) > core.MaxUncertifiedRounds {
-		c.pending, c.hasDroppedRounds = slices.Delete(c.pending, 0, 1), true
-	}
-}
-
-func (c *Collector) insertRound(index int, header *round.Header) *pendingRound {
-	c.pending = slices.Insert(c.pending, index, &pendingRound{header: header, releasedAt: c.context.Now, signedColumns: map[identity.NodeID]round.ColumnSet{}})
-	return c.pending[index]
+	c.pending = slices.Insert(c.pending, index, &pendingRound{
+		header: header, releasedAt: c.context.Now, signedColumns: map[identity.NodeID]round.ColumnSet{},
+	})
+	c.pending = slices.Delete(c.pending, 0, max(0, len(c.pending)-core.MaxUncertifiedRounds))
 }
 
 func (c *Collector) addReceipt(pending *pendingRound, peer identity.NodeID, encoded []byte) {
-	if !c.tenure.Committee.HasSeat(peer) || len(encoded) != certificate.ReceiptBytes {
+	if !c.current.Committee.HasSeat(peer) || len(encoded) != certificate.ReceiptBytes {
 		return
 	}
 	receipt := certificate.Receipt(encoded)
@@ -148,9 +129,10 @@ func (c *Collector) addReceipt(pending *pendingRound, peer identity.NodeID, enco
 
 // certifyIfReady forms and distributes the certificate if the receipts suffice.
 func (c *Collector) certifyIfReady(pending *pendingRound) {
-	electorate := certificate.NewElectorate(c.tenure.Committee, c.context.Directory, pending.hasReceipt)
+	electorate := certificate.NewElectorate(c.current.Committee, c.context.Directory, pending.hasReceipt)
 	formed := certificate.Certificate{
-		Header: pending.header, Committee: electorate.Committee, Publishers: electorate.Publishers, Receipts: pending.receipts,
+		Header: pending.header, Committee: electorate.Committee, Publishers: electorate.Publishers,
+		Receipts: pending.receipts,
 	}
 	if len(formed.Receipts) < membership.GetQuorum(formed.CountVoters()) || formed.GetColumns().Len() < round.DataColumnCount {
 		return
@@ -167,9 +149,7 @@ func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isD
 		releasedAt: pending.releasedAt, deadline: getDistributionDeadline(c.context, isDurabilityReduced),
 	}
 	pending.receipts, pending.signedColumns, pending.isDurabilityReduced = nil, nil, isDurabilityReduced
-	// Once a member has the certificate, a restarted publisher must find the round's
-	// tentative acknowledgements. Their write is ahead of this job in the queue.
-	c.context.RunFunction(core.QueueCommit, func(core.Resources) {}, pending.distribution.start)
+	pending.distribution.start()
 	// A failed commit must not delay acknowledgements, which are what frees a full
 	// disk. The keeper fetches the certificate later.
 	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(error) {
@@ -185,14 +165,12 @@ func (c *Collector) finishIfDistributed(pending *pendingRound) bool {
 	if index < 0 || !pending.distribution.isFinished() {
 		return index < 0
 	}
-	c.pending, c.certifiedReleaseAt = slices.Delete(c.pending, index, index+1), max(c.certifiedReleaseAt, pending.releasedAt)
+	c.pending = slices.Delete(c.pending, index, index+1)
 	c.context.Notify(core.RoundCertified{
-		Header: pending.header, IsDurabilityReduced: pending.isDurabilityReduced || pending.distribution.isDurabilityReduced(),
+		Header:              pending.header,
+		IsDurabilityReduced: pending.isDurabilityReduced || pending.distribution.isDurabilityReduced(),
 	})
 	pending.distribution.pushToFullCustody()
-	if c.hasDroppedRounds {
-		c.candidate.EndTerm()
-	}
 	return true
 }
 
@@ -213,7 +191,7 @@ func (c *Collector) measureCoverage(pending *pendingRound) (measured coverage) {
 	// surplus is the number of custodians that have signed, less those that have not.
 	var surplus [round.ColumnCount]int
 	peers := c.context.Peers
-	for _, id := range c.tenure.Committee.Seats {
+	for _, id := range c.current.Committee.Seats {
 		record, hasSigned := c.context.Directory.GetRecord(id), pending.hasReceipt(id)
 		if record == nil || record.IsFullCustody() || !hasSigned && (peers.HasFailedDial(id) || peers.IsBanned(id)) {
 			continue
@@ -238,9 +216,6 @@ func (c *Collector) measureCoverage(pending *pendingRound) (measured coverage) {
 
 // retryRounds works on the oldest and newest late rounds, and on a random run of the others.
 func (c *Collector) retryRounds() {
-	for _, current := range slices.Clone(c.queries) {
-		c.advanceQuery(current)
-	}
 	now := c.context.Now
 	late := slices.DeleteFunc(slices.Clone(c.pending), func(pending *pendingRound) bool { return now-pending.releasedAt < retryPeriod })
 	if extraCount := len(late) - wire.MaxRoundsPerRequest; extraCount > 0 {
@@ -262,7 +237,7 @@ func (c *Collector) retryRounds() {
 }
 
 func (c *Collector) requestReceipts(rounds []*pendingRound) {
-	for _, id := range c.tenure.Committee.ListVoters(c.context.Directory) {
+	for _, id := range c.current.Committee.ListVoters(c.context.Directory) {
 		peer, request := c.context.Peers.Get(id), &wire.ReceiptRequest{}
 		if peer == nil {
 			continue

@@ -31,7 +31,7 @@ type distribution struct {
 	// isWritten is set once the publisher's own write has ended, even if it failed.
 	isWritten bool
 	pushedAt  time.Duration
-	// receivers has an entry for each node that was sent the push. It is nil before start.
+	// receivers has an entry for each node that was sent the push.
 	receivers map[identity.NodeID]*receiver
 	// requiredCount ordinary members must store a copy: most of those in the first push.
 	requiredCount int
@@ -116,7 +116,7 @@ func (d *distribution) sendPushes() int {
 }
 
 func (d *distribution) repeatPushes() {
-	if d.receivers != nil && d.context.Now-d.pushedAt >= checkPeriod {
+	if d.context.Now-d.pushedAt >= checkPeriod {
 		d.sendPushes()
 	}
 }

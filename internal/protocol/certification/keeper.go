@@ -187,7 +187,8 @@ func (k *Keeper) deleteSearch(id round.ID) {
 func chooseSource(context *core.Context, number round.Number, attemptCount int) *core.Peer {
 	directory, peers := context.Directory, context.Peers
 	sources := slices.Concat(directory.ListPublishers(), directory.ListFullCustody())
-	if publisher := context.GetPublisher(); publisher != nil && attemptCount == 0 && context.Custody.GetCurrentCount() == round.ColumnCount && peers.Get(publisher.NodeID) != nil {
+	if publisher := context.GetPublisher(); publisher != nil && attemptCount == 0 &&
+		context.Custody.GetCurrentCount() == round.ColumnCount && peers.Get(publisher.NodeID) != nil {
 		sources = []*membership.Record{publisher}
 	} else if attemptCount%2 == 1 {
 		sources = certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/4), nil)

@@ -84,7 +84,8 @@ func (m *migration) advanceSearch(search *certificateSearch) bool {
 		}
 		if peer != earlier {
 			search.askedOn[peer.ID] = peer
-			context.Send(peer.ID, &wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
+			context.Send(peer.ID,
+				&wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
 		}
 	}
 	return silentCount == 0 ||
@@ -95,7 +96,8 @@ func (m *migration) handleReply(peer identity.NodeID, reply *wire.CertificateRep
 	if m == nil {
 		return
 	}
-	index := slices.IndexFunc(m.searches, func(search *certificateSearch) bool { return search.requestID == reply.RequestId })
+	index := slices.IndexFunc(m.searches,
+		func(search *certificateSearch) bool { return search.requestID == reply.RequestId })
 	if index < 0 || m.searches[index].askedOn[peer] == nil || m.searches[index].hasReplied[peer] {
 		return
 	}

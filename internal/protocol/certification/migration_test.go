@@ -61,7 +61,8 @@ func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 	term := publisher.WaitForTerm()
 	require.Equal(t, ids[6], term.Parent.ID)
 	require.Equal(t, checkpoint.Contents{
-		Term: term.Term, Round: ids[5], FirstRound: 1, FirstSealedRound: 6, Gaps: []checkpoint.Gap{{Previous: ids[1], Last: 2}},
+		Term: term.Term, Round: ids[5], FirstRound: 1, FirstSealedRound: 6,
+		Gaps: []checkpoint.Gap{{Previous: ids[1], Last: 2}},
 	}, term.Checkpoint.Contents)
 	publisher.ReleaseCommitted()
 	require.False(t, publisher.Checkpoint.CountsRound(6))

@@ -14,13 +14,18 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
+// GiveUpDelay is how long a sealed and certified round waits for stalled rounds before
+// it. All acknowledgements wait meanwhile, but publishing a slow round's data again
+// adds to the load that delays it. Safety does not depend on the value.
+const GiveUpDelay = 30 * time.Second
+
 // undecidedRound is a released round that no proposal covers yet.
 type undecidedRound struct {
 	id                                         round.ID
 	releasedAt                                 time.Duration
 	isCertified, isSealed, isDurabilityReduced bool
-	// newestAtCompletion is the newest round when this one was both certified and sealed, or 0.
-	newestAtCompletion round.Number
+	// completedAt is when the round was both certified and sealed, or 0.
+	completedAt time.Duration
 }
 
 // proposal is a checkpoint from its signing until enough nodes store its proof.
@@ -59,7 +64,9 @@ type Proposer struct {
 }
 
 // NewProposer returns a proposer for the terms of candidate.
-func NewProposer(context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource) *Proposer {
+func NewProposer(
+	context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource,
+) *Proposer {
 	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers}
 }
 
@@ -143,8 +150,8 @@ func (p *Proposer) updateRound(id round.ID, update func(*undecidedRound)) {
 	}
 	updated := p.undecided[index]
 	update(updated)
-	if updated.isCertified && updated.isSealed && updated.newestAtCompletion == 0 {
-		updated.newestAtCompletion = p.getNewestRound()
+	if updated.isCertified && updated.isSealed && updated.completedAt == 0 {
+		updated.completedAt = p.context.Now
 		p.proposeRounds()
 	}
 }
@@ -156,10 +163,10 @@ func (p *Proposer) proposeRounds() {
 	}
 	contents, next, decidedCount := p.committed.Contents, &proposal{}, 0
 	for index, current := range p.undecided {
-		if current.newestAtCompletion == 0 {
+		if current.completedAt == 0 {
 			continue
 		}
-		if index > decidedCount && !p.canGiveUp(p.undecided[index-1], current) {
+		if index > decidedCount && p.context.Now-current.completedAt < GiveUpDelay {
 			break
 		}
 		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
@@ -172,15 +179,10 @@ func (p *Proposer) proposeRounds() {
 	}
 }
 
-// canGiveUp reports whether complete has waited long enough for the stalled round before it.
-func (p *Proposer) canGiveUp(stalled, complete *undecidedRound) bool {
-	return p.getNewestRound() >= complete.newestAtCompletion+round.AbandonmentRoundCount &&
-		p.context.Now-stalled.releasedAt >= round.MinAbandonmentDelay
-}
-
 func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal) {
 	config := p.context.Config
-	next.Checkpoint, next.hasVoted = contents.Sign(config.PublisherPrivateKey, config.NetworkID), map[identity.NodeID]bool{}
+	next.Checkpoint = contents.Sign(config.PublisherPrivateKey, config.NetworkID)
+	next.hasVoted = map[identity.NodeID]bool{}
 	p.proposal, p.migration = next, nil
 	p.candidate.AddProposal(next.Checkpoint)
 	p.sendProposal()

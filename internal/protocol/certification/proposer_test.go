@@ -96,12 +96,10 @@ func TestStalledRoundIsGivenUpAfterTheDelay(t *testing.T) {
 		return isReceipt && receipt.Round == stalledNumber
 	})
 	first, stalled, last := publisher.ReleaseCommitted(), publisher.Release(1), publisher.ReleaseCertified()
-	for range round.AbandonmentRoundCount {
-		network.Run(time.Second)
-		require.Equal(t, first.ID, publisher.Checkpoint.Round)
-		last = publisher.Release(0)
-	}
-	publisher.WaitForCheckpoint(last)
+	network.Run(certification.GiveUpDelay - time.Second)
+	require.Equal(t, first.ID, publisher.Checkpoint.Round)
+	network.Run(3 * time.Second)
+	require.True(t, publisher.IsCounted(last))
 	require.Equal(t, []checkpoint.Gap{{Previous: first.ID, Last: stalled.Number}}, publisher.Checkpoint.Gaps)
 	stalledNumber = 0
 	network.Run(time.Minute)

@@ -1,11 +1,14 @@
-// Package certification turns stored rounds into certificates, and keeps those
-// available.
+// Package certification turns stored rounds into certificates and committed
+// checkpoints, and keeps both available.
 //
 // A Signer sends a receipt to the term's publisher once its custody columns of a
 // round are durable. The publisher's Collector forms the certificate, pushes it
 // to some of the round's holders, and raises core.RoundCertified when they have
-// stored it. Every node's Keeper stores pushed certificates and fetches the others
-// that it must retain, and its Server answers requests for them.
+// stored it. Once the round is sealed too, the Proposer has the voters of package
+// election commit a checkpoint, and pushes its proof in the same way.
+//
+// Every node's Keeper and ProofKeeper store what is pushed and fetch the rest of
+// what the node must retain, and its Server answers requests for both.
 package certification
 
 import (

@@ -123,8 +123,6 @@ func (ConfigurationChanged) isEvent()   {}
 func (NewerConfigurationSeen) isEvent() {}
 func (CapacityChanged) isEvent()        {}
 func (RoundDelayed) isEvent()           {}
-func (CertificateAbsent) isEvent()      {}
-func (CertificateQueried) isEvent()     {}
 func (HeaderUnproven) isEvent()         {}
 
 // OwnRecordRecovered is the notice that a peer has a newer record of this node than its store.

@@ -7,7 +7,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// TermStarted reports that a quorum granted Term to this publisher. Until
+// TermStarted reports that the voters granted Term to this publisher. Until
 // TermEnded it may sign one header of Term per round number, each the child of
 // the one before. A publisher without a term, such as a standby, signs nothing.
 // No term outlives its process.
@@ -23,15 +23,13 @@ type TermStarted struct {
 	Checkpoint *checkpoint.Checkpoint
 }
 
-// TermEnded reports that this publisher must sign no more headers of Term. A
-// RoundCertified of Term follows only a CertificateQueried. It alternates with TermStarted, which follows
-// at once after a change of committee.
+// TermEnded reports that this publisher must sign no more headers of Term. It
+// alternates with TermStarted.
 type TermEnded struct{ Term round.Term }
 
-// RoundCertified tells the publisher that it may acknowledge the data of a round
-// of its current term, or of one that it queried: the certificate exists, and is durable on enough
-// members. It follows the round's RoundReleased at most once, and
-// not necessarily in the order of the round numbers.
+// RoundCertified tells the publisher that a round of its current term has a
+// certificate, which is durable on enough members. It follows the round's
+// RoundReleased at most once, and not necessarily in the order of the round numbers.
 type RoundCertified struct {
 	Header *round.Header
 	// IsDurabilityReduced is set if the round might not survive the loss of the
@@ -39,17 +37,8 @@ type RoundCertified struct {
 	IsDurabilityReduced bool
 }
 
-// MaxUncertifiedRounds bounds the memory of a publisher that has lost its quorum.
-// It gives up older rounds, and has them published again in a new term.
+// MaxUncertifiedRounds bounds the memory of a publisher that has lost its quorum. Older rounds never count.
 const MaxUncertifiedRounds = 4096
-
-// CertificateQueried asks whether a round that the publisher has given up, or one of
-// an earlier term, has a certificate. None is formed afterwards. Unless the term
-// ends, RoundCertified or CertificateAbsent follows.
-type CertificateQueried struct{ Round round.ID }
-
-// CertificateAbsent reports that no node has supplied a queried certificate.
-type CertificateAbsent struct{ Round round.ID }
 
 // HeaderUnproven reports a header of a revoked key that may be stored only with its certificate.
 type HeaderUnproven struct{ Round round.ID }

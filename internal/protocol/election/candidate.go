@@ -97,9 +97,6 @@ func (c *Candidate) canClaim() bool {
 	return c.context.Config.HasPublisherKey() && !c.context.Config.Network.IsSuspended
 }
 
-// EndTerm gives up the current term. The candidate then seeks a new one.
-func (c *Candidate) EndTerm() { c.setPhase(phaseWaiting) }
-
 func (c *Candidate) setPhase(next phase) {
 	if c.phase == phaseLeading {
 		c.context.Notify(TermLost{})

@@ -71,6 +71,7 @@ func TestVoterRefusesAChangeOfCommittedRounds(t *testing.T) {
 	term, _ = s.grantTerm(6)
 	require.False(t, s.proposeRounds(term, ids[0]), "a shorter checkpoint")
 	require.False(t, s.proposeRounds(term, ids[0], ids[2]), "a retraction of round 2")
+	require.False(t, s.proposeRounds(term, ids[1], ids[2]), "a retraction of round 1")
 	branch := s.storeChain(term, ids[0], 2)
 	require.False(t, s.proposeRounds(term, ids[0], branch[0], branch[1]), "another round 2")
 	require.True(t, s.proposeRounds(term, ids[:2]...), "round 3 may never have been committed")

@@ -70,7 +70,8 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	c.setPhase(phaseClaiming)
 	c.tenure = tenure{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
-		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{}, progressAt: now, committedAt: now,
+		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{},
+		progressAt: now, committedAt: now,
 	}
 	incumbents, _ := c.knowledge.listIncumbents()
 	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.knowledge.hasActed(known) })
@@ -191,9 +192,10 @@ func (c *Candidate) isElected() bool {
 	}
 	directory := c.context.Directory
 	incumbents, isComplete := c.knowledge.listIncumbents()
-	return isComplete && c.grants.countVotes(c.committee, directory).canElect() && !slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
-		return incumbent.Version > c.committee.Version || !c.grants.countVotes(incumbent, directory).hasConsent()
-	})
+	return isComplete && c.grants.countVotes(c.committee, directory).canElect() &&
+		!slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
+			return incumbent.Version > c.committee.Version || !c.grants.countVotes(incumbent, directory).hasConsent()
+		})
 }
 
 // isBetweenSubmissions reports whether a change of committee would make no

@@ -123,7 +123,8 @@ func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll) {
 	state := v.describeState(poll.Known)
 	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt && v.isCurrent(holder.getTerm())
 	// A publisher from before checkpoints must not start a claim, which would end the current term.
-	state.IsLeased = state.IsLeased || !v.context.Peers.Get(peer).Capabilities.Has(wire.CapabilityCheckpoints) && v.needsSealingTerm()
+	state.IsLeased = state.IsLeased ||
+		!v.context.Peers.Get(peer).Capabilities.Has(wire.CapabilityCheckpoints) && v.needsSealingTerm()
 	v.context.Send(peer, state)
 }
 
@@ -158,7 +159,8 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	if claimed != v.promised.getClaim() && !v.promiseTerm(claimed, message) {
 		return
 	}
-	if v.recoveryNonce != 0 && (!v.adoptHeader(peer, message.NewestHeader) || !v.adoptCheckpoint(peer, message.NewestCheckpoint)) {
+	if v.recoveryNonce != 0 &&
+		(!v.adoptHeader(peer, message.NewestHeader) || !v.adoptCheckpoint(peer, message.NewestCheckpoint)) {
 		return
 	}
 	if message.RenewsLease {
@@ -248,7 +250,8 @@ func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	if v.context.NewestHeader.IsNewerThan(knownHeader) {
 		state.NewestHeader = v.context.NewestHeader.Encode()
 	}
-	if newest := v.GetNewestCheckpoint(); newest.IsAfter(round.DecodeTerm(known.GetCheckpointTerm()), known.GetCheckpointRound()) {
+	newest := v.GetNewestCheckpoint()
+	if newest.IsAfter(round.DecodeTerm(known.GetCheckpointTerm()), known.GetCheckpointRound()) {
 		state.NewestCheckpoint = newest.Encode()
 	}
 	for _, granted := range v.durable.Grants {
