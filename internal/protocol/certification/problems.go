@@ -28,7 +28,7 @@ func (c *Collector) ListProblems() []health.Problem {
 	for _, receipt := range oldest.receipts {
 		columns = columns.Union(receipt.GetColumns())
 	}
-	voters := c.tenure.Committee.ListVoters(c.context.Directory)
+	voters := c.current.Committee.ListVoters(c.context.Directory)
 	return []health.Problem{health.NewStall(slices.DeleteFunc(slices.Clone(voters), oldest.hasReceipt),
 		"round %d has %d receipts for %d columns, and a certificate needs %d for %d",
 		oldest.header.Number, len(oldest.receipts), columns.Len(), membership.GetQuorum(len(voters)), round.DataColumnCount)}
