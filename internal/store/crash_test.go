@@ -26,6 +26,9 @@ func buildWorkload(t *testing.T) []step {
 	rounds := buildRounds(t, 10)
 	lateVerdict := rounds[6].buildBatch()
 	lateVerdict.Verdict = rounds[6].buildVerdict(0, 1, 2)
+	lateVerdict.Seal = []byte("late seal")
+	sealed := rounds[10].buildAcceptedBatch(0, 1, 2, 3)
+	sealed.Seal = []byte("seal")
 	return []step{
 		{state: "first"},
 		{batches: []store.Batch{rounds[5].buildAcceptedBatch(0, 1)}},
@@ -35,7 +38,7 @@ func buildWorkload(t *testing.T) []step {
 		{state: "second"},
 		{batches: []store.Batch{rounds[8].buildBatch(1), buildRound(t, 8, 1, 1).buildBatch(1)}},
 		{pruneBefore: 6},
-		{batches: []store.Batch{rounds[10].buildAcceptedBatch(0, 1, 2, 3)}},
+		{batches: []store.Batch{sealed}},
 	}
 }
 
@@ -138,6 +141,7 @@ func (r *crashRun) verifyStore() []store.Round {
 			}
 			if verdict, err := r.disk.ReadVerdict(id); err == nil {
 				require.True(r.t, variant.Columns.Contains(verdict.CustodyColumns))
+				require.Equal(r.t, id.Number == 6 || id.Number == 10, variant.IsSealed, "seal of round %d", id.Number)
 			}
 		}
 	}

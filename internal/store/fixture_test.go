@@ -98,6 +98,11 @@ func requireStored(t testing.TB, source store.Store, batches ...store.Batch) {
 			require.NoError(t, err)
 			require.Equal(t, batch.Certificate, certificate)
 		}
+		if batch.Seal != nil {
+			seal, err := source.ReadSeal(id)
+			require.NoError(t, err)
+			require.Equal(t, batch.Seal, seal)
+		}
 		if batch.Verdict != nil {
 			verdict, err := source.ReadVerdict(id)
 			require.NoError(t, err)

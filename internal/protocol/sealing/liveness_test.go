@@ -1,0 +1,174 @@
+package sealing_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// collectSent returns a list to which each later message of type T from node is appended.
+func collectSent[T wire.Control](node *engine.Node) *[]T {
+	messages := new([]T)
+	node.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if message, isMatch := send.Message.(T); isMatch {
+				*messages = append(*messages, message)
+			}
+		}
+	}
+	return messages
+}
+
+func TestRoundsOfALongOutageAreSealedWhenTheMajorityReturns(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	protocoltest.KillAll(n.Members[6:]...)
+	var headers []*round.Header
+	for index := range 3 * seal.MaxRequestRounds {
+		headers = append(headers, n.publisher.Release(1-min(1, index%8)))
+		n.Run(time.Second)
+	}
+	n.Run(protocoltest.Interval)
+	for _, header := range headers {
+		n.requireAwaitingSeal(header, n.Members[:6]...)
+	}
+	for _, node := range n.Members[6:] {
+		node.Start()
+	}
+	n.Run(2 * protocoltest.Interval)
+	for _, header := range headers {
+		n.waitForAcceptance(0, header, n.Nodes...)
+	}
+}
+
+func TestSamplingSurvivesARestartOfEveryNode(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	member := n.Members[0]
+	header := n.releaseInPartition(member)
+	_, before, _ := store.FindVariant(member.Store, header.ID)
+	protocoltest.SetPartition(0, n.Nodes...)
+	for _, node := range n.Nodes {
+		protocoltest.RestartWithDisk(node, node.Store)
+	}
+	n.waitForAcceptance(2*protocoltest.Interval, header, n.Nodes...)
+	_, after, _ := store.FindVariant(member.Store, header.ID)
+	require.Equal(t, before.SampledAt, after.SampledAt)
+}
+
+// releaseAndKillPublisher returns a round that the members store, and that its publisher did not seal.
+func (n testNetwork) releaseAndKillPublisher() *round.Header {
+	header := n.publisher.Release(1)
+	n.Run(50 * time.Millisecond)
+	n.Publisher.Kill()
+	n.Run(2 * time.Second)
+	n.requireAwaitingSeal(header, n.Members...)
+	return header
+}
+
+func TestStandbySealsTheRoundOfADeadPublisherBeforeItsElection(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	standby := n.StartStandby()
+	n.Run(protocoltest.Interval)
+	n.waitForAcceptance(protocoltest.Interval, n.releaseAndKillPublisher(), n.Members...)
+	require.Empty(t, standby.Terms)
+}
+
+func TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	var headers []*round.Header
+	for range 12 {
+		headers = append(headers, n.releaseInPartition(n.FullNodes[0]))
+	}
+	n.Publisher.Kill()
+	protocoltest.SetPartition(0, n.Nodes...)
+	n.Run(8 * protocoltest.Interval)
+	n.requireAwaitingSeal(headers[0], n.Members...)
+	n.publisher.Restart(storetest.NewMemory())
+	for _, header := range headers {
+		n.waitForAcceptance(protocoltest.Interval, header, n.Members...)
+	}
+}
+
+func TestReturningAndNewMembersGetStoredSealsFromOrdinaryMembers(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	returning := n.Members[0]
+	returning.Kill()
+	header := n.publisher.Release(1)
+	n.waitForAcceptance(protocoltest.Interval, header, n.Members[1:]...)
+	protocoltest.KillAll(n.Publisher, n.FullNodes[0])
+	for _, node := range n.Members {
+		protocoltest.RestartWithDisk(node, node.Store)
+	}
+	joiner := n.StartMember(custody.MinGroupCount)
+	n.Run(protocoltest.Interval)
+	joiner.Inject(backfill.VerdictRequested{Number: 1})
+	n.waitForAcceptance(2*protocoltest.Interval, header, returning)
+	n.waitForAcceptance(2*protocoltest.Interval, &round.Header{ID: header.GetParentID()}, joiner)
+}
+
+func TestSmallNetworkSealsWithoutItsFullCustodyNodes(t *testing.T) {
+	n := startNetwork(t, 24, 2)
+	protocoltest.KillAll(n.FullNodes[0], n.FullNodes[1], n.Members[0])
+	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[1])
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members[1:]...)
+	n.Run(time.Second)
+	require.False(t, (*sealed)[0].IsDurabilityReduced)
+}
+
+func TestSealReportsReducedDurabilityIfMembersCoverTooFewColumns(t *testing.T) {
+	n := startNetwork(t, 1, 1)
+	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[0])
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Nodes...)
+	n.Run(time.Second)
+	require.True(t, (*sealed)[0].IsDurabilityReduced)
+}
+
+func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
+	for name, fullCount := range map[string]int{"hubs": 3, "members": 0} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 160, fullCount)
+			// The members that the publisher does not ban are too few for a seal.
+			indirect := n.Members[56:]
+			for _, node := range indirect {
+				n.Publisher.Machine.Peers.Ban(node.ID, "test")
+				n.Publisher.Host.Disconnect(node.Host)
+				node.Machine.Peers.Ban(n.Publisher.ID, "test")
+			}
+			n.Run(2 * protocoltest.Interval)
+			sent := collectSent[*wire.Attestations](indirect[0])
+			protocoltest.KillAll(n.FullNodes[:min(1, fullCount)]...)
+			n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(0), n.Members...)
+			if fullCount > 0 {
+				require.Len(t, *sent, 1, "a dead hub must cause no request")
+			}
+		})
+	}
+}
+
+func TestMemberAttestsItsCompleteColumnsWhileOneIsLate(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	member, built := n.Members[0], n.publisher.SignRound(1)
+	sent := collectSent[*wire.Attestations](member)
+	member.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.HeaderPush{Header: built.Header.Encode()}})
+	complete := member.Record.Columns.List()[1:]
+	for _, column := range complete {
+		member.Inject(core.ChunksObtained{Header: built.Header, Chunks: slices.Clone(built.Columns[column : column+1])})
+	}
+	n.Run(time.Second)
+	require.Len(t, *sent, 1)
+	require.Equal(t, complete, (*seal.Attestation)((*sent)[0].Attestations).GetColumns().List())
+	require.Equal(t, complete, protocoltest.ListStoredColumns(member, built.Header.ID).List())
+}
