@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -50,6 +51,8 @@ type crashRun struct {
 	disk       *store.Disk
 
 	confirmed []store.Batch
+	// sealed holds the rounds whose verdict was attempted together with a seal.
+	sealed []round.ID
 	// minOldest is the confirmed pruning bound, and maxOldest the attempted one.
 	minOldest, maxOldest round.Number
 	// states holds the confirmed value, "" for none, and those attempted since.
@@ -85,6 +88,11 @@ func (r *crashRun) injectFault(faultIndex int, isCounted func(faultfs.Operation)
 }
 
 func (r *crashRun) runStep(next step) (err error) {
+	for _, batch := range next.batches {
+		if batch.Seal != nil {
+			r.sealed = append(r.sealed, batch.Header.ID)
+		}
+	}
 	switch {
 	case next.state != "":
 		r.states = append(r.states, next.state)
@@ -141,7 +149,7 @@ func (r *crashRun) verifyStore() []store.Round {
 			}
 			if verdict, err := r.disk.ReadVerdict(id); err == nil {
 				require.True(r.t, variant.Columns.Contains(verdict.CustodyColumns))
-				require.Equal(r.t, id.Number == 6 || id.Number == 10, variant.IsSealed, "seal of round %d", id.Number)
+				require.Equal(r.t, slices.Contains(r.sealed, id), variant.IsSealed, "seal of round %d", id.Number)
 			}
 		}
 	}

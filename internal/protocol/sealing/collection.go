@@ -27,7 +27,7 @@ type collection struct {
 	// recipients get the seal once it is known. isRecipient also holds the peers that have it.
 	recipients  []*core.Peer
 	isRecipient map[*core.Peer]bool
-	// unsealedState is zero once seal is set.
+	// unsealedState is cleared when seal is set.
 	unsealedState
 }
 

@@ -89,14 +89,20 @@ func TestStandbySealsTheRoundOfADeadPublisherBeforeItsElection(t *testing.T) {
 func TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled(t *testing.T) {
 	n := startNetwork(t, 24, 1)
 	var headers []*round.Header
-	for range 12 {
+	for range 20 {
 		headers = append(headers, n.releaseInPartition(n.FullNodes[0]))
 	}
 	n.Publisher.Kill()
 	protocoltest.SetPartition(0, n.Nodes...)
 	n.Run(8 * protocoltest.Interval)
-	n.requireAwaitingSeal(headers[0], n.Members...)
+	// The publisher backfills the rounds while they cannot be sealed.
+	protocoltest.KillAll(n.Members[6:]...)
 	n.publisher.Restart(storetest.NewMemory())
+	n.Run(8 * protocoltest.Interval)
+	n.requireAwaitingSeal(headers[0], n.Members...)
+	for _, node := range n.Members[6:] {
+		node.Start()
+	}
 	for _, header := range headers {
 		n.waitForAcceptance(protocoltest.Interval, header, n.Members...)
 	}
@@ -125,14 +131,18 @@ func TestSmallNetworkSealsWithoutItsFullCustodyNodes(t *testing.T) {
 	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[1])
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members[1:]...)
 	n.Run(time.Second)
+	require.Len(t, *sealed, 1)
 	require.False(t, (*sealed)[0].IsDurabilityReduced)
 }
 
 func TestSealReportsReducedDurabilityIfMembersCoverTooFewColumns(t *testing.T) {
 	n := startNetwork(t, 1, 1)
 	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[0])
+	requests := collectSent[*wire.AttestationRequest](n.Publisher)
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Nodes...)
 	n.Run(time.Second)
+	require.Empty(t, *requests, "the publisher must attest its own round without a request")
+	require.Len(t, *sealed, 1)
 	require.True(t, (*sealed)[0].IsDurabilityReduced)
 }
 

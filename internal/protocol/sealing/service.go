@@ -59,10 +59,9 @@ func (s *Service) HandleEvent(event core.Event) {
 	case core.Started:
 		s.context.ScanRounds(s.inspectStoredRound)
 	case core.HeaderVerified:
-		if header := event.Header; header.Term.IsSealing() && s.isRecent(header.Number) {
-			s.ensureCollection(header.ID).encodedHeader = header.Encode()
-		}
+		s.observeHeader(event.Header)
 	case core.RoundReleased:
+		s.observeHeader(event.Header)
 		s.attestRound(event.Header.ID)
 	case core.BatchCommitted:
 		s.handleCommit(event.Batch)
@@ -75,6 +74,12 @@ func (s *Service) HandleEvent(event core.Event) {
 	}
 	if s.sealer != nil {
 		s.sealer.handleEvent(event)
+	}
+}
+
+func (s *Service) observeHeader(header *round.Header) {
+	if header.Term.IsSealing() && s.isRecent(header.Number) {
+		s.ensureCollection(header.ID).encodedHeader = header.Encode()
 	}
 }
 
