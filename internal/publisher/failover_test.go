@@ -111,7 +111,7 @@ func TestKeyOfASubmissionThatDoesNotCountIsNoRetry(t *testing.T) {
 		}
 		require.True(t, h.network.getCheckpoint().CountsRound(2), "the round with the index entry and the key")
 		reference := h.failOver().publishKeyed("key", content...)
-		require.Equal(t, []round.Reference{reference}, h.network.listCounted(round.DefaultNamespace))
+		require.Equal(t, []round.Reference{reference}, h.network.listCounted())
 	})
 }
 
@@ -158,7 +158,7 @@ func TestRecentQueueSurvivesARestartOnAnOldChain(t *testing.T) {
 		h.abandonRequest(publisher.Request{}, []byte{2})
 		h.startPublisher()
 		time.Sleep(2 * time.Minute)
-		require.Len(t, h.network.listCounted(round.DefaultNamespace), 2)
+		require.Len(t, h.network.listCounted(), 2)
 	})
 }
 
@@ -225,7 +225,7 @@ func TestRetryOfARoundThatWasCutOffTheChainIsPublishedAgain(t *testing.T) {
 		h.startTerm()
 		time.Sleep(time.Second)
 		retried := []round.Reference{h.publishKeyed("kept", 1), h.publishKeyed("removed", 2)}
-		require.Equal(t, retried, h.network.listCounted(round.DefaultNamespace))
+		require.Equal(t, retried, h.network.listCounted())
 	})
 }
 
@@ -278,7 +278,7 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 		require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, "acknowledged-0000000001.jsonl"), lines, 0o600))
 		h.startPublisher()
 		time.Sleep(2 * interval)
-		counted := h.network.listCounted(round.DefaultNamespace)
+		counted := h.network.listCounted()
 		require.Equal(t, []round.Reference{answered, certified}, counted[:2])
 		require.Len(t, counted, 4)
 		for index, reference := range counted {

@@ -33,6 +33,9 @@ const (
 	interval   = 12 * time.Second
 	maxRows    = 2
 	roundBytes = maxRows * round.RowPayloadBytes
+	// giveUpDelay exceeds the submitters' timeout, so that they retry while a round is stalled.
+	giveUpRoundCount = 32
+	giveUpDelay      = giveUpRoundCount * interval
 	// never is a certificate delay that no test outlasts.
 	never = 1000 * time.Hour
 )
@@ -67,7 +70,7 @@ type network struct {
 }
 
 // certifyRound returns the notices for a certificate. As in package certification, a round
-// is given up once a later one that is certified has waited round.AbandonmentRoundCount.
+// is given up once a later one that is certified has waited giveUpDelay.
 func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -81,8 +84,7 @@ func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
 			isStalled = header.Term == n.term
 			continue
 		}
-		if isStalled && (uint64(len(n.headers)) < header.Number+round.AbandonmentRoundCount ||
-			time.Since(header.ReleasedAt) < round.MinAbandonmentDelay) {
+		if isStalled && time.Since(header.ReleasedAt) < giveUpDelay {
 			break
 		}
 		n.committed, isStalled = n.committed.AddRound(testParameters, header.ID), false
@@ -191,9 +193,9 @@ func (n *network) listEntries(namespace string, isListed func(first, last round.
 	return references
 }
 
-// listCounted returns those of listReferences that the committed checkpoint counts.
-func (n *network) listCounted(namespace string) []round.Reference {
-	return n.listEntries(namespace, n.getCheckpoint().CountsRange)
+// listCounted returns the default namespace's references that the committed checkpoint counts.
+func (n *network) listCounted() []round.Reference {
+	return n.listEntries(round.DefaultNamespace, n.getCheckpoint().CountsRange)
 }
 
 // requireFetchable checks that reference names expected in the released rounds.

@@ -31,7 +31,7 @@ func TestSubmissionsKeepTheirOrderWhicheverRoundLacksACertificate(t *testing.T) 
 					h.endTerm()
 					h.startTerm()
 				}
-				time.Sleep(2 * round.AbandonmentRoundCount * interval)
+				time.Sleep(2 * giveUpRoundCount * interval)
 				var references []round.Reference
 				for _, content := range contents {
 					references = append(references, h.requirePublished(h.startKeyedSubmission(strconv.Itoa(len(content)), content), content))
@@ -39,7 +39,7 @@ func TestSubmissionsKeepTheirOrderWhicheverRoundLacksACertificate(t *testing.T) 
 				require.True(t, slices.IsSortedFunc(references, func(a, b round.Reference) int {
 					return cmp.Or(cmp.Compare(a.Round.Number, b.Round.Number), cmp.Compare(a.Offset, b.Offset))
 				}), "uncertified %d, changesTerm %t", uncertified, changesTerm)
-				require.Equal(t, references, h.network.listCounted(round.DefaultNamespace), "each submission counts once")
+				require.Equal(t, references, h.network.listCounted(), "each submission counts once")
 			})
 		}
 	}

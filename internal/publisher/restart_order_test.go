@@ -13,7 +13,7 @@ func TestSubmissionsOfOneUncertifiedRoundArePublishedAgainInOrder(t *testing.T) 
 	for name, abandonRound := range map[string]func(*host){
 		"restart":   (*host).startPublisher,
 		"next term": func(h *host) { h.endTerm(); h.startTerm() },
-		"same term": func(*host) { time.Sleep((round.AbandonmentRoundCount + 1) * interval) },
+		"same term": func(*host) { time.Sleep((giveUpRoundCount + 1) * interval) },
 	} {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.network.getCertificateDelay = func(header *round.Header) time.Duration {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"time"
 )
 
 const (
@@ -15,13 +14,6 @@ const (
 	ReservedNamespace = ".publisher"
 	// VouchedRoundCount is the number of bits in Header.CertifiedAncestors.
 	VouchedRoundCount = 64
-	// AbandonmentRoundCount bounds the wait for a missing certificate. Once a later
-	// round has one, the publisher signs this many rounds before it gives the round
-	// up: nothing in it is then ever acknowledged.
-	AbandonmentRoundCount = 32
-	// MinAbandonmentDelay must also lie between the two release times. At a short
-	// interval, publishing a slow round again would add to the load that delays it.
-	MinAbandonmentDelay = 30 * time.Second
 )
 
 // ErrInvalidNamespace is wrapped by every error of CheckNamespace.

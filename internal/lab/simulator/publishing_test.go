@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/checker"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -71,6 +72,8 @@ func TestAcknowledgedDataSurvivesThePublisherAndAllFullCustodyNodes(t *testing.T
 func TestCheckerCatchesAnAcknowledgementAtTheRelease(t *testing.T) {
 	violations := checkWithDefect(t, "acknowledgement", func(machine *protocol.Machine, event core.RoundReleased) {
 		machine.Notify(core.RoundCertified{Header: event.Header})
+		contents := checkpoint.Contents{Term: event.Header.Term, Round: event.Header.ID, FirstRound: 1}
+		machine.Notify(core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: contents}})
 	})
 	requireViolation(t, violations, 6, "acknowledged data is lost")
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -59,7 +60,7 @@ func (d *draft) encodeTrailer(number round.Number, keeper *tokens.Keeper, reserv
 			Digest: sha256.Sum256(encoded),
 		}}.AppendEncoding(index)
 	}
-	d.recordBytes, d.trailer = len(encoded), append(encoded, index...)
+	d.recordBytes, d.trailer = len(encoded), slices.Concat(encoded, index)
 }
 
 // splitIndex separates the submissions of header's index from the extent of its
