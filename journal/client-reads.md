@@ -152,3 +152,11 @@ without delay. A round reaches 82% of the downlink through the CLI, 87% through 
 - A reference names only its first header. If a later round has two variants, only the digest tells
   them apart, so the reader tries the branches before it writes past the fork. It cannot do so if the
   node that it asked for headers knows only the other variant; that read fails as unknown.
+
+## Memory under 256 concurrent reads
+
+Beyond the shared budget of 288 rows, each read buffered four rows, which is 1,024 more. Waiting for the budget instead would let two slow consumers block all others.
+A node now shares 144 rows, and 48 among the small parts, of which six are requested at a time. Beyond that a part is one row.
+
+With 256 reads of 6 MB from one member (real processes, loopback, `sha256`, host load 180 to 280 on 32 cores, alternating runs), the peak resident size fell from 219–230 to 94–98 MB.
+The changes were not measured separately. Consumers that stop reading still hold one row each, up to 32 MB by computation.
