@@ -19,7 +19,13 @@ func TestBackfillSlowsWhileTheRoutersQueueGrows(t *testing.T) {
 		member.Host.Link.DownlinkBitsPerSecond = rate
 		network.Run(4 * time.Second)
 		before := member.Host.Counters.Downlink
-		network.Run(4 * time.Second)
+		// The fetch window alone prevents an overflow, so the paced rate is checked too.
+		var meanSpareRate int64
+		for range 40 {
+			network.Run(100 * time.Millisecond)
+			meanSpareRate += member.Machine.Link.GetSpareDownlink() / 40
+		}
+		require.InEpsilon(t, rate, meanSpareRate, 0.15)
 		after := member.Host.Counters.Downlink
 		packetCount := (after.Bytes - before.Bytes) / 1280
 		require.Less(t, 100*(after.DropCount-before.DropCount), packetCount, "the queue overflows at %d bit/s", rate)
