@@ -24,6 +24,8 @@ const (
 	// CostHedge is a request for a chunk that a responsive peer is still to send.
 	CostHedge WorkCost = 1
 	CostPing  WorkCost = 1
+	// CostPoll is an exchange of summaries on the stream.
+	CostPoll WorkCost = 3
 	// CostAudit is a spot check of a peer or of the store.
 	CostAudit WorkCost = 8
 	CostDial  WorkCost = 4

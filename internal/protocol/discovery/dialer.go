@@ -6,6 +6,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 const (
@@ -82,7 +83,9 @@ func (d *dialer) runMaintenance() {
 		if d.puller.active == nil && !d.puller.isGrowing() {
 			d.dialRandom(unknown, 1)
 		}
-		d.pollPeer()
+		if d.context.Load.TrySpend(core.CostPoll) {
+			d.pollPeer()
+		}
 		d.puller.start.requestRun()
 	}
 	d.pollCount++

@@ -73,3 +73,27 @@ func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 		})
 	}
 }
+
+func TestPauseOfThisNodeDoesNotCloseAConnection(t *testing.T) {
+	id := identity.NodeID{1}
+	config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second}}
+	context := core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})
+	context.AddComponents(NewMonitor(context))
+	for _, event := range []core.Event{core.Started{}, core.PeerConnected{Peer: id}, core.PeerPinned{Peer: id}} {
+		context.Step(core.Clock{}, event)
+	}
+	expireTimer := func(lag time.Duration) (*wire.Ping, string) {
+		deadline, _ := context.GetDeadline()
+		return findPingAndDisconnect(context.Step(core.Clock{Now: deadline + lag, Lag: lag}, core.TimerExpired{}))
+	}
+	var ping *wire.Ping
+	for ping == nil {
+		ping, _ = expireTimer(0)
+	}
+	_, reason := expireTimer(30 * time.Second)
+	resumedAt := context.Now
+	for reason == "" {
+		_, reason = expireTimer(0)
+	}
+	require.InDelta(t, deadTimeout, context.Now-resumedAt, float64(2*time.Second))
+}

@@ -82,11 +82,11 @@ func (o *Overlay) countLostCustodians() (counts [round.ColumnCount]int) {
 
 func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 	o.thin.columns.Remove(column)
-	if liveCount >= thinLiveCount {
-		return
+	hasManyLost := lostCount > 0 && lostCount >= min(thinLostCount, (len(o.context.Directory.ListCustodians(column))+1)/2)
+	if liveCount >= thinLiveCount && !hasManyLost {
+		delete(o.thin.leasedUntil, column) // The custodians are back.
 	}
-	custodians := o.context.Directory.ListCustodians(column)
-	if lostCount == 0 || lostCount < min(thinLostCount, (len(custodians)+1)/2) {
+	if liveCount >= thinLiveCount || !hasManyLost {
 		return
 	}
 	o.thin.columns.Add(column)

@@ -1,0 +1,81 @@
+package core
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// laggingNode drives a context that has a timer every 100 ms, as a driver does.
+type laggingNode struct{ *Context }
+
+func newLaggingNode(peerCount byte) laggingNode {
+	config := &Config{Parameters: round.Parameters{Interval: 12 * time.Second}}
+	n := laggingNode{NewContext(config, InitialState{Directory: membership.NewDirectory(nil)})}
+	n.Every(100*time.Millisecond, func() {})
+	for index := range peerCount {
+		n.Step(Clock{}, PeerConnected{Peer: identity.NodeID{index + 1}})
+	}
+	return n
+}
+
+// runTimers expires each timer lag late, until duration has passed.
+func (n laggingNode) runTimers(duration, lag time.Duration) {
+	for end := n.Now + duration; n.Now < end; {
+		deadline, _ := n.GetDeadline()
+		n.Step(Clock{Now: deadline + lag, Lag: lag}, TimerExpired{})
+	}
+}
+
+func (n laggingNode) countAllowedHedges() (count int) {
+	for count < 1000 && n.Load.TrySpend(CostHedge) {
+		count++
+	}
+	return count
+}
+
+func TestPeerIsNotSuspectedForThisNodesPause(t *testing.T) {
+	n := newLaggingNode(1)
+	peer := n.Peers.List()[0]
+	n.Peers.ExpectReply(peer, 200*time.Millisecond)
+	n.runTimers(time.Second, 30*time.Second)
+	n.runTimers(300*time.Millisecond, 0)
+	require.False(t, peer.IsSuspect)
+	n.runTimers(2*time.Second, 0)
+	require.True(t, peer.IsSuspect)
+	require.False(t, n.Load.IsOverloaded())
+}
+
+func TestOnlyAnOverloadedNodeLimitsOptionalWork(t *testing.T) {
+	n := newLaggingNode(0)
+	n.runTimers(time.Second, normalLag)
+	require.Equal(t, 1000, n.countAllowedHedges())
+	n.runTimers(time.Second, 2*overloadLag)
+	require.EqualValues(t, maxCredit, n.countAllowedHedges())
+	for range 101 {
+		n.Load.RecordUsefulChunk()
+	}
+	require.Equal(t, 5, n.countAllowedHedges())
+	n.runTimers(3*time.Second, 2*overloadLag)
+	require.Equal(t, 3, n.countAllowedHedges())
+}
+
+func TestOverloadedNodeDialsFreelyOnlyWhileItHasFewPeers(t *testing.T) {
+	for peerCount, expectedCount := range map[byte]int{0: 50, essentialPeerCount: int(maxCredit / CostDial)} {
+		n, dialCount := newLaggingNode(peerCount), 0
+		n.runTimers(time.Second, 2*overloadLag)
+		for index := range byte(50) {
+			id := identity.NodeID{100 + index}
+			n.Peers.ConnectDirectly(&membership.Record{NodeID: id})
+			if n.Peers.IsDialing(id) {
+				dialCount++
+			}
+		}
+		require.Equal(t, expectedCount, dialCount)
+	}
+}
