@@ -2,15 +2,18 @@ package behavior
 
 import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // liar is a committee member that grants every term, reports no header or earlier
-// grant, signs a receipt for all columns at the sight of a header, and hands out no certificate.
+// grant, votes for every checkpoint, signs a receipt and an attestation at the sight of
+// a header, and hands out no certificate or checkpoint proof.
 type liar struct{ rewriter }
 
 func newLiar(machine *protocol.Machine) liar {
@@ -18,6 +21,9 @@ func newLiar(machine *protocol.Machine) liar {
 		if send, isSend := action.(core.Send); isSend {
 			if reply, isReply := send.Message.(*wire.CertificateReply); isReply {
 				reply.Certificate, reply.IsAbsent = nil, true
+			}
+			if reply, isReply := send.Message.(*wire.CheckpointReply); isReply {
+				reply.Proof = nil
 			}
 		}
 		return action
@@ -32,7 +38,7 @@ type interceptedMessage struct{ core.MessageReceived }
 func (l liar) Step(clock core.Clock, event core.Event) []core.Action {
 	received, _ := event.(core.MessageReceived)
 	switch received.Message.(type) {
-	case *wire.TermPoll, *wire.TermClaim:
+	case *wire.TermPoll, *wire.TermClaim, *wire.CheckpointProposal:
 		event = interceptedMessage{received}
 	}
 	return l.rewriter.Step(clock, event)
@@ -45,12 +51,21 @@ func (l liar) HandleEvent(event core.Event) {
 		header := event.Header
 		receipt := certificate.SignReceipt(l.Config.PrivateKey, header, round.AllColumns())
 		l.Send(identity.NodeID(header.Term.Publisher), &wire.Receipt{Round: header.Number, HeaderHash: header.Hash[:], Receipt: receipt[:]})
+		columns := l.GetCustodyColumns(header.Number)
+		attestation := seal.SignAttestation(l.Config.PrivateKey, header.NetworkID, header.ID, columns)
+		message := &wire.Attestations{Round: header.Number, HeaderHash: header.Hash[:], Attestations: attestation[:]}
+		l.Send(identity.NodeID(header.Term.Publisher), message)
 	case interceptedMessage:
 		switch message := event.Message.(type) {
 		case *wire.TermPoll:
 			l.Send(event.Peer, &wire.VoterState{PollId: message.PollId})
 		case *wire.TermClaim:
 			l.Send(event.Peer, &wire.VoterState{Grants: []*wire.Grant{{Claim: message.Claim}}})
+		case *wire.CheckpointProposal:
+			if proposed, err := checkpoint.Verify(l.Config.Network, message.Checkpoint); err == nil {
+				vote := checkpoint.SignVote(l.Config.PrivateKey, l.Config.NetworkID, proposed.Hash)
+				l.Send(event.Peer, &wire.CheckpointVote{CheckpointHash: proposed.Hash[:], Vote: vote[:]})
+			}
 		}
 	}
 }

@@ -18,6 +18,9 @@ func (c *checker) checkProgress() {
 	for _, recovery := range c.Recoveries {
 		end = max(end, recovery.At)
 	}
+	for _, submission := range c.Submissions {
+		c.checkQueueProgress(submission)
+	}
 	releases := c.listNewestTermReleases()
 	for index, release := range releases {
 		gap := span{release.At, end}
@@ -34,6 +37,46 @@ func (c *checker) checkProgress() {
 				"no certificate %v after the release, although the publisher and a quorum were healthy", c.getLivenessLimit())
 		}
 	}
+}
+
+// checkQueueProgress verifies that a publisher that took a submission acknowledges some data while it
+// releases the next rounds of its term, if all rounds of that term are sealed and certified at once.
+func (c *checker) checkQueueProgress(submission history.Submission) {
+	if submission.Outcome != "not_certified" && submission.Outcome != history.OutcomeTimeout {
+		return
+	}
+	var term round.Term
+	roundCount := 0
+	for _, started := range c.Terms {
+		if started.Node == submission.Node && started.At <= submission.At {
+			term = started.Term
+		}
+	}
+	for _, released := range c.roundList {
+		if released.Term != term || !term.IsSealing() {
+			continue
+		}
+		period := span{submission.At, released.At.Add(c.Run.Interval)}
+		if max(released.sealedAt, released.certifiedAt) > period.end || released.isEquivocated() {
+			return
+		}
+		if released.At > submission.At {
+			roundCount++
+		}
+		if roundCount > livenessRoundCount {
+			if c.hasHealthyLeader(period) && c.canPublish(period) && !c.hasAcknowledgement(period) {
+				c.addViolation(promiseAcknowledgement, c.nodes[submission.Node], released.Round, period.end,
+					"acknowledged nothing during %d sealed and certified rounds", roundCount)
+			}
+			return
+		}
+	}
+}
+
+func (m *model) hasAcknowledgement(period span) bool {
+	return slices.ContainsFunc(m.Submissions, func(submission history.Submission) bool {
+		return submission.Outcome == history.OutcomeOK && period.start <= submission.End && submission.End <= period.end
+	})
 }
 
 // listNewestTermReleases returns m.Releases without those that follow a release of

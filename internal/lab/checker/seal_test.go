@@ -3,6 +3,7 @@ package checker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -28,6 +29,19 @@ func (f *fixture) sealRound() {
 	for _, acceptance := range f.Acceptances[:fixtureRoundCount*len(f.Nodes)] {
 		acceptance.HeaderHash = getHeaderHash(acceptance.Round, 0)
 		f.Commits = append(f.Commits, history.Commit{Transition: acceptance, Columns: f.Commits[acceptance.Node].Columns})
+	}
+}
+
+// addEmptyRound adds a child of the last round, a second later, that is certified and accepted at once.
+func (f *fixture) addEmptyRound() {
+	next := f.Releases[len(f.Releases)-1]
+	next.Round, next.ParentHash, next.At = next.Round+1, next.HeaderHash, next.At.Add(time.Second)
+	next.HeaderHash, next.RowCount, next.Parts = getHeaderHash(next.Round, 1), 0, nil
+	f.Releases = append(f.Releases, next)
+	f.Certificates = append(f.Certificates, history.Certificate{At: next.At, Round: next.Round, HeaderHash: next.HeaderHash})
+	f.Seals = append(f.Seals, history.Seal{Transition: *history.NewTransition(next.GetID(), 0, next.At)})
+	for _, node := range f.Nodes {
+		f.Acceptances = append(f.Acceptances, *history.NewTransition(next.GetID(), node.Index, next.At))
 	}
 }
 
@@ -153,6 +167,13 @@ func TestStorageRules(t *testing.T) {
 func TestSealedAcknowledgementRules(t *testing.T) {
 	runSealedCases(t, promiseAcknowledgement, []historyCase{
 		{"reply before the seal", "without a seal", func(f *fixture) { f.Seals[0].At = convertSecond(109.5) }},
+		{"queue stalls", "acknowledged nothing", func(f *fixture) {
+			f.refuseSubmission("not_certified", 119)
+			f.Submissions[0].At = convertSecond(107.5)
+			for range livenessRoundCount {
+				f.addEmptyRound()
+			}
+		}},
 		{"certificate before the commits", "certified while members had stored 0", func(f *fixture) {
 			f.Certificates[0].At = convertSecond(108.2)
 		}},

@@ -60,7 +60,9 @@ func (s *Spool) Read(sequence uint64, offset int64, buffer []byte) error {
 func (s *Spool) Record(records []publishing.Acknowledgement) error {
 	s.acknowledgements = append(s.acknowledgements, records...)
 	for _, record := range records {
-		s.removeSubmission(record.Sequence)
+		if record.EndsSubmission() {
+			s.removeSubmission(record.Sequence)
+		}
 	}
 	return nil
 }
