@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,14 +88,13 @@ func TestEachChosenKeyHasItsOwnReferenceAcrossAFailover(t *testing.T) {
 
 func TestRetryWindowDoesNotDependOnThePublishersClocks(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
+		var offset atomic.Int64
+		h.options.Now = func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
 		h.startPublisher()
 		reference := h.publishKeyed("key", 1)
-		h.stop()
-		ahead := h.newSuccessor()
-		ahead.options.Now = func() time.Time { return time.Now().Add(24 * time.Hour) }
-		ahead.startPublisher()
+		offset.Store(int64(24 * time.Hour))
 		time.Sleep(3 * interval)
-		require.Equal(t, reference, ahead.failOver().publishKeyed("key", 1))
+		require.Equal(t, reference, h.failOver().publishKeyed("key", 1))
 	})
 }
 
@@ -276,6 +276,7 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 			}
 		}
 		require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, "acknowledged-0000000001.jsonl"), lines, 0o600))
+		standby := h.copyQueue()
 		h.startPublisher()
 		time.Sleep(2 * interval)
 		counted := h.network.listCounted()
@@ -284,5 +285,13 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 		for index, reference := range counted {
 			require.Equal(t, reference, h.publishKeyed(fmt.Sprint(1+index), byte(1+index)))
 		}
+
+		// A standby had the records without the bytes.
+		h.stop()
+		for _, path := range standby.listQueueFiles() {
+			require.NoError(t, os.Remove(path))
+		}
+		standby.startPublisher()
+		require.Equal(t, certified, standby.publishKeyed("2", 2))
 	})
 }
