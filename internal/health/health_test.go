@@ -65,7 +65,7 @@ func TestEachSymptomGivesItsProblemAndState(t *testing.T) {
 		{StateFailing, "rounds_not_accepted", "2.0 kB", func(s *Symptoms) { s.Lag, s.Interval = lag, time.Hour }},
 		{StateDegraded, "rounds_not_sealed", "sampled round 7 31s ago", func(s *Symptoms) { s.SealLag = lag }},
 		{StateHealthy, "", "", func(s *Symptoms) { s.DiskRequiredBytes, s.IsForecastPreliminary = 105e9, true }},
-		{StateHealthy, "", "", func(s *Symptoms) { s.Loss.UnreadCount = 3 }},
+		{StateHealthy, "backfilling", "of 3 acknowledged rounds", func(s *Symptoms) { s.Loss.UnreadCount = 3 }},
 		{StateFailing, "data_lost", "179, 180. At least 3 more", func(s *Symptoms) { s.Loss = Loss{[]round.Number{179, 180}, 3} }},
 		{StateFailing, "data_lost", "0, and 2 more.", func(s *Symptoms) { s.Loss.Rounds = make([]round.Number, maxListedCount+2) }},
 		{StateFailing, "publisher_key_revoked", "nor take over", func(s *Symptoms) { s.Publisher.IsKeyRevoked = true }},

@@ -19,6 +19,10 @@ type Loss struct {
 }
 
 func (l Loss) listProblems() []Problem {
+	if len(l.Rounds) == 0 && l.UnreadCount > 0 {
+		return []Problem{Backfilling.NewProblem(
+			"No connected member has the missing columns of %d acknowledged rounds. The node is checking whether they can be recovered.", l.UnreadCount)}
+	}
 	if len(l.Rounds) == 0 {
 		return nil
 	}

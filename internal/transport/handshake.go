@@ -72,12 +72,13 @@ func (t *Transport) runSession(connection *connection, stream network.Stream, ne
 	}
 	if err := s.exchangeHellos(negotiated); err != nil {
 		code := network.ConnProtocolNegotiationFailed
-		if errors.Is(err, errDuplicate) {
+		switch {
+		case errors.Is(err, errDuplicate):
 			code = network.ConnSupplanted
-		} else if isParameterMismatch(err) {
+		case isParameterMismatch(err):
 			code = codeParameterMismatch
 			t.recordParameterMismatch(connection)
-		} else if isProtocolRefused(err) && !getConnectionState(connection.quic).isInbound {
+		case isProtocolRefused(err) && !getConnectionState(connection.quic).isInbound:
 			t.probeProtocolVersion(connection)
 		}
 		t.closeConnection(connection.Conn, code, err)

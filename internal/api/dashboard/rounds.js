@@ -17,19 +17,21 @@ function describeVerdict(verdict) {
     case "accepted": return `accepted after ${formatDuration(getLatency(verdict))}`;
     case "catch-up": return `accepted in catch-up, ${formatDuration(getLatency(verdict))} after its release`;
     case "unavailable": return "unavailable: this node could not verify its columns and samples in time";
-    default: return verdict.header_hash ? "pending: this node is fetching its columns and samples" : "pending: this node has not seen its header";
+    default:
+      if (verdict.sampled_at) return "pending: this node has its columns and samples, and waits for the publisher's seal";
+      return verdict.header_hash ? "pending: this node is fetching its columns and samples" : "pending: this node has not seen its header";
   }
 }
 
-// loadVerdicts stops at an older pending round, because asking for a round from
+// loadVerdicts stops at an older round that is not sampled, because asking for a round from
 // before the node joined makes the node download samples of it.
 async function loadVerdicts(first, last) {
   const {verdicts} = timeline;
   for (let number = last; number >= first; number--) {
     // A new publisher term may replace one of the newest rounds.
     if (verdicts.get(number)?.status !== "accepted" || number >= last - 1) verdicts.set(number, await fetchReply(`v1/rounds/${number}`));
-    const {status} = verdicts.get(number);
-    if (!status || number < last - 1 && status === "pending" && !verdicts.has(number - 1)) {
+    const {status, sampled_at: sampledAt} = verdicts.get(number);
+    if (!status || number < last - 1 && status === "pending" && !sampledAt && !verdicts.has(number - 1)) {
       verdicts.delete(number);
       return;
     }
