@@ -33,11 +33,12 @@ var (
 // The vectors stand for stored seals, and must not change.
 func TestVectors(t *testing.T) {
 	attestation := seal.SignAttestation(memberKey, parameters.NetworkID, roundID, columns)
-	full, reduced := seal.Sign(parameters, publisherKey, roundID, false), seal.Sign(parameters, publisherKey, roundID, true)
+	full := seal.Sign(parameters, publisherKey, roundID, false)
+	reduced := seal.Sign(parameters, publisherKey, roundID, true)
 	actual, err := json.Marshal(map[string]any{
-		"network_id": parameters.NetworkID, "round": roundID.Number, "header_hash": roundID.Hash, "columns": columns.List(),
+		"network_id": parameters.NetworkID, "round": roundID.Number, "header_hash": roundID.Hash,
 		"publisher_seed": hex.EncodeToString(publisherKey.Seed()), "member_seed": hex.EncodeToString(memberKey.Seed()),
-		"configuration": 0, "nonce": request.Nonce, "chain_height": request.ChainHeight,
+		"configuration": 0, "nonce": request.Nonce, "chain_height": request.ChainHeight, "columns": columns.List(),
 		"attestation":                  hex.EncodeToString(attestation[:]),
 		"attestation_request":          hex.EncodeToString(request.Sign(parameters, publisherKey)),
 		"seal":                         hex.EncodeToString(full[:]),

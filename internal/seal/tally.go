@@ -53,7 +53,9 @@ func (o Outcome) IsDurabilityReduced() bool { return o.Held.Len() < round.DataCo
 
 // CountSigners returns the outcome for round number if exactly the nodes for which hasSigned
 // returns true attest all the columns that they advertise.
-func CountSigners(directory *membership.Directory, number round.Number, hasSigned func(*membership.Record) bool) Outcome {
+func CountSigners(
+	directory *membership.Directory, number round.Number, hasSigned func(*membership.Record) bool,
+) Outcome {
 	tally := NewTally(directory, number)
 	for _, record := range directory.ListRecords() {
 		if hasSigned(record) {
@@ -67,13 +69,20 @@ func CountSigners(directory *membership.Directory, number round.Number, hasSigne
 func NewTally(directory *membership.Directory, number round.Number) *Tally {
 	t := &Tally{number: number, fullCustodyCount: len(directory.ListFullCustody())}
 	for _, record := range directory.ListRecords() {
-		columns := record.GetColumns(number)
-		t.all.custodians.Add(columns, 1)
-		if isOrdinary(record) {
-			t.ordinary.custodians.Add(columns, 1)
-		}
+		t.countCustodian(record, 1)
 	}
 	return t
+}
+
+// RemoveCustodian leaves out a node of the tally's directory that is no signer.
+func (t *Tally) RemoveCustodian(record *membership.Record) { t.countCustodian(record, -1) }
+
+func (t *Tally) countCustodian(record *membership.Record, delta int) {
+	columns := record.GetColumns(t.number)
+	t.all.custodians.Add(columns, delta)
+	if isOrdinary(record) {
+		t.ordinary.custodians.Add(columns, delta)
+	}
 }
 
 func isOrdinary(record *membership.Record) bool {

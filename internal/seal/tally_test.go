@@ -29,7 +29,9 @@ func newRecords(fullCount, memberCount int) []*membership.Record {
 }
 
 func countSigners(directory *membership.Directory, signers []*membership.Record) seal.Outcome {
-	return seal.CountSigners(directory, 1, func(record *membership.Record) bool { return slices.Contains(signers, record) })
+	return seal.CountSigners(directory, 1, func(record *membership.Record) bool {
+		return slices.Contains(signers, record)
+	})
 }
 
 func TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner(t *testing.T) {
@@ -37,7 +39,9 @@ func TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner(t *testing.T) {
 	for fullCount := range 8 {
 		records := newRecords(fullCount, 200)
 		directory := membership.NewDirectory(records)
-		signers := slices.DeleteFunc(slices.Clone(records), func(*membership.Record) bool { return random.IntN(2) == 0 })
+		signers := slices.DeleteFunc(slices.Clone(records), func(*membership.Record) bool {
+			return random.IntN(2) == 0
+		})
 		// The worst half consists of nodes that did not sign.
 		survivesAnyHalf := func(custodians []*membership.Record) bool {
 			others := slices.DeleteFunc(slices.Clone(custodians), func(record *membership.Record) bool {
@@ -51,7 +55,7 @@ func TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner(t *testing.T) {
 			ordinary := directory.ListCustodians(column)
 			expected := survivesAnyHalf(ordinary) &&
 				(len(ordinary) < 4*fullCount || survivesAnyHalf(slices.Concat(ordinary, records[:1+fullCount])))
-			require.Equal(t, expected, outcome.Held.Has(column), "column %d with %d full-custody nodes", column, fullCount)
+			require.Equal(t, expected, outcome.Held.Has(column), "column %d, fullCount %d", column, fullCount)
 		}
 	}
 }

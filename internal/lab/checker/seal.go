@@ -29,6 +29,12 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		if !node.isHonest() || isUnreported {
 			stored = round.AllColumns()
 		}
+		// A publisher's commit of its own round has no record. The store refuses its sampling without it.
+		if node.Index == released.Node && node.getSamplingTime(released) <= acceptedAt.Add(c.getClockError()) {
+			stored = round.AllColumns()
+		} else if node.Index == released.Node && !node.isHealthy(span{released.At.Add(-c.roundTime), released.At}) {
+			custody = round.ColumnSet{} // If its disk refused the round, it counts as down.
+		}
 		advertised := c.getAdvertisedColumns(node, released, acceptedAt.Add(c.getLivenessLimit()))
 		counts.addNode(node, custody.Union(stored.Intersect(advertised)), stored)
 	}

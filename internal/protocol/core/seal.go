@@ -16,8 +16,9 @@ type RoundSampled struct {
 }
 
 // RoundSealed reports that this node's store holds a round's seal, so store.Variant.IsSealed is
-// set. It comes for rounds of any sealing term (see round.Term.IsSealing), in any order, before or
-// after RoundCertified, and may repeat. Raise it with Context.Commit.
+// set. A publisher also raises it as soon as it knows the seal, so that its disk delays no checkpoint.
+// It comes for rounds of any sealing term (see round.Term.IsSealing), in any order, before or after
+// RoundCertified, and may repeat.
 type RoundSealed struct {
 	EventMarker
 	Header *round.Header

@@ -106,10 +106,14 @@ func (w *writer) commitRounds(context *core.Context) {
 			batches[index].PinnedGroupCount = r.Custody.Len()
 		}
 		if r.canRecordSampling() {
-			batches[index].Sampling = &store.Sampling{SampledAt: context.Wall, CustodyColumns: r.Custody, SampledColumns: r.Samples}
+			batches[index].Sampling = &store.Sampling{
+				SampledAt: context.Wall, CustodyColumns: r.Custody, SampledColumns: r.Samples,
+			}
 		}
 		if r.canAccept() {
-			batches[index].Verdict = &store.Verdict{AcceptedAt: context.Wall, CustodyColumns: r.Custody, SampledColumns: r.Samples}
+			batches[index].Verdict = &store.Verdict{
+				AcceptedAt: context.Wall, CustodyColumns: r.Custody, SampledColumns: r.Samples,
+			}
 		}
 		r.write.columns, r.write.needsHeader = nil, false
 	}

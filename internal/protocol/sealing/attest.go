@@ -28,7 +28,8 @@ func (s *Service) attestRound(id round.ID) {
 	s.context.RunFunction(core.QueueVerify, func(resources core.Resources) {
 		stored = readSeal(resources.Store, id)
 		_, variant, _ := store.FindVariant(resources.Store, id)
-		if columns := variant.Columns.Intersect(advertised); !columns.IsEmpty() && (mayBePartial || columns == advertised) {
+		columns := variant.Columns.Intersect(advertised)
+		if !columns.IsEmpty() && (mayBePartial || columns == advertised) {
 			attestation = new(seal.SignAttestation(config.PrivateKey, config.NetworkID, id, columns))
 		}
 	}, func() {
@@ -38,8 +39,9 @@ func (s *Service) attestRound(id round.ID) {
 			s.spreadSeal(c, stored)
 		case attestation != nil && !s.isSuspended():
 			c.own = attestation
-			own := receivedAttestation{Attestation: attestation, signer: config.NodeID, columns: attestation.GetColumns()}
-			s.addVerified(c, []receivedAttestation{own})
+			s.addVerified(c, []receivedAttestation{
+				{Attestation: attestation, signer: config.NodeID, columns: attestation.GetColumns()},
+			})
 		}
 	})
 }

@@ -32,8 +32,10 @@ type collection struct {
 }
 
 type unsealedState struct {
-	// encodedHeader is nil for a round that is known only from a request.
-	encodedHeader []byte
+	// header is nil for a round that is known only from a request.
+	header *round.Header
+	// isOwn is set if this process released the round, and isWriteFailed if a commit failed since.
+	isOwn, isWriteFailed bool
 	// headerSenders have pushed the header, in this order.
 	headerSenders []*core.Peer
 	// requester is the first sender of the last attestation request.
@@ -78,11 +80,12 @@ func (s *Service) ensureCollection(id round.ID) *collection {
 		c = &collection{id: id, startedAt: s.context.Now, isRecipient: map[*core.Peer]bool{}}
 		c.signed = map[identity.NodeID]round.ColumnSet{}
 	}
+	isOld := func(other *collection) bool { return !s.isRecent(other.id.Number) }
 	s.collections = slices.DeleteFunc(s.collections, func(other *collection) bool {
-		return other == c || other.seal != nil && !s.isRecent(other.id.Number)
+		return other == c || other.seal != nil && isOld(other)
 	})
 	if len(s.collections) >= maxCollectionCount {
-		index := max(0, slices.IndexFunc(s.collections, func(other *collection) bool { return !s.isRecent(other.id.Number) }))
+		index := max(0, slices.IndexFunc(s.collections, isOld))
 		s.collections = slices.Delete(s.collections, index, index+1)
 	}
 	s.collections = append(s.collections, c)

@@ -158,7 +158,9 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 			continue
 		}
 		isStale := s.context.Now-entry.renewedAt > s.context.Config.GetVerdictTimeout()
-		switch {
+		switch c := s.findCollection(id); {
+		case variant == nil && c != nil && c.isOwn && c.isWriteFailed:
+			unsealed = append(unsealed, entry)
 		case variant == nil && !isStale: // The listing may have failed.
 		case variant == nil || variant.IsSealed,
 			variant.SampledAt.IsZero() && isStale && (variant.IsSuperseded || entry.pollCount >= prefetchPollCount):

@@ -146,6 +146,23 @@ func TestSealReportsReducedDurabilityIfMembersCoverTooFewColumns(t *testing.T) {
 	require.True(t, (*sealed)[0].IsDurabilityReduced)
 }
 
+func TestPublisherWhoseDiskRefusesItsRoundStillSealsIt(t *testing.T) {
+	for name, memberCount := range map[string]int{"with members": 24, "with one full-custody node": 0} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, memberCount, 1)
+			n.Publisher.Store.SetWriteError(store.ErrClosed)
+			built := n.publisher.SignRound(1)
+			sealed := protocoltest.CollectNotices[core.RoundSealed](n.Publisher)
+			n.Publisher.Inject(core.RoundReleased{Header: built.Header, Columns: built.Columns})
+			n.waitForAcceptance(protocoltest.Interval, built.Header, n.Nodes[1:]...)
+			require.Len(t, *sealed, 1)
+			require.False(t, n.Publisher.HasAccepted(built.Header.ID))
+			n.Publisher.Store.SetWriteError(nil)
+			n.waitForAcceptance(3*protocoltest.Interval, built.Header, n.Publisher)
+		})
+	}
+}
+
 func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
 	for name, fullCount := range map[string]int{"hubs": 3, "members": 0} {
 		t.Run(name, func(t *testing.T) {

@@ -146,7 +146,9 @@ func TestForgeriesSealNothingAndBanTheirSender(t *testing.T) {
 	}
 	forgedSeal := seal.Sign(parameters, forgers[1].Key, header.ID, false)
 	request := seal.Request{ChainHeight: header.Number, Rounds: []round.ID{header.ID}}.Sign(parameters, forgers[2].Key)
-	messages := []wire.Message{attestations, &wire.Seals{Seals: forgedSeal[:]}, &wire.AttestationRequest{Request: request}}
+	messages := []wire.Message{
+		attestations, &wire.Seals{Seals: forgedSeal[:]}, &wire.AttestationRequest{Request: request},
+	}
 	for _, target := range []*engine.Node{hub, n.Publisher} {
 		for index, message := range messages {
 			target.Inject(core.MessageReceived{Peer: forgers[index].ID, Message: message})

@@ -46,6 +46,8 @@ type sealer struct {
 type signerCount struct {
 	tally     *seal.Tally
 	directory *membership.Directory
+	// excluded is the custodian that tally leaves out, or nil.
+	excluded *membership.Record
 	// changedAt is when the last new attestation was verified.
 	changedAt time.Duration
 }
@@ -59,10 +61,19 @@ func (c *signerCount) addSigner(signer identity.NodeID, columns round.ColumnSet)
 	}
 }
 
-// getOutcome counts the signers of an unsealed collection against directory.
-func (c *collection) getOutcome(directory *membership.Directory) seal.Outcome {
-	if c.count.directory != directory {
-		c.count.tally, c.count.directory = seal.NewTally(directory, c.id.Number), directory
+// getOutcome counts the signers of an unsealed collection against the directory. A publisher whose
+// disk refused its own round counts as down for that round, as any custodian before its backfill does.
+func (s *Service) getOutcome(c *collection) seal.Outcome {
+	directory, ownID := s.context.Directory, s.context.Config.NodeID
+	var excluded *membership.Record
+	if c.isOwn && c.isWriteFailed && c.signed[ownID].IsEmpty() {
+		excluded = directory.GetRecord(ownID)
+	}
+	if c.count.directory != directory || c.count.excluded != excluded {
+		c.count.tally, c.count.directory, c.count.excluded = seal.NewTally(directory, c.id.Number), directory, excluded
+		if excluded != nil {
+			c.count.tally.RemoveCustodian(excluded)
+		}
 		for signer, columns := range c.signed {
 			c.count.addSigner(signer, columns)
 		}
@@ -78,10 +89,15 @@ func (s *sealer) handleEvent(event core.Event) {
 		s.isLeading, s.isReconciled = true, true
 	case core.TermEnded:
 		s.isLeading = false
+	case core.CommitFailed:
+		for _, c := range s.collections {
+			c.isWriteFailed = true
+		}
 	case core.RoundSealed:
 		if index := slices.Index(s.requested, event.Header.ID); index >= 0 {
 			s.requested = slices.Delete(s.requested, index, index+1)
-			s.backoff, s.nextRequestAt = 0, s.context.Now+min(time.Duration(len(s.requested))*tickPeriod, progressTimeout)
+			delay := min(time.Duration(len(s.requested))*tickPeriod, progressTimeout)
+			s.backoff, s.nextRequestAt = 0, s.context.Now+delay
 		}
 	}
 }
@@ -112,7 +128,7 @@ func (s *sealer) isProgressing(c *collection) bool {
 }
 
 func (s *sealer) sealIfHeld(c *collection) {
-	outcome := c.getOutcome(s.context.Directory)
+	outcome := s.getOutcome(c)
 	if !outcome.CanSeal() || !s.canSign() || s.membership.IsDirectoryBehind() {
 		return
 	}
@@ -168,7 +184,8 @@ func (s *sealer) requestAttestations() {
 	}
 	s.backoff = s.increaseBackoff(s.backoff)
 	s.requested, s.nextRequestAt = request.Rounds, context.Now+s.backoff
-	message := &wire.AttestationRequest{Request: request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)}
+	encoded := request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)
+	message := &wire.AttestationRequest{Request: encoded}
 	for _, peer := range context.Peers.List() {
 		if s.isUsable(peer) {
 			context.Send(peer.ID, message)

@@ -61,16 +61,13 @@ func (s *Service) HandleEvent(event core.Event) {
 	case core.HeaderVerified:
 		s.observeHeader(event.Header)
 	case core.RoundReleased:
-		s.observeHeader(event.Header)
-		s.attestRound(event.Header.ID)
+		s.handleRelease(event.Header)
 	case core.BatchCommitted:
 		s.handleCommit(event.Batch)
 	case core.RoundSampled:
 		if event.Header.Term.IsSealing() {
 			s.awaitSeal(event.Header.ID)
 		}
-	case core.RoundSealed:
-		s.missing.remove(event.Header.ID)
 	}
 	if s.sealer != nil {
 		s.sealer.handleEvent(event)
@@ -79,7 +76,15 @@ func (s *Service) HandleEvent(event core.Event) {
 
 func (s *Service) observeHeader(header *round.Header) {
 	if header.Term.IsSealing() && s.isRecent(header.Number) {
-		s.ensureCollection(header.ID).encodedHeader = header.Encode()
+		s.ensureCollection(header.ID).header = header
+	}
+}
+
+func (s *Service) handleRelease(header *round.Header) {
+	s.observeHeader(header)
+	if c := s.findCollection(header.ID); c != nil {
+		c.isOwn = true
+		s.awaitSeal(header.ID)
 	}
 }
 
@@ -110,7 +115,7 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 
 func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
 	for _, c := range slices.Backward(s.collections) {
-		if len(encoded) > 0 && bytes.Equal(c.encodedHeader, encoded) {
+		if c.header != nil && bytes.Equal(c.header.Encode(), encoded) {
 			if len(c.headerSenders) < maxHeaderSenders && !slices.Contains(c.headerSenders, peer) {
 				c.headerSenders = append(c.headerSenders, peer)
 			}
@@ -121,10 +126,15 @@ func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
 
 func (s *Service) handleCommit(batch store.Batch) {
 	header := batch.Header
-	if !header.Term.IsSealing() || len(batch.Seal) > 0 || batch.Verdict != nil || s.findSeal(header.ID) != nil {
+	if len(batch.Seal) > 0 {
+		s.missing.remove(header.ID)
 		return
 	}
-	if len(batch.Columns) > 0 || header.RowCount() == 0 {
+	if !header.Term.IsSealing() || batch.Verdict != nil || s.findSeal(header.ID) != nil {
+		return
+	}
+	// A publisher stores its own round without a notice, so the sampling is the first sign of that.
+	if len(batch.Columns) > 0 || header.RowCount() == 0 || s.sealer != nil && batch.Sampling != nil {
 		s.attestRound(header.ID)
 	}
 	if !s.context.ActiveRounds[header.ID] {
@@ -134,7 +144,8 @@ func (s *Service) handleCommit(batch store.Batch) {
 
 // isUsable reports whether peer, which may be nil, is a connected member that knows seals.
 func (s *Service) isUsable(peer *core.Peer) bool {
-	return peer != nil && peer.Record != nil && peer.Capabilities.Has(wire.CapabilitySeals) && s.context.Peers.IsOpen(peer)
+	return peer != nil && peer.Record != nil && peer.Capabilities.Has(wire.CapabilitySeals) &&
+		s.context.Peers.IsOpen(peer)
 }
 
 func (s *Service) isResponsive(peer *core.Peer) bool { return s.isUsable(peer) && !peer.IsSuspect }

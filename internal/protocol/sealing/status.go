@@ -32,7 +32,7 @@ func (s *Service) GetStatus() Status {
 	if c == nil || highest.requestedAt == 0 {
 		return status
 	}
-	status.HeldColumnCount = c.getOutcome(s.context.Directory).CountColumns()
+	status.HeldColumnCount = s.getOutcome(c).CountColumns()
 	for _, record := range s.context.Directory.ListRecords() {
 		if !c.signed[record.NodeID].Contains(record.GetColumns(c.id.Number)) {
 			status.MissingSigners = append(status.MissingSigners, record.NodeID)
