@@ -32,6 +32,8 @@ type Driver interface {
 	// ReportSent is called for each message that was sent with reportsSent and is not
 	// diverted, when its last byte is first written.
 	ReportSent()
+	// ReportLink is called with evidence about the node's link, from the packets of all connections.
+	ReportLink(LinkSample)
 	// ProbeStream sends a probe on the reliable stream, and reports whether the peer has
 	// used that stream, if only to acknowledge, since the previous call.
 	ProbeStream() bool
@@ -62,10 +64,11 @@ type Connection struct {
 	reassembly reassembly
 
 	// The endpoint's view of this connection.
-	isUnflushed, isBlocked bool
-	deadline               time.Duration
-	heapIndex              int
-	chargedBytes           int
+	isUnflushed, isBlocked  bool
+	deadline                time.Duration
+	heapIndex               int
+	sendMarks, receiveMarks peerMarks
+	chargedBytes            int
 }
 
 // Connect returns a new connection. roundTrip is an estimate, or 0 if there is none.
@@ -106,6 +109,7 @@ func (c *Connection) ReceivePacket(receivedAt time.Duration, packet *Packet, unh
 		if c.received.isAckFull(packet.Number) {
 			c.writeAck()
 		}
+		c.sampleDownlink(receivedAt, packet)
 		c.received.recordPacket(receivedAt, packet)
 		c.endpoint.Counters.ReceivedPacketCount++
 	}

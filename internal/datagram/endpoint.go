@@ -31,6 +31,7 @@ type Endpoint struct {
 	unflushed, blocked []*Connection
 	deadlines          deadlineHeap
 	window             uplinkWindow
+	downlink           downlinkSampler
 	speculation        speculation
 	queueDelay         queueDelayEstimator
 	// flightBytes is the sum of the connections' chargedBytes.

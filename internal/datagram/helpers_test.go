@@ -26,6 +26,7 @@ type testNetwork struct {
 	now       time.Duration
 	endpoints []*Endpoint
 	calls     []scheduledCall
+	samples   []LinkSample
 }
 
 // testPeer is one end of a connection, and its Driver.
@@ -157,6 +158,10 @@ func (p *testPeer) DivertMessage(message Message, reportsSent bool) {
 		p.reportedSentCount++
 	}
 	p.network.scheduleCall(5*oneWayDelay, func() { p.remote.ReceiveDiverted(message) })
+}
+
+func (p *testPeer) ReportLink(sample LinkSample) {
+	p.network.samples = append(p.network.samples, sample)
 }
 
 func (p *testPeer) ReportSent()             { p.reportedSentCount++ }

@@ -47,8 +47,7 @@ type recovery struct {
 	window      window
 	reordering  reordering
 	// lossyAt is when a flight last lost more than a radio link does, or 0.
-	lossyAt   time.Duration
-	sendMarks peerMarks
+	lossyAt time.Duration
 	// At lossAt, the oldest unresolved packet below largestAcked is lost.
 	largestAcked uint32
 	lossAt       time.Duration

@@ -1,6 +1,9 @@
 package datagram
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// A period lasts at least minPeriod, which exceeds most round trips, and
@@ -14,6 +17,8 @@ const (
 	// for two periods. No other follows for undoBackoff.
 	minDeliveryShare = 0.8
 	undoBackoff      = 2 * time.Second
+	// The uplink is full if reductions cut the share of losses by curedLossRatio, and not the delivery rate.
+	curedLossRatio = 4
 	// A reduction leaves 1/headroomDivisor of what the path carried unused. The
 	// window grows by 1/growthDivisor in a period without one.
 	headroomDivisor = 4
@@ -31,8 +36,10 @@ type uplinkWindow struct {
 	bytes  int
 	period sendPeriod
 	// peakRate is the highest delivery rate since the window was last open without losses.
-	peakRate  int64
-	isRateLow bool
+	peakRate int64
+	// peakLossShare is the highest share of lost bytes that caused a reduction since then.
+	peakLossShare float64
+	isRateLow     bool
 	// The window applies to the peers that have had a lossy flight since openedAt.
 	openedAt, activeAt, backoffEndsAt time.Duration
 }
@@ -44,6 +51,9 @@ type sendPeriod struct {
 	// byteSeconds sums the time that each acknowledged byte was in flight.
 	byteSeconds float64
 	peers       peerCounts
+	// delivered counts the packets to all peers, of which the oldest was sent at firstSentAt.
+	delivered   linkBytes
+	firstSentAt time.Duration
 	// wasLimited is set if a connection waited for the window.
 	wasLimited bool
 }
@@ -83,7 +93,7 @@ func (c *Connection) recordOutcome(now time.Duration, sent *sentPacket, isLost b
 	}
 	// Outcomes that share an acknowledgment stay in one period.
 	if now > w.activeAt && w.activeAt-w.period.startedAt >= minPeriod && w.period.packetCount >= minPeriodPacketCount {
-		w.finishPeriod(c.endpoint.flightBytes)
+		c.finishSendPeriod()
 	}
 	w.activeAt = now
 	period := &w.period
@@ -93,6 +103,10 @@ func (c *Connection) recordOutcome(now time.Duration, sent *sentPacket, isLost b
 		c.lossyAt = now
 	}
 	period.peers.countPeer(period.startedAt, &c.sendMarks, c.isLossy())
+	if !isLost && now > period.startedAt {
+		period.firstSentAt = min(cmp.Or(period.firstSentAt, now), sent.sentAt)
+		period.delivered.addPacket(c, sent.bytes)
+	}
 	switch {
 	case !c.isLossy():
 	case isLost:
@@ -103,26 +117,29 @@ func (c *Connection) recordOutcome(now time.Duration, sent *sentPacket, isLost b
 	}
 }
 
-func (w *uplinkWindow) finishPeriod(flightBytes int) {
+func (c *Connection) finishSendPeriod() {
+	w := &c.endpoint.window
 	now, period := w.activeAt, w.period
-	seconds := (now - period.startedAt).Seconds()
-	rate := int64(8 * float64(period.ackedBytes) / seconds)
+	rate := getRate(period.ackedBytes, now-period.startedAt)
 	w.period, w.peakRate = sendPeriod{startedAt: now}, max(w.peakRate, rate)
 	// The rest of the flight is lost, or will be found to be.
-	carriedBytes := int(period.byteSeconds / seconds)
+	carriedBytes := int(period.byteSeconds / (now - period.startedAt).Seconds())
 	isLossy := isCongested(period.lostBytes, period.ackedBytes+period.lostBytes)
 	wasRateLow := w.isRateLow
 	w.isRateLow = period.wasLimited && float64(rate) < minDeliveryShare*float64(w.peakRate)
+	lossShare := float64(period.lostBytes) / float64(max(1, period.ackedBytes+period.lostBytes))
+	c.sampleUplink(now, &period, period.wasLimited && !w.isRateLow && curedLossRatio*lossShare < w.peakLossShare)
 	switch {
 	case w.isRateLow && wasRateLow:
-		w.bytes, w.peakRate, w.backoffEndsAt = 0, 0, now+undoBackoff
+		w.bytes, w.peakRate, w.peakLossShare, w.backoffEndsAt = 0, 0, 0, now+undoBackoff
 	case w.isRateLow:
 	case isLossy && period.peers.isLossShared() && now >= w.backoffEndsAt:
-		w.bytes = max(minWindowBytes, carriedBytes-carriedBytes/headroomDivisor, flightBytes/2)
+		w.bytes = max(minWindowBytes, carriedBytes-carriedBytes/headroomDivisor, c.endpoint.flightBytes/2)
+		w.peakLossShare = max(w.peakLossShare, lossShare)
 	default:
 		w.bytes += w.bytes / growthDivisor
 	}
 	if w.bytes > maxFlightBytes || w.bytes == 0 && !isLossy {
-		w.bytes, w.peakRate, w.openedAt = 0, 0, now
+		w.bytes, w.peakRate, w.peakLossShare, w.openedAt = 0, 0, 0, now
 	}
 }

@@ -15,6 +15,9 @@ const (
 	// chunks that a burst of radio loss hits are repaired in one round trip.
 	smallWindowBytes = 64 << 10
 	minWindowBytes   = 2 * MaxPacketBytes
+	// The smallest window grows with each minWindowRoundTrip until a loss is known, up to a burst. Behind
+	// a deep queue that other traffic overflows, a chunk would otherwise take seconds.
+	minWindowRoundTrip = 100 * time.Millisecond
 	// doublingPeriod is the time in which a reduced window doubles. It is open again
 	// after maxDoublingCount periods.
 	doublingPeriod   = 3 * time.Second
@@ -51,7 +54,8 @@ func (w *window) getBytes(now time.Duration) int {
 // the window to the part of it that the path delivered.
 func (w *window) recordLoss(now, sentAt time.Duration, lostBytes, flightBytes int) {
 	if sentAt >= w.flightEndedAt {
-		w.floorBytes = max(minWindowBytes, min(smallWindowBytes, w.getBytes(now))/2)
+		minBytes := minWindowBytes * min(max(1, int((now-sentAt)/minWindowRoundTrip)), MaxBurstPackets/2)
+		w.floorBytes = max(minBytes, min(smallWindowBytes, w.getBytes(now))/2)
 		w.flightEndedAt, w.flightBytes, w.lostBytes, w.prior = now, flightBytes, 0, w.reduction
 	}
 	w.lostBytes += lostBytes

@@ -48,6 +48,14 @@ func (a *admission) admitPeer(isMember bool, address netip.Addr) (release func()
 	return a.clients.acquire(address)
 }
 
+// SetClientLoad selects the limit of Limits.GetClientLimit. Open connections stay open.
+func (t *Transport) SetClientLoad(isHigh bool) {
+	clients := &t.admission.clients
+	clients.mutex.Lock()
+	defer clients.mutex.Unlock()
+	clients.limit = t.options.Limits.GetClientLimit(isHigh)
+}
+
 // getPublicSubnet returns an IPv4 address or an IPv6 /56, or the zero value unless address is public.
 func getPublicSubnet(address netip.Addr) netip.Prefix {
 	if !isPublicAddress(address) {
@@ -58,10 +66,10 @@ func getPublicSubnet(address netip.Addr) netip.Prefix {
 
 // quota counts the uses of a bounded resource, in total and by public subnet.
 type quota struct {
-	name  string
-	limit int
+	name string
 
 	mutex        sync.Mutex
+	limit        int
 	usedCount    int
 	refusedCount uint64
 	bySubnet     map[netip.Prefix]int

@@ -48,6 +48,17 @@ func TestConnectionFloodLeavesCapacityForMembers(t *testing.T) {
 	connectPair(t, openTestTransport(t, 3, Options{IsDialOnly: true}), node)
 }
 
+func TestHighClientLoadLowersTheClientLimit(t *testing.T) {
+	node := openTestTransport(t, 0, Options{Limits: Limits{ClientConnections: 4}})
+	node.SetClientLoad(true)
+	connectPair(t, openTestTransport(t, 1, Options{IsDialOnly: true}), node)
+	refused := openTestTransport(t, 2, Options{IsDialOnly: true})
+	refused.Perform(newDial(node))
+	expectEvent[core.DialFailed](t, refused)
+	node.SetClientLoad(false)
+	connectPair(t, openTestTransport(t, 3, Options{IsDialOnly: true}), node)
+}
+
 func TestConnectionWithoutSessionIsClosed(t *testing.T) {
 	t.Parallel()
 	node, silent := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})

@@ -175,6 +175,16 @@ func (d *datagramSession) ReportSent() {
 	}
 }
 
+// ReportLink implements datagram.Driver. A full event queue drops the sample.
+func (d *datagramSession) ReportLink(sample datagram.LinkSample) {
+	t := d.session.transport
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.local.eventBytes < maxEventQueueBytes {
+		t.pushEventLocked(t.local, queuedEvent{event: core.LinkSampled{LinkSample: sample}})
+	}
+}
+
 // ProbeStream implements datagram.Driver. The probe also makes a restarted peer reset
 // the connection, and a peer behind a changed NAT mapping validate the new address.
 func (d *datagramSession) ProbeStream() bool {

@@ -45,14 +45,19 @@ func isProbe(event core.Event) bool {
 	return isPadding && len(padding.Zeros) == 0
 }
 
-// waitForEvent returns the next event other than a probe, which any delay can cause.
+func isLinkSample(event core.Event) bool {
+	_, isSample := event.(core.LinkSampled)
+	return isSample
+}
+
+// waitForEvent returns the next event other than a probe or a link sample, which any delay can cause.
 func waitForEvent(t testing.TB, transport *Transport) core.Event {
 	t.Helper()
 	timeout := time.After(eventTimeout)
 	for {
 		select {
 		case <-transport.Ready():
-			if event := transport.NextEvent(); event != nil && !isProbe(event) {
+			if event := transport.NextEvent(); event != nil && !isProbe(event) && !isLinkSample(event) {
 				return event
 			}
 		case <-timeout:

@@ -21,6 +21,15 @@ type Limits struct {
 	ClientConnections int
 }
 
+// GetClientLimit returns ClientConnections, or the part of it that applies while clients fill
+// the uplink. That part exceeds the share of one address, which therefore cannot exclude the others.
+func (l Limits) GetClientLimit(isLoadHigh bool) int {
+	if isLoadHigh {
+		return max(1, l.ClientConnections*3/(2*subnetShare))
+	}
+	return l.ClientConnections
+}
+
 // GetMemberLimits returns the limits for a member on a home link.
 func GetMemberLimits() Limits { return Limits{MemberConnections: 384, ClientConnections: 128} }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
 	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -37,6 +38,7 @@ type client struct {
 	planned    scenario.Client
 	simulation *simulation
 	context    *core.Context
+	host       *netmodel.Host
 	pending    []*pendingRead
 	reads      []history.Read
 	violationLog
@@ -67,6 +69,7 @@ func (s *simulation) addClient(planned scenario.Client) {
 			return c.context
 		},
 	})
+	c.host = node.Host
 	s.clients = append(s.clients, c)
 	s.addTask(0, node.Start)
 	s.addTask(s.plan.End, node.Shutdown)
@@ -194,6 +197,8 @@ func (c *client) finishRead(read *pendingRead, outcome string) {
 		if read.isWrong || !slices.ContainsFunc(c.simulation.history.Releases, func(release history.Release) bool { return c.isWholeColumn(read, &release) }) {
 			c.recordViolation(now, target, 2, read.number, "served column %d with wrong or missing rows", read.column)
 		}
+	case outcome == history.OutcomeUnreachable && !read.isSent && c.host.WasRefusedBy(target.Host):
+		// A connection beyond the documented limit is closed before it can ask.
 	case outcome == history.OutcomeTimeout, outcome == history.OutcomeUnreachable:
 		// A connection that a fault broke can fail a read until the client gives it up.
 		if target.wasReachableSince(read.startedAt - 2*history.RequestTimeout) {

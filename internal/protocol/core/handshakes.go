@@ -43,7 +43,7 @@ func (t *PeerTable) HasDialCapacity() bool {
 
 func (t *PeerTable) isDialWindowOpen() bool {
 	now, pendingCount := t.context.Now, 0
-	if len(t.byID) >= dialWindow && now < t.firstHandshakeAt+measurementTimeout && t.context.Link.burstRate < fastBurstRate {
+	if len(t.byID) >= dialWindow && now < t.firstHandshakeAt+measurementTimeout && t.context.Link.provisional.Uplink < fastBurstRate {
 		return false
 	}
 	for _, dial := range t.dials {

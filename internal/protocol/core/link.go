@@ -3,6 +3,8 @@ package core
 import (
 	"cmp"
 	"math"
+
+	"github.com/cobalt-relay/colonnade/internal/datagram"
 )
 
 const (
@@ -10,8 +12,6 @@ const (
 	InitialLinkRate = 25_000_000
 	// assumedAsymmetry times the uplink bounds an unknown downlink. It is that of ADSL.
 	assumedAsymmetry = 16
-	// advertisementRatio is how far a rate must move before its advertisement follows.
-	advertisementRatio = 1.3
 	// measurementRatio bounds the usual error of a measurement.
 	measurementRatio = 1.2
 	pacingGain       = 1.04
@@ -27,25 +27,37 @@ type CapacityChanged struct{}
 // later than Context.Link predicted.
 type RoundDelayed struct{}
 
+// ClientLoadChanged is a notice that replies to clients began or ceased to need most of
+// the uplink. While IsHigh, the driver applies a lower limit to new client connections.
+type ClientLoadChanged struct {
+	EventMarker
+	IsHigh bool
+}
+
+// LinkSampled carries what the transport's packets showed about the link.
+type LinkSampled struct {
+	EventMarker
+	datagram.LinkSample
+}
+
 // Link is the node's one estimate of its link. Package link is its only writer.
 // All rates are positive bits per second, and may change between any two events.
 type Link struct {
-	caps, measured, advertised LinkRates
-	uplinkShare, downlinkShare float64
-	assumedUplink, burstRate   int64
-	isMeasurementOverdue       bool
+	caps, measured, provisional, advertised LinkRates
+	uplinkShare, downlinkShare              float64
+	isAdvertisementKnown                    bool
+	isMeasurementOverdue                    bool
 }
 
 func newLink(config *Config) *Link {
 	l := &Link{caps: LinkRates{Uplink: config.UplinkBitsPerSecond, Downlink: config.DownlinkBitsPerSecond}, uplinkShare: 1, downlinkShare: 1}
-	l.SetAssumedUplink(InitialLinkRate, 0)
 	l.UpdateAdvertisement()
 	return l
 }
 
 // GetUplink returns the capacity for uploads.
 func (l *Link) GetUplink() int64 {
-	return cmp.Or(selectRate(l.measured.Uplink, l.caps.Uplink), l.assumedUplink)
+	return cmp.Or(selectRate(l.measured.Uplink, l.caps.Uplink), l.provisional.Uplink, InitialLinkRate)
 }
 
 // GetPacingUplink returns the rate for the uploads of a new round. It is a little
@@ -56,7 +68,8 @@ func (l *Link) GetPacingUplink() int64 {
 
 // GetDownlink returns the rate to which downloads are paced.
 func (l *Link) GetDownlink() int64 {
-	return cmp.Or(selectRate(l.measured.Downlink, l.caps.Downlink), min(InitialLinkRate, assumedAsymmetry*l.GetUplink()))
+	assumed := min(InitialLinkRate, assumedAsymmetry*l.GetUplink())
+	return cmp.Or(selectRate(l.measured.Downlink, l.caps.Downlink), l.provisional.Downlink, assumed)
 }
 
 // GetAdvertisedUplink returns GetUplink with hysteresis, for the node's record.
@@ -68,17 +81,21 @@ func (l *Link) GetAdvertisedDownlink() int64 { return l.advertised.Downlink }
 // IsUplinkKnown reports whether GetUplink is measured or configured, and not a guess.
 func (l *Link) IsUplinkKnown() bool { return l.measured.Uplink > 0 || l.caps.Uplink > 0 }
 
+// IsDownlinkKnown reports whether GetDownlink is measured or configured, and not a guess.
+func (l *Link) IsDownlinkKnown() bool { return l.measured.Downlink > 0 || l.caps.Downlink > 0 }
+
+// IsAdvertisementKnown reports whether both advertised rates are measured or
+// configured. CapacityChanged is raised when that becomes true.
+func (l *Link) IsAdvertisementKnown() bool { return l.isAdvertisementKnown }
+
 // GetMeasuredRates returns the measurements. A direction without one is 0.
 func (l *Link) GetMeasuredRates() LinkRates { return l.measured }
 
 // SetMeasuredRates replaces the measurements.
 func (l *Link) SetMeasuredRates(measured LinkRates) { l.measured = measured }
 
-// SetAssumedUplink sets the positive rate that stands in for an unknown uplink, and
-// the rate of the last burst on it, or 0.
-func (l *Link) SetAssumedUplink(rate, burstRate int64) {
-	l.assumedUplink, l.burstRate = rate, burstRate
-}
+// SetProvisionalRates sets the rates that replace InitialLinkRate during the first measurement. 0 replaces nothing.
+func (l *Link) SetProvisionalRates(provisional LinkRates) { l.provisional = provisional }
 
 // GetSpareUplink returns the rate for uploads that yield to the household's traffic.
 func (l *Link) GetSpareUplink() int64 {
@@ -87,7 +104,7 @@ func (l *Link) GetSpareUplink() int64 {
 
 // GetSpareDownlink returns the rate for downloads that yield to the household's traffic.
 func (l *Link) GetSpareDownlink() int64 {
-	if l.measured.Downlink == 0 && l.caps.Downlink == 0 {
+	if !l.IsDownlinkKnown() {
 		if l.isMeasurementOverdue {
 			return scaleRate(min(l.GetDownlink(), l.GetUplink()), l.downlinkShare, 0)
 		}
@@ -104,14 +121,12 @@ func (l *Link) SetSpareShares(uplink, downlink float64) {
 	l.uplinkShare, l.downlinkShare = uplink, downlink
 }
 
-// UpdateAdvertisement advertises the current rates if they have moved far enough,
-// and reports whether it did.
+// UpdateAdvertisement advertises the current rates, and reports whether they differ from the previous ones.
 func (l *Link) UpdateAdvertisement() bool {
-	if isNear(l.advertised.Uplink, l.GetUplink()) && isNear(l.advertised.Downlink, l.GetDownlink()) {
-		return false
-	}
+	previous := l.advertised
 	l.advertised = LinkRates{Uplink: l.GetUplink(), Downlink: l.GetDownlink()}
-	return true
+	l.isAdvertisementKnown = l.IsUplinkKnown() && l.IsDownlinkKnown()
+	return l.advertised != previous
 }
 
 // selectRate prefers a cap to a measurement that is within its error of the cap.
@@ -125,5 +140,3 @@ func selectRate(measured, limit int64) int64 {
 func scaleRate(rate int64, factor float64, limit int64) int64 {
 	return min(1+int64(factor*float64(rate)), cmp.Or(limit, math.MaxInt64))
 }
-
-func isNear(a, b int64) bool { return float64(max(a, b)) < advertisementRatio*float64(min(a, b)) }

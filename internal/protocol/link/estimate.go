@@ -2,6 +2,7 @@ package link
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	burstTime = 45 * time.Millisecond
 	// targetDispersion is the part of burstTime that measureDispersion times.
 	targetDispersion = burstTime * (tailPercent - headPercent) / 100
+	// A burst that is timed for less than minDispersion did not fill the link.
+	minDispersion = targetDispersion * 2 / 3
 	// packetSegmentBytes fits one packet on any path. A slow link gets smaller
 	// segments, so that there are minSegmentCount to time.
 	packetSegmentBytes = 1100
@@ -23,12 +26,14 @@ const (
 	maxProbeBytes      = wire.MaxProbeSegmentCount * wire.MaxProbeSegmentBytes
 	// Two rates agree if they differ by less than agreementRatio.
 	agreementRatio = 1.15
+	// A rate has changed once it differs by changeRatio.
+	changeRatio = 1.3
 	// resultCount is the number of results that must agree to confirm an estimate.
 	resultCount = 3
-	// toleratedFailureCount probes may fail on any link while a node connects to its peers.
-	toleratedFailureCount = 3
-	// After maxAbortCount probes without a burst, an unknown uplink gets one despite a queue.
-	maxAbortCount = 6
+	// The first series has firstSeriesCount results, because nodes that start together lower each other's first ones.
+	firstSeriesCount = 5
+	// An upper bound doubles in each relaxationPeriod, so that it ends even without probes.
+	relaxationPeriod = 2 * time.Minute
 	// minRate and maxRate bound an estimate, in bits per second.
 	minRate, maxRate = 100e3, 10e9
 )
@@ -39,116 +44,219 @@ type outcome int
 const (
 	// outcomeTooSmall is that of a probe that did not fill the link.
 	outcomeTooSmall outcome = iota
+	// outcomeChanged is that of a valid result far from the estimate.
+	outcomeChanged
 	outcomeUnconfirmed
 	outcomeConfirmed
 )
 
-// estimate is the state of one direction.
+// bound is a rate that the node's traffic showed at a time.
+type bound struct {
+	rate int64
+	at   time.Duration
+}
+
+// recordRate keeps the highest rate within window.
+func (b *bound) recordRate(now time.Duration, rate int64, window time.Duration) {
+	if rate >= b.rate || now-b.at > window {
+		*b = bound{rate, now}
+	}
+}
+
+// streak is the latest bursts that agree on a rate. Delays spread a burst of any size by the
+// same time, and more peers carry a larger one, so only the link gives all sizes one rate.
+type streak struct {
+	rate                      int64
+	count, minBytes, maxBytes int
+}
+
+func (s *streak) addBurst(rate int64, sentBytes int) {
+	if !isInAgreement(rate, s.rate) {
+		*s = streak{rate: rate, minBytes: sentBytes}
+	}
+	s.count, s.minBytes, s.maxBytes = s.count+1, min(s.minBytes, sentBytes), max(s.maxBytes, sentBytes)
+}
+
+func (s *streak) isProof() bool { return s.count >= resultCount && s.maxBytes >= 2*s.minBytes }
+
+// estimate is the state of one direction. Delivered traffic bounds its rate from
+// below, an overflow bounds it from above, and probes refine it in between.
 type estimate struct {
-	// results holds the latest rates, oldest first.
+	lower, upper bound
+	// results holds the latest rates of probes, oldest first.
 	results    []int64
+	streak     streak
 	probeBytes int
+}
+
+// probeResult is a burst and the conditions that it met.
+type probeResult struct {
+	dispersion
+	arrivedBytes int
+	// minRate is the lowest rate that the burst can prove. Below it, other traffic, a busy
+	// core or slow peers may have spread the arrivals.
+	minRate int64
+	// hasLagged is set if this node was short of CPU time.
+	hasLagged bool
 }
 
 func newEstimate(storedRate int64) estimate {
 	if storedRate <= 0 {
 		return estimate{probeBytes: 4 * minProbeBytes}
 	}
-	return estimate{results: slices.Repeat([]int64{storedRate}, resultCount), probeBytes: clampProbeBytes(countBytes(storedRate, burstTime))}
+	rate := clampRate(storedRate)
+	return estimate{results: slices.Repeat([]int64{rate}, firstSeriesCount), probeBytes: getProbeBytes(rate)}
 }
 
-// getRate returns bits per second, or 0 before resultCount results.
-func (e *estimate) getRate() int64 {
-	if len(e.results) < resultCount {
+func (e *estimate) isMeasured() bool { return len(e.results) >= resultCount }
+
+// getRate returns bits per second, or 0 without any evidence.
+func (e *estimate) getRate(now time.Duration) int64 {
+	probed := e.getProbedRate()
+	if e.upper.rate == 0 {
+		return probed
+	}
+	relaxed := float64(e.upper.rate) * math.Exp2(float64(now-e.upper.at)/float64(relaxationPeriod))
+	return int64(min(float64(cmp.Or(probed, core.InitialLinkRate)), relaxed))
+}
+
+func (e *estimate) getProbedRate() int64 {
+	if len(e.results) == 0 {
 		return 0
 	}
 	// Other traffic only lowers results, and too low an estimate costs more than too
-	// high a one. So the reference is the second highest of the latest results.
-	sorted := slices.Sorted(slices.Values(e.listLatest(resultCount + 1)))
-	reference := sorted[len(sorted)-2]
-	var sum, count int64
-	for _, rate := range e.results {
-		if isInAgreement(rate, reference) {
-			sum, count = sum+rate, count+1
-		}
+	// high a one. So the estimate is the second highest of the latest results.
+	sorted := slices.Clone(e.listLatest(resultCount + 1))
+	if !e.isMeasured() {
+		sorted = append(sorted, core.InitialLinkRate)
 	}
-	return sum / count
+	slices.Sort(sorted)
+	return sorted[len(sorted)-2]
 }
 
 func (e *estimate) listLatest(count int) []int64 { return e.results[max(0, len(e.results)-count):] }
 
 func (e *estimate) addResult(rate int64) { e.results = append(e.listLatest(2*resultCount-1), rate) }
 
-// addProbe takes the result of measureDispersion and sizes the next probe.
-func (e *estimate) addProbe(measured dispersion, arrivedBytes int) outcome {
-	duration, rate := measured.duration, min(max(cmp.Or(measured.rate, maxRate), minRate), maxRate)
-	sentBytes, lowerBound := e.probeBytes, measured.getMeanRate(arrivedBytes*(tailPercent-headPercent)/100)
-	isFastLink := measured.span > targetDispersion && lowerBound > core.InitialLinkRate
+func (e *estimate) clampResults(lowest, highest int64) {
+	for index, rate := range e.results {
+		e.results[index] = min(max(rate, lowest), highest)
+	}
+}
+
+// addDelivery takes a rate that the link has carried, apart from timing errors.
+func (e *estimate) addDelivery(now time.Duration, rate int64, window time.Duration) {
+	e.raiseUpperBound(now, rate)
+	e.lower.recordRate(now, int64(float64(clampRate(rate))/agreementRatio), window)
+	if e.lower.at == now && e.lower.rate > e.getProbedRate() {
+		e.clampResults(e.lower.rate, maxRate)
+		e.probeBytes = max(e.probeBytes, getProbeBytes(e.lower.rate))
+	}
+}
+
+// addOverflow takes the rate that the link carried while it dropped packets.
+func (e *estimate) addOverflow(now time.Duration, rate int64, window time.Duration) {
+	e.lower.recordRate(now, int64(float64(clampRate(rate))/agreementRatio), window)
+	if highest := int64(agreementRatio * float64(e.lower.rate)); !isAtLeast(highest, cmp.Or(e.getRate(now), core.InitialLinkRate)) {
+		e.upper, e.probeBytes = bound{clampRate(highest), now}, min(e.probeBytes, getProbeBytes(2*highest))
+	} else {
+		e.raiseUpperBound(now, rate)
+	}
+}
+
+func (e *estimate) raiseUpperBound(now time.Duration, rate int64) {
+	switch {
+	case e.upper.rate == 0:
+	case isAtLeast(max(rate, e.getRate(now)), cmp.Or(e.getProbedRate(), core.InitialLinkRate)):
+		e.upper = bound{}
+	case rate > e.getRate(now):
+		e.upper = bound{rate, now}
+	}
+}
+
+// addProbe refines the estimate and sizes the next probe.
+func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
+	duration, rate := result.duration, clampRate(cmp.Or(result.rate, maxRate))
+	sentBytes, meanRate := e.probeBytes, clampRate(result.getMeanRate(result.arrivedBytes*(tailPercent-headPercent)/100))
+	isFastLink := result.span > targetDispersion && meanRate > core.InitialLinkRate
+	if duration >= minDispersion && !result.hasLagged {
+		e.streak.addBurst(rate, sentBytes)
+		if e.streak.isProof() && 2*rate < e.getRate(now) {
+			e.upper = bound{rate, now}
+		}
+	}
 	// A long burst with short runs overflowed a queue and was retransmitted.
-	if 2*arrivedBytes < sentBytes || measured.span > max(4*burstTime, 2*duration) {
+	if 2*result.arrivedBytes < sentBytes || result.span > max(4*burstTime, 2*duration) {
 		e.probeBytes = clampProbeBytes(sentBytes / 2)
-		if isFastLink && lowerBound > e.getRate() {
-			e.addResult(lowerBound)
+		if duration > burstTime {
+			e.probeBytes = min(e.probeBytes, max(getProbeBytes(rate), sentBytes/8))
+		}
+		if isFastLink && meanRate > e.getProbedRate() {
+			e.addResult(meanRate)
 		}
 		return outcomeUnconfirmed
 	}
 	// A busy core reads a burst in batches, each of which resembles a very fast link.
 	if isFastLink && duration < maxBatchDelay {
-		duration, rate, measured.isRegular = measured.span, lowerBound, false
+		duration, rate, result.isRegular = result.span, meanRate, false
 	}
 	missingTime := (targetDispersion - duration) * 100 / (tailPercent - headPercent)
 	e.probeBytes = clampProbeBytes(min(max(sentBytes+countBytes(rate, missingTime), sentBytes/2), 4*sentBytes))
-	if 3*duration < 2*targetDispersion && sentBytes < maxProbeBytes {
+	if duration < minDispersion && sentBytes < maxProbeBytes {
 		return outcomeTooSmall
 	}
 	// A larger probe exceeds the timing errors, unless this one already overflowed a queue.
-	if !measured.isRegular && 8*arrivedBytes > 7*sentBytes && duration < 2*burstTime && sentBytes < maxProbeBytes {
+	canGrow := 8*result.arrivedBytes > 7*sentBytes && duration < 2*burstTime && sentBytes < maxProbeBytes
+	if canGrow && !result.isRegular && !isInAgreement(rate, e.getRate(now)) {
 		e.probeBytes = clampProbeBytes(sentBytes * 7 / 4)
-		// Until then the result is a lower bound.
-		if agreementRatio*float64(rate) < float64(cmp.Or(e.getRate(), core.InitialLinkRate)) {
-			return outcomeUnconfirmed
+		if e.isMeasured() {
+			result.minRate = maxRate
 		}
 	}
+	e.raiseUpperBound(now, rate)
+	switch probed := e.getProbedRate(); {
+	case rate >= result.minRate:
+		return e.addValidResult(rate)
+	case probed > 0 && isAtLeast(rate, probed):
+		return e.addValidResult(max(rate, probed))
+	default:
+		return outcomeUnconfirmed
+	}
+}
+
+func (e *estimate) addValidResult(rate int64) outcome {
+	if e.upper.rate > 0 {
+		// The overflow and this probe agree that the earlier results are out of date.
+		e.clampResults(minRate, rate)
+		e.upper = bound{}
+	}
 	e.addResult(rate)
-	e.probeBytes = max(e.probeBytes, clampProbeBytes(countBytes(e.getRate(), burstTime*3/4)))
+	probed := e.getProbedRate()
+	e.probeBytes = max(e.probeBytes, getProbeBytes(probed*3/4))
 	// On a noisy link the latest results may never agree with each other.
 	latest, isLongSeries := e.listLatest(resultCount), len(e.results) == 2*resultCount
-	if isInAgreement(rate, e.getRate()) && (isLongSeries || isInAgreement(slices.Min(latest), slices.Max(latest))) {
+	isSettled := isLongSeries || len(e.results) >= firstSeriesCount && isInAgreement(slices.Min(latest), slices.Max(latest))
+	switch {
+	case isSettled && isInAgreement(rate, probed):
 		return outcomeConfirmed
+	case getRatio(rate, probed) > 2:
+		return outcomeChanged
+	default:
+		return outcomeUnconfirmed
 	}
-	return outcomeUnconfirmed
 }
 
-// assumption is the uplink's rate before it has an estimate. Too high a rate
-// congests the link, and then no probe succeeds. So failed probes lower it, down
-// to what the latest bursts showed.
-type assumption struct {
-	failureCount int
-	// abortCount is the number of probes since the last burst arrived.
-	abortCount  int
-	latestRates [2]int64
-}
+// getRatio returns the higher of two positive rates over the lower.
+func getRatio(a, b int64) float64 { return float64(max(a, b)) / float64(min(a, b)) }
 
-// addProbe takes an uplink burst, or a probe of either direction without arrivals.
-func (a *assumption) addProbe(result outcome, burst dispersion, arrivedBytes int) {
-	if result != outcomeTooSmall {
-		a.failureCount++
-	}
-	a.abortCount++
-	if arrivedBytes < minProbeBytes {
-		return
-	}
-	a.abortCount, a.latestRates = 0, [2]int64{a.latestRates[1], cmp.Or(burst.rate, burst.getMeanRate(arrivedBytes))}
-}
+// isAtLeast reports whether rate is above reference or agrees with it.
+func isAtLeast(rate, reference int64) bool { return agreementRatio*float64(rate) > float64(reference) }
 
-func (a *assumption) getRate() int64 {
-	decayed := int64(core.InitialLinkRate) >> max(0, a.failureCount-toleratedFailureCount)
-	return min(max(decayed, a.latestRates[0], a.latestRates[1], minRate), core.InitialLinkRate)
-}
+func clampRate(rate int64) int64 { return min(max(rate, minRate), maxRate) }
 
-func isInAgreement(a, b int64) bool {
-	return float64(max(a, b)) < agreementRatio*float64(min(a, b))
-}
+func getProbeBytes(rate int64) int { return clampProbeBytes(countBytes(rate, burstTime)) }
+
+func isInAgreement(a, b int64) bool { return isAtLeast(min(a, b), max(a, b)) }
 
 func countBytes(bitsPerSecond int64, duration time.Duration) int {
 	return int(float64(bitsPerSecond) / 8 * duration.Seconds())

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
 // FuzzProbeArrivals checks that no timing, which peers control by their reports, puts
@@ -19,7 +17,7 @@ func FuzzProbeArrivals(f *testing.F) {
 		f.Add(bytes.Repeat(append(bytes.Repeat(encoded, 60), 0xff), 8))
 	}
 	f.Fuzz(func(t *testing.T, script []byte) {
-		current, assumed := newEstimate(0), assumption{}
+		current := newEstimate(0)
 		for encoded := range bytes.SplitSeq(script, []byte{0xff}) {
 			var arrivals []arrival
 			now, arrivedBytes := time.Duration(0), 0
@@ -30,10 +28,15 @@ func FuzzProbeArrivals(f *testing.F) {
 			}
 			burst := measureDispersion(arrivals)
 			require.GreaterOrEqual(t, min(burst.rate, int64(burst.duration), int64(burst.span)), int64(0))
-			assumed.addProbe(current.addProbe(burst, arrivedBytes), burst, arrivedBytes)
-			rate := current.getRate()
+			current.addProbe(0, probeResult{dispersion: burst, arrivedBytes: arrivedBytes})
+			switch len(encoded) % 3 {
+			case 1:
+				current.addDelivery(0, burst.rate, time.Second)
+			case 2:
+				current.addOverflow(0, burst.rate, time.Second)
+			}
+			rate := current.getRate(0)
 			require.True(t, rate == 0 || minRate <= rate && rate <= maxRate, "estimated rate %d", rate)
-			require.True(t, minRate <= assumed.getRate() && assumed.getRate() <= core.InitialLinkRate, "assumed rate %d", assumed.getRate())
 			require.Equal(t, clampProbeBytes(current.probeBytes), current.probeBytes)
 		}
 	})

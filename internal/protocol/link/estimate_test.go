@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -18,7 +17,7 @@ func TestProbeShrinksAfterALongBurstWithShortRuns(t *testing.T) {
 	}
 	sentBytes := len(arrivals) * packetSegmentBytes
 	current := estimate{probeBytes: sentBytes}
-	assert.Equal(t, outcomeUnconfirmed, current.addProbe(measureDispersion(arrivals), sentBytes))
+	assert.Equal(t, outcomeUnconfirmed, current.addProbe(0, probeResult{measureDispersion(arrivals), sentBytes, 0, false}))
 	assert.Equal(t, sentBytes/2, current.probeBytes)
 }
 
@@ -32,9 +31,9 @@ func TestProbeReadInBatchesGivesTheMeanRate(t *testing.T) {
 	var current estimate
 	for range resultCount {
 		current.probeBytes = maxProbeBytes
-		current.addProbe(measureDispersion(arrivals), maxProbeBytes)
+		current.addProbe(0, probeResult{measureDispersion(arrivals), maxProbeBytes, 0, false})
 	}
-	assert.InEpsilon(t, rate, current.getRate(), 0.15)
+	assert.InEpsilon(t, rate, current.getRate(0), 0.15)
 	assert.Less(t, current.probeBytes, maxProbeBytes)
 }
 
@@ -42,25 +41,74 @@ func TestOverflowedProbesBoundAFastLinkFromBelow(t *testing.T) {
 	overflowed := dispersion{duration: burstTime, span: 5 * burstTime, rate: maxRate}
 	unknown, known := newEstimate(0), newEstimate(1e9)
 	for range resultCount {
-		unknown.addProbe(overflowed, maxProbeBytes)
-		known.addProbe(overflowed, maxProbeBytes)
+		unknown.addProbe(0, probeResult{overflowed, maxProbeBytes, 0, false})
+		known.addProbe(0, probeResult{overflowed, maxProbeBytes, 0, false})
 	}
-	assert.InEpsilon(t, 98e6, unknown.getRate(), 0.01)
-	assert.EqualValues(t, 1e9, known.getRate())
+	assert.InEpsilon(t, 98e6, unknown.getRate(0), 0.01)
+	assert.EqualValues(t, 1e9, known.getRate(0))
 }
 
-func TestAssumedUplinkFallsWithFailedProbes(t *testing.T) {
-	var assumed assumption
-	for range toleratedFailureCount {
-		assumed.addProbe(outcomeUnconfirmed, dispersion{}, 0)
+func TestFailedAndDisturbedProbesLowerNothing(t *testing.T) {
+	unknown, known := newEstimate(0), newEstimate(25e6)
+	for range 20 {
+		unknown.addProbe(0, probeResult{arrivedBytes: 1})
+		known.addProbe(0, probeResult{arrivedBytes: 1})
+		for _, rate := range []int64{2e6, known.getRate(0) * 9 / 10} {
+			burst := dispersion{duration: burstTime, span: burstTime, rate: rate, isRegular: true}
+			known.addProbe(0, probeResult{burst, known.probeBytes, maxRate, false})
+		}
 	}
-	assert.EqualValues(t, core.InitialLinkRate, assumed.getRate(), "after the tolerated failures")
-	for range 100 {
-		assumed.addProbe(outcomeUnconfirmed, dispersion{}, 0)
+	assert.Zero(t, unknown.getRate(0))
+	assert.EqualValues(t, 25e6, known.getRate(0))
+}
+
+func TestDisturbedBurstsOfDifferentSizesProveARate(t *testing.T) {
+	for _, isRateConstant := range []bool{true, false} {
+		current := newEstimate(25e6)
+		for _, sentBytes := range []int{80e3, 40e3, 20e3} {
+			burst := dispersion{duration: burstTime, span: burstTime, rate: 4e6}
+			if !isRateConstant {
+				burst.rate = 100 * int64(sentBytes)
+			}
+			current.probeBytes = sentBytes
+			current.addProbe(0, probeResult{burst, sentBytes, maxRate, false})
+		}
+		assert.Equal(t, isRateConstant, current.getRate(0) < 25e6)
 	}
-	assert.EqualValues(t, minRate, assumed.getRate(), "without any burst")
-	assumed.addProbe(outcomeUnconfirmed, dispersion{rate: 6e5}, minProbeBytes)
-	assert.EqualValues(t, 6e5, assumed.getRate(), "after a burst")
-	assumed.addProbe(outcomeTooSmall, dispersion{rate: 1e9}, minProbeBytes)
-	assert.EqualValues(t, core.InitialLinkRate, assumed.getRate(), "after a burst that did not fill the link")
+}
+
+func TestTrafficBoundsTheEstimate(t *testing.T) {
+	const window = 6 * time.Second
+	current := newEstimate(25e6)
+	current.addOverflow(0, 4e6, window)
+	current.addOverflow(0, 1e6, window)
+	assert.InEpsilon(t, 4e6, current.getRate(0), 0.01, "after the overflows of one round")
+	assert.InEpsilon(t, 8e6, current.getRate(relaxationPeriod), 0.01, "without further evidence")
+	assert.EqualValues(t, 25e6, current.getRate(100*time.Hour), "long after")
+	current.addDelivery(time.Second, 10e6, window)
+	assert.EqualValues(t, 10e6, current.getRate(time.Second), "after a delivery above the upper bound")
+	current.addDelivery(time.Second, 115e6, window)
+	assert.InEpsilon(t, 100e6, current.getRate(time.Hour), 0.01, "after a delivery above the probed rate")
+}
+
+func TestProbesOfAStableOrNoisyLinkStayWithinTheDailyBudget(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, rate := range []int64{1e6, 25e6, 1e9} {
+		for _, isNoisy := range []bool{false, true} {
+			s, probeBytes, lastWeekBytes := newSchedule(0), getProbeBytes(rate), 0
+			for now := time.Duration(0); now < 100*day; now = max(now, s.getDueTime(probeBytes)) {
+				s.chargeProbe(now, probeBytes, 1)
+				s.observeRate(now, rate)
+				s.finishSeries(now, true)
+				if isNoisy {
+					s.requestProbe(now + time.Second)
+				}
+				if now >= 93*day {
+					lastWeekBytes += probeBytes
+				}
+			}
+			assert.Positive(t, lastWeekBytes, "rate %d", rate)
+			assert.LessOrEqual(t, lastWeekBytes, 7*dailyProbeBytes+probeBytes, "rate %d", rate)
+		}
+	}
 }

@@ -1,60 +1,65 @@
 // Package link measures a node's uplink and downlink, and is the only writer of
 // core.Link.
 //
-// Capacity is the rate at which a short burst leaves the link. A result that
-// contradicts the estimate, or a delayed round, causes another probe at once;
-// otherwise probes take a small share of the traffic. While stored rounds are
+// Each direction has one estimate. The packets of live rounds bound it: the link
+// carries at least what was delivered, and at most what it delivered while it overflowed.
+// A probe refines it with the rate at which a short burst leaves the link. Probes follow
+// each change, and become rarer the longer a rate holds. While stored rounds are
 // transferred, pings measure the router's queueing delay, to which those transfers
-// yield. journal/link-measurement.md has the experiments.
+// yield. journal/link-measurement.md and journal/link-overload.md have the experiments.
 package link
 
 import (
-	"encoding/json"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
-	stateKey = "link-rates"
-	// Routine probes of one direction take 1/routineColumnRatio of a full column
-	// per interval, which is 1.25% of a member's download.
-	routineColumnRatio = 5
-	// Each direction earns one probe per minRoutinePeriod and can save up
-	// maxProbeSeries, which bounds the traffic on a link whose rate never settles.
-	minRoutinePeriod = 20 * time.Second
-	maxProbeSeries   = 20
 	// maxBusyCount bounds how often a probe yields to other uploads.
 	maxBusyCount = 10
-	// seriesSpacing is the mean time between two results of a series. With less,
-	// nodes that start together disturb each other's probes and never settle.
-	seriesSpacing = time.Second
-	// A record may overstate a measured and an assumed uplink by these ratios during a series.
-	measuredErrorRatio, assumedErrorRatio = 3, 16
-	// A downlink that is over maxUplinkRatio times slower than the uplink is suspect.
-	maxUplinkRatio = 8
 	// firstResultTimeout is how long backfill yields to the first downlink probes.
 	firstResultTimeout = 20 * time.Second
+	// probeSpread bounds the random delay of a probe whose cause many nodes see.
+	probeSpread = 2 * time.Second
+	// An uplink that passes no ping is at least blockedRatio times slower than assumed.
+	blockedRatio = 8
+	// Few uplinks are faster than their downlinks by more than these ratios.
+	maxUplinkRatio, maxHubUplinkRatio = 8, 2
+	// storedHoldTime is how long a stored rate counts as having held.
+	storedHoldTime = time.Minute
 )
+
+// directionState is what the meter knows of one direction.
+type directionState struct {
+	estimate
+	schedule
+	// isConfirmed is set from a confirmed probe until the estimate changes.
+	isConfirmed bool
+	// isSuspect is set from a delayed round until a confirmed probe.
+	isSuspect bool
+}
 
 // Meter is the core.Component that measures the link's capacity.
 type Meter struct {
-	context    *core.Context
-	scheduler  *upload.Scheduler
-	responder  responder
-	estimates  [2]estimate
-	assumption assumption
-	// dueAt is the time of each direction's next probe, and repaidAt the time at
-	// which its probes so far are earned.
-	dueAt, repaidAt    [2]time.Duration
-	startedAt          time.Duration
-	advertisedAt       time.Duration
-	ignoresDelaysUntil time.Duration
-	// peerCapacity is the peers' total advertised uplink when it last doubled or halved.
-	peerCapacity float64
+	context       *core.Context
+	scheduler     *upload.Scheduler
+	responder     responder
+	advertisement advertisement
+	directions    [2]directionState
+	// isStarted is set once the stored rates are read.
+	isStarted bool
+	// isNetworkLocal is set if the rounds come from this node's LAN, which is then the link to measure.
+	isNetworkLocal bool
+	// exhaustedPeerCount is the number of peers at the last probe, if that needed more, or else 0.
+	exhaustedPeerCount int
 	// busyCount is the number of times that the next probe was postponed.
 	busyCount int
 	// running is the probe in progress, or nil.
@@ -64,31 +69,11 @@ type Meter struct {
 
 // NewMeter returns a meter that continues from the stored rates, if there are any.
 func NewMeter(context *core.Context, scheduler *upload.Scheduler) *Meter {
+	unknown := directionState{estimate: newEstimate(0)}
 	return &Meter{
-		context: context, scheduler: scheduler, responder: responder{context: context, bursts: map[identity.NodeID]*incomingBurst{}},
-		estimates: [2]estimate{newEstimate(0), newEstimate(0)},
-	}
-}
-
-func (m *Meter) start() {
-	m.startedAt, m.advertisedAt = m.context.Now, m.context.Now
-	m.context.After(firstResultTimeout, m.context.Link.MarkMeasurementOverdue)
-	job := &readJob{}
-	m.context.StartJob(job, func() {
-		m.estimates = [2]estimate{uplink: newEstimate(job.rates.Uplink), downlink: newEstimate(job.rates.Downlink)}
-		m.context.Link.SetMeasuredRates(m.getRates())
-		m.advertiseRates()
-		m.scheduleProbe()
-	})
-}
-
-func (m *Meter) getRates() core.LinkRates {
-	return core.LinkRates{Uplink: m.estimates[uplink].getRate(), Downlink: m.estimates[downlink].getRate()}
-}
-
-func (m *Meter) advertiseRates() {
-	if m.context.Link.UpdateAdvertisement() {
-		m.context.Notify(core.CapacityChanged{})
+		context: context, scheduler: scheduler, advertisement: advertisement{context: context},
+		responder:  responder{context: context, bursts: map[identity.NodeID]*incomingBurst{}},
+		directions: [2]directionState{unknown, unknown},
 	}
 }
 
@@ -96,21 +81,23 @@ func (m *Meter) advertiseRates() {
 func (m *Meter) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		m.start()
-	case core.PeerConnected, core.DirectoryChanged:
-		m.checkPeerCapacity()
-	case core.RoundActivated:
-		m.scheduler.SetPaused(false)
+		m.context.After(firstResultTimeout, m.context.Link.MarkMeasurementOverdue)
+		job := &readJob{}
+		m.context.StartJob(job, func() { m.start(job.rates) })
 	case core.OwnRecordRecovered:
 		m.restoreRates(event.Record)
-	case core.RoundDelayed:
-		// Most delays have other causes, and probes of a fast link are large.
-		if m.context.Now >= m.ignoresDelaysUntil {
-			m.ignoresDelaysUntil = m.context.Now + m.getRoutinePeriod(m.estimates[downlink].probeBytes)/8
-			m.requestProbes()
-		}
+	case core.PeerConnected:
+		m.handleConnection()
 	case core.PeerDisconnected:
 		delete(m.responder.bursts, event.Peer)
+	case core.RoundActivated:
+		m.scheduler.SetPaused(false)
+		m.isNetworkLocal = isNetworkLocal(m.context)
+		m.updateRates()
+	case core.RoundDelayed:
+		m.checkRates()
+	case core.LinkSampled:
+		m.addSample(event)
 	case core.MessageReceived:
 		if m.running != nil {
 			m.running.handleMessage(event.Peer, event.Message)
@@ -119,27 +106,118 @@ func (m *Meter) HandleEvent(event core.Event) {
 	}
 }
 
-// checkPeerCapacity repeats a measurement that the peers may have limited, because
-// they were few or had not measured their own links yet.
-func (m *Meter) checkPeerCapacity() {
-	capacity := 0.0
-	for _, peer := range m.context.Peers.List() {
-		if peer.Record != nil {
-			capacity += float64(min(peer.Record.UplinkBitsPerSecond, core.InitialLinkRate))
+func (m *Meter) start(stored core.LinkRates) {
+	m.isStarted, m.isNetworkLocal = true, stored == core.LinkRates{}
+	for index, rate := range [...]int64{uplink: stored.Uplink, downlink: stored.Downlink} {
+		d := &m.directions[index]
+		d.schedule = newSchedule(m.context.Now)
+		if rate > 0 {
+			// The first probe waits until the node has reconnected.
+			d.estimate, d.heldRate, d.isConfirmed = newEstimate(rate), rate, true
+			d.heldSince -= storedHoldTime
+			d.dueAt += minHoldTime + m.drawDelay(storedHoldTime/4)
 		}
 	}
-	if capacity > 2*m.peerCapacity || 2*capacity < m.peerCapacity {
-		m.peerCapacity = capacity
+	m.updateRates()
+}
+
+// restoreRates continues from the rates of the node's earlier record, if the stored
+// ones were lost with its disk. It has peers and custody to serve at once, so
+// core.InitialLinkRate would congest a slower link before a probe succeeds.
+func (m *Meter) restoreRates(record *membership.Record) {
+	for index, rate := range [...]int64{uplink: record.UplinkBitsPerSecond, downlink: record.DownlinkBitsPerSecond} {
+		if d := &m.directions[index]; !d.isMeasured() && rate > 0 && rate < core.InitialLinkRate {
+			d.estimate, d.heldRate, d.isConfirmed = newEstimate(rate), rate, true
+		}
+	}
+	m.updateRates()
+}
+
+// handleConnection repeats a probe that had too few peers once there are twice as many.
+func (m *Meter) handleConnection() {
+	if m.running != nil {
+		m.running.handshakeCount++
+	}
+	if m.exhaustedPeerCount > 0 && len(m.context.Peers.List()) >= 2*m.exhaustedPeerCount {
+		m.exhaustedPeerCount = 0
 		m.requestProbes()
+		m.scheduleProbe()
 	}
 }
 
-// requestProbes measures both directions soon. The time is random, because many
-// nodes see the same cause.
-func (m *Meter) requestProbes() {
-	dueAt := m.context.Now + m.drawDelay(m.context.Config.Interval/2)
-	m.dueAt = [2]time.Duration{min(m.dueAt[uplink], dueAt), min(m.dueAt[downlink], dueAt)}
+func (m *Meter) addSample(sample core.LinkSampled) {
+	if m.context.Load.IsOverloaded() {
+		return // Packets wait in the socket, overflow it, and are read in batches.
+	}
+	d, rate := &m.directions[downlink], sample.RemoteRate
+	if sample.IsUplink {
+		d = &m.directions[uplink]
+	}
+	if m.isNetworkLocal {
+		rate = sample.Rate
+	}
+	// The samples of one round are combined.
+	window := m.context.Config.Interval / 2
+	// Outside a round, most of the link's traffic is on streams, which the sample omits.
+	isInRound := m.context.IsRoundInProgress() || len(m.context.ActiveRounds) > 0
+	if sample.IsOverflow && isInRound && 2*rate > sample.Rate {
+		if !sample.IsUplink {
+			rate = max(rate, m.getRequiredDownlink())
+		}
+		d.addOverflow(m.context.Now, rate, window)
+	} else {
+		d.addDelivery(m.context.Now, rate, window)
+	}
+	m.updateRates()
+}
+
+// getRequiredDownlink returns the rate that gets a member's columns within a quarter of the interval.
+// An overflow lowers no further, because yielding to unresponsive traffic would only miss the deadline.
+func (m *Meter) getRequiredDownlink() int64 {
+	config := m.context.Config
+	roundBytes := (custody.MinGroupCount + sampling.SampleCount) * config.GetChunkBytes(config.MaxRows)
+	return int64(4 * 8 * float64(roundBytes) / config.GetVerdictTimeout().Seconds())
+}
+
+// updateRates passes the estimates to core.Link and the record, and schedules the next probe.
+func (m *Meter) updateRates() {
+	if !m.isStarted {
+		return
+	}
+	var measured, provisional [2]int64
+	for index := range m.directions {
+		d := &m.directions[index]
+		provisional[index] = d.getRate(m.context.Now)
+		if d.isMeasured() {
+			measured[index] = provisional[index]
+		}
+		if d.observeRate(m.context.Now, provisional[index]) && d.isConfirmed {
+			m.requestProbes() // Most causes change both directions.
+		}
+	}
+	m.context.Link.SetMeasuredRates(core.LinkRates{Uplink: measured[uplink], Downlink: measured[downlink]})
+	m.context.Link.SetProvisionalRates(core.LinkRates{Uplink: provisional[uplink], Downlink: provisional[downlink]})
+	up, down := &m.directions[uplink], &m.directions[downlink]
+	m.advertisement.reviewRates(up.isConfirmed && down.isConfirmed, up.isMeasured() || up.upper.rate > 0)
 	m.scheduleProbe()
+}
+
+// requestProbes has both directions confirmed again.
+func (m *Meter) requestProbes() {
+	for index := range m.directions {
+		m.directions[index].isConfirmed = false
+		m.directions[index].requestProbe(m.context.Now + m.drawDelay(probeSpread))
+	}
+}
+
+// checkRates probes both directions after a delayed round.
+func (m *Meter) checkRates() {
+	at := m.context.Now + m.drawDelay(probeSpread)
+	for index := range m.directions {
+		d := &m.directions[index]
+		d.isSuspect = d.requestCheck(at, m.context.Config.GetVerdictTimeout()*2/3) || d.isSuspect
+	}
+	m.updateRates()
 }
 
 func (m *Meter) drawDelay(limit time.Duration) time.Duration {
@@ -160,7 +238,7 @@ func (m *Meter) answerProbe(peer identity.NodeID, message wire.Message) {
 }
 
 func (m *Meter) getDueTime(measured direction) time.Duration {
-	return max(m.dueAt[measured], m.repaidAt[measured]-maxProbeSeries*minRoutinePeriod)
+	return m.directions[measured].getDueTime(m.directions[measured].probeBytes)
 }
 
 func (m *Meter) scheduleProbe() {
@@ -179,105 +257,98 @@ func (m *Meter) scheduleProbe() {
 // between the ping and the burst. Too low an estimate keeps the scheduler busy
 // forever, so it is paused after a few attempts.
 func (m *Meter) startProbe(measured direction) {
-	isBetweenRounds := m.context.GetIdleDelay(probeTimeout/2) == 0
-	switch {
-	case len(listMembers(m.context)) == 0:
-		m.timer = m.context.After(probeTimeout, m.scheduleProbe)
-	case isBetweenRounds && (m.scheduler.IsIdle() || m.busyCount >= maxBusyCount || m.estimates[uplink].getRate() == 0 && m.context.Config.UplinkBitsPerSecond == 0):
-		m.busyCount = 0
-		m.scheduler.SetPaused(!m.scheduler.IsIdle())
-		m.running = &probe{context: m.context, direction: measured, totalBytes: m.estimates[measured].probeBytes, onFinished: m.finishProbe}
-		// A busy CPU delays pings too. Only a burst can raise the assumed rate again.
-		m.running.ignoresQueue = measured == uplink && !m.context.Link.IsUplinkKnown() && m.assumption.abortCount >= maxAbortCount
-		m.running.start()
-	default:
+	d := &m.directions[measured]
+	isUplinkFree := m.scheduler.IsIdle() || m.busyCount >= maxBusyCount || !m.context.Link.IsUplinkKnown()
+	if !isUplinkFree || m.context.GetIdleDelay(probeTimeout/2) > 0 || !m.context.Load.TrySpend(core.CostProbe) {
 		m.busyCount++
-		m.dueAt[measured] = m.context.Now + m.drawDelay(min(2*seriesSpacing, m.context.Config.Interval/4))
+		d.dueAt = m.context.Now + m.drawDelay(min(2*seriesSpacing, m.context.Config.Interval/4))
 		m.scheduleProbe()
+		return
+	}
+	started := &probe{
+		context: m.context, direction: measured, totalBytes: d.probeBytes, onFinished: m.finishProbe,
+		peerRate:       d.peakRate,
+		usesLocalPeers: m.isNetworkLocal && isNetworkLocal(m.context), yieldsToQueue: d.isConfirmed,
+	}
+	if !started.start() {
+		m.timer = m.context.After(probeTimeout, m.scheduleProbe)
+		return
+	}
+	m.running, m.busyCount, m.exhaustedPeerCount = started, 0, 0
+	m.scheduler.SetPaused(!m.scheduler.IsIdle())
+	if started.lacksPeers {
+		m.exhaustedPeerCount = len(m.context.Peers.List())
 	}
 }
 
 func (m *Meter) finishProbe(arrivals []arrival) {
-	now, measured, arrivedBytes := m.context.Now, m.running.direction, 0
-	current := &m.estimates[measured]
-	m.running, m.dueAt[measured] = nil, now
+	now, finished := m.context.Now, m.running
+	d := &m.directions[finished.direction]
+	m.running = nil
 	m.scheduler.SetPaused(false)
-	cost := minRoutinePeriod
-	if len(arrivals) == 0 {
-		cost /= 4 // Only the pings were sent.
-	}
-	m.repaidAt[measured] = max(m.repaidAt[measured], now) + cost
+	result := probeResult{dispersion: measureDispersion(arrivals), hasLagged: finished.hasLagged()}
 	for _, arrived := range arrivals {
-		arrivedBytes += arrived.bytes
+		result.arrivedBytes += arrived.bytes
 	}
-	outcome, burst := outcomeUnconfirmed, measureDispersion(arrivals)
-	if arrivedBytes > 0 && !m.context.IsRoundInProgress() {
-		outcome = current.addProbe(burst, arrivedBytes)
+	result.minRate = m.getLowestProvableRate(finished, result.isRegular)
+	outcome, cost := outcomeUnconfirmed, 1.0
+	if result.arrivedBytes > 0 && !m.context.IsRoundInProgress() {
+		outcome = d.addProbe(now, result)
 	}
-	if measured == uplink || len(arrivals) == 0 {
-		m.assumption.addProbe(outcome, burst, arrivedBytes)
-		m.context.Link.SetAssumedUplink(m.assumption.getRate(), m.assumption.latestRates[1])
+	if up := &m.directions[uplink]; finished.isUplinkBlocked && !up.isMeasured() {
+		up.addOverflow(now, m.context.Link.GetUplink()/blockedRatio, 0)
 	}
-	m.context.Link.SetMeasuredRates(m.getRates())
+	if result.arrivedBytes == 0 || outcome == outcomeTooSmall {
+		cost = pingCost
+	}
+	d.chargeProbe(now, finished.totalBytes, cost)
+	d.observeRate(now, d.getRate(now))
 	switch outcome {
 	case outcomeTooSmall:
+	case outcomeChanged:
+		d.isConfirmed, d.isRoutine = false, false
+		d.continueSeries(now, m.context.Random.Float64()/2, maxProbePeriod)
 	case outcomeUnconfirmed:
-		m.dueAt[measured] += m.drawDelay(2 * seriesSpacing)
+		d.isConfirmed = d.isConfirmed && d.heldSince < now
+		// Retries back off no further than the rate has held.
+		d.continueSeries(now, 2*m.context.Random.Float64(), min(max(seriesSpacing, (now-d.heldSince)/8), maxProbePeriod))
 	case outcomeConfirmed:
-		m.dueAt[measured] += m.getRoutinePeriod(current.probeBytes)
+		d.isConfirmed, d.isSuspect = true, false
+		d.finishSeries(now, m.isHub())
+		m.isNetworkLocal = m.isNetworkLocal && isNetworkLocal(m.context)
 	}
-	// A small probe of a few slow peers confirms their uplinks. One sized by this
-	// node's uplink uses enough peers.
-	if rates := m.getRates(); rates.Uplink > maxUplinkRatio*rates.Downlink && rates.Downlink > 0 {
-		m.estimates[downlink].probeBytes = max(m.estimates[downlink].probeBytes, m.estimates[uplink].probeBytes/2)
-		if measured == uplink {
-			m.dueAt[downlink] = now
-		}
+	if finished.direction == uplink {
+		m.checkAsymmetry()
 	}
-	// Every node downloads a changed record, so one is signed only after the series.
-	if min(m.getDueTime(uplink), m.getDueTime(downlink)) > now+2*seriesSpacing || m.isAdvertisementUrgent() {
-		m.advertisedAt = now
-		m.advertiseRates()
-		m.context.StartJob(writeJob{m.getRates()}, func() {})
-	}
-	m.scheduleProbe()
+	m.updateRates()
 }
 
-// isAdvertisementUrgent reports whether the record cannot await the end of a series.
-func (m *Meter) isAdvertisementUrgent() bool {
-	link := m.context.Link
-	advertised, current := link.GetAdvertisedUplink(), link.GetUplink()
-	if !link.IsUplinkKnown() {
-		return advertised > assumedErrorRatio*current
+func (m *Meter) isHub() bool { return m.context.Custody.GetCurrentCount() == round.ColumnCount }
+
+// checkAsymmetry sizes a probe of an implausibly slow downlink by the uplink. The
+// peers' delays spread a small burst, which would confirm any low rate.
+func (m *Meter) checkAsymmetry() {
+	up, down, maxRatio := &m.directions[uplink], &m.directions[downlink], int64(maxUplinkRatio)
+	if m.isHub() {
+		maxRatio = maxHubUplinkRatio
 	}
-	return max(advertised, current) > measuredErrorRatio*min(advertised, current) || m.context.Now > m.advertisedAt+minRoutinePeriod
-}
-
-// getRoutinePeriod is shorter after a start, when handshakes disturb the results.
-func (m *Meter) getRoutinePeriod(probeBytes int) time.Duration {
-	config := m.context.Config
-	intervalCount := float64(probeBytes*routineColumnRatio) / float64(config.GetChunkBytes(max(1, config.MaxRows)))
-	return min(max(minRoutinePeriod, time.Duration(intervalCount*float64(config.Interval))), 16*(m.context.Now-m.startedAt)+minRoutinePeriod)
-}
-
-// writeJob stores the rates. After a failure the next start only measures for longer.
-type writeJob struct{ rates core.LinkRates }
-
-func (writeJob) GetQueue() core.Queue { return core.QueueBackground }
-
-func (j writeJob) Run(resources core.Resources) {
-	if encoded, err := json.Marshal(j.rates); err == nil {
-		_ = resources.Store.WriteState(stateKey, encoded)
+	if rate := down.getProbedRate(); up.isMeasured() && rate > 0 && up.getProbedRate() > maxRatio*rate {
+		down.probeBytes = max(down.probeBytes, getProbeBytes(up.getProbedRate()/2))
+		down.requestProbe(m.context.Now)
 	}
 }
 
-// readJob reads the stored rates. They stay 0 if none are readable.
-type readJob struct{ rates core.LinkRates }
-
-func (*readJob) GetQueue() core.Queue { return core.QueueRead }
-
-func (j *readJob) Run(resources core.Resources) {
-	if encoded, err := resources.Store.ReadState(stateKey); err != nil || json.Unmarshal(encoded, &j.rates) != nil {
-		j.rates = core.LinkRates{}
+// getLowestProvableRate returns probeResult.minRate. Any burst that filled the link is
+// better than core.InitialLinkRate, but only an undisturbed one lowers a measured rate.
+func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
+	d := &m.directions[finished.direction]
+	isFallPlausible := isRegular || d.isSuspect || d.upper.rate > 0
+	switch {
+	case d.isMeasured() && (finished.isDisturbed() || !isFallPlausible):
+		return maxRate
+	case m.context.Now-d.lower.at < m.context.Config.Interval:
+		return d.lower.rate
+	default:
+		return 0
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/datagram"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -21,8 +22,17 @@ const (
 	// An uplink probe leaves in waves, which queue behind each other.
 	waveCount   = 4
 	waveSpacing = 3 * time.Millisecond
-	// probeTimeout bounds each of a probe's two phases.
+	// probeTimeout bounds a burst beyond its round trip. pingTimeout allows for a deep queue in both directions.
 	probeTimeout = time.Second
+	pingTimeout  = core.MaxRoundTrip
+	// minWitnessCount peers must behave alike to show anything about this node.
+	minWitnessCount = 2
+	// A record's core.InitialLinkRate is a guess, so such a peer counts as a slow one.
+	unmeasuredUplink, unmeasuredDownlink = 1e6, 2e6
+	// A peer's share of a burst takes at most peerTime of its link.
+	peerTime = burstTime / 3
+	// maxHandshakeCount handshakes do not disturb a probe.
+	maxHandshakeCount = 2
 )
 
 type direction int
@@ -44,18 +54,29 @@ const (
 // probe measures one direction with a burst that is spread over many peers, so
 // that neither their links nor one connection's congestion window limit it.
 type probe struct {
-	context      *core.Context
-	id           uint64
-	direction    direction
-	totalBytes   int
-	onFinished   func([]arrival)
-	ignoresQueue bool
+	context    *core.Context
+	id         uint64
+	direction  direction
+	totalBytes int
+	// peerRate is a rate that the peers must exceed together, even if totalBytes needs less.
+	peerRate   int64
+	onFinished func([]arrival)
+	// usesLocalPeers admits the peers on this node's LAN.
+	usesLocalPeers bool
+	// yieldsToQueue omits the burst if the pings meet a queue.
+	yieldsToQueue bool
 
-	phase        probePhase
-	startedAt    time.Duration
-	timer        *core.Timer
-	peers        []*probePeer
-	segmentBytes int
+	// lacksPeers is set if all members together may be too slow for the probe.
+	lacksPeers bool
+	// isUplinkBlocked is set if no ping was answered in time although other packets kept arriving.
+	isUplinkBlocked bool
+	// handshakeCount is the number of connections that were opened during the probe.
+	handshakeCount int
+	phase          probePhase
+	startedAt      time.Duration
+	timer          *core.Timer
+	peers          []*probePeer
+	segmentBytes   int
 	// delayedCount is the number of pings that met a queue.
 	delayedCount int
 	arrivals     []arrival
@@ -67,45 +88,102 @@ type probePeer struct {
 	id identity.NodeID
 	// rate is what the peer advertises for the opposite direction.
 	rate float64
-	// roundTrip is 0 until the peer answers the ping.
-	roundTrip time.Duration
+	// roundTrip is 0 until the peer answers the ping, which took queueingDelay longer.
+	roundTrip, queueingDelay time.Duration
 	// awaitedCount is the number of segments that have not arrived or been reported.
 	awaitedCount int
 }
 
-// start pings the peers. onFinished runs in a later step.
-func (p *probe) start() {
+// start pings the peers, and reports whether there are any. onFinished then runs in a later step.
+func (p *probe) start() bool {
 	p.id, p.startedAt, p.peers = p.context.AllocateID(), p.context.Now, p.choosePeers()
+	if len(p.peers) == 0 {
+		return false
+	}
 	for _, peer := range p.peers {
 		p.context.Send(peer.id, &wire.Ping{Nonce: p.id})
 	}
-	p.timer = p.context.After(probeTimeout, p.sendBurst)
+	p.timer = p.context.After(pingTimeout, p.sendBurst)
+	return true
+}
+
+func (p *probe) countHeardPeers() (count int) {
+	for _, peer := range p.context.Peers.List() {
+		if peer.HeardAt > p.context.Now-pingTimeout/2 && !isLocal(peer) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasLagged reports whether this node's own lateness may have distorted the probe's times.
+func (p *probe) hasLagged() bool { return p.context.Load.GetLag() > maxBatchDelay }
+
+func (p *probe) isQueued() bool { return 2*p.delayedCount >= len(p.peers) }
+
+// isDisturbed reports whether other traffic or a busy core may have slowed the burst.
+func (p *probe) isDisturbed() bool {
+	return 4*p.delayedCount > len(p.peers) || p.handshakeCount > maxHandshakeCount || p.hasLagged()
 }
 
 // choosePeers draws members in proportion to their rates, until their links together are
-// twice as fast as the probe.
+// three times as fast as the probe.
 func (p *probe) choosePeers() []*probePeer {
 	var peers []*probePeer
 	ranks := map[*probePeer]float64{}
 	for _, peer := range listMembers(p.context) {
-		candidate := &probePeer{id: peer.ID, rate: float64(peer.Record.UplinkBitsPerSecond)}
-		if p.direction == uplink {
-			candidate.rate = float64(assignment.GetDownlink(peer.Record))
+		if isLocal(peer) && !p.usesLocalPeers {
+			continue
 		}
-		candidate.rate = min(max(candidate.rate, minRate), maxRate)
+		candidate := &probePeer{id: peer.ID, rate: float64(p.getPeerRate(peer))}
 		peers, ranks[candidate] = append(peers, candidate), p.context.Random.ExpFloat64()/candidate.rate
 	}
 	slices.SortFunc(peers, func(a, b *probePeer) int { return cmp.Compare(ranks[a], ranks[b]) })
 	peerCount := [...]int{uplink: uplinkPeerCount, downlink: downlinkPeerCount}[p.direction]
-	peerCount = max(min(peerCount, max(minSegmentCount, p.totalBytes/packetSegmentBytes)/waveCount), 1+p.totalBytes/unpacedBytes)
-	capacityBytes := 0
+	segmentCount := max(minSegmentCount, p.totalBytes/packetSegmentBytes)
+	peerCount = max(min(peerCount, segmentCount/waveCount), 1+p.totalBytes/unpacedBytes)
+	capacityBytes, requiredBytes := 0, max(p.totalBytes, countBytes(p.peerRate, burstTime))
 	for index, peer := range peers {
-		if index >= peerCount && capacityBytes >= p.totalBytes {
+		if index >= peerCount && (capacityBytes >= requiredBytes || index >= segmentCount) {
 			return peers[:index]
 		}
-		capacityBytes += countBytes(int64(peer.rate), burstTime/2)
+		capacityBytes += countBytes(int64(peer.rate), peerTime)
 	}
+	p.lacksPeers = capacityBytes < requiredBytes/2
 	return peers
+}
+
+// getPeerRate returns the rate of peer's link in the opposite direction.
+func (p *probe) getPeerRate(peer *core.Peer) int64 {
+	rate, unmeasuredRate := peer.Record.UplinkBitsPerSecond, int64(unmeasuredUplink)
+	if p.direction == uplink {
+		rate, unmeasuredRate = assignment.GetDownlink(peer.Record), unmeasuredDownlink
+	}
+	if rate == core.InitialLinkRate {
+		return unmeasuredRate
+	}
+	return clampRate(rate)
+}
+
+func isLocal(peer *core.Peer) bool { return peer.RoundTrip < datagram.MaxLocalRoundTrip }
+
+// isNetworkLocal reports whether most connected members, and most full-custody nodes among them, are on the LAN.
+func isNetworkLocal(context *core.Context) bool {
+	memberBalance, fullCustodyBalance := 0, 0
+	for _, peer := range context.Peers.List() {
+		if peer.Record == nil {
+			continue
+		}
+		vote := -1
+		if isLocal(peer) {
+			vote = 1
+		}
+		memberBalance += vote
+		if peer.Record.IsFullCustody() {
+			fullCustodyBalance += vote
+		}
+	}
+	return memberBalance >= 0 && fullCustodyBalance >= 0
 }
 
 func listMembers(context *core.Context) []*core.Peer {
@@ -118,8 +196,8 @@ func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
 		if peer := p.findPeer(id, message.Nonce, phasePing); peer != nil && peer.roundTrip == 0 {
 			connection := p.context.Peers.Get(id)
 			connection.AddRoundTripSample(p.context.Now - p.startedAt)
-			peer.roundTrip = connection.RoundTrip
-			if p.context.Now-p.startedAt > peer.roundTrip+burstTime/2 {
+			peer.roundTrip, peer.queueingDelay = connection.RoundTrip, max(0, p.context.Now-p.startedAt-connection.RoundTrip)
+			if peer.queueingDelay > burstTime/2 {
 				p.delayedCount++
 			}
 			p.continueWhenAnswered(func(peer *probePeer) bool { return peer.roundTrip > 0 }, p.sendBurst)
@@ -188,17 +266,30 @@ func (p *probe) continueWhenAnswered(hasAnswered func(*probePeer) bool, next fun
 
 // sendBurst divides the segments among the peers that answered.
 func (p *probe) sendBurst() {
-	p.peers = slices.DeleteFunc(p.peers, func(peer *probePeer) bool { return peer.roundTrip == 0 })
-	// Behind a queue, a burst would overflow it and measure too little.
-	if len(p.peers) == 0 || 2*p.delayedCount >= len(p.peers) && !p.ignoresQueue {
+	timelyCount := 0
+	for _, peer := range p.peers {
+		if peer.roundTrip > 0 && peer.roundTrip+peer.queueingDelay < pingTimeout/2 {
+			timelyCount++
+		}
+	}
+	p.isUplinkBlocked = timelyCount == 0 && !p.hasLagged() && min(len(p.peers), p.countHeardPeers()) >= minWitnessCount
+	p.peers = slices.DeleteFunc(p.peers, func(peer *probePeer) bool {
+		return peer.roundTrip == 0 || peer.roundTrip < datagram.MaxLocalRoundTrip && !p.usesLocalPeers
+	})
+	if len(p.peers) == 0 || p.isQueued() && p.yieldsToQueue {
 		p.finish()
 		return
+	}
+	if p.isQueued() { // The burst will wait in that queue too.
+		for _, peer := range p.peers {
+			peer.roundTrip += peer.queueingDelay
+		}
 	}
 	p.phase, p.startedAt = phaseBurst, p.context.Now
 	p.segmentBytes = max(min(packetSegmentBytes, p.totalBytes/minSegmentCount), p.totalBytes/wire.MaxProbeSegmentCount)
 	for index := range p.totalBytes / p.segmentBytes {
 		peer := p.peers[index%len(p.peers)]
-		if (peer.awaitedCount+1)*p.segmentBytes > min(unpacedBytes, countBytes(int64(peer.rate), burstTime/2)) {
+		if (peer.awaitedCount+1)*p.segmentBytes > min(unpacedBytes, countBytes(int64(peer.rate), peerTime)) {
 			peer = slices.MinFunc(p.peers, func(a, b *probePeer) int {
 				return cmp.Compare(float64(a.awaitedCount+1)/a.rate, float64(b.awaitedCount+1)/b.rate)
 			})

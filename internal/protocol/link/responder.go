@@ -56,7 +56,8 @@ func (r *responder) canRespond(peer identity.NodeID) bool {
 	if peer == r.lastPeer {
 		window /= 2
 	}
-	return r.repaidAt < now+window && r.drainedAt < now+maxResponseTime && r.context.GetIdleDelay(maxResponseTime) == 0
+	isIdle := r.context.GetIdleDelay(maxResponseTime) == 0 && !r.context.Load.IsOverloaded()
+	return isIdle && r.repaidAt < now+window && r.drainedAt < now+maxResponseTime
 }
 
 func (r *responder) handleSegment(peer identity.NodeID, segment *wire.Probe) {

@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -172,6 +173,10 @@ func (s *Server) sendColumn(reader *reader, request *request, result columnResul
 	s.enqueueReply(reader, request, next, &upload.Item{Message: &wire.ColumnResult{
 		RequestId: message.RequestId, Round: result.Round.Number, Column: uint32(result.index), Status: result.Status,
 	}}, resultBytes+len(column.Data))
+	if request.class == upload.ClassClient {
+		// A client that is refused a new round's column asks again at once.
+		s.clientLoad.addReply(s.context.Config.GetChunkBytes(cmp.Or(sentRowCount, s.context.Config.MaxRows)))
+	}
 	delay := time.Duration(s.context.Config.GetChunkBytes(column.Rows.Count-sentRowCount)) * unusedByteDelay
 	if sentRowCount == 0 {
 		delay += resultDelay

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/transport"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -50,5 +51,27 @@ func TestConnectionIsIdleOnlyAfterItsLastReply(t *testing.T) {
 	network.Run(65 * time.Second)
 	for _, client := range clients {
 		require.True(t, client.IsDisconnected)
+	}
+}
+
+func TestClientsThatFillTheUplinkLowerTheConnectionLimit(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.PreloadAll(1, network.GetParameters().MaxRows)
+	network.Run(5 * time.Second)
+	server := network.Members[0]
+	clients := network.ConnectClients(server, transport.GetMemberLimits().GetClientLimit(true)+1)
+	late, columns := clients[0], round.NewColumnSet(getCustody(server).List()[:2]...)
+	late.Node.Host.Disconnect(server.Host)
+	for _, client := range clients[1:] {
+		client.RequestColumns(1, 1, columns)
+	}
+	for _, isRefused := range []bool{true, false} {
+		network.Run(3 * time.Second)
+		late.Node.Connect(server)
+		network.Run(10 * time.Second)
+		require.Equal(t, isRefused, late.Node.Host.WasRefusedBy(server.Host))
+	}
+	for _, client := range clients[1:] {
+		client.WaitForResults(columns.Len(), time.Second)
 	}
 }

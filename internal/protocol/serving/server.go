@@ -67,12 +67,13 @@ type Server struct {
 	columns         round.ColumnSet
 	reviewTimer     *core.Timer
 	servedBytes     int64
+	clientLoad      clientLoad
 }
 
 // NewServer returns a server without readers.
 func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *headers.Syncer) *Server {
 	return &Server{
-		context: context, scheduler: scheduler, syncer: syncer,
+		context: context, scheduler: scheduler, syncer: syncer, clientLoad: clientLoad{context: context},
 		groups:  [2]group{{class: upload.ClassBulk}, {class: upload.ClassClient}},
 		readers: map[identity.NodeID]*reader{},
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/datagram"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -74,6 +75,10 @@ func (p *process) performAction(action core.Action) {
 		}
 	case core.RunJob:
 		p.queueJob(action)
+	case core.Notice:
+		if changed, ok := action.Event.(core.ClientLoadChanged); ok {
+			p.node.Host.SetClientLimit(p.node.getLimits().GetClientLimit(changed.IsHigh))
+		}
 	}
 }
 
@@ -116,6 +121,11 @@ func (p *process) HandleDisconnected(peer *netmodel.Host) {
 // HandleDialFailed implements netmodel.Handler.
 func (p *process) HandleDialFailed(peer *netmodel.Host) {
 	p.step(core.DialFailed{Peer: p.getPeerID(peer)})
+}
+
+// HandleLinkSample implements netmodel.Handler.
+func (p *process) HandleLinkSample(sample datagram.LinkSample) {
+	p.step(core.LinkSampled{LinkSample: sample})
 }
 
 // HandleSent implements netmodel.Handler.

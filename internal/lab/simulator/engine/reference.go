@@ -65,13 +65,17 @@ func getHostOptions(node NodeOptions, costs *Costs) netmodel.HostOptions {
 	if node.GroupCount > 0 && transport.IsDatagramPathEnabled() {
 		host.GetLane = func(payload any) (datagram.Lane, bool) { return wire.GetLane(payload.(wire.Message)) }
 	}
-	limits := transport.GetMemberLimits()
-	switch node.GroupCount {
-	case 0:
+	if node.GroupCount == 0 {
 		host.PeerClass = netmodel.ClassClient
-	case round.ColumnCount:
-		limits = transport.GetFullCustodyLimits()
 	}
+	limits := node.getLimits()
 	host.InboundLimits[netmodel.ClassMember], host.InboundLimits[netmodel.ClassClient] = limits.MemberConnections, limits.ClientConnections
 	return host
+}
+
+func (o *NodeOptions) getLimits() transport.Limits {
+	if o.GroupCount == round.ColumnCount {
+		return transport.GetFullCustodyLimits()
+	}
+	return transport.GetMemberLimits()
 }

@@ -72,6 +72,7 @@ func (e *endpoint) startHandshake() {
 	host := e.host
 	e.state, e.heardAt = stateHandshake, host.now
 	host.endpoints[e.peer.host] = e
+	delete(host.refusers, e.peer.host)
 	host.Counters.HandshakeCount++
 	host.UseCPU(host.Costs.Handshake)
 	host.addTimer(host.now+DialTimeout, timer{endpoint: e, isIdle: true})
@@ -88,9 +89,13 @@ func (e *endpoint) acceptConnection() bool {
 		existing.closeEndpoint()
 	}
 	class := e.peer.host.PeerClass
-	if limit := e.host.InboundLimits[class]; limit > 0 && e.host.inboundCounts[class] >= limit {
+	limit := e.host.InboundLimits[class]
+	if class == ClassClient && e.host.clientLimit > 0 {
+		limit = min(limit, e.host.clientLimit)
+	}
+	if limit > 0 && e.host.inboundCounts[class] >= limit {
 		e.host.Counters.RefusedCount++
-		e.sendClose()
+		e.host.enterUplink(e, packet{isClose: true, isRefusal: true, bytes: packetOverheadBytes + ackFrameBytes})
 		e.state = stateClosed
 		return false
 	}
@@ -121,6 +126,9 @@ func (e *endpoint) receivePacket(received *packet, readyAt time.Duration) {
 		e.receiveDatagram(received.datagram, readyAt)
 	case e.state == stateUnknown && (received.isClose || !e.acceptConnection()):
 	case received.isClose:
+		if received.isRefusal && e.state == stateHandshake {
+			e.host.refusers[e.peer.host] = true
+		}
 		e.closeEndpoint()
 	case e.state == stateClosed:
 		if received.number != 0 {

@@ -121,6 +121,12 @@ func (d *datagramDriver) ReportSent() {
 	d.endpoint.host.inbox.push(d.endpoint.host.now, notification{kind: notifySent, endpoint: d.endpoint})
 }
 
+// ReportLink implements datagram.Driver.
+func (d *datagramDriver) ReportLink(sample datagram.LinkSample) {
+	host := d.endpoint.host
+	host.After(0, func() { host.handler.HandleLinkSample(sample) })
+}
+
 // ProbeStream implements datagram.Driver.
 func (d *datagramDriver) ProbeStream() (isAnswered bool) {
 	isAnswered, d.endpoint.isStreamHeard = d.endpoint.isStreamHeard, false

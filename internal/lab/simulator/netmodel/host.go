@@ -67,6 +67,7 @@ type Handler interface {
 	// HandleSent reports that the last byte of a message with ReportsSent set
 	// has passed the congestion controller.
 	HandleSent(peer *Host)
+	HandleLinkSample(datagram.LinkSample)
 }
 
 // Message is one unit on a connection's stream or datagram path.
@@ -118,7 +119,11 @@ type process struct {
 	endpoints     map[*Host]*endpoint
 	unflushed     []*endpoint
 	inboundCounts [peerClassCount]int
-	timers        eventHeap[timer]
+	// clientLimit, unless it is 0, lowers InboundLimits for ClassClient.
+	clientLimit int
+	// refusers holds the hosts that closed this one's last dial because of a limit.
+	refusers map[*Host]bool
+	timers   eventHeap[timer]
 	// relayedDials has the start of each dial that waits for a relay.
 	relayedDials map[*Host]time.Duration
 	// relayIdleAt is when the packets that this host forwards have left its queue.
@@ -164,6 +169,7 @@ func (h *Host) Now() time.Duration { return h.now }
 // Start starts a process on a stopped host.
 func (h *Host) Start(handler Handler) {
 	h.process = process{handler: handler, endpoints: map[*Host]*endpoint{}, relayedDials: map[*Host]time.Duration{}}
+	h.refusers = map[*Host]bool{}
 }
 
 // Stop ends the process silently and cancels its timers. A later process
@@ -193,6 +199,12 @@ func (h *Host) SetPartition(side int) { h.network.partitions[h.Index] = int32(si
 
 // ChangeAddress makes every packet of the existing connections undeliverable.
 func (h *Host) ChangeAddress() { h.address++ }
+
+// SetClientLimit bounds the client connections that the process accepts from now on.
+func (h *Host) SetClientLimit(limit int) { h.clientLimit = limit }
+
+// WasRefusedBy reports whether the last dial of peer met its connection limit.
+func (h *Host) WasRefusedBy(peer *Host) bool { return h.refusers[peer] }
 
 // CountConnections returns the number of connections, handshakes included.
 func (h *Host) CountConnections() int { return len(h.endpoints) }

@@ -23,6 +23,8 @@ type packet struct {
 	number  uint32
 	bytes   uint16
 	isClose bool
+	// isRefusal is set on a close that a connection limit caused.
+	isRefusal bool
 	// isTunneled is set on the first packet of a burst between two computers.
 	isTunneled bool
 }

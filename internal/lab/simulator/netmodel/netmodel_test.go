@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/datagram"
 )
 
 const (
@@ -28,6 +30,7 @@ func (r *recorder) recordCall(name string) {
 func (r *recorder) HandleConnected(*Host, time.Duration) { r.recordCall("connected") }
 func (r *recorder) HandleDisconnected(*Host)             { r.recordCall("disconnected") }
 func (r *recorder) HandleDialFailed(*Host)               { r.recordCall("dial failed") }
+func (r *recorder) HandleLinkSample(datagram.LinkSample) {}
 func (r *recorder) HandleSent(*Host)                     { r.sentAt = r.host.Now() }
 func (r *recorder) HandleMessage(_ *Host, message Message, _ time.Duration) {
 	r.payloads, r.lastCallAt = append(r.payloads, message.Payload), r.host.Now()

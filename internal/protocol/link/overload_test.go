@@ -1,0 +1,70 @@
+package link_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+)
+
+var homeRates = core.LinkRates{Uplink: 25e6, Downlink: 25e6}
+
+func setConditions(node *engine.Node, uplink, downlink access.Load) {
+	node.Host.Link.Schedule.Changes = []access.Change{{Conditions: access.Conditions{Uplink: uplink, Downlink: downlink}}}
+	node.Host.StartLinkSchedule(node.Host.Now())
+}
+
+func TestHouseholdUploadDoesNotLowerTheDownlink(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 1)
+	member, rates := network.Members[0], core.LinkRates{Uplink: 2.5e6, Downlink: 16e6}
+	member.Host.Link.QueueDelay = 700 * time.Millisecond
+	setConditions(member, access.Load{BitsPerSecond: rates.Uplink, HasTCPFlow: true}, access.Load{BitsPerSecond: rates.Downlink})
+	setRates(member, rates)
+	network.Run(time.Minute)
+	assertMeasuredRates(t, member, rates)
+}
+
+func TestFallBesideATCPDownloadIsFollowedWithinThreeRounds(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 24, 2)
+	member := network.Members[0]
+	setRates(member, homeRates)
+	network.Run(10 * time.Minute)
+	setConditions(member, access.Load{BitsPerSecond: 4e6}, access.Load{BitsPerSecond: 4e6, HasTCPFlow: true})
+	network.RunRounds(3, 48)
+	assertMeasuredRates(t, member, core.LinkRates{Uplink: 4e6, Downlink: 4e6})
+}
+
+func TestStableLinkIsAdvertisedOnce(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 1)
+	member := network.Members[0]
+	setRates(member, core.LinkRates{Uplink: 3.1e6, Downlink: 3.1e6})
+	advertised := map[core.LinkRates]bool{homeRates: true}
+	for range 1200 {
+		network.Run(time.Second / 4)
+		link := member.Machine.Link
+		rates := core.LinkRates{Uplink: link.GetAdvertisedUplink(), Downlink: link.GetAdvertisedDownlink()}
+		advertised[rates] = true
+		require.Equal(t, rates != homeRates, link.IsAdvertisementKnown())
+	}
+	require.Len(t, advertised, 2)
+}
+
+func TestTrafficOnTheLANDoesNotRaiseTheEstimate(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[0]
+	setRates(member, homeRates)
+	network.Run(time.Minute)
+	member.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{Rate: 1e9}})
+	network.Run(time.Millisecond)
+	assertMeasuredRates(t, member, homeRates)
+	member.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{Rate: 1e9, RemoteRate: 1e8}})
+	network.Run(time.Millisecond)
+	assert.InEpsilon(t, 1e8, member.Machine.Link.GetDownlink(), 0.2)
+}
