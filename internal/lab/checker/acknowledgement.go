@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A submission fails after the longer of these two times without a new certificate.
+	// A submission fails after the longer of these two times without a committed round.
 	minCertificateTimeout       = 15 * time.Second
 	certificateTimeoutIntervals = 3
 )
@@ -63,14 +63,9 @@ func (c *checker) checkReply(submission history.Submission) {
 	if !publisher.canStore(span{submission.At, submission.End}) {
 		return
 	}
-	progressAt := submission.At
-	for _, certificate := range c.Certificates {
-		if certificate.Node == submission.Node && certificate.At <= submission.End {
-			progressAt = max(progressAt, certificate.At)
-		}
-	}
+	progressAt := max(submission.At, c.findLastCommit(submission.Node, submission.End))
 	if limit := max(minCertificateTimeout, certificateTimeoutIntervals*c.Run.Interval); submission.End.Sub(progressAt) > limit+c.roundTime/4 {
-		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End, "submission %d had no reply %v after the last certificate, expected at most %v",
+		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End, "submission %d had no reply %v after the last commit, expected at most %v",
 			submission.Number, submission.End.Sub(progressAt), limit)
 	}
 	// The lab records a timeout for a request that the end of the run cuts short.
@@ -78,6 +73,31 @@ func (c *checker) checkReply(submission history.Submission) {
 		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End, "submission %d has outcome %q, expected a reference or a retryable error (error %q)",
 			submission.Number, submission.Outcome, submission.Error)
 	}
+}
+
+// findLastCommit returns when a publisher last committed a checkpoint, as it also does at the start of
+// a term, by until. Before checkpoints, a certificate had that role.
+func (m *model) findLastCommit(node int, until history.Time) history.Time {
+	last := minTime
+	addCommit := func(publisher int, at history.Time) {
+		if publisher == node && at <= until {
+			last = max(last, at)
+		}
+	}
+	for _, checkpoint := range m.Checkpoints {
+		addCommit(checkpoint.Node, checkpoint.At)
+	}
+	for _, term := range m.Terms {
+		if !term.IsEnd && term.Term.IsSealing() {
+			addCommit(term.Node, term.At)
+		}
+	}
+	for _, released := range m.roundList {
+		if !released.Term.IsSealing() {
+			addCommit(released.Node, released.certifiedAt)
+		}
+	}
+	return last
 }
 
 // checkSignature verifies what a publisher did with one round.

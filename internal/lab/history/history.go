@@ -17,6 +17,7 @@ type History struct {
 	Releases      []Release
 	Terms         []Term
 	Certificates  []Certificate
+	Checkpoints []Transition
 	Submissions   []Submission
 	Disclosures   []Disclosure
 	Faults        []Fault
@@ -51,6 +52,7 @@ type Record struct {
 	Release      *Release               `json:"release,omitempty"`
 	Term         *Term                  `json:"term,omitempty"`
 	Certificate  *Certificate           `json:"certificate,omitempty"`
+	Checkpoint *Transition `json:"checkpoint,omitempty"`
 	Submission   *Submission            `json:"submission,omitempty"`
 	Disclosure   *Disclosure            `json:"disclosure,omitempty"`
 	Fault        *Fault                 `json:"fault,omitempty"`
@@ -135,6 +137,7 @@ func (h *History) getLists() []list {
 		newList(&h.Releases, func(r *Record) **Release { return &r.Release }, func(v *Release) (Time, int) { return v.At, v.Node }),
 		newList(&h.Terms, func(r *Record) **Term { return &r.Term }, func(v *Term) (Time, int) { return v.At, v.Node }),
 		newList(&h.Certificates, func(r *Record) **Certificate { return &r.Certificate }, func(v *Certificate) (Time, int) { return v.At, v.Node }),
+		newList(&h.Checkpoints, func(r *Record) **Transition { return &r.Checkpoint }, (*Transition).getKey),
 		newList(&h.Submissions, func(r *Record) **Submission { return &r.Submission }, func(v *Submission) (Time, int) { return v.At, v.Node }),
 		newList(&h.Disclosures, func(r *Record) **Disclosure { return &r.Disclosure }, func(v *Disclosure) (Time, int) { return v.At, 0 }),
 		newList(&h.Faults, func(r *Record) **Fault { return &r.Fault }, func(v *Fault) (Time, int) { return v.At, v.Node }),

@@ -95,6 +95,8 @@ func ConvertNotice(notice core.Event, node int, at Time) *Record {
 		return &Record{Seal: &Seal{*NewTransition(notice.Header.ID, node, at), notice.IsDurabilityReduced}}
 	case core.RoundAccepted:
 		return &Record{Acceptance: NewTransition(notice.Header.ID, node, at)}
+	case core.CheckpointCommitted:
+		return &Record{Checkpoint: NewTransition(notice.Checkpoint.Round, node, at)}
 	case headers.EquivocationRecorded:
 		return &Record{Equivocation: &Equivocation{At: at, Node: node, Round: notice.First.Number}}
 	}
