@@ -10,7 +10,14 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/udp"
+)
+
+// An overloaded process postpones its timeouts by postponementRatio times their lateness.
+const (
+	postponementRatio = 4
+	maxPostponement   = 3 * time.Second
 )
 
 // IsDatagramPathEnabled reports whether nodes of this process offer the datagram path.
@@ -121,12 +128,21 @@ func (p *datagramPath) handleTimer() {
 	// A late timer means that the process was busy, so the awaited packets may be unread.
 	p.isTimerPostponed = !p.isTimerPostponed && now-p.timerAt > udp.MaxReadInterval
 	if p.isTimerPostponed {
-		p.timer.Reset(udp.MaxReadInterval)
+		p.timer.Reset(getPostponement(now - p.timerAt))
 		return
 	}
 	p.timerAt = 0
 	p.endpoint.HandleDeadlines(now)
 	p.flushLocked()
+}
+
+// getPostponement returns the time that the socket gets to be read after a timer was late
+// by lateness. A process that is short of CPU time would otherwise spend it on timeouts.
+func getPostponement(lateness time.Duration) time.Duration {
+	if lateness <= core.OverloadLag {
+		return udp.MaxReadInterval
+	}
+	return min(postponementRatio*lateness, maxPostponement)
 }
 
 // addPacket seals packet into the current burst, or into a new one if it cannot extend that.

@@ -120,7 +120,7 @@ func (a *Auditor) scheduleTick() {
 		a.scheduleTick()
 		a.addCredit(idleBytesPerSecond * delay.Seconds())
 		a.recordSuspects()
-		if !a.context.IsBetweenRounds() || len(a.context.Peers.List()) == 0 || !a.context.Load.TrySpend(core.CostAudit) {
+		if !a.context.IsBetweenRounds() || len(a.context.Peers.List()) == 0 || !a.context.Load.TrySpendSpare(core.CostAudit) {
 			return
 		}
 		a.probeMembers()

@@ -73,6 +73,9 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	}
 	isRepeat := len(fetch.watched) > 0
 	if !isRepeat {
+		if !c.trySpendHedge(fetch) {
+			return
+		}
 		fetch.watchedAt = now
 	}
 	queueingDelay := c.context.Peers.GetQueueingDelay()
@@ -165,12 +168,17 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 	return c.requestFrom(state, chunk, announcer)
 }
 
-func isResponsive(peer *core.Peer) bool { return !peer.IsSuspect }
+// trySpendHedge reports whether a further source may be sought. That is optional work
+// while a responsive one is still to send the chunk.
+func (c *Confirmer) trySpendHedge(fetch *fetchState) bool {
+	isAwaited := slices.ContainsFunc(fetch.pending, func(peer *core.Peer) bool { return !peer.IsSuspect })
+	return !isAwaited || c.context.Load.TrySpend(core.CostHedge)
+}
 
 // requestFrom requests a chunk from source, and reports whether the budget for hedges allowed that.
 func (c *Confirmer) requestFrom(state *roundState, chunk *chunkState, source *core.Peer) bool {
 	fetch := &chunk.fetch
-	if slices.ContainsFunc(fetch.pending, isResponsive) && !c.context.Load.TrySpend(core.CostHedge) {
+	if !c.trySpendHedge(fetch) {
 		return false
 	}
 	margin := max(requestMargin, upload.GetTransferTime(minMarginBytes, c.context.Link.GetDownlink()))

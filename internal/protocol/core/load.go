@@ -12,8 +12,8 @@ const (
 	lagDecayRatio = 6
 	// normalLag is the lateness of a timer on a node with spare CPU time.
 	normalLag = 20 * time.Millisecond
-	// overloadLag is well above a job's time slice, so it takes a queue for the core.
-	overloadLag = 100 * time.Millisecond
+	// OverloadLag is well above a job's time slice, so it takes a queue for the core.
+	OverloadLag = 100 * time.Millisecond
 )
 
 // WorkCost is the CPU time of a piece of work, in units of the receipt of one chunk.
@@ -68,20 +68,26 @@ func (l *Load) GetRunningTime() time.Duration { return l.clock.Now - l.lostTime 
 func (l *Load) GetLag() time.Duration { return l.lag }
 
 // IsOverloaded reports whether this node is short of CPU time.
-func (l *Load) IsOverloaded() bool { return l.GetLag() > overloadLag }
+func (l *Load) IsOverloaded() bool { return l.GetLag() > OverloadLag }
 
 // RecordUsefulChunk refills the budget for a chunk that this node needed.
 func (l *Load) RecordUsefulChunk() { l.spent = max(0, l.spent-creditPerChunk) }
 
 // TrySpend reports whether optional work of cost may start now. Only an overloaded node
 // is charged or refused. A caller that is refused asks again later.
-func (l *Load) TrySpend(cost WorkCost) bool {
+func (l *Load) TrySpend(cost WorkCost) bool { return l.spendUpTo(maxCredit, cost) }
+
+// TrySpendSpare is TrySpend for periodic work, which would otherwise use up the budget. It
+// leaves half to the work that a round needs.
+func (l *Load) TrySpendSpare(cost WorkCost) bool { return l.spendUpTo(maxCredit/2, cost) }
+
+func (l *Load) spendUpTo(limit, cost WorkCost) bool {
 	if !l.IsOverloaded() {
 		return true
 	}
 	now := l.clock.Now
 	l.spent, l.spentAt = max(0, l.spent-creditPerSecond*WorkCost((now-l.spentAt).Seconds())), now
-	if l.spent+cost > maxCredit {
+	if l.spent+cost > limit {
 		return false
 	}
 	l.spent += cost

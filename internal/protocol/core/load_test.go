@@ -55,20 +55,20 @@ func TestOnlyAnOverloadedNodeLimitsOptionalWork(t *testing.T) {
 	n := newLaggingNode(0)
 	n.runTimers(time.Second, normalLag)
 	require.Equal(t, 1000, n.countAllowedHedges())
-	n.runTimers(time.Second, 2*overloadLag)
+	n.runTimers(time.Second, 2*OverloadLag)
 	require.EqualValues(t, maxCredit, n.countAllowedHedges())
 	for range 101 {
 		n.Load.RecordUsefulChunk()
 	}
 	require.Equal(t, 5, n.countAllowedHedges())
-	n.runTimers(3*time.Second, 2*overloadLag)
+	n.runTimers(3*time.Second, 2*OverloadLag)
 	require.Equal(t, 3, n.countAllowedHedges())
 }
 
 func TestOverloadedNodeDialsFreelyOnlyWhileItHasFewPeers(t *testing.T) {
 	for peerCount, expectedCount := range map[byte]int{0: 50, essentialPeerCount: int(maxCredit / CostDial)} {
 		n, dialCount := newLaggingNode(peerCount), 0
-		n.runTimers(time.Second, 2*overloadLag)
+		n.runTimers(time.Second, 2*OverloadLag)
 		for index := range byte(50) {
 			id := identity.NodeID{100 + index}
 			n.Peers.ConnectDirectly(&membership.Record{NodeID: id})
@@ -78,4 +78,13 @@ func TestOverloadedNodeDialsFreelyOnlyWhileItHasFewPeers(t *testing.T) {
 		}
 		require.Equal(t, expectedCount, dialCount)
 	}
+}
+
+func TestPeriodicWorkLeavesHalfOfTheBudget(t *testing.T) {
+	n := newLaggingNode(0)
+	n.runTimers(time.Second, 2*OverloadLag)
+	for range 100 {
+		n.Load.TrySpendSpare(CostPing)
+	}
+	require.EqualValues(t, maxCredit/2, n.countAllowedHedges())
 }

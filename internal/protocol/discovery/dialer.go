@@ -83,7 +83,7 @@ func (d *dialer) runMaintenance() {
 		if d.puller.active == nil && !d.puller.isGrowing() {
 			d.dialRandom(unknown, 1)
 		}
-		if d.context.Load.TrySpend(core.CostPoll) {
+		if d.context.Load.TrySpendSpare(core.CostPoll) {
 			d.pollPeer()
 		}
 		d.puller.start.requestRun()

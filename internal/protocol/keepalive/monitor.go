@@ -94,7 +94,7 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 		m.context.Peers.Disconnect(peer.ID, "connection is idle")
 	case peer.Record != nil && peer.IsSuspect, isLeased && m.isProbeDue(peer):
 		// The ping that keeps the peer from closing the connection as idle is not optional.
-		if now-max(peer.UsedAt, probe.sentAt) < idleTimeout*3/4 && !m.context.Load.TrySpend(core.CostPing) {
+		if now-max(peer.UsedAt, probe.sentAt) < idleTimeout*3/4 && !m.context.Load.TrySpendSpare(core.CostPing) {
 			return
 		}
 		probe.nonce, probe.sentAt, probe.runningSince = m.context.AllocateID(), now, m.context.Load.GetRunningTime()

@@ -11,7 +11,7 @@ import (
 
 func (k *Keeper) scrubNextRound() {
 	isConfirming := len(k.context.ActiveRounds) > 0 && k.context.Now-k.context.NewestRoundSeenAt < k.context.Config.Interval/3
-	if k.isScrubbing || isConfirming || k.context.NewestRound == 0 || !k.context.Load.TrySpend(core.CostAudit) {
+	if k.isScrubbing || isConfirming || k.context.NewestRound == 0 || !k.context.Load.TrySpendSpare(core.CostAudit) {
 		return
 	}
 	if k.scrubCursor < k.status.OldestRound || k.scrubCursor > k.context.NewestRound {
