@@ -23,7 +23,8 @@ func TestPublishersWithARevokedKeyFailTheCheck(t *testing.T) {
 		})
 		require.ErrorContains(t, publisher.GetClient().GetJSON(t.Context(), "/readyz", new(any)), "publisher_key_revoked")
 	}
-	copyFile(t, getSiblingPath(n.operatorFile, network.PublisherKeyFileName), getSiblingPath(n.NetworkFile, network.PublisherKeyFileName))
+	copyFile(t, getSiblingPath(n.operatorFile, network.PublisherKeyFileName), getSiblingPath(n.NetworkFile,
+		network.PublisherKeyFileName))
 	for _, publisher := range n.ListPublishers() {
 		devnettest.WaitUntil(t, publisher.Name+" passes the check", func() bool {
 			return runCommand(t, "status", "--check", "--api", publisher.APIURL).exitCode == 0

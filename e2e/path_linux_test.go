@@ -14,7 +14,9 @@ func TestMemberBehindAnAddressDependentFirewallServesNewClients(t *testing.T) {
 	member.host.EnableAddressFilter()
 	network.startNodes(network.public)
 	network.publishAndStopPublisher()
-	member.waitForCondition(t, "member has a relay", func(status node.Status) bool { return hasAddressAt(status, network.public.host) })
+	member.waitForCondition(t, "member has a relay", func(status node.Status) bool {
+		return hasAddressAt(status, network.public.host)
+	})
 	network.checkFetch(network.internet.AddHost(netnstest.PortRestrictedNAT), network.reference, network.data)
 }
 
@@ -22,7 +24,8 @@ func TestIPv4OnlyPublisherUsesIPv6OnlyVoters(t *testing.T) {
 	network := createHomeNetwork(t)
 	for _, dualStack := range []*hostedNode{network.public, network.addNode(netnstest.NoNAT, nil, "--group-count=128")} {
 		requireSuccess(t, "network", "add-bootstrap", "--network", network.file, "--public-key", dualStack.PublicKey,
-			"--address", dualStack.host.Address.String()+":7594", "--address", netip.AddrPortFrom(dualStack.host.EnableIPv6(), 7594).String())
+			"--address", dualStack.host.Address.String()+":7594", "--address",
+			netip.AddrPortFrom(dualStack.host.EnableIPv6(), 7594).String())
 	}
 	for range 3 {
 		host := network.addNode(netnstest.NoNAT, nil).host
@@ -38,7 +41,9 @@ func TestPublishingContinuesAfterThePathMTUFalls(t *testing.T) {
 	network := createHomeNetwork(t)
 	network.addNode(netnstest.NoNAT, nil, "--group-count=128")
 	network.startNodes(network.public)
-	network.publisher.waitForCondition(t, "publisher has a peer", func(status node.Status) bool { return status.PeerCount > 0 })
+	network.publisher.waitForCondition(t, "publisher has a peer", func(status node.Status) bool {
+		return status.PeerCount > 0
+	})
 	for seed := range byte(4) {
 		network.publisher.publishRandomData(t, seed+1, 2_000_000)
 	}

@@ -18,7 +18,8 @@ func TestProfilesNeedTheOperatorToken(t *testing.T) {
 	network.StartNode(network.GetOptions(1))
 	member := network.Nodes[1]
 	authorization := getAuthorization(t, member)
-	for kind, sampleType := range map[string]string{"cpu?seconds=1": "nanoseconds", "heap": "inuse_space", "goroutine": "goroutine"} {
+	for kind, sampleType := range map[string]string{"cpu?seconds=1": "nanoseconds", "heap": "inuse_space",
+		"goroutine": "goroutine"} {
 		requireRefusal(t, "401 unauthorized", member, "GET", "/v1/profiles/"+kind, "")
 		statusCode, compressed := sendRequest(t, member, "GET", "/v1/profiles/"+kind, "", authorization...)
 		require.Equal(t, http.StatusOK, statusCode, "%s", compressed)

@@ -20,13 +20,14 @@ type Loss struct {
 
 func (l Loss) listProblems() []Problem {
 	if len(l.Rounds) == 0 && l.UnreadCount > 0 {
-		return []Problem{Backfilling.NewProblem(
-			"No connected member has the missing columns of %d acknowledged rounds. The node is checking whether they can be recovered.", l.UnreadCount)}
+		return []Problem{Backfilling.NewProblem("No connected member has the missing columns of %d acknowledged rounds. "+
+			"The node is checking whether they can be recovered.", l.UnreadCount)}
 	}
 	if len(l.Rounds) == 0 {
 		return nil
 	}
-	problem := DataLost.NewProblem("These acknowledged or accepted rounds cannot be recovered from the members that are up: %s.",
+	problem := DataLost.NewProblem(
+		"These acknowledged or accepted rounds cannot be recovered from the members that are up: %s.",
 		formatList("%d", l.Rounds))
 	if l.UnreadCount > 0 {
 		problem.Message += fmt.Sprintf(" At least %d more lack columns and are not checked yet.", l.UnreadCount)

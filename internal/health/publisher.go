@@ -24,7 +24,8 @@ type PublisherSymptoms struct {
 
 // NewStall returns a NotAcknowledging problem with a formatted cause, and the members whose signatures it awaits.
 func NewStall(missing []identity.NodeID, format string, arguments ...any) Problem {
-	problem := NotAcknowledging.NewProblem("No submission is acknowledged, because %s.", fmt.Sprintf(format, arguments...))
+	problem := NotAcknowledging.NewProblem("No submission is acknowledged, because %s.", fmt.Sprintf(format,
+		arguments...))
 	if len(missing) > 0 {
 		problem.Message += fmt.Sprintf(" These members have not signed: %s.", formatList("%.12s", missing))
 	}
@@ -35,7 +36,8 @@ func NewStall(missing []identity.NodeID, format string, arguments ...any) Proble
 func (s Symptoms) diagnosePublisher() []Problem {
 	switch p := s.Publisher; {
 	case p.IsKeyRevoked:
-		return []Problem{PublisherKeyRevoked.NewProblem("The key in publisher_key_file is revoked, so this node can neither publish nor take over.")}
+		return []Problem{PublisherKeyRevoked.NewProblem(
+			"The key in publisher_key_file is revoked, so this node can neither publish nor take over.")}
 	case p.IsSuspended:
 		return []Problem{NewStall(nil, "a configuration update has suspended publishing").
 			WithRemedy("If 'colonnade network update' was interrupted, run it again.")}
@@ -43,7 +45,8 @@ func (s Symptoms) diagnosePublisher() []Problem {
 		return []Problem{NotAcknowledging.NewProblem("No submission is acknowledged. %s", p.LocalFailure).
 			WithRemedy("Check this node's disk and log. If earlier rounds cannot be read, run 'colonnade audit'.")}
 	case p.UnsealedFor > GetStallTimeout(s.Interval):
-		return []Problem{NewStall(p.MissingSigners, "%d columns of round %d are attested by most of their custodians, and a seal needs %d",
+		return []Problem{NewStall(p.MissingSigners,
+			"%d columns of round %d are attested by most of their custodians, and a seal needs %d",
 			p.HeldColumnCount, p.UnsealedRound, round.DataColumnCount)}
 	default:
 		return nil
@@ -53,7 +56,8 @@ func (s Symptoms) diagnosePublisher() []Problem {
 // diagnoseQueue does not count empty rounds as progress.
 func (s Symptoms) diagnoseQueue() []Problem {
 	if blockedFor := s.Publisher.QueueBlockedFor; blockedFor > 2*s.Interval+GetStallTimeout(s.Interval) {
-		return []Problem{NewStall(nil, "no round with the queued data has been committed for %s", blockedFor.Round(time.Second))}
+		return []Problem{NewStall(nil, "no round with the queued data has been committed for %s",
+			blockedFor.Round(time.Second))}
 	}
 	return nil
 }

@@ -51,9 +51,9 @@ func (l *arrivalLog) isCatchUp(id round.ID, latency time.Duration) bool {
 	return latency-l.clockOffset > l.interval
 }
 
-// IsCatchUp reports whether the node accepted a round whose release it had missed.
+// IsCatchUp reports whether the node accepted a round whose release it had missed. A late seal does not count.
 func (n *Node) IsCatchUp(state RoundState) bool {
-	return state.Status == VerdictAccepted && n.observed.arrivals.isCatchUp(state.ID, state.Verdict.AcceptedAt.Sub(state.ReleasedAt))
+	return state.Status == VerdictAccepted && n.observed.arrivals.isCatchUp(state.ID, state.SampledAt.Sub(state.ReleasedAt))
 }
 
 // initialRound is the newest round that the node found in its store or at its first catch-up.

@@ -29,7 +29,8 @@ func (s *roundSizes) getMeanRowCount() (mean float64, roundCount int) {
 	total, span := 0, min(s.newest, forecastRoundCount)
 	for offset := range span {
 		number := s.newest - span + 1 + offset
-		if entry := s.entries[number%forecastRoundCount]; entry.number == number && (total+entry.rowCount > 0 || s.newest > span) {
+		if entry := s.entries[number%forecastRoundCount]; entry.number == number &&
+			(total+entry.rowCount > 0 || s.newest > span) {
 			total, roundCount = total+entry.rowCount, roundCount+1
 		}
 	}

@@ -63,7 +63,9 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 	isCounted := func(number round.Number) bool {
 		return machine.Proof != nil && machine.Proof.Checkpoint.CountsRound(number)
 	}
-	maps.DeleteFunc(m.suspects, func(number round.Number, _ *suspect) bool { return !machine.Backfill.NeedsDownload(number) })
+	maps.DeleteFunc(m.suspects, func(number round.Number, _ *suspect) bool {
+		return !machine.Backfill.NeedsDownload(number)
+	})
 	if len(machine.Peers.List()) == 0 || !machine.Headers.IsCaughtUp() {
 		return nil
 	}
@@ -80,7 +82,10 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 			suspectCounts[counts]++
 		}
 	}
-	slices.SortStableFunc(due, func(a, b round.Number) int { return cmp.Compare(m.suspects[a].readAt, m.suspects[b].readAt) })
+	slices.SortStableFunc(due, func(a, b round.Number) int {
+		return cmp.Compare(m.suspects[a].readAt,
+			m.suspects[b].readAt)
+	})
 	readCount := fullCustodyReadCount
 	if m.node.IsMemberSized {
 		readCount = memberReadCount
@@ -109,7 +114,8 @@ func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCou
 func (m lossMonitor) isUnavailable(ctx context.Context, id round.ID) bool {
 	header, err := m.node.Reader.ReadHeader(ctx, id)
 	if err == nil {
-		_, err = m.node.Reader.ReadPayload(ctx, header, round.Extent{Length: min(header.PayloadBytes(), round.RowPayloadBytes)})
+		_, err = m.node.Reader.ReadPayload(ctx, header, round.Extent{Length: min(header.PayloadBytes(),
+			round.RowPayloadBytes)})
 	}
 	return errors.Is(err, reader.ErrUnavailable)
 }

@@ -17,7 +17,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-func waitForStatus(t *testing.T, described devnet.Node, description string, isMet func(node.Status) bool) (status node.Status) {
+func waitForStatus(
+	t *testing.T, described devnet.Node, description string, isMet func(node.Status,
+	) bool) (status node.Status) {
 	t.Helper()
 	devnettest.WaitUntil(t, described.Name+": "+description, func() bool {
 		var err error
@@ -29,7 +31,9 @@ func waitForStatus(t *testing.T, described devnet.Node, description string, isMe
 
 func waitForProblem(t *testing.T, described devnet.Node, kind health.Kind) node.Status {
 	t.Helper()
-	return waitForStatus(t, described, string(kind.Code), func(status node.Status) bool { return health.HasProblem(status.Problems, kind.Code) })
+	return waitForStatus(t, described, string(kind.Code), func(status node.Status) bool {
+		return health.HasProblem(status.Problems, kind.Code)
+	})
 }
 
 // eraseCells overwrites cells in the segments of a stopped node.
@@ -82,7 +86,8 @@ func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
 		status := waitForProblem(t, observer, health.DataLost)
 		require.Equal(t, health.StateFailing, status.Health)
 		require.Contains(t, status.Problems[0].Message, fmt.Sprintf("that are up: %d.", publication.Round))
-		require.NoError(t, observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)), "the node serves all other rounds")
+		require.NoError(t, observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)),
+			"the node serves all other rounds")
 	}
 
 	network.StartNode(network.GetOptions(intactIndex))
@@ -103,10 +108,28 @@ func TestRestartKeepsTheForecastAndThePublishersOutage(t *testing.T) {
 
 	stops[3]()
 	network.StartNode(network.GetOptions(3))
-	after := waitForStatus(t, member, "started", func(status node.Status) bool { return status.Health != health.StateStarting })
+	after := waitForStatus(t, member, "started", func(status node.Status) bool {
+		return status.Health != health.StateStarting
+	})
 	require.True(t, health.HasProblem(after.Problems, health.NoNewRounds.Code), "%+v", after.Problems)
 	require.Equal(t, before.DiskRequiredBytes, after.DiskRequiredBytes)
 
 	network.StartNode(network.GetOptions(0))
-	waitForStatus(t, member, "the outage ends", func(status node.Status) bool { return status.Health == health.StateHealthy })
+	waitForStatus(t, member, "the outage ends", func(status node.Status) bool {
+		return status.Health == health.StateHealthy
+	})
+}
+
+func TestTooFewColumnsWithACustodianAreALoss(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 2)
+	member, stops := network.Nodes[2], network.StartAll()
+	_, publication := network.Publish(1000)
+	devnettest.WaitForAcceptance(t, member, publication.Round)
+	stops[0]()
+	stops[1]()
+	require.Contains(t, waitForProblem(t, member, health.DataLost).Problems[0].Message,
+		"columns have a working custodian")
+	network.StartNode(network.GetOptions(1))
+	waitForStatus(t, member, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
 }

@@ -10,7 +10,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
@@ -46,7 +49,8 @@ func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
 
 	release()
 	waitForStatus(t, publisher, "the queued submission is acknowledged", func(status node.Status) bool {
-		return status.Health.IsReady() && status.Publisher.QueuedCount == 0 && status.Publisher.LastAcknowledgedRound > publication.Round
+		return status.Health.IsReady() && status.Publisher.QueuedCount == 0 &&
+			status.Publisher.LastAcknowledgedRound > publication.Round
 	})
 }
 
@@ -55,14 +59,51 @@ func TestPublisherStaysReadyDuringALongSubmission(t *testing.T) {
 	network := devnettest.Create(t, 1, 1)
 	network.StartAll()
 	publisher := network.Nodes[0]
-	waitForStatus(t, publisher, "ready", func(status node.Status) bool { return status.Health.IsReady() && status.Publisher.IsReady })
+	waitForStatus(t, publisher, "ready", func(status node.Status) bool {
+		return status.Health.IsReady() && status.Publisher.IsReady
+	})
 	result := make(chan error, 1)
 	go func() { // This fills 18 rounds.
-		result <- publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader(strings.Repeat("x", 36e6)), new(any))
+		result <- publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader(strings.Repeat("x",
+			36e6)), new(any))
 	}()
 	waitForStatus(t, publisher, "the submission is answered", func(status node.Status) bool {
 		require.False(t, health.HasProblem(status.Problems, health.NotAcknowledging.Code), "%+v", status.Problems)
 		return len(result) > 0
 	})
 	require.NoError(t, <-result)
+}
+
+// messageDropper discards the received messages with typeName.
+type messageDropper struct {
+	*protocol.Machine
+	typeName string
+}
+
+func (d messageDropper) Step(clock core.Clock, event core.Event) []core.Action {
+	if received, isMessage := event.(core.MessageReceived); isMessage &&
+		wire.GetTypeName(received.Message) == d.typeName {
+		event = core.TimerExpired{}
+	}
+	return d.Machine.Step(clock, event)
+}
+
+func TestPublisherNamesTheStepThatLacksSignatures(t *testing.T) {
+	t.Parallel()
+	for cause, dropped := range map[string]wire.Message{"has 0 receipts": &wire.Receipt{},
+		"has 0 votes": &wire.CheckpointVote{}} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			network := devnettest.Create(t, 1, 0)
+			options := network.GetOptions(0)
+			options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+				return messageDropper{machine, wire.GetTypeName(dropped)}
+			}
+			network.StartNode(options)
+			full, _ := network.StartNode(network.GetOptions(1))
+			message := waitForProblem(t, network.Nodes[0], health.NotAcknowledging).Problems[0].Message
+			require.Contains(t, message, cause)
+			require.Contains(t, message, full.Transport.GetNodeID().String()[:12])
+		})
+	}
 }

@@ -17,7 +17,8 @@ const volumeFileName = "store-volume"
 // checkStoreVolume refuses an empty store whose volume is not mounted. Backfill would
 // otherwise fill the disk below the mount point. An empty store on that volume is a wiped one.
 func (n *Node) checkStoreVolume() error {
-	recordPath, storePath := filepath.Join(n.DataDirectory, volumeFileName), filepath.Join(n.DataDirectory, StoreDirectoryName)
+	recordPath, storePath := filepath.Join(n.DataDirectory, volumeFileName), filepath.Join(n.DataDirectory,
+		StoreDirectoryName)
 	text, err := os.ReadFile(recordPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -31,7 +32,8 @@ func (n *Node) checkStoreVolume() error {
 	case current == recorded:
 		return nil
 	case recorded != "" && len(entries) == 0:
-		return fmt.Errorf("store %s is empty, and its volume is not mounted at %s; mount it, or delete %s to download the columns again",
+		return fmt.Errorf("store %s is empty, and its volume is not mounted at %s; "+
+			"mount it, or delete %s to download the columns again",
 			storePath, recorded, recordPath)
 	case current == "":
 		err = vfs.RemoveIfExists(vfs.OS, recordPath)

@@ -83,7 +83,10 @@ func (m *addressManager) checkFirewall() {
 	if len(observations) == 0 {
 		return
 	}
-	rand.Shuffle(len(observations), func(i, j int) { observations[i], observations[j] = observations[j], observations[i] })
+	rand.Shuffle(len(observations), func(i, j int) {
+		observations[i], observations[j] = observations[j],
+			observations[i]
+	})
 	results := []dialBack{observations[0].session.requestDialBack()}
 	if !m.firewall.isSufficient(results[0]) {
 		results = make([]dialBack, min(len(observations), dialBackPeerCount))
@@ -99,7 +102,9 @@ func (m *addressManager) checkFirewall() {
 // isAdvertisedAddressBlocked is false for a configured address that dial-backs do not test, such as a load balancer's.
 func (m *addressManager) isAdvertisedAddressBlocked() bool {
 	literals := parseAddressSet(m.configured).literals
-	isTested := len(m.configured) == 0 || slices.ContainsFunc(m.elected, func(elected electedAddress) bool { return slices.Contains(literals, elected.address) })
+	isTested := len(m.configured) == 0 || slices.ContainsFunc(m.elected, func(elected electedAddress) bool {
+		return slices.Contains(literals, elected.address)
+	})
 	return m.firewall.isFirewalled() && isTested
 }
 

@@ -9,7 +9,8 @@ import (
 
 func TestFirewallState(t *testing.T) {
 	first, second := netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("203.0.113.2")
-	fromContacted, proof := dialBack{sender: first, hasArrived: true, wasContacted: true}, dialBack{sender: first, hasArrived: true}
+	fromContacted, proof := dialBack{sender: first, hasArrived: true, wasContacted: true}, dialBack{sender: first,
+		hasArrived: true}
 	for name, test := range map[string]struct {
 		results                  []dialBack
 		isFirewalled, isUnproven bool

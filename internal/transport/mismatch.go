@@ -32,7 +32,8 @@ var ErrVersionMismatch = errors.New("the peer answers, but runs an incompatible 
 func (s Status) GetRefusal() error {
 	switch {
 	case s.IncompatibleVersion != 0:
-		return fmt.Errorf("%w: its protocol version is %d, expected %d", ErrVersionMismatch, s.IncompatibleVersion, ProtocolVersion)
+		return fmt.Errorf("%w: its protocol version is %d, expected %d", ErrVersionMismatch, s.IncompatibleVersion,
+			ProtocolVersion)
 	case s.ParameterMismatchCount > 0:
 		return ErrParameterMismatch
 	default:

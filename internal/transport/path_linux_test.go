@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -14,7 +15,9 @@ import (
 
 // openOnWildcard opens a transport on the product's default socket in host, with a responder.
 // Without advertised addresses it is a client.
-func openOnWildcard(t *testing.T, host *netnstest.Host, keyIndex int, advertised ...netip.Addr) (*Transport, <-chan core.Event) {
+func openOnWildcard(
+	t *testing.T, host *netnstest.Host, keyIndex int, advertised ...netip.Addr,
+) (*Transport, <-chan core.Event) {
 	options := Options{IsMember: acceptAllMembers, IsDialOnly: len(advertised) == 0, EnableDatagrams: true}
 	for _, ip := range advertised {
 		options.AdvertisedAddresses = append(options.AdvertisedAddresses, netip.AddrPortFrom(ip, 7594).String())
@@ -70,7 +73,9 @@ func TestIPv4ClientReachesAnIPv6OnlyMember(t *testing.T) {
 	host := internet.AddHost(netnstest.NoNAT)
 	dualStack, _ := openOnWildcard(t, host, 8, host.EnableIPv6(), internet.AddSecondAddress(host))
 	checkReachable(t, member, memberEvents, dualStack)
-	waitUntil(t, "member has an IPv4 relay", func() bool { return findPublicIPv4(parseAddressSet(member.GetAddresses()).relays).IsValid() })
+	waitUntil(t, "member has an IPv4 relay", func() bool {
+		return findPublicIPv4(parseAddressSet(member.GetAddresses()).relays).IsValid()
+	})
 	require.Len(t, listRelayAddresses(member), relayCount)
 	client, clientEvents := openOnWildcard(t, internet.AddHost(netnstest.PortRestrictedNAT), 9)
 	checkReachable(t, client, clientEvents, member)
@@ -100,4 +105,29 @@ func TestSessionCarriesDataOrEndsAfterThePathMTUFalls(t *testing.T) {
 		sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{}})
 		return len(sender.listSessions()) == 0
 	}, writeTimeout-livenessCheckPeriod, 100*time.Millisecond, "the session ends although pings pass")
+}
+
+// TestDialBackComesFromAThirdNode runs in a process inside the namespace, because a dial-back opens a socket.
+func TestDialBackComesFromAThirdNode(t *testing.T) {
+	if !netnstest.IsInsideHost() {
+		internet := netnstest.NewInternet(t)
+		host := internet.AddHost(netnstest.NoNAT)
+		internet.AddSecondAddress(host)
+		internet.AddSecondAddress(host)
+		host.RunCurrentTest()
+		return
+	}
+	openAt := func(index int) *Transport {
+		return openTestTransport(t, index, Options{ListenAddress: fmt.Sprintf("203.0.113.%d:0", index),
+			IsMember: acceptAllMembers})
+	}
+	node, peer, third := openAt(1), openAt(2), openAt(3)
+	connectPair(t, node, peer)
+	s := node.getReportedSession(peer.nodeID)
+	require.Equal(t, dialBack{sender: peer.endpoint.localAddress.Addr(), hasArrived: true, wasContacted: true},
+		s.requestDialBack())
+	connectPair(t, third, peer)
+	require.Equal(t, dialBack{sender: third.endpoint.localAddress.Addr(), hasArrived: true}, s.requestDialBack())
+	connectPair(t, third, node)
+	require.True(t, s.requestDialBack().wasContacted)
 }

@@ -60,7 +60,8 @@ func findPublicIPv4(addresses []netip.AddrPort) netip.AddrPort {
 // needsRelays reports whether some dialers cannot, or may not be able to, reach this node directly.
 func (m *addressManager) needsRelays() bool {
 	direct := parseAddressSet(m.listDirectAddresses())
-	lacksIPv4 := len(direct.names) == 0 && len(listPublicIPs(direct.literals)) > 0 && !findPublicIPv4(direct.literals).IsValid()
+	lacksIPv4 := len(direct.names) == 0 && len(listPublicIPs(direct.literals)) > 0 &&
+		!findPublicIPv4(direct.literals).IsValid()
 	return m.isFiltered() || m.firewall.isUnproven() || lacksIPv4
 }
 

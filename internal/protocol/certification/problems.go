@@ -22,7 +22,8 @@ func (c *Collector) ListProblems() []health.Problem {
 	}
 	oldest := c.pending[0]
 	if oldest.distribution != nil {
-		return []health.Problem{health.NewStall(nil, "too few members have stored the certificate of round %d", oldest.header.Number)}
+		return []health.Problem{health.NewStall(nil, "too few members have stored the certificate of round %d",
+			oldest.header.Number)}
 	}
 	var columns round.ColumnSet
 	for _, receipt := range oldest.receipts {
