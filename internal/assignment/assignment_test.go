@@ -121,3 +121,25 @@ func TestInflatedRecordRemovesNoOtherHub(t *testing.T) {
 		require.NotEmpty(t, listTrees(forest, record))
 	}
 }
+
+func TestGuessesAndMeasurementErrorsMoveNoRole(t *testing.T) {
+	const hubRate, memberRate, guessedRate = 125e6, 3e6, 25e6
+	exact := appendRecords(appendRecords(nil, 14, round.ColumnCount, hubRate), 2000, 8, memberRate)
+	expected := planForest(exact)
+	for _, measuredPercent := range []int{0, 10, 60, 100} {
+		var records []*membership.Record
+		for index, original := range exact {
+			record := *original
+			record.UplinkBitsPerSecond = record.UplinkBitsPerSecond * int64(7+index%5) / 10
+			if record.HasTypicalRates = index*37%100 >= measuredPercent; record.HasTypicalRates {
+				record.UplinkBitsPerSecond, record.DownlinkBitsPerSecond = guessedRate, guessedRate
+			}
+			records = append(records, &record)
+		}
+		actual := planForest(records)
+		for index, record := range records {
+			require.Equal(t, listTrees(expected, exact[index]), listTrees(actual, record),
+				"record %d with %d%% measured", index, measuredPercent)
+		}
+	}
+}

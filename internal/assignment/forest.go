@@ -21,6 +21,8 @@ const (
 	// With less than minHubShare of all uplinks, hubs could serve so few relays that
 	// most members would be idle until their only tree's chunk arrives.
 	minHubShare = 1.0 / 24
+	// assumedHubShare stands until enough nodes have measured their links.
+	assumedHubShare = 1.0 / LaneCount
 	// relayShareSteps quantizes the share of relays, so that it seldom changes.
 	relayShareSteps = 48
 )
@@ -41,7 +43,8 @@ type Forest struct {
 	// AreHubsSufficient is false if the hubs can serve only some relays, which serve the others.
 	AreHubsSufficient bool
 
-	directory *membership.Directory
+	directory     *membership.Directory
+	quantizedHubs []Hub
 	// These are filled on demand, so a Forest is not safe for concurrent use.
 	maxRelayRanks [TreeCount]float64
 	meanFanouts   [TreeCount]float32
@@ -60,15 +63,22 @@ func NewForest(directory *membership.Directory, previous *Forest) *Forest {
 	for _, hub := range f.Hubs {
 		f.HubRate += float64(hub.Rate)
 	}
-	if previous != nil && slices.Equal(previous.Hubs, f.Hubs) {
-		f.hubIndexes = previous.hubIndexes
-	} else if len(f.Hubs) > 0 {
-		f.hubIndexes = new(AssignHubs(f.Hubs))
+	if len(f.Hubs) > 0 {
+		f.quantizedHubs = quantizeHubs(f.Hubs)
+		if previous != nil && slices.EqualFunc(previous.quantizedHubs, f.quantizedHubs, isSameHub) {
+			f.hubIndexes = previous.hubIndexes
+		} else {
+			f.hubIndexes = new(AssignHubs(f.quantizedHubs))
+		}
 	}
 
 	// Custody is half of the traffic. Hubs spend about half of their time on relays,
 	// since a later relay delays its leaves, and more only if samples cannot fill the rest.
 	hubShare := f.HubRate / (f.HubRate + float64(f.MemberCount)*f.MeanUplink)
+	areRatesKnown := directory.GetMemberRates().IsRepresentative && directory.GetFullCustodyRates().IsRepresentative
+	if len(f.Hubs) > 0 && !areRatesKnown {
+		hubShare = assumedHubShare
+	}
 	custodianCount := float64(f.MemberCount) * f.MeanColumnCount / round.ColumnCount
 	share := max(2*hubShare-1, min(1.0/LaneCount, max(hubShare, minRelayCount/custodianCount)))
 	f.AreHubsSufficient = hubShare >= minHubShare
@@ -87,8 +97,8 @@ func (f *Forest) measureMembers(directory *membership.Directory) {
 			break
 		}
 		if !record.IsFullCustody() {
-			downlinks = append(downlinks, GetDownlink(record))
-			uplinks, columnCount = append(uplinks, boundRate(record.UplinkBitsPerSecond)), columnCount+record.Columns.Len()
+			downlinks = append(downlinks, f.GetDownlink(record))
+			uplinks, columnCount = append(uplinks, f.GetUplink(record)), columnCount+record.Columns.Len()
 		}
 	}
 	if len(uplinks) == 0 {
@@ -104,6 +114,16 @@ func (f *Forest) measureMembers(directory *membership.Directory) {
 	f.MeanUplink, f.MeanColumnCount = float64(total)/float64(len(uplinks)), float64(columnCount)/float64(len(uplinks))
 }
 
+// GetUplink returns a member's uplink, which is positive.
+func (f *Forest) GetUplink(record *membership.Record) int64 {
+	return boundRate(f.directory.GetUplink(record))
+}
+
+// GetDownlink returns a member's downlink, which is positive.
+func (f *Forest) GetDownlink(record *membership.Record) int64 {
+	return boundRate(f.directory.GetDownlink(record))
+}
+
 // GetWeight returns an uplink that a member counts with, relative to the mean.
 func (f *Forest) GetWeight(uplinkBitsPerSecond int64) float64 {
 	return float64(min(boundRate(uplinkBitsPerSecond), f.uplinkLimit)) / f.MeanUplink
@@ -111,16 +131,14 @@ func (f *Forest) GetWeight(uplinkBitsPerSecond int64) float64 {
 
 // GetRank orders the custodians of a tree's column, relays first. A member's ranks
 // in its trees are evenly spaced from 0 to the inverse of its weight per column, so
-// it is a relay in a number of trees that follows its uplink. The weight is rounded
-// to a power of two, so that errors of measurement move no relay.
+// it is a relay in a number of trees that follows the class of its uplink.
 func (f *Forest) GetRank(record *membership.Record, tree Tree) float64 {
 	columnCount, column := record.Columns.Len(), tree.GetColumn()
 	offset := HashNode(record.NodeID, rankSalt)
 	laneIndex := (uint64(tree) + HashNode(record.NodeID, laneSalt+uint64(column))>>32) % LaneCount
 	columnIndex := (uint64(record.Columns.CountBelow(column)) + offset>>32) % uint64(columnCount)
 	position := (float64(laneIndex*uint64(columnCount)+columnIndex) + float64(uint32(offset))/(1<<32)) / float64(LaneCount*columnCount)
-	_, exponent := math.Frexp(f.GetWeight(record.UplinkBitsPerSecond) * f.MeanColumnCount / float64(columnCount) / math.Sqrt2)
-	return math.Ldexp(position, -exponent)
+	return math.Ldexp(position, -getRateClass(f.GetWeight(f.GetUplink(record))*f.MeanColumnCount/float64(columnCount)))
 }
 
 // IsRelay reports whether a custodian of a tree's column forwards that tree.

@@ -2,6 +2,7 @@ package assignment
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -10,6 +11,9 @@ import (
 // rateSpread bounds the effect of unusual records: a rate counts as at most
 // rateSpread times the median, and a hub has 1/rateSpread of the fastest one's.
 const rateSpread = 8
+
+// usualRateSpread is the ratio within which a rate counts as the usual one.
+const usualRateSpread = 1.7
 
 // Hub is a full-custody node that heads trees.
 type Hub struct {
@@ -24,7 +28,7 @@ func listHubs(directory *membership.Directory, sufficientRate int64) []Hub {
 	var hubs []Hub
 	var rates []int64
 	for _, record := range directory.ListFullCustody() {
-		rate := boundRate(min(record.UplinkBitsPerSecond, GetDownlink(record)))
+		rate := boundRate(min(directory.GetUplink(record), directory.GetDownlink(record)))
 		hubs, rates = append(hubs, Hub{record, rate}), append(rates, rate)
 	}
 	if len(hubs) == 0 {
@@ -41,6 +45,29 @@ func listHubs(directory *membership.Directory, sufficientRate int64) []Hub {
 func GetDownlink(record *membership.Record) int64 {
 	return boundRate(cmp.Or(record.DownlinkBitsPerSecond, record.UplinkBitsPerSecond))
 }
+
+// getRateClass returns the exponent of the power of two that stands for a ratio to the usual
+// rate. Class 0 is wider than the others, so that errors of measurement move no role.
+func getRateClass(ratio float64) int {
+	if ratio > 1/usualRateSpread && ratio < usualRateSpread {
+		return 0
+	}
+	_, exponent := math.Frexp(ratio / math.Sqrt2)
+	return exponent
+}
+
+// quantizeHubs returns hubs, which must not be empty, with each rate replaced by the weight of its class.
+func quantizeHubs(hubs []Hub) []Hub {
+	const medianWeight = 1 << 10
+	byRate := slices.SortedFunc(slices.Values(hubs), func(a, b Hub) int { return cmp.Compare(a.Rate, b.Rate) })
+	median, quantized := float64(byRate[len(hubs)/2].Rate), slices.Clone(hubs)
+	for index, hub := range hubs {
+		quantized[index].Rate = max(1, int64(math.Ldexp(medianWeight, getRateClass(float64(hub.Rate)/median))))
+	}
+	return quantized
+}
+
+func isSameHub(a, b Hub) bool { return a.Record.NodeID == b.Record.NodeID && a.Rate == b.Rate }
 
 // maxRate keeps the sums and products of advertised rates from overflowing.
 const maxRate = 1e12

@@ -19,6 +19,8 @@ type Directory struct {
 	custodians  [round.ColumnCount][]*Record
 	fullCustody []*Record
 	publishers  []*Record
+
+	memberRates, fullCustodyRates TypicalRates
 }
 
 // NewDirectory indexes records, which must have distinct node IDs.
@@ -47,6 +49,7 @@ func NewDirectory(records []*Record) *Directory {
 			}
 		}
 	}
+	d.indexRates()
 	return d
 }
 

@@ -30,6 +30,9 @@ const (
 	recordDomain      = "colonnade/record/v1"
 	countersignDomain = "colonnade/publisher-record/v1"
 	maxLinkRate       = 1 << 50
+
+	// Only a record with typicalRatesFlag has typicalRatesVersion. It is checked as any later version is.
+	typicalRatesVersion, typicalRatesFlag = 3, 2
 )
 
 // ErrInvalidRecord is wrapped by every error about the encoding or signature of
@@ -48,11 +51,16 @@ var ErrInvalidRecord = errors.New("invalid record")
 // string, the network ID and everything before the signatures.
 //
 // A later version may only add flags, and fields before the signatures. Nodes
-// that do not know them still verify, use and pass on the record.
+// that do not know them still verify, use and pass on the record. Version 3 adds
+// bit 1 of the flags, for HasTypicalRates.
 func (r *Record) Sign(networkID round.Hash, key, publisherKey ed25519.PrivateKey) (*Record, error) {
 	var builder cryptobyte.Builder
-	builder.AddUint8(recordVersion)
-	builder.AddUint8(uint8(min(len(publisherKey), 1)))
+	version, flags := uint8(recordVersion), uint8(min(len(publisherKey), publisherFlag))
+	if r.HasTypicalRates {
+		version, flags = typicalRatesVersion, flags|typicalRatesFlag
+	}
+	builder.AddUint8(version)
+	builder.AddUint8(flags)
 	builder.AddBytes(r.PublicKey)
 	builder.AddUint64(r.Sequence)
 	builder.AddUint64(uint64(r.UplinkBitsPerSecond))
@@ -128,6 +136,7 @@ func parseRecord(encoded []byte) (*Record, error) {
 	}
 	record := NewRecord(publicKey, addresses, int64(uplink), history)
 	record.Sequence, record.IsPublisher = sequence, flags&publisherFlag != 0
+	record.HasTypicalRates = flags&typicalRatesFlag != 0
 	if version > 1 {
 		if err := record.readVersion2Fields(&input); err != nil {
 			return nil, err

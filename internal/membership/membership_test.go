@@ -181,3 +181,21 @@ func BenchmarkLoadRecord(b *testing.B) {
 		}
 	})
 }
+
+func TestTypicalRatesReplaceTheClaimsOfAFlaggedRecord(t *testing.T) {
+	unsigned := newTestRecord(custody.NewHistory(8))
+	unsigned.HasTypicalRates = true
+	flagged := signTestRecord(t, unsigned, nil)
+	require.NoError(t, flagged.Verify(parameters))
+	require.Equal(t, []byte{3, 2}, flagged.Encode()[:2], "version and flags")
+	records := []*Record{flagged}
+	require.EqualValues(t, 25e6, NewDirectory(records).GetUplink(flagged))
+	for index, rate := range []int64{1e6, 3e6, 900e6} {
+		key := identity.GetPublicKey(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(10 + index)}, 32)))
+		records = append(records, NewRecord(key, nil, rate, custody.NewHistory(8)))
+	}
+	directory := NewDirectory(records)
+	require.EqualValues(t, 3e6, directory.GetUplink(flagged))
+	require.EqualValues(t, 3e6, directory.GetDownlink(flagged))
+	require.EqualValues(t, 1e6, directory.GetUplink(records[1]))
+}

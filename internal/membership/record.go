@@ -24,6 +24,9 @@ type Record struct {
 	// UplinkBitsPerSecond and DownlinkBitsPerSecond are the member's coarse claims.
 	// The downlink is 0 in a version 1 record.
 	UplinkBitsPerSecond, DownlinkBitsPerSecond int64
+	// HasTypicalRates is set if the link is not measured yet, or is like most others.
+	// Directory.GetUplink and Directory.GetDownlink then replace both claims.
+	HasTypicalRates bool
 	// SoftwareVersion is printable ASCII. It is empty in a version 1 record.
 	SoftwareVersion string
 	Custody         custody.History
@@ -79,7 +82,7 @@ func (r *Record) CompareContent(other *Record) Difference {
 		r.CustodySequence != other.CustodySequence || r.IsPublisher != other.IsPublisher || r.KeyConfiguration != other.KeyConfiguration:
 		return MajorDifference
 	case r.UplinkBitsPerSecond != other.UplinkBitsPerSecond || r.DownlinkBitsPerSecond != other.DownlinkBitsPerSecond ||
-		r.SoftwareVersion != other.SoftwareVersion:
+		r.HasTypicalRates != other.HasTypicalRates || r.SoftwareVersion != other.SoftwareVersion:
 		return MinorDifference
 	default:
 		return NoDifference

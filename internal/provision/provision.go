@@ -37,6 +37,8 @@ type NodeOptions struct {
 	// Addresses may be empty, except for a bootstrap node.
 	Addresses           []string
 	UplinkBitsPerSecond int64
+	// HasTypicalRates is that of the node's first record.
+	HasTypicalRates bool
 }
 
 // Options describes a network.
@@ -63,7 +65,7 @@ type Node struct {
 // NewRecord returns the node's first record, unsigned.
 func (n *Node) NewRecord() *membership.Record {
 	record := membership.NewRecord(identity.GetPublicKey(n.PrivateKey), n.Addresses, n.UplinkBitsPerSecond, custody.NewHistory(n.GroupCount))
-	record.IsPublisher = n.IsPublisher
+	record.IsPublisher, record.HasTypicalRates = n.IsPublisher, n.HasTypicalRates
 	return record
 }
 

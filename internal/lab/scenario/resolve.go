@@ -186,6 +186,7 @@ func (p *Plan) provisionNetwork(hasRandomIdentities bool) (err error) {
 		options.Nodes = append(options.Nodes, provision.NodeOptions{
 			Name: node.Name, GroupCount: node.GroupCount, IsPublisher: node.Role == RolePublisher,
 			UplinkBitsPerSecond: cmp.Or(p.GetRateCaps(node.Link).Uplink, core.InitialLinkRate),
+			HasTypicalRates:     p.GetRateCaps(node.Link).Uplink == 0,
 		})
 	}
 	p.Network, err = provision.Generate(options)

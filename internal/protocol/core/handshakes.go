@@ -89,6 +89,6 @@ func (t *PeerTable) GetDialJitter(id identity.NodeID) time.Duration {
 		return 0
 	}
 	peerCount := min(len(directory.ListRecords()), typicalPeerCount)
-	window := min(redialSpread*time.Duration(peerCount)*GetHandshakeTime(record.UplinkBitsPerSecond), maxRedialJitter)
+	window := min(redialSpread*time.Duration(peerCount)*GetHandshakeTime(directory.GetUplink(record)), maxRedialJitter)
 	return window * time.Duration(id[len(id)-1]^t.context.Config.NodeID[len(id)-1]) / 256
 }

@@ -61,6 +61,8 @@ type advertiser struct {
 	isCustodyChanged bool
 	// capacityUpdate keeps the write and the announcement of new link rates out of a round.
 	capacityUpdate throttle
+	// hasLinkEstimate is set once the advertised rates are no longer core.InitialLinkRate.
+	hasLinkEstimate bool
 
 	lastActivated   round.Number
 	lastActivatedAt time.Duration
@@ -116,6 +118,7 @@ func (a *advertiser) handleEvent(event core.Event) {
 		a.registry = event.Registry
 		a.updateAdvertisement()
 	case core.CapacityChanged:
+		a.hasLinkEstimate = true
 		a.capacityUpdate.requestRun()
 	case core.ConfigurationChanged:
 		a.updateAdvertisement()
@@ -253,8 +256,9 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	if a.stage == stageProvisional || len(a.addresses) == 0 || !a.registry.HasMember(config.NodeID) {
 		return previous, nil
 	}
-	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, a.context.Link.GetAdvertisedUplink(), next.Schedule.History)
-	record.DownlinkBitsPerSecond, record.SoftwareVersion = a.context.Link.GetAdvertisedDownlink(), config.SoftwareVersion
+	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, 0, next.Schedule.History)
+	record.SoftwareVersion = config.SoftwareVersion
+	a.setRates(record, previous)
 	var publisherKey ed25519.PrivateKey
 	if config.HasPublisherKey() {
 		publisherKey, record.IsPublisher, record.KeyConfiguration = config.PublisherPrivateKey, true, config.GetConfigurationVersion()

@@ -347,12 +347,16 @@ func TestNoDirectoryTrafficRightAfterARelease(t *testing.T) {
 // newPreloadedCluster returns stopped nodes, of which the first 3 have every record.
 func newPreloadedCluster(t testing.TB, memberCount int) *cluster {
 	c := newCluster(t, memberCount, 3)
-	records, err := c.SignRecords()
-	require.NoError(t, err)
-	for _, n := range c.nodes[:3] {
-		require.NoError(t, n.store.WriteState("directory", membership.EncodeSnapshot(c.File.NetworkID, records)))
-	}
+	c.preloadDirectory(c.nodes[:3]...)
 	return c
+}
+
+func (c *cluster) preloadDirectory(nodes ...*testNode) {
+	records, err := c.SignRecords()
+	require.NoError(c.t, err)
+	for _, n := range nodes {
+		require.NoError(c.t, n.store.WriteState("directory", membership.EncodeSnapshot(c.File.NetworkID, records)))
+	}
 }
 
 // joinLargeNetwork starts an empty node beside three that have memberCount records.

@@ -73,7 +73,7 @@ func (e *Engine) recordStall(peer *core.Peer, delay time.Duration) {
 func (e *Engine) EstimateTransfer(peer *core.Peer, byteCount int) time.Duration {
 	rate := e.window.getBitsPerSecond()
 	if peer.Record != nil && peer.Record.UplinkBitsPerSecond > 0 {
-		rate = min(rate, max(peer.Record.UplinkBitsPerSecond, minSourceBitsPerSecond))
+		rate = min(rate, max(e.context.Directory.GetUplink(peer.Record), minSourceBitsPerSecond))
 	}
 	duration := peer.RoundTrip + upload.GetTransferTime(byteCount, rate)
 	if byteCount > initialWindowBytes && e.getSource(peer).measuredAt == 0 {

@@ -3,6 +3,7 @@
 package keepalive
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -20,7 +21,11 @@ const (
 	deadTimeout = 6 * time.Second
 	// queueingDelayRatio times the queueing delay of replies is added to it.
 	queueingDelayRatio = 8
-	idleTimeout        = time.Minute
+	clientIdleTimeout  = time.Minute
+	// A publisher with more than maxPublisherPeers members closes the connections
+	// that it does not lease after surplusIdleTimeout. It leases its voters, hubs and subscribers.
+	maxPublisherPeers  = 384
+	surplusIdleTimeout = 2 * time.Second
 	// leaseTimeout is how long, beyond one interval, a call of RenewLease lasts.
 	leaseTimeout = 5 * time.Second
 )
@@ -80,21 +85,51 @@ func (m *Monitor) checkPeers() {
 	for _, peer := range m.context.Peers.List() {
 		m.checkPeer(peer, m.probes[peer.ID])
 	}
+	if m.context.Config.IsPublisher {
+		m.closeSurplus()
+	}
+}
+
+func (m *Monitor) closeSurplus() {
+	peers := m.context.Peers
+	members := slices.DeleteFunc(slices.Clone(peers.List()), func(peer *core.Peer) bool {
+		return peer.Record == nil || !peers.IsOpen(peer)
+	})
+	surplusCount := len(members) - maxPublisherPeers
+	for _, peer := range members {
+		if surplusCount > 0 && !m.isLeased(peer) && m.context.Now-peer.UsedAt > surplusIdleTimeout {
+			peers.Disconnect(peer.ID, "publisher has too many peers")
+			surplusCount--
+		}
+	}
+}
+
+func (m *Monitor) isLeased(peer *core.Peer) bool {
+	age := m.context.Now - peer.LeaseRenewedAt
+	return peer.IsPinned || peer.LeaseRenewedAt > 0 && age < leaseTimeout+m.context.Config.Interval
+}
+
+// getIdleTimeout is, for a member, twice the longest time between the pings of one that leases this node.
+func (m *Monitor) getIdleTimeout(peer *core.Peer) time.Duration {
+	if peer.Record == nil {
+		return clientIdleTimeout
+	}
+	return 2*probeAge + m.context.Config.Interval
 }
 
 func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	now := m.context.Now
-	isLeased := peer.IsPinned || (peer.LeaseRenewedAt > 0 && now-peer.LeaseRenewedAt < leaseTimeout+m.context.Config.Interval)
+	isLeased := m.isLeased(peer)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
 		if m.context.Load.GetRunningTime()-probe.runningSince > deadTimeout+queueingDelayRatio*m.context.Peers.GetQueueingDelay() {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
-	case !isLeased && now-max(peer.UsedAt, probe.pingSeenAt) > idleTimeout:
+	case !isLeased && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
 		m.context.Peers.Disconnect(peer.ID, "connection is idle")
 	case peer.Record != nil && peer.IsSuspect, isLeased && m.isProbeDue(peer):
 		// The ping that keeps the peer from closing the connection as idle is not optional.
-		if now-max(peer.UsedAt, probe.sentAt) < idleTimeout*3/4 && !m.context.Load.TrySpendSpare(core.CostPing) {
+		if now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)*3/4 && !m.context.Load.TrySpendSpare(core.CostPing) {
 			return
 		}
 		probe.nonce, probe.sentAt, probe.runningSince = m.context.AllocateID(), now, m.context.Load.GetRunningTime()

@@ -51,7 +51,7 @@ func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 				context.Step(core.Clock{}, core.PeerPinned{Peer: id})
 			}
 			reason := ""
-			for now := time.Second; now < 3*idleTimeout && reason == ""; now += time.Second {
+			for now := time.Second; now < 3*clientIdleTimeout && reason == ""; now += time.Second {
 				var event core.Event = core.TimerExpired{}
 				if test.isPinging {
 					event = core.MessageReceived{Peer: id, Message: &wire.Ping{}}
@@ -96,4 +96,26 @@ func TestPauseOfThisNodeDoesNotCloseAConnection(t *testing.T) {
 		_, reason = expireTimer(0)
 	}
 	require.InDelta(t, deadTimeout, context.Now-resumedAt, float64(2*time.Second))
+}
+
+func TestPublisherClosesOnlyUnleasedConnectionsBeyondItsLimit(t *testing.T) {
+	const leasedCount, surplusCount = 300, 50
+	records := make([]*membership.Record, maxPublisherPeers+surplusCount)
+	for index := range records {
+		records[index] = &membership.Record{NodeID: identity.NodeID{1, byte(index), byte(index >> 8)}}
+	}
+	config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second}, IsPublisher: true}
+	context := core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(records)})
+	context.AddComponents(NewMonitor(context))
+	context.Step(core.Clock{}, core.Started{})
+	for index, record := range records {
+		context.Step(core.Clock{Now: time.Millisecond}, core.PeerConnected{Peer: record.NodeID})
+		if index < leasedCount {
+			context.Peers.RenewLease(context.Peers.Get(record.NodeID))
+		}
+	}
+	context.Step(core.Clock{Now: 2 * surplusIdleTimeout}, core.TimerExpired{})
+	for index, peer := range context.Peers.List() {
+		require.Equal(t, index < leasedCount || index >= leasedCount+surplusCount, context.Peers.IsOpen(peer))
+	}
 }

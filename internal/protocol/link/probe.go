@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/datagram"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -155,9 +154,9 @@ func (p *probe) choosePeers() []*probePeer {
 
 // getPeerRate returns the rate of peer's link in the opposite direction.
 func (p *probe) getPeerRate(peer *core.Peer) int64 {
-	rate, unmeasuredRate := peer.Record.UplinkBitsPerSecond, int64(unmeasuredUplink)
+	rate, unmeasuredRate := p.context.Directory.GetUplink(peer.Record), int64(unmeasuredUplink)
 	if p.direction == uplink {
-		rate, unmeasuredRate = assignment.GetDownlink(peer.Record), unmeasuredDownlink
+		rate, unmeasuredRate = p.context.Directory.GetDownlink(peer.Record), unmeasuredDownlink
 	}
 	if rate == core.InitialLinkRate {
 		return unmeasuredRate

@@ -72,7 +72,15 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest) Capacity {
 	headShare := min(1, (fullTarget+2)/float64(len(plan.Hubs)))
 	c.AreHubCopiesAwaited = c.FullSampleShare > 1.5*headShare
 	uplink := context.Link.GetUplink()
-	share, treeShare := meanUpload*plan.GetWeight(uplink), meanTreeUpload*plan.GetWeight(uplink)
+	// Leaves choose their relays by the records, so the record also decides how many are admitted.
+	plannedUplink := uplink
+	if own := context.Directory.GetRecord(config.NodeID); own != nil && own.HasTypicalRates {
+		plannedUplink = plan.GetUplink(own)
+		if !context.Link.IsUplinkKnown() {
+			uplink = min(uplink, plannedUplink)
+		}
+	}
+	share, treeShare := meanUpload*plan.GetWeight(uplink), meanTreeUpload*plan.GetWeight(plannedUplink)
 	// Where the uplinks are not the limit, tight budgets would only lengthen the paths.
 	slack := max(1, minBudgetTime.Seconds()/uploadSeconds)
 	share, treeShare = slack*share, slack*treeShare

@@ -47,6 +47,7 @@ func (f forest) maintain() {
 	if f.isActivePublisher() || own == nil {
 		return
 	}
+	var leafTrees []assignment.Tree
 	for column := range f.columns.Intersect(own.Columns).All() {
 		for lane := range countLanes(f.context.Config) {
 			tree := assignment.GetTree(column, lane)
@@ -56,12 +57,19 @@ func (f forest) maintain() {
 				f.upstream.parents[tree] = state
 			}
 			maps.DeleteFunc(state.rejectedUntil, func(_ identity.NodeID, until time.Duration) bool { return until <= f.context.Now })
-			if own.IsFullCustody() {
+			switch {
+			case own.IsFullCustody():
 				f.maintainFullCustodyParent(tree, state)
-			} else {
+			case f.plan.IsRelay(own, tree):
 				f.maintainMemberParent(own, tree, state)
+			default:
+				leafTrees = append(leafTrees, tree)
 			}
 		}
+	}
+	// Hubs get the first dials: other members depend on a relay, and a hub has every column.
+	for _, tree := range leafTrees {
+		f.maintainMemberParent(own, tree, f.upstream.parents[tree])
 	}
 }
 
@@ -220,8 +228,15 @@ func (f forest) chooseLowerRank(own *membership.Record, tree assignment.Tree, st
 			return record
 		}
 	}
-	if publisher := f.context.GetPublisher(); publisher != nil && f.isEligible(publisher, state) {
+	if publisher := f.context.GetPublisher(); publisher != nil && f.isEligible(publisher, state) && !f.isHubPending(tree) {
 		return publisher
 	}
 	return nil
+}
+
+// isHubPending reports whether the first dial to the hub of tree is in progress.
+// After a start, that is slow because of this node's own handshakes.
+func (f forest) isHubPending(tree assignment.Tree) bool {
+	hub := f.plan.GetHub(tree)
+	return hub != nil && f.context.Peers.IsDialing(hub.NodeID) && !f.context.Peers.HasFailedDial(hub.NodeID)
 }

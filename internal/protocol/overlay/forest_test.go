@@ -80,3 +80,21 @@ func TestPullSubscribesToAnnouncementsAndToNoTree(t *testing.T) {
 		require.Nil(t, node.Machine.Overlay.GetParent(column, 0))
 	}
 }
+
+func TestSamplesKeepNoSurplusConnectionOpen(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 200, 2, func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
+	})
+	network.Run(3 * settleTime) // The first link probes use any connection.
+	member := network.Members[0]
+	plannedCount := member.Host.CountConnections()
+	for _, other := range network.Members[1:] {
+		if member.Machine.Peers.Get(other.ID) == nil {
+			other.Host.After(0, func() { other.Host.Dial(member.Host) })
+		}
+	}
+	network.Run(2 * time.Second)
+	require.Greater(t, member.Host.CountConnections(), plannedCount+50)
+	network.RunRounds(3, stripeCount)
+	require.LessOrEqual(t, member.Host.CountConnections(), plannedCount+10)
+}

@@ -56,6 +56,8 @@ type Overlay struct {
 	thin          thinColumnState
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
+	// The last two runs of maintain renewed leases at these times.
+	maintainedAt, previousMaintenanceAt time.Duration
 	// The directory last grew by directoryGrowthRatio to grownRecordCount.
 	grownRecordCount int
 	fillingUntil     time.Duration
@@ -133,9 +135,22 @@ func (o *Overlay) maintain() {
 	o.dropFailedSubscriptions()
 	o.shedChildren()
 	o.design.maintain()
+	if o.context.Now > o.maintainedAt {
+		o.previousMaintenanceAt, o.maintainedAt = o.maintainedAt, o.context.Now
+	}
+	o.leaseSubscriptions()
 	o.maintainCoverage()
 	o.maintainHeaderSources()
 	o.sendSubscriptions()
+}
+
+// leaseSubscriptions renews the lease of each member with a subscription in either direction.
+func (o *Overlay) leaseSubscriptions() {
+	for _, entry := range o.upstream.ordered {
+		if !entry.isEmpty() {
+			o.context.Peers.RenewLease(entry.peer)
+		}
+	}
 	for _, subscriber := range o.downstream.subscribers {
 		if subscriber.Peer.Record != nil {
 			o.context.Peers.RenewLease(subscriber.Peer)

@@ -57,11 +57,28 @@ func listResponsive(peers []*core.Peer) []*core.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(peer *core.Peer) bool { return peer.IsSuspect })
 }
 
-// ListCustodians returns the responsive connected members that hold column,
+// listSources returns the responsive peers that are leased, and further ones up to a total of
+// minCount. Requests to any others would keep their connections from becoming idle.
+func (o *Overlay) listSources(peers []*core.Peer, minCount int) []*core.Peer {
+	sources := make([]*core.Peer, 0, len(peers))
+	for _, peer := range peers {
+		if !peer.IsSuspect && peer.LeaseRenewedAt >= o.maintainedAt {
+			sources = append(sources, peer)
+		}
+	}
+	for _, peer := range peers {
+		if len(sources) < minCount && !peer.IsSuspect && peer.LeaseRenewedAt < o.maintainedAt {
+			sources = append(sources, peer)
+		}
+	}
+	return sources
+}
+
+// ListCustodians returns responsive connected members that hold column,
 // without full-custody nodes. For a thin column they include its temporary custodians.
 // The caller owns the slice.
 func (o *Overlay) ListCustodians(column int) []*core.Peer {
-	custodians := listResponsive(o.getSources().custodians[column])
+	custodians := o.listSources(o.getSources().custodians[column], sourceTarget)
 	if o.thin.columns.Has(column) {
 		for _, peer := range o.context.Peers.List() {
 			if !peer.IsSuspect && peer.Record != nil && assignment.IsTemporaryCustodian(o.context.Directory, peer.Record, column) {
@@ -72,12 +89,24 @@ func (o *Overlay) ListCustodians(column int) []*core.Peer {
 	return custodians
 }
 
-// ListFullCustody returns the responsive connected full-custody nodes. The
+// ListFullCustody returns responsive connected full-custody nodes. The
 // caller owns the slice.
-func (o *Overlay) ListFullCustody() []*core.Peer { return listResponsive(o.getSources().full) }
+func (o *Overlay) ListFullCustody() []*core.Peer {
+	return o.listSources(o.getSources().full, o.getHubTarget())
+}
 
-// CountFullCustody returns the number of connected full-custody nodes, responsive or not.
-func (o *Overlay) CountFullCustody() int { return len(o.getSources().full) }
+func (o *Overlay) getHubTarget() int {
+	if o.isFullCustody() {
+		return len(o.plan.Hubs)
+	}
+	return fullTarget
+}
+
+// CountFullCustody returns the length of ListFullCustody plus the number of suspect full-custody nodes.
+func (o *Overlay) CountFullCustody() int {
+	connected := o.getSources().full
+	return len(o.ListFullCustody()) + len(connected) - len(listResponsive(connected))
+}
 
 // GetPublisher returns the active publisher if it is connected, or nil.
 func (o *Overlay) GetPublisher() *core.Peer {
@@ -126,11 +155,17 @@ func (o *Overlay) maintainCoverage() {
 	}
 }
 
-// leasePeers renews the leases of up to target responsive peers and returns their number.
+// leasePeers renews leases until target of the responsive peers have one, and returns their
+// number. Peers that were leased since the last maintenance, such as parents and children, count first.
 func (o *Overlay) leasePeers(peers []*core.Peer, target int) int {
 	leasedCount := 0
 	for _, peer := range peers {
-		if leasedCount < target && !peer.IsSuspect {
+		if !peer.IsSuspect && peer.LeaseRenewedAt > o.previousMaintenanceAt {
+			leasedCount++
+		}
+	}
+	for _, peer := range peers {
+		if leasedCount < target && !peer.IsSuspect && peer.LeaseRenewedAt <= o.previousMaintenanceAt {
 			o.context.Peers.RenewLease(peer)
 			leasedCount++
 		}
@@ -158,7 +193,7 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 	bestShare := 0.0
 	o.dialer.dialRandom(o.context.Directory.ListCustodians(column), coverageChoiceCount, func(record *membership.Record) {
 		// A slow member serves few samples. Preferring the fastest would exhaust their connections.
-		share := min(1, o.plan.GetWeight(record.UplinkBitsPerSecond)) * float64(record.Columns.Intersect(deficient).Len()) / float64(record.Columns.Len())
+		share := min(1, o.plan.GetWeight(o.plan.GetUplink(record))) * float64(record.Columns.Intersect(deficient).Len()) / float64(record.Columns.Len())
 		if share > bestShare {
 			best, bestShare = record, share
 		}
@@ -170,11 +205,7 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 // full-custody node to all of them and to the publisher.
 func (o *Overlay) maintainFullCustody() {
 	directory := o.context.Directory
-	target := fullTarget
-	if o.isFullCustody() {
-		target = len(o.plan.Hubs)
-	}
-	missingCount := target - o.leasePeers(o.sortParentsFirst(o.ListFullCustody()), target)
+	missingCount := o.getHubTarget() - o.leasePeers(o.getSources().full, o.getHubTarget())
 	for _, record := range o.dialer.pending {
 		if record.IsFullCustody() {
 			missingCount--
@@ -201,4 +232,12 @@ func (o *Overlay) maintainFullCustody() {
 			o.context.Peers.RenewLease(peer)
 		}
 	}
+}
+
+// hasFailedHub reports whether a hub is suspect, has closed its connection or has failed a dial.
+func (o *Overlay) hasFailedHub() bool {
+	return slices.ContainsFunc(o.plan.Hubs, func(hub assignment.Hub) bool {
+		peers, id := o.context.Peers, hub.Record.NodeID
+		return !peers.IsReachable(id) || peers.HasFailedDial(id) || peers.NeedsRelay(id)
+	})
 }

@@ -111,7 +111,8 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 		o.dialer.dialRandom(temporaryCustodians, 1, o.dialer.dial)
 	}
 	dialerCount := len(o.context.Directory.ListRecords()) / len(temporaryCustodians)
-	handshakeTime := core.GetHandshakeTime(temporaryCustodians[o.context.Random.IntN(len(temporaryCustodians))].UplinkBitsPerSecond)
+	custodian := temporaryCustodians[o.context.Random.IntN(len(temporaryCustodians))]
+	handshakeTime := core.GetHandshakeTime(o.plan.GetUplink(custodian))
 	window := min(temporaryDialSpread*time.Duration(dialerCount)*handshakeTime, 2*o.context.Config.Interval)
 	o.thin.dialAt[column] = o.context.Now + time.Duration(o.context.Random.Float64()*float64(window))
 }
@@ -133,7 +134,9 @@ func (o *Overlay) ExpandSources(column int, isRelay bool) {
 		return
 	}
 	o.dialer.dialRandom(directory.ListFullCustody(), expansionDialCount, connect)
-	if publisher := o.context.GetPublisher(); publisher != nil {
+	// A member that has just started has no hub either, but has lost none.
+	areHubsLost := len(o.plan.Hubs) == 0 || o.isFullCustody() || o.hasFailedHub()
+	if publisher := o.context.GetPublisher(); publisher != nil && areHubsLost {
 		o.context.Peers.Connect(publisher)
 	}
 }

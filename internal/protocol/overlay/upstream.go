@@ -171,7 +171,7 @@ func (o *Overlay) dropFailedSubscriptions() {
 	}
 }
 
-// sendSubscriptions sends the changed subscriptions and renews the lease of every subscription's peer.
+// sendSubscriptions sends the changed subscriptions and forgets the empty ones.
 func (o *Overlay) sendSubscriptions() {
 	o.upstream.ordered = slices.DeleteFunc(o.upstream.ordered, func(entry *subscription) bool {
 		if entry.isChanged && o.context.Peers.Get(entry.peer.ID) == entry.peer {
@@ -179,13 +179,16 @@ func (o *Overlay) sendSubscriptions() {
 			o.context.Peers.ExpectReply(entry.peer, subscribeTimeout)
 		}
 		entry.isChanged = false
-		if entry.wantsHeaders || len(entry.relayTrees)+len(entry.leafTrees) > 0 || !entry.announcedColumns.IsEmpty() {
-			o.context.Peers.RenewLease(entry.peer)
+		if !entry.isEmpty() {
 			return false
 		}
 		delete(o.upstream.subscriptions, entry.peer)
 		return true
 	})
+}
+
+func (s *subscription) isEmpty() bool {
+	return !s.wantsHeaders && len(s.relayTrees)+len(s.leafTrees) == 0 && s.announcedColumns.IsEmpty()
 }
 
 func (s *subscription) toMessage() *wire.Subscribe {

@@ -38,6 +38,7 @@ func (n *Node) Join() {
 	if n.Record == nil && n.GroupCount > 0 {
 		record := membership.NewRecord(identity.GetPublicKey(n.Key), []string{n.address}, cmp.Or(n.getRateCaps().Uplink, core.InitialLinkRate), custody.NewHistory(n.GetRequiredGroupCount()))
 		record.DownlinkBitsPerSecond = cmp.Or(n.getRateCaps().Downlink, core.InitialLinkRate)
+		record.HasTypicalRates = n.getRateCaps().Uplink == 0
 		n.Record, n.isRecordChanged = must(record.Sign(n.engine.file.NetworkID, n.Key, n.getPublisherKey())), true
 	}
 }
