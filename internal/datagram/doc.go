@@ -11,7 +11,7 @@
 //
 // Each message is delivered exactly once, in the order that its Lane states.
 //
-// The package does not pace: its caller already sends at the uplink's rate. Congestion
+// The caller sends at the uplink's rate, so only a message with a PacingRate is paced. Congestion
 // windows start fully open and shrink only on loss; see window. A connection needs a
 // reliable stream to the same peer, to which it diverts its messages while the path
 // drops all packets. docs/protocol.md has the packet format, which Cipher implements.

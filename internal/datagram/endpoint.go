@@ -91,6 +91,9 @@ func (c *Connection) updateEndpoint() {
 	c.deadline = never
 	if c.state != stateClosed {
 		c.deadline = min(c.received.tailDeadline, c.getRecoveryDeadline())
+		if c.isPacingWait {
+			c.deadline = min(c.deadline, c.pacedUntil)
+		}
 	}
 	switch {
 	case wasScheduled && c.deadline == never:

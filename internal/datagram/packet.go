@@ -50,6 +50,8 @@ type Message struct {
 	Bytes int
 	// Data is the encoding. A driver that does not encode packets leaves it nil.
 	Data []byte
+	// PacingRate, unless it is 0, is the bits per second at which a message of LaneBulk leaves.
+	PacingRate int64
 	// Value is opaque. It reaches the receiver only in a packet that is not encoded.
 	Value any
 }

@@ -245,6 +245,8 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 
 func (c *Connection) handleDeadline(now time.Duration) {
 	switch {
+	case c.isPacingWait && c.pacedUntil <= now:
+		c.isPacingWait = false
 	case c.received.tailDeadline <= now:
 		c.received.reportMissingTail()
 	case c.lossAt <= now:

@@ -14,6 +14,8 @@ const (
 	maxFlightBytes = 16 << 20
 	// MaxBurstPackets is the largest number of packets per acknowledgment request. A chunk takes 12 to 15.
 	MaxBurstPackets = 16
+	// A paced burst ends with the packet that exceeds pacedBurstBytes, which is its second.
+	pacedBurstBytes = MaxPacketBytes
 	// maxFragmentHeaderBytes is the longest header of a fragment.
 	maxFragmentHeaderBytes = 5 + 3 + 3 + 2
 )
@@ -52,13 +54,23 @@ type sendQueue struct {
 
 func (q *sendQueue) isEmpty() bool { return len(q.lost) == 0 && len(q.unsent) == 0 }
 
+func (q *sendQueue) getNextSpans() *[]span {
+	if len(q.lost) > 0 {
+		return &q.lost
+	}
+	return &q.unsent
+}
+
 // sender is the part of a Connection that fills packets.
 type sender struct {
 	queues     [LaneCount]sendQueue
 	queueBytes int
 	lastNumber uint32
 	isPingDue  bool
-	sizer      packetSizer
+	// No bulk data leaves before pacedUntil. isPacingWait is set while some waits for that.
+	pacedUntil   time.Duration
+	isPacingWait bool
+	sizer        packetSizer
 }
 
 // Send queues a message. The connection takes over its Data, and puts it into
@@ -106,11 +118,17 @@ func (c *Connection) getFlightLimits(now time.Duration) (limits [LaneCount]int) 
 	if c.queues[LaneBulk].isEmpty() || c.isStalled() || c.isBlocked {
 		return limits
 	}
-	if !c.isLossy() || c.endpoint.hasCapacity(now) {
-		limits[LaneBulk] = limits[LaneControl]
-	} else {
+	switch {
+	case now < c.pacedUntil:
+		c.isPacingWait = true
+		c.updateEndpoint()
+	case c.isLossy() && !c.endpoint.hasCapacity(now):
 		c.isBlocked = true
 		c.endpoint.blocked = append(c.endpoint.blocked, c)
+	case (*c.queues[LaneBulk].getNextSpans())[0].message.PacingRate > 0:
+		limits[LaneBulk] = min(limits[LaneControl], c.flightBytes[LaneBulk]+pacedBurstBytes)
+	default:
+		limits[LaneBulk] = limits[LaneControl]
 	}
 	return limits
 }
@@ -148,10 +166,7 @@ func (c *Connection) writeBurst(now time.Duration, limits [LaneCount]int) {
 
 // addFragment moves the queue's next bytes, at most freeBytes with their header, into packet.
 func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQueue, freeBytes int) {
-	spans := &queue.lost
-	if len(queue.lost) == 0 {
-		spans = &queue.unsent
-	}
+	spans := queue.getNextSpans()
 	next := &(*spans)[0]
 	message := next.message
 	fragment := Fragment{Message: message.Message, Start: next.start, End: min(next.end, next.start+freeBytes)}
@@ -163,6 +178,10 @@ func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQu
 	sent.spans = append(sent.spans, span{message, byteRange{fragment.Start, fragment.End}})
 	sent.bytes += fragment.countHeaderBytes() + fragment.End - fragment.Start
 	c.flightBytes[message.Lane] += fragment.End - fragment.Start
+	if message.PacingRate > 0 {
+		packetTime := time.Duration(8 * int64(sent.bytes+ipHeaderBytes) * int64(time.Second) / message.PacingRate)
+		c.pacedUntil = max(c.pacedUntil, sent.sentAt) + packetTime
+	}
 
 	next.start = fragment.End
 	if next.start < next.end {

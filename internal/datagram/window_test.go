@@ -118,3 +118,17 @@ func TestControlMessagesPassFullWindows(t *testing.T) {
 	require.Len(t, receiver.delivered, 1)
 	require.Equal(t, LaneControl, receiver.delivered[0].Lane)
 }
+
+func TestPacedChunksFitAQueueThatIsSmallerThanOne(t *testing.T) {
+	network, sender, receiver := newProbedPair(t)
+	link, sentAt := &bottleneck{network: network, bitsPerSecond: 1e6}, network.now
+	sender.getDelays = link.getDelays
+	for sequence := range uint32(10) {
+		data := generateData(LaneBulk, sequence+1, chunkBytes)
+		sender.Send(Message{Lane: LaneBulk, Bytes: chunkBytes, Data: data, PacingRate: link.bitsPerSecond}, true)
+	}
+	network.runFor(time.Minute)
+	sender.checkDelivery()
+	require.Zero(t, link.dropCount)
+	require.Less(t, receiver.lastDeliveredAt-sentAt, 1500*time.Millisecond)
+}

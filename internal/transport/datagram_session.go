@@ -120,7 +120,7 @@ func (d *datagramSession) receiveDiverted(diverted *wire.Diverted) {
 	})
 }
 
-func (d *datagramSession) sendMessage(lane datagram.Lane, message wire.Message, reportsSent bool) {
+func (d *datagramSession) sendMessage(lane datagram.Lane, message wire.Message, reportsSent bool, pacingRate int64) {
 	t, frameBytes := d.session.transport, wire.GetFrameBytes(message)
 	data, err := wire.AppendMessage(pool.Get(frameBytes)[:0], message)
 	if err == nil && len(data) > datagram.MaxMessageBytes {
@@ -136,7 +136,7 @@ func (d *datagramSession) sendMessage(lane datagram.Lane, message wire.Message, 
 	t.mutex.Unlock()
 	d.path.mutex.Lock()
 	defer d.path.mutex.Unlock()
-	d.connection.Send(datagram.Message{Lane: lane, Bytes: len(data), Data: data}, reportsSent)
+	d.connection.Send(datagram.Message{Lane: lane, Bytes: len(data), Data: data, PacingRate: pacingRate}, reportsSent)
 	if !d.path.isFlushExplicit {
 		d.path.flushLocked()
 	}

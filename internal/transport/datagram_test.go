@@ -151,7 +151,7 @@ func TestDatagramsLeaveFromTheDialedAddress(t *testing.T) {
 
 func TestMalformedDatagramMessageEndsSession(t *testing.T) {
 	peer, node := openDatagramPair(t, nil, nil)
-	peer.getReportedSession(node.nodeID).datagrams.sendMessage(datagram.LaneBulk, &wire.Chunk{Column: 1000}, false)
+	peer.getReportedSession(node.nodeID).datagrams.sendMessage(datagram.LaneBulk, &wire.Chunk{Column: 1000}, false, 0)
 	expectEvent[core.PeerDisconnected](t, node)
 	expectEvent[core.PeerDisconnected](t, peer)
 }

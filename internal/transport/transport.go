@@ -158,9 +158,9 @@ func (t *Transport) Close() error {
 func (t *Transport) Perform(action core.Action) bool {
 	switch action := action.(type) {
 	case core.Send:
-		t.sendMessage(action.Peer, action.Message, action.ReportsSent)
+		t.sendMessage(action.Peer, action.Message, action.ReportsSent, 0)
 	case core.SendChunk:
-		t.sendMessage(action.Peer, wire.NewChunk(action.Chunk, action.RequestID), true)
+		t.sendMessage(action.Peer, wire.NewChunk(action.Chunk, action.RequestID), true, action.PacingRate)
 	case core.Dial:
 		t.startDial(action)
 	case core.Disconnect:
@@ -173,12 +173,12 @@ func (t *Transport) Perform(action core.Action) bool {
 	return true
 }
 
-func (t *Transport) sendMessage(peer identity.NodeID, message wire.Message, reportsSent bool) {
+func (t *Transport) sendMessage(peer identity.NodeID, message wire.Message, reportsSent bool, pacingRate int64) {
 	session := t.getReportedSession(peer)
 	switch lane, isDatagram := wire.GetLane(message); {
 	case session == nil:
 	case isDatagram && session.datagrams != nil:
-		session.datagrams.sendMessage(lane, message, reportsSent)
+		session.datagrams.sendMessage(lane, message, reportsSent, pacingRate)
 	default:
 		session.sendOnStream(message, reportsSent)
 	}

@@ -42,6 +42,8 @@ func (f Floors) FormatShare() string { return fmt.Sprintf("%.1f%%", 100*f.Within
 type waitSet struct {
 	waits, floors, excesses []Seconds
 	withinTargetCount       int
+	// timelyRowCount sums the rows of the waits that end within one interval.
+	timelyRowCount int
 }
 
 func (s *waitSet) addWait(wait, floor Seconds) {

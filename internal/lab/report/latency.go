@@ -146,6 +146,7 @@ func (b *builder) addLatency() {
 	b.AcceptSeconds, b.Floors = all.summarizeWaits()
 	withinCount, _ := slices.BinarySearch(all.waits, Seconds(b.Interval.Seconds()))
 	b.WithinIntervalShare = divide(float64(withinCount), float64(len(all.waits)))
+	b.Goodput = divide(float64(all.timelyRowCount), float64(len(all.waits)*b.RowCount))
 	for percent := range 101 {
 		b.Percentiles = append(b.Percentiles, getPercentile(all.waits, percent))
 	}
@@ -177,6 +178,9 @@ func (b *builder) summarizeRound(release history.Release, all *waitSet, groups m
 			continue
 		}
 		all.addWait(wait, floor)
+		if wait < Seconds(b.Interval.Seconds()) {
+			all.timelyRowCount += summary.RowCount
+		}
 		names := append(node.listGroups(), node.listLinkGroups(release.At, floor)...)
 		if node.isUndisturbed() {
 			names = append(names, groupUndisturbed)

@@ -25,6 +25,8 @@ type Report struct {
 	NotAcceptedCount     int          `json:"not_accepted_count"`
 	// WithinIntervalShare is the share of the waits that end within one round.
 	WithinIntervalShare float64 `json:"within_interval_share"`
+	// Goodput is the share of the rows of full rounds that are accepted within one interval.
+	Goodput float64 `json:"goodput"`
 	// Floors compares the waits of AcceptSeconds with their floors.
 	Floors Floors `json:"floor"`
 	// ReceivedPerUsefulByte divides the bytes on the links of undisturbed honest

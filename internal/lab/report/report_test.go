@@ -50,6 +50,14 @@ func TestPercentilesUseTheNearestRank(t *testing.T) {
 	require.InDelta(t, 47.0/200, result.WithinIntervalShare, 1e-9)
 }
 
+func TestGoodputCountsTimelyRowsAgainstFullRounds(t *testing.T) {
+	h := newTestHistory(2)
+	h.Run.RowCount, h.Releases[0].RowCount, h.Releases[0].Term.Nonce = 48, 24, 1
+	addAcceptance(h, 1, time.Second)
+	addAcceptance(h, 2, time.Minute)
+	require.InDelta(t, 0.25, Build(h, nil).Goodput, 1e-9)
+}
+
 func TestSummaryNamesSkippedEvents(t *testing.T) {
 	h := newTestHistory(1)
 	h.SkippedEvents = []scenario.SkippedEvent{{Index: 3, Action: scenario.EventOldDisk, Seconds: 41, Reason: "no node is left"}}

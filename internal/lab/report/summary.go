@@ -44,6 +44,7 @@ func (r *Report) listFigures() []figure {
 	}
 	add(true, "Against the floor", "%v", r.Floors)
 	add(true, "Worst round p99", "%v", r.WorstRoundP99Seconds)
+	add(r.Goodput < 0.995, "Goodput", "%.2f of full rounds", r.Goodput)
 	add(true, "Not accepted", "%d (%.2f%% accepted within %v)", r.NotAcceptedCount, 100*r.WithinIntervalShare, r.Interval)
 	add(r.Publishing.TermCount > 0, "Certificate", "%v; %d rounds without one, %d with reduced durability",
 		r.Publishing.CertificateSeconds, r.Publishing.UncertifiedCount, r.Publishing.ReducedDurabilityCount)

@@ -25,6 +25,8 @@ type SendChunk struct {
 	Peer      identity.NodeID
 	Chunk     commitment.VerifiedChunk
 	RequestID uint64
+	// PacingRate, unless it is 0, is the bits per second at which a live chunk's packets leave.
+	PacingRate int64
 }
 
 // Dial connects to a peer. The driver answers with PeerConnected, DialFailed or RelayRequired.

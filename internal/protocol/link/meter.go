@@ -60,6 +60,10 @@ type Meter struct {
 	isNetworkLocal bool
 	// exhaustedPeerCount is the number of peers at the last probe, if that needed more, or else 0.
 	exhaustedPeerCount int
+	// replyReceivedAt is when a requested chunk last arrived on a stream.
+	replyReceivedAt time.Duration
+	// priorSentBytes is the scheduler's SentBytes at the start of running.
+	priorSentBytes int
 	// busyCount is the number of times that the next probe was postponed.
 	busyCount int
 	// running is the probe in progress, or nil.
@@ -101,6 +105,9 @@ func (m *Meter) HandleEvent(event core.Event) {
 	case core.MessageReceived:
 		if m.running != nil {
 			m.running.handleMessage(event.Peer, event.Message)
+		}
+		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
+			m.replyReceivedAt = m.context.Now
 		}
 		m.answerProbe(event.Peer, event.Message)
 	}
@@ -158,9 +165,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	}
 	// The samples of one round are combined.
 	window := m.context.Config.Interval / 2
-	// Outside a round, most of the link's traffic is on streams, which the sample omits.
-	isInRound := m.context.IsRoundInProgress() || len(m.context.ActiveRounds) > 0
-	if sample.IsOverflow && isInRound && 2*rate > sample.Rate {
+	if sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate {
 		if !sample.IsUplink {
 			rate = max(rate, m.getRequiredDownlink())
 		}
@@ -169,6 +174,15 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 		d.addDelivery(m.context.Now, rate, window)
 	}
 	m.updateRates()
+}
+
+// areStreamsIdle reports whether datagrams, which are all that a sample counts, are most of the node's traffic.
+func (m *Meter) areStreamsIdle(isUplink bool) bool {
+	replyAt := m.replyReceivedAt
+	if isUplink {
+		replyAt = m.scheduler.ReplySentAt
+	}
+	return (m.context.IsRoundInProgress() || len(m.context.ActiveRounds) > 0) && m.context.Now-replyAt > probeTimeout
 }
 
 // getRequiredDownlink returns the rate that gets a member's columns within a quarter of the interval.
@@ -274,7 +288,7 @@ func (m *Meter) startProbe(measured direction) {
 		m.timer = m.context.After(probeTimeout, m.scheduleProbe)
 		return
 	}
-	m.running, m.busyCount, m.exhaustedPeerCount = started, 0, 0
+	m.running, m.busyCount, m.exhaustedPeerCount, m.priorSentBytes = started, 0, 0, m.scheduler.SentBytes
 	m.scheduler.SetPaused(!m.scheduler.IsIdle())
 	if started.lacksPeers {
 		m.exhaustedPeerCount = len(m.context.Peers.List())
@@ -343,8 +357,9 @@ func (m *Meter) checkAsymmetry() {
 func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 	d := &m.directions[finished.direction]
 	isFallPlausible := isRegular || d.isSuspect || d.upper.rate > 0
+	isShared := finished.direction == uplink && m.scheduler.SentBytes-m.priorSentBytes > finished.totalBytes/2
 	switch {
-	case d.isMeasured() && (finished.isDisturbed() || !isFallPlausible):
+	case d.isMeasured() && (finished.isDisturbed() || isShared || !isFallPlausible):
 		return maxRate
 	case m.context.Now-d.lower.at < m.context.Config.Interval:
 		return d.lower.rate

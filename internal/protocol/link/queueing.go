@@ -17,9 +17,11 @@ const (
 	// A spare share changes by up to shareGain of itself per ping. It stays above
 	// minSpareShare, so that reads are answered behind a queue that others fill. It
 	// can exceed 1, since a few slow peers cannot fill a fast link with a probe.
-	shareGain     = 0.035
-	minSpareShare = 1.0 / 3
-	maxSpareShare = 4
+	shareGain = 0.035
+	// A long queue lowers it up to maxDecreaseRatio times faster.
+	maxDecreaseRatio = 6
+	minSpareShare    = 1.0 / 3
+	maxSpareShare    = 4
 )
 
 // QueueMonitor is the core.Component that sets the rate of stored data by the
@@ -65,7 +67,10 @@ func (q *QueueMonitor) HandleEvent(event core.Event) {
 	case *wire.Pong:
 		for index := range q.controllers {
 			if c := &q.controllers[index]; c.nonce == message.Nonce && c.nonce != 0 {
-				q.addSample(c, q.context.Now-c.sentAt-2*c.messageTime-q.context.Peers.Get(received.Peer).RoundTrip)
+				// A connection that was opened behind the queue has it in its round trip.
+				peer, roundTrip := q.context.Peers.Get(received.Peer), q.context.Now-c.sentAt
+				peer.AddRoundTripSample(min(roundTrip, peer.RoundTrip))
+				q.addSample(c, roundTrip-2*c.messageTime-peer.RoundTrip)
 			}
 		}
 	}
@@ -76,6 +81,9 @@ func (q *QueueMonitor) addMessage(c *controller, linkTime time.Duration) {
 	elapsed := q.context.Now - c.sentAt
 	if c.linkTime < pingPeriod || elapsed < pingPeriod || c.nonce != 0 && elapsed < probeTimeout || q.context.IsRoundInProgress() {
 		return
+	}
+	if c.nonce != 0 && elapsed < 2*probeTimeout {
+		q.addSample(c, elapsed) // A full queue drops pings.
 	}
 	c.isPaced, c.linkTime = 4*c.linkTime > 3*elapsed, 0
 	if members := listMembers(q.context); len(members) > 0 {
@@ -93,9 +101,10 @@ func (q *QueueMonitor) addSample(c *controller, delay time.Duration) {
 	queueingDelay := min(delay, c.previousDelay)
 	predicted := queueingDelay + 2*(max(0, queueingDelay)-max(0, c.queueingDelay))
 	c.queueingDelay = queueingDelay
-	offset := min(max(1-float64(predicted)/float64(targetQueueingDelay), -3), 1)
+	offset := min(max(1-float64(predicted)/float64(targetQueueingDelay), -maxDecreaseRatio), 1)
+	isQueueEmpty := max(delay, c.previousDelay) < targetQueueingDelay/2
 	// The share grows only on evidence: it was the limit, and no queue has begun.
-	if offset < 0 || c.isPaced && delay < targetQueueingDelay/2 && (c.share < 1 || delay+2*c.messageTime < targetQueueingDelay/2) {
+	if offset < 0 || c.isPaced && isQueueEmpty && (c.share < 1 || delay+2*c.messageTime < targetQueueingDelay/2) {
 		c.share = min(max(c.share*(1+shareGain*offset), minSpareShare), maxSpareShare)
 	}
 	c.previousDelay = delay

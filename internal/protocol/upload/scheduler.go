@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -48,6 +49,14 @@ const (
 	// more, because retransmissions bypass the scheduler (journal/hostile-peers.md).
 	routerQueueDelay      = 50 * time.Millisecond
 	retransmissionDivisor = 8
+	// During a round, clients get 1/roundClientRatio of the spare rate. The gaps between its
+	// chunks are what drains the router's queue.
+	roundClientRatio = 3
+	// A chunk that occupies a link for over maxUnpacedTime is paced, at chunkPacingGain
+	// times that link's rate and at least minPacingRate.
+	maxUnpacedTime  = 15 * time.Millisecond
+	chunkPacingGain = 1.25
+	minPacingRate   = 100e3
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
@@ -80,13 +89,19 @@ type peerQueue struct {
 type Scheduler struct {
 	// OnYieldingSent, if not nil, gets the link time of each item of ClassClient or ClassBulk.
 	OnYieldingSent func(time.Duration)
+	// SentBytes counts all sent items, and ReplySentAt is when a requested chunk last left on a stream.
+	SentBytes   int
+	ReplySentAt time.Duration
 
 	context    *core.Context
 	peers      map[identity.NodeID]*peerQueue
 	rotation   [classCount][]*peerQueue
 	linkFreeAt time.Duration
 	timer      *core.Timer
-	isPaused   bool
+	// ClassClient and ClassBulk have used their share of the link until spareFreeAt. spareTimer waits for that.
+	spareFreeAt time.Duration
+	spareTimer  *core.Timer
+	isPaused    bool
 	// credits holds the bytes that each guaranteed class is owed.
 	credits [classCount]int
 	// guaranteed lists those classes, the one that sent least recently first.
@@ -111,7 +126,9 @@ func (s *Scheduler) GetBacklog() time.Duration {
 }
 
 // IsIdle reports whether the uplink has capacity that no queued item can use.
-func (s *Scheduler) IsIdle() bool { return s.linkFreeAt-s.context.Now < burstDuration/2 }
+func (s *Scheduler) IsIdle() bool {
+	return max(s.linkFreeAt, s.spareFreeAt)-s.context.Now < burstDuration/2
+}
 
 // SetPaused stops or resumes all sending, so that a link probe has the uplink alone.
 func (s *Scheduler) SetPaused(isPaused bool) {
@@ -218,13 +235,16 @@ func (s *Scheduler) sendItems() {
 	for s.linkFreeAt-now < burstDuration {
 		queue, item := s.takeNextItem()
 		if item == nil {
+			s.waitForSpareShare()
 			return
 		}
 		if item.Message != nil {
 			s.context.Emit(core.Send{Peer: item.Peer, Message: item.Message, ReportsSent: queue.countMessage(item.messageBytes)})
 		} else {
 			queue.unsentCount++
-			s.context.Emit(core.SendChunk{Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID})
+			s.context.Emit(core.SendChunk{
+				Peer: item.Peer, Chunk: item.Chunk, RequestID: item.RequestID, PacingRate: s.getPacingRate(item),
+			})
 		}
 		s.updateCredits(item.Class, item.messageBytes)
 		s.reserveLink(item)
@@ -236,21 +256,52 @@ func (s *Scheduler) sendItems() {
 	s.timer = s.context.After(s.linkFreeAt-now-burstDuration/2, s.sendItems)
 }
 
+// getPacingRate returns the rate of the slower link between this node and a chunk's
+// receiver, or 0 if the queue in front of that link has room for the chunk as one burst.
+func (s *Scheduler) getPacingRate(item *Item) int64 {
+	rate := s.context.Link.GetUplink()
+	if record := s.context.Directory.GetRecord(item.Peer); record != nil {
+		rate = min(rate, assignment.GetDownlink(record))
+	}
+	if GetTransferTime(item.messageBytes, rate) <= maxUnpacedTime {
+		return 0
+	}
+	return max(minPacingRate, int64(chunkPacingGain*float64(rate)))
+}
+
+func (s *Scheduler) hasSpareShare() bool { return s.spareFreeAt-s.context.Now < burstDuration }
+
+func (s *Scheduler) waitForSpareShare() {
+	if len(s.rotation[ClassClient])+len(s.rotation[ClassBulk]) > 0 && !s.spareTimer.IsPending() {
+		s.spareTimer = s.context.After(s.spareFreeAt-s.context.Now-burstDuration/2, s.sendItems)
+	}
+}
+
 // reserveLink charges a sent item against the uplink.
 func (s *Scheduler) reserveLink(item *Item) {
-	rate := s.context.Link.GetPacingUplink()
-	isYielding := item.Class >= ClassClient && s.backlogBytes == 0
-	if isYielding {
-		rate = s.context.Link.GetSpareUplink()
+	now, link := s.context.Now, s.context.Link
+	s.SentBytes += item.messageBytes
+	if item.RequestID != 0 {
+		s.ReplySentAt = now
 	}
-	linkTime := GetTransferTime(item.getLinkBytes(), rate)
-	if item.Class == ClassClient && linkTime > routerQueueDelay {
-		linkTime += linkTime / retransmissionDivisor
+	linkTime := GetTransferTime(item.getLinkBytes(), link.GetPacingUplink())
+	if item.Class >= ClassClient {
+		spareTime := GetTransferTime(item.getLinkBytes(), link.GetSpareUplink())
+		if item.Class == ClassClient && spareTime > routerQueueDelay {
+			spareTime += spareTime / retransmissionDivisor
+		}
+		if s.backlogBytes == 0 {
+			linkTime = min(linkTime, spareTime)
+			if s.OnYieldingSent != nil {
+				s.OnYieldingSent(spareTime)
+			}
+		}
+		if item.Class == ClassClient && s.context.IsRoundInProgress() {
+			spareTime = max(spareTime, roundClientRatio*linkTime)
+		}
+		s.spareFreeAt = max(s.spareFreeAt, now) + spareTime
 	}
-	s.linkFreeAt = max(s.linkFreeAt, s.context.Now) + linkTime
-	if isYielding && s.OnYieldingSent != nil {
-		s.OnYieldingSent(linkTime)
-	}
+	s.linkFreeAt = max(s.linkFreeAt, now) + linkTime
 }
 
 // countMessage charges a message and reports whether it adds to unsentCount.
@@ -300,6 +351,9 @@ func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
 		}
 	}
 	for _, class := range [...]Class{ClassSeed, ClassRelay, ClassLeaf, ClassSample, ClassRebuild, s.guaranteed[0], s.guaranteed[1]} {
+		if class >= ClassClient && !s.hasSpareShare() {
+			break
+		}
 		queue, item := s.takeFromClass(class)
 		if item != nil {
 			return queue, item

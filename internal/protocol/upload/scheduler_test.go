@@ -186,3 +186,25 @@ func TestSeedsWaitNeitherForOtherClassesNorForReports(t *testing.T) {
 	h.runUntilIdle()
 	require.Equal(t, append(slices.Repeat([]uint64{1}, seedCount), 3, 2), h.sent)
 }
+
+func TestClientsGetAThirdOfTheUplinkDuringARoundAndDoNotDelayIt(t *testing.T) {
+	h := newHarness(t)
+	h.Config.Interval = time.Minute
+	h.BeginRound()
+	for range 11 {
+		h.enqueue(1, ClassClient, 1)
+	}
+	h.runUntilIdle()
+	linkTime := GetTransferTime(len(h.chunk.Chunk().Data), uplinkBitsPerSecond)
+	require.InDelta(t, 10*roundClientRatio*linkTime, h.Now, float64(burstDuration))
+	enqueuedAt := h.Now
+	h.enqueue(2, ClassRelay, 2)
+	h.runUntilIdle()
+	require.Less(t, h.Now-enqueuedAt, 2*linkTime)
+}
+
+func TestOnlyChunksForSlowLinksArePaced(t *testing.T) {
+	h := newHarness(t)
+	require.Zero(t, h.scheduler.getPacingRate(&Item{messageBytes: 1000}))
+	require.EqualValues(t, chunkPacingGain*uplinkBitsPerSecond, h.scheduler.getPacingRate(&Item{messageBytes: 16 << 10}))
+}

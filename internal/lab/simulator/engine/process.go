@@ -64,9 +64,9 @@ func (p *process) handleTimer() {
 func (p *process) performAction(action core.Action) {
 	switch action := action.(type) {
 	case core.Send:
-		p.sendMessage(action.Peer, action.Message, action.ReportsSent)
+		p.sendMessage(action.Peer, action.Message, action.ReportsSent, 0)
 	case core.SendChunk:
-		p.sendMessage(action.Peer, wire.NewChunk(action.Chunk, action.RequestID), true)
+		p.sendMessage(action.Peer, wire.NewChunk(action.Chunk, action.RequestID), true, action.PacingRate)
 	case core.Dial:
 		p.dialPeer(action)
 	case core.Disconnect:
@@ -82,9 +82,11 @@ func (p *process) performAction(action core.Action) {
 	}
 }
 
-func (p *process) sendMessage(peerID identity.NodeID, message wire.Message, reportsSent bool) {
+func (p *process) sendMessage(peerID identity.NodeID, message wire.Message, reportsSent bool, pacingRate int64) {
 	if peer := p.node.engine.GetNode(peerID); peer != nil {
-		p.node.Host.Send(peer.Host, netmodel.Message{Payload: message, Bytes: wire.GetFrameBytes(message), ReportsSent: reportsSent})
+		p.node.Host.Send(peer.Host, netmodel.Message{
+			Payload: message, Bytes: wire.GetFrameBytes(message), ReportsSent: reportsSent, PacingRate: pacingRate,
+		})
 	}
 }
 

@@ -45,6 +45,8 @@ type endpoint struct {
 	// isDialed is set if the process awaits the result of a dial, and isAnnounced
 	// once it has been told of this connection.
 	isDialed, isAnnounced, isUnflushed, isInbound bool
+	// isRefused is set on the listener's end if a connection limit closed it.
+	isRefused bool
 	// isStreamHeard is set by each QUIC packet, and cleared by ProbeStream.
 	isStreamHeard    bool
 	timerAt, heardAt time.Duration
@@ -95,7 +97,8 @@ func (e *endpoint) acceptConnection() bool {
 	}
 	if limit > 0 && e.host.inboundCounts[class] >= limit {
 		e.host.Counters.RefusedCount++
-		e.host.enterUplink(e, packet{isClose: true, isRefusal: true, bytes: packetOverheadBytes + ackFrameBytes})
+		e.isRefused = true
+		e.sendClose()
 		e.state = stateClosed
 		return false
 	}
@@ -172,7 +175,7 @@ func (e *endpoint) checkIdleTimeout() {
 
 // sendClose sends a CONNECTION_CLOSE frame or a stateless reset.
 func (e *endpoint) sendClose() {
-	e.host.enterUplink(e, packet{isClose: true, bytes: packetOverheadBytes + ackFrameBytes})
+	e.host.enterUplink(e, packet{isClose: true, isRefusal: e.isRefused, bytes: packetOverheadBytes + ackFrameBytes})
 }
 
 func (e *endpoint) closeAndNotifyPeer() {

@@ -55,7 +55,8 @@ func (e *endpoint) sendDatagram(message Message) bool {
 	lane, isDatagram := e.host.GetLane(message.Payload)
 	if isDatagram {
 		entry := &streamEntry{Message: message, queuedAt: e.host.now}
-		e.datagrams.Send(datagram.Message{Lane: lane, Bytes: max(1, message.Bytes), Value: entry}, message.ReportsSent)
+		sent := datagram.Message{Lane: lane, Bytes: max(1, message.Bytes), Value: entry, PacingRate: message.PacingRate}
+		e.datagrams.Send(sent, message.ReportsSent)
 	}
 	return isDatagram
 }

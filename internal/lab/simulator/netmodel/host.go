@@ -75,6 +75,8 @@ type Message struct {
 	Payload     any
 	Bytes       int
 	ReportsSent bool
+	// PacingRate is that of datagram.Message.
+	PacingRate int64
 }
 
 // DirectionCounters count what passed one direction of a link, headers included,
