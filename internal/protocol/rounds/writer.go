@@ -14,7 +14,7 @@ const (
 	custodyWriteDelay = 2 * time.Second
 	// partialWriteDelay ends that wait, once, if half of the custody is complete and no further column
 	// follows. The node then attests those columns, so a few late trees do not delay the seal.
-	partialWriteDelay = 60 * time.Millisecond
+	partialWriteDelay = 120 * time.Millisecond
 	// writeDelay lets several columns share one fsync.
 	writeDelay = 50 * time.Millisecond
 )
