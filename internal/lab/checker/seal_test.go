@@ -168,8 +168,7 @@ func TestSealedAcknowledgementRules(t *testing.T) {
 	runSealedCases(t, promiseAcknowledgement, []historyCase{
 		{"reply before the seal", "without a seal", func(f *fixture) { f.Seals[0].At = convertSecond(109.5) }},
 		{"queue stalls", "acknowledged nothing", func(f *fixture) {
-			f.refuseSubmission("not_certified", 119)
-			f.Submissions[0].At = convertSecond(107.5)
+			f.Submissions[0].Outcome, f.Submissions[0].At = "not_certified", convertSecond(107.5)
 			for range livenessRoundCount {
 				f.addEmptyRound()
 			}
