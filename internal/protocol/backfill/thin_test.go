@@ -75,5 +75,8 @@ func TestSampleWithoutALiveCustodianIsRebuilt(t *testing.T) {
 			node.Kill()
 		}
 	}
-	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return member.HasAccepted(built.Header.ID) }))
+	isSampled := func() bool { return protocoltest.IsAwaitingSeal(member, built.Header.ID) }
+	require.True(t, network.RunUntil(2*protocoltest.Interval, isSampled))
+	network.Publisher.Start()
+	require.True(t, network.RunUntil(3*protocoltest.Interval, func() bool { return member.HasAccepted(built.Header.ID) }))
 }

@@ -29,19 +29,38 @@ func (e *Engine) GetNewestID() round.ID {
 }
 
 // BuildRound signs a new round after parent. It does not change Headers, so two
-// calls with one parent give an equivocation.
+// calls with one parent give an equivocation. A new number gets a term that is
+// sealed as a publisher's is, but was never elected and so has no certificates.
 func (e *Engine) BuildRound(parent round.ID, rowCount int, releasedAt time.Time) (Round, error) {
+	fields := round.HeaderFields{
+		NetworkID: e.options.Parameters.NetworkID, Parent: parent, ReleasedAt: releasedAt,
+		Term:      round.Term{Nonce: round.NewSealingNonce(0)},
+		DataBytes: rowCount * round.RowPayloadBytes, Commitments: e.drawCommitments(rowCount),
+	}
+	if publisher := e.GetPublisher(); publisher != nil {
+		fields.Term.Publisher = round.Hash(publisher.ID)
+	}
+	if committee := e.Registry.GetCommittee(); committee != nil {
+		fields.Term.Committee = committee.Hash
+	}
+	if parent.Number < uint64(len(e.Headers)) {
+		fields.Term = e.Headers[parent.Number].Term
+	}
+	header, err := fields.Sign(e.publisherKey)
+	if err != nil {
+		return Round{}, err
+	}
+	return e.GetRound(header), nil
+}
+
+func (e *Engine) drawCommitments(rowCount int) [][]byte {
 	commitments := make([][]byte, rowCount)
 	for row := range commitments {
 		seed := e.drawSeed()
 		commitments[row] = make([]byte, e.options.Costs.CommitmentBytes)
 		copy(commitments[row], seed[:])
 	}
-	header, err := round.SignHeader(e.publisherKey, e.options.Parameters.NetworkID, parent, releasedAt, commitments)
-	if err != nil {
-		return Round{}, err
-	}
-	return e.GetRound(header), nil
+	return commitments
 }
 
 // GetRound returns the columns of any header. It may be called during a run.
@@ -107,15 +126,17 @@ func (r Round) GetBatch(columns round.ColumnSet) store.Batch {
 	return batch
 }
 
-// Preload appends roundCount past rounds to Headers, and stores them as accepted
+// Preload appends roundCount past rounds of term 0 to Headers, and stores them as accepted
 // on the given nodes, which must not be running.
 func (e *Engine) Preload(roundCount, rowCount int, nodes []*Node) error {
 	for remaining := roundCount; remaining > 0; remaining-- {
 		releasedAt := StartTime.Add(e.Now() - time.Duration(remaining)*e.options.Parameters.Interval)
-		built, err := e.BuildRound(e.GetNewestID(), rowCount, releasedAt)
+		commitments := e.drawCommitments(rowCount)
+		header, err := round.SignHeader(e.publisherKey, e.file.NetworkID, e.GetNewestID(), releasedAt, commitments)
 		if err != nil {
 			return err
 		}
+		built := e.GetRound(header)
 		e.Headers = append(e.Headers, built.Header)
 		for _, node := range nodes {
 			columns := custody.GetColumns(node.ID, node.GetRequiredGroupCount())
