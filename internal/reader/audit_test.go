@@ -27,9 +27,7 @@ type modelWindow struct {
 
 func newModelWindow(t testing.TB, memberCount, fullCount, roundCount int) *modelWindow {
 	w := &modelWindow{Network: protocoltest.NewNetwork(t, memberCount, fullCount)}
-	for range roundCount {
-		w.AppendRound(48)
-	}
+	require.NoError(t, w.Preload(roundCount, 48, nil))
 	for _, node := range w.Nodes {
 		node.WrapMachine = func(*protocol.Machine) protocol.Stepper { return modelCustodian{w, node} }
 	}

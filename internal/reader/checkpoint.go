@@ -61,7 +61,10 @@ func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, er
 		return nil, err
 	}
 	search.askSources(ctx, search.drawSample(search.directory.ListFullCustody()), search.directory.ListPublishers())
-	if search.hasLeaderAnswered.Load() && search.answerCount.Load() > 1 && r.getCheckpoint() != nil {
+	// A leader that lacks more than the newest round may have lost its disk.
+	known := r.getCheckpoint()
+	isCurrent := known != nil && known.Term == search.newest.Term && known.Round.Number+1 >= search.newest.Number
+	if isCurrent && search.hasLeaderAnswered.Load() && search.answerCount.Load() > 1 {
 		return search.getResult(ctx)
 	}
 	// The samples raise the known checkpoint, which leaves few rounds whose holders must all be asked.

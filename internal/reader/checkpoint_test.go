@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 func TestNewestProofIsFoundAtOneHolderAmongStaleAndLyingNodes(t *testing.T) {
@@ -41,4 +42,30 @@ func TestNetworkWithoutACheckpointIsAnErrorAndNoEmptyList(t *testing.T) {
 	_, err := openReader(t, n, 0).ReadCheckpoint(t.Context())
 	require.ErrorIs(t, err, reader.ErrUnavailable)
 	require.ErrorContains(t, err, "upgrade them first")
+}
+
+func TestLeaderWithAnOldDiskDoesNotEndTheSearch(t *testing.T) {
+	n := startNetwork(t, 128, 128, 127, 127)
+	term := n.GetFirstTerm()
+	term.Publisher = round.Hash(n.Mocks[0].Record.NodeID)
+	first, second := releaseInFirstTerm(n), releaseInFirstTerm(n)
+	n.ReleaseInTerm(second.ID, term)
+	for _, node := range n.Mocks {
+		if node.Proof.Store(n.SignProof(first.ID)); !node.Record.IsFullCustody() {
+			node.Proof.Store(n.SignProof(first.ID, second.ID))
+		}
+	}
+	committed, err := openReader(t, n, 0).ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, second.ID, committed.Round)
+}
+
+func TestDirectoryThatLacksMostMembersIsCompletedElsewhere(t *testing.T) {
+	n := startNetwork(t, 8, 8, 8)
+	for _, node := range n.Mocks {
+		node.SetFault(readertest.FaultOwnRecordOnly)
+	}
+	directory, err := openReader(t, n, 0).GetDirectory(t.Context())
+	require.NoError(t, err)
+	require.Len(t, directory.ListRecords(), len(n.Mocks))
 }

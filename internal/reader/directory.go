@@ -3,6 +3,7 @@ package reader
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,6 +23,8 @@ const (
 	directoryLifetime = 10 * time.Minute
 	// failingDirectoryLifetime replaces it while reads find no custodian.
 	failingDirectoryLifetime = 3 * time.Second
+	// maxDirectorySources bounds the nodes that one download asks while each lacks most records.
+	maxDirectorySources = 3
 )
 
 // directoryCache is the union of the downloaded directories.
@@ -94,10 +97,10 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 	cache.latest = download
 	r.scheduler.startTask(func() {
 		defer close(download.finished)
-		snapshot, err := r.downloadDirectory(previous)
+		snapshots, err := r.downloadSnapshots(previous)
 		cache.mutex.Lock()
 		download.finishedAt, download.err = r.scheduler.getTime(), err
-		if err == nil {
+		for _, snapshot := range snapshots {
 			cache.mergeSnapshot(snapshot)
 		}
 		cache.mutex.Unlock()
@@ -114,8 +117,10 @@ type directorySnapshot struct {
 
 // downloadFromAny runs download at one known node after another, until it succeeds.
 // The node avoided is left out of the first pass.
-func (r *Reader) downloadFromAny(avoided identity.NodeID, download func(context.Context, *connection) error) error {
-	ctx, cancel := r.withTimeout(r.lifetime, r.timeout, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
+func (r *Reader) downloadFromAny(
+	ctx context.Context, avoided identity.NodeID, download func(context.Context, *connection) error,
+) error {
+	ctx, cancel := r.withTimeout(ctx, r.timeout, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
 	defer cancel()
 	return r.tryPeers(ctx, func() []*membership.Record {
 		nodes := removeNode(r.listKnownNodes(), avoided)
@@ -128,14 +133,29 @@ func (r *Reader) downloadFromAny(avoided identity.NodeID, download func(context.
 	})
 }
 
-// downloadDirectory avoids the previous source, which may have withheld records.
-func (r *Reader) downloadDirectory(previous identity.NodeID) (snapshot directorySnapshot, err error) {
-	err = r.downloadFromAny(previous, func(ctx context.Context, source *connection) (err error) {
-		snapshot.registry, snapshot.directory, err = remote.DownloadDirectory(ctx, source, r.GetNetwork())
-		snapshot.source = source.sender
-		return err
+// downloadSnapshots avoids the previous source, which may have withheld records. A node with a new
+// disk knows few, so others are asked too, for silentNodeDelay, until one has most members' records.
+func (r *Reader) downloadSnapshots(previous identity.NodeID) (snapshots []directorySnapshot, err error) {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	defer cancel()
+	err = r.downloadFromAny(ctx, previous, func(ctx context.Context, source *connection) error {
+		registry, directory, err := remote.DownloadDirectory(ctx, source, r.GetNetwork())
+		if errors.Is(err, errNoReply) && len(snapshots) > 0 {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		snapshots = append(snapshots, directorySnapshot{source.sender, registry, directory})
+		if 2*len(directory.ListRecords()) > len(registry.ListMembers()) || len(snapshots) == maxDirectorySources {
+			return nil
+		}
+		r.scheduler.startTimer(silentNodeDelay, cancel)
+		return errInconclusive
 	})
-	return snapshot, err
+	if len(snapshots) > 0 {
+		return snapshots, nil
+	}
+	return nil, err
 }
 
 // prepareSources returns a channel that is closed once the engine knows custodians. A new
@@ -152,7 +172,7 @@ func (r *Reader) prepareSources() <-chan struct{} {
 	r.scheduler.startTask(func() {
 		defer close(cache.hinted)
 		if !hasDirectory {
-			_ = r.downloadFromAny(identity.NodeID{}, r.downloadHints) // Without hints, no column has a source.
+			_ = r.downloadFromAny(r.lifetime, identity.NodeID{}, r.downloadHints) // Without hints, no column has a source.
 		}
 	})
 	return cache.hinted
