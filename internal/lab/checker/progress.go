@@ -60,7 +60,9 @@ func (c *checker) checkQueueProgress(submission history.Submission) {
 		if max(released.sealedAt, released.certifiedAt) > period.end || released.isEquivocated() {
 			return
 		}
-		if released.At > submission.At {
+		if released.At > submission.At && len(released.Fragments) > 0 {
+			return // Long submissions share the rounds, and may all end late.
+		} else if released.At > submission.At {
 			roundCount++
 		}
 		if roundCount > livenessRoundCount {

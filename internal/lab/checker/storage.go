@@ -83,6 +83,9 @@ func (c *checker) checkMemberCopies(promise int, released *roundModel, at histor
 	var onMembers, onAny, covered round.ColumnSet
 	for _, node := range c.nodes {
 		columns := node.listCommittedColumns(released, round.Hash{}, at.Add(c.getClockError()))
+		if promise == promiseRecovery && released.Term.IsSealing() && !node.isHonest() {
+			columns = c.getAdvertisedColumns(node, released, at) // A seal trusts attestations. Such a signer counts as down.
+		}
 		if node.Role == scenario.RoleMember {
 			onMembers = onMembers.Union(columns)
 			if node.isHonest() && len(node.faults) == 0 && !node.IsAbsent {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -28,6 +29,11 @@ func (s *simulation) applyFault(fault scenario.Fault) {
 			node.pendingStart = &record
 		} else {
 			node.addRecord(&history.Record{Fault: &record})
+		}
+	}
+	if fault.Action == scenario.ActionWipeDisk || fault.Action == scenario.ActionRestoreDisk {
+		for _, index := range fault.Nodes {
+			s.nodes[index].forgetUnheardAdvertisement()
 		}
 	}
 	canSpreadRecords := slices.ContainsFunc(s.nodes, func(node *nodeState) bool {
@@ -132,6 +138,23 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 	if n.isDiskFull {
 		n.Store.SetWriteError(syscall.ENOSPC)
 		n.Store.SetFreeBytes(0)
+	}
+}
+
+// forgetUnheardAdvertisement releases a node that lost its disk in a partition from a
+// rise of its count that no running node has learned of. Nothing could recover that.
+func (n *nodeState) forgetUnheardAdvertisement() {
+	var newest *membership.Record
+	for _, peer := range n.simulation.nodes {
+		if n.isPartitioned && peer.isUp && peer.Machine != nil {
+			if record := peer.Machine.Directory.GetRecord(n.ID); record != nil && record.Supersedes(newest) {
+				newest = record
+			}
+		}
+	}
+	if number := n.simulation.newestRound; newest != nil && !newest.GetColumns(number).Contains(n.getPromisedColumns(number)) {
+		n.promised, n.advertised, n.requiredCount = nil, newest.Custody, 0
+		n.ReplaceRecord(newest)
 	}
 }
 

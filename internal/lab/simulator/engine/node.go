@@ -227,3 +227,8 @@ func (n *Node) getPublisherKey() ed25519.PrivateKey {
 	}
 	return nil
 }
+
+// ReplaceRecord puts an earlier record of a stopped node back into Engine.Directory.
+func (n *Node) ReplaceRecord(record *membership.Record) {
+	n.Record, n.isRecordChanged, n.Machine = record, true, nil
+}
