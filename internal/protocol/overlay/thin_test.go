@@ -66,3 +66,28 @@ func checkTemporaryCustodianDials(t *testing.T, uplinkBitsPerSecond int64, maxLi
 	}
 	require.Greater(t, float64(sourceCount)/float64(liveCount), 3.5, "mean number of connected temporary custodians")
 }
+
+func TestTemporaryCustodyEndsOnceTheCustodiansAreBack(t *testing.T) {
+	const column = 5
+	network := protocoltest.NewNetwork(t, 64, 1)
+	network.Run(settleTime)
+	var temporary *engine.Node
+	var custodians []*engine.Node
+	for _, member := range network.Members {
+		if member.Record.Columns.Has(column) {
+			custodians = append(custodians, member)
+		} else if assignment.IsTemporaryCustodian(network.Directory, member.Record, column) {
+			temporary = member
+		}
+	}
+	isLeaseKept := func() bool {
+		machine := temporary.Machine
+		require.True(t, machine.Overlay.RequestTemporaryCustody(machine.Peers.Get(network.FullNodes[0].ID), column))
+		network.Run(2 * time.Second)
+		return machine.Overlay.GetTemporaryColumns().Has(column)
+	}
+	require.False(t, isLeaseKept())
+	protocoltest.KillAll(custodians...)
+	network.Run(3 * protocoltest.Interval)
+	require.True(t, isLeaseKept())
+}
