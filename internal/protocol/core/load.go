@@ -47,6 +47,8 @@ const (
 type Load struct {
 	clock *Clock
 	lag   time.Duration
+	// overloadedAt is when lag last exceeded OverloadLag, or 0.
+	overloadedAt time.Duration
 	// lostTime is the sum of all lags beyond normalLag.
 	lostTime time.Duration
 	// spent is the used part of maxCredit, as of spentAt.
@@ -58,6 +60,9 @@ type Load struct {
 func (l *Load) recordLag() {
 	l.lag = max(min(l.clock.Lag, maxLag), l.lag-l.lag/lagDecayRatio)
 	l.lostTime += max(0, l.clock.Lag-normalLag)
+	if l.IsOverloaded() {
+		l.overloadedAt = l.clock.Now
+	}
 }
 
 // GetRunningTime returns Clock.Now without the time for which this node was late. A peer's
@@ -69,6 +74,11 @@ func (l *Load) GetLag() time.Duration { return l.lag }
 
 // IsOverloaded reports whether this node is short of CPU time.
 func (l *Load) IsOverloaded() bool { return l.GetLag() > OverloadLag }
+
+// WasOverloadedWithin reports whether IsOverloaded has held in the last duration.
+func (l *Load) WasOverloadedWithin(duration time.Duration) bool {
+	return l.overloadedAt > 0 && l.clock.Now-l.overloadedAt < duration
+}
 
 // RecordUsefulChunk refills the budget for a chunk that this node needed.
 func (l *Load) RecordUsefulChunk() { l.spent = max(0, l.spent-creditPerChunk) }
