@@ -73,7 +73,7 @@ func (l *Load) GetRunningTime() time.Duration { return l.clock.Now - l.lostTime 
 func (l *Load) GetLag() time.Duration { return l.lag }
 
 // IsOverloaded reports whether this node is short of CPU time.
-func (l *Load) IsOverloaded() bool { return l.GetLag() > OverloadLag }
+func (l *Load) IsOverloaded() bool { return l.lag > OverloadLag }
 
 // WasOverloadedWithin reports whether IsOverloaded has held in the last duration.
 func (l *Load) WasOverloadedWithin(duration time.Duration) bool {

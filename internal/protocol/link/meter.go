@@ -33,6 +33,8 @@ const (
 	blockedRatio = 8
 	// Few uplinks are faster than their downlinks by more than these ratios.
 	maxUplinkRatio, maxHubUplinkRatio = 8, 2
+	// overloadedProbePeriod separates the probes of a node that is overloaded in every round.
+	overloadedProbePeriod = 2 * time.Minute
 	// storedHoldTime is how long a stored rate counts as having held.
 	storedHoldTime = time.Minute
 )
@@ -273,7 +275,7 @@ func (m *Meter) scheduleProbe() {
 func (m *Meter) startProbe(measured direction) {
 	d := &m.directions[measured]
 	isUplinkFree := m.scheduler.IsIdle() || m.busyCount >= maxBusyCount || !m.context.Link.IsUplinkKnown()
-	if !isUplinkFree || m.context.GetIdleDelay(probeTimeout/2) > 0 || !m.context.Load.TrySpend(core.CostProbe) {
+	if !isUplinkFree || m.context.GetIdleDelay(probeTimeout/2) > 0 || !m.trySpendProbe(d) {
 		m.busyCount++
 		d.dueAt = m.context.Now + m.drawDelay(min(2*seriesSpacing, m.context.Config.Interval/4))
 		m.scheduleProbe()
@@ -293,6 +295,14 @@ func (m *Meter) startProbe(measured direction) {
 	if started.lacksPeers {
 		m.exhaustedPeerCount = len(m.context.Peers.List())
 	}
+}
+
+// trySpendProbe reports whether the node has the CPU time for a probe. If rounds overload it, most
+// results are distorted, and their repetitions would take all the time between rounds.
+func (m *Meter) trySpendProbe(d *directionState) bool {
+	c := m.context
+	isBusy := c.Link.IsAdvertisementKnown() && c.Load.WasOverloadedWithin(2*c.Config.Interval)
+	return (!isBusy || c.Now-d.probedAt > overloadedProbePeriod) && c.Load.TrySpend(core.CostProbe)
 }
 
 func (m *Meter) finishProbe(arrivals []arrival) {
