@@ -35,7 +35,7 @@ func (c *changeLog) appendChange(record *membership.Record, source *link) {
 	c.totalCount++
 }
 
-// listChanges returns the changes that receiver neither supplied nor was told
+// listChanges returns the changes that receiver neither supplied, listed nor was told
 // of, and false if the log no longer has them all.
 func (c *changeLog) listChanges(receiver *link) (changes []change, isComplete bool) {
 	newCount := c.totalCount - receiver.listedCount
@@ -43,11 +43,20 @@ func (c *changeLog) listChanges(receiver *link) (changes []change, isComplete bo
 		return nil, false
 	}
 	for _, entry := range c.entries[len(c.entries)-newCount:] {
-		if entry.source != receiver {
+		if entry.source != receiver && !receiver.listedByPeer[entry.fingerprint] {
 			changes = append(changes, entry.change)
 		}
+		delete(receiver.listedByPeer, entry.fingerprint)
 	}
 	return changes, true
+}
+
+// addMissing notes a change that the peer listed and this node lacks.
+func (l *link) addMissing(listed change) {
+	if l.listedByPeer == nil || len(l.listedByPeer) >= wire.MaxListedChanges {
+		l.listedByPeer = map[uint64]bool{}
+	}
+	l.missing, l.listedByPeer[listed.fingerprint] = append(l.missing, listed), true
 }
 
 func splitChanges(changes []change) (buckets []byte, fingerprints []uint64) {

@@ -7,6 +7,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
@@ -21,6 +22,11 @@ const (
 	// members, each joinInterval, without waiting for earlier dials to fail.
 	joinInterval  = 500 * time.Millisecond
 	joinDialCount = 3
+	// A bootstrap node takes joinBurstCount joiners at once, and each further one in
+	// joinServiceTime, which is a handshake and the first records on a link of 3 Mbit/s.
+	joinBurstCount  = 16
+	joinServiceTime = 50 * time.Millisecond
+	maxJoinWindow   = 10 * time.Second
 	// drawsPerDial bounds the random draws for one usable record.
 	drawsPerDial = 16
 	// Above minMembersPerBootstrap members per bootstrap node, those are not neighbors.
@@ -42,6 +48,9 @@ type dialer struct {
 	isBootstrap map[identity.NodeID]bool
 	neighbors   []neighbor
 	pollCount   int
+	// nextJoinAt is the earliest time of the next dial to a bootstrap node.
+	nextJoinAt       time.Duration
+	joinAttemptCount int
 }
 
 func newDialer(e *exchange) dialer {
@@ -59,6 +68,11 @@ func (d *dialer) loadBootstrapNodes() {
 	}
 }
 
+// isSharedBootstrap reports whether peer is a bootstrap node that many joiners use.
+func (d *dialer) isSharedBootstrap(peer identity.NodeID) bool {
+	return d.isBootstrap[peer] && d.context.MemberCount > minMembersPerBootstrap*len(d.bootstrap)
+}
+
 func (d *dialer) isNeighbor(peer identity.NodeID) bool {
 	return slices.ContainsFunc(d.neighbors, func(n neighbor) bool { return n.peer == peer })
 }
@@ -73,14 +87,14 @@ func (d *dialer) runMaintenance() {
 		// A node with a directory tries its neighbors alone first, so that a
 		// restart of many nodes does not load the bootstrap nodes.
 		if d.pollCount > 0 || len(d.neighbors) < neighborCount {
-			d.dialRandom(d.bootstrap, joinDialCount)
+			d.dialBootstrapNodes()
 			d.dialRandom(d.context.Directory.ListRecords(), joinDialCount)
 		}
 	} else {
 		// A bootstrap node without a record may be part of a group that formed
 		// separately at the network's first start. While records arrive, its own may follow.
 		unknown := slices.DeleteFunc(slices.Clone(d.bootstrap), func(record *membership.Record) bool { return d.replica.getRecord(record.NodeID) != nil })
-		if d.puller.active == nil && !d.puller.isGrowing() {
+		if d.isBootstrap[d.context.Config.NodeID] || d.puller.active == nil && !d.puller.isGrowing() {
 			d.dialRandom(unknown, 1)
 		}
 		if d.context.Load.TrySpendSpare(core.CostPoll) {
@@ -90,6 +104,38 @@ func (d *dialer) runMaintenance() {
 	}
 	d.pollCount++
 	d.context.After(delay, func() { d.context.After(getQuietDelay(d.context), d.runMaintenance) })
+}
+
+// getJoinWindow returns the time that the bootstrap nodes need if all members join at once.
+func (d *dialer) getJoinWindow() time.Duration {
+	if d.isBootstrap[d.context.Config.NodeID] {
+		return 0
+	}
+	joinerCount := d.context.MemberCount / max(1, len(d.bootstrap))
+	return min(time.Duration(max(0, joinerCount-joinBurstCount))*joinServiceTime, maxJoinWindow)
+}
+
+// dialBootstrapNodes spreads the first dials of a large network over the join window, and then
+// dials one node at a time. Handshakes beyond a link's capacity would make each other fail.
+func (d *dialer) dialBootstrapNodes() {
+	now, window := d.context.Now, d.getJoinWindow()
+	if window == 0 {
+		d.dialRandom(d.bootstrap, joinDialCount)
+		return
+	}
+	// Every member's plan needs the records of the full-custody nodes.
+	if d.nextJoinAt == 0 && d.context.Custody.GetCurrentCount() < round.ColumnCount {
+		d.nextJoinAt = now + time.Duration(1+d.context.Random.Int64N(int64(window)))
+		d.context.After(d.nextJoinAt-now, func() {
+			if d.isIsolated() {
+				d.dialBootstrapNodes()
+			}
+		})
+	}
+	if now >= d.nextJoinAt {
+		d.dialRandom(d.bootstrap, min(1+d.joinAttemptCount/2, joinDialCount))
+		d.nextJoinAt, d.joinAttemptCount = now+pollInterval, d.joinAttemptCount+1
+	}
 }
 
 func (d *dialer) isIsolated() bool {
@@ -149,13 +195,12 @@ func (d *dialer) dialRecord(record *membership.Record) {
 func (d *dialer) selectNeighbors() {
 	records := d.context.Directory.ListRecords()
 	d.neighbors = slices.DeleteFunc(d.neighbors, func(n neighbor) bool {
-		return n.expiresAt <= d.context.Now || len(records) > 4*n.directorySize || d.replica.getRecord(n.peer) == nil ||
+		return n.expiresAt <= d.context.Now || len(records) > 8*n.directorySize || d.replica.getRecord(n.peer) == nil ||
 			!d.isConnectedOrDialing(n.peer) || !d.context.Peers.IsReachable(n.peer)
 	})
 	// A joiner's first records are those of bootstrap nodes, which are the busiest.
-	isLargeNetwork := d.context.MemberCount > minMembersPerBootstrap*len(d.bootstrap)
 	for len(d.neighbors) < neighborCount {
-		record := d.drawRecord(records, func(peer identity.NodeID) bool { return d.isNeighbor(peer) || isLargeNetwork && d.isBootstrap[peer] })
+		record := d.drawRecord(records, func(peer identity.NodeID) bool { return d.isNeighbor(peer) || d.isSharedBootstrap(peer) })
 		if record == nil {
 			return
 		}

@@ -15,7 +15,11 @@ import (
 )
 
 const (
-	minAnnounceInterval = 200 * time.Millisecond
+	// Announcements are further apart by announceDelayPerChange for each change that the last one had.
+	minAnnounceInterval, maxAnnounceInterval = 200 * time.Millisecond, 800 * time.Millisecond
+	announceDelayPerChange                   = 20 * time.Millisecond
+	// maxAnnouncedLinks bounds the receivers of an announcement, besides the own neighbors. The others poll.
+	maxAnnouncedLinks = 3 * neighborCount
 	// pollLifetime is how long a poll makes a link an exchanging one.
 	pollLifetime = 3 * neighborCount * pollInterval
 	// recordCheckInterval limits the signature checks that one peer's summaries
@@ -51,6 +55,8 @@ type link struct {
 	sync syncState
 	// missing holds listed changes that this node lacked.
 	missing []change
+	// listedByPeer holds the fingerprints of those, until this node's next list would repeat them.
+	listedByPeer map[uint64]bool
 	// listedCount is changeLog.totalCount at the last summary to the peer.
 	listedCount int
 	// polledUntil is pollLifetime after the last poll in either direction.
@@ -80,6 +86,8 @@ type exchange struct {
 	orderedLinks []*link
 	announcement throttle
 	recordPush   throttle
+	// announcedCount is changeLog.totalCount at the last announcement.
+	announcedCount int
 	// verifiedHead is the last head that was verified, with verifiedHeadKey.
 	verifiedHead    membership.RegistryHead
 	verifiedHeadKey ed25519.PublicKey
@@ -105,6 +113,9 @@ func (e *exchange) handleEvent(event core.Event) {
 		e.addOwnRecord(e.advertiser.durable.Record)
 		e.dialer.runMaintenance()
 	case core.PeerConnected:
+		if peer := e.context.Peers.Get(event.Peer); e.dialer.isBootstrap[peer.ID] {
+			peer.BusyUntil = 2 * e.dialer.getJoinWindow()
+		}
 		if e.isTrusted(event.Peer) {
 			e.sendSummary(e.getLink(event.Peer), e.dialer.isNeighbor(event.Peer))
 		}
@@ -176,7 +187,8 @@ func (e *exchange) sendSummary(l *link, expectsReply bool) {
 	// What a node downloads while it joins is not new to its peers.
 	isJoining := e.replica.recordCount < l.recordCount-l.recordCount/behindRatio
 	summary.HasAllChanges = l.listedCount == e.replica.totalCount
-	if l.isNode && e.isExchanging(l) && e.isTrusted(l.peer) && !isJoining && l.digest != summary.Digest {
+	needsList := l.digest != summary.Digest && !isJoining && !needsSeed(l.recordCount, e.replica.recordCount)
+	if l.isNode && needsList && e.isExchanging(l) && e.isTrusted(l.peer) {
 		var changes []change
 		changes, summary.HasAllChanges = e.replica.listChanges(l)
 		summary.ChangedBuckets, summary.ChangedFingerprints = splitChanges(changes)
@@ -345,11 +357,21 @@ func (e *exchange) adoptRegistry(job *registryJob) {
 }
 
 func (e *exchange) announceChanges() time.Duration {
+	pollerCount := 0
 	for _, l := range e.orderedLinks {
-		if e.isExchanging(l) && l.listedCount != e.replica.totalCount {
+		if !e.isExchanging(l) {
+			continue
+		}
+		isNeighbor := e.dialer.isNeighbor(l.peer)
+		if !isNeighbor {
+			pollerCount++
+		}
+		if l.listedCount != e.replica.totalCount && (isNeighbor || pollerCount <= maxAnnouncedLinks) {
 			// A new neighbor learns from a poll that it is one.
 			e.sendSummary(l, l.polledUntil <= e.context.Now)
 		}
 	}
-	return minAnnounceInterval
+	delay := time.Duration(max(0, e.replica.totalCount-e.announcedCount-1)) * announceDelayPerChange
+	e.announcedCount = e.replica.totalCount
+	return min(minAnnounceInterval+delay, maxAnnounceInterval)
 }

@@ -457,3 +457,24 @@ func TestNodesThatConnectedBeforeTheFirstRegistrySignRecords(t *testing.T) {
 	startNodes(c.nodes[1])
 	c.waitForConvergence()
 }
+
+func TestSimultaneousJoinersSpreadTheirDialsToBootstrapNodes(t *testing.T) {
+	const memberCount, bootstrapCount = 200, 2
+	c := newCluster(t, memberCount, bootstrapCount)
+	dialCounts := map[time.Duration]int{}
+	for _, n := range c.nodes {
+		n.storeRegistry(c.Registry)
+		n.checkStep = func(actions []core.Action) {
+			for _, action := range actions {
+				if dial, isDial := action.(core.Dial); isDial && dial.Peer == c.nodes[0].config.NodeID {
+					dialCounts[c.now.Truncate(time.Second)]++
+				}
+			}
+		}
+	}
+	startNodes(c.nodes...)
+	c.waitForConvergence()
+	for second, dialCount := range dialCounts {
+		require.Less(t, dialCount, memberCount/4, "at %v", second)
+	}
+}

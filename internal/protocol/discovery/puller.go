@@ -94,13 +94,13 @@ func (p *puller) startPull() time.Duration {
 	}
 	p.active = &pull{
 		source: source, requestID: p.context.AllocateID(), deadline: p.context.Now + pullTimeout,
-		isSeed: p.replica.recordCount < seedRecordCount && source.recordCount > 4*seedRecordCount,
+		isSeed: needsSeed(p.replica.recordCount, source.recordCount),
 	}
 	switch {
 	case p.hasNewerRegistry(source):
 		p.active.stage = pullRegistry
 		p.context.Send(source.peer, &wire.RegistryRequest{RequestId: p.active.requestID, BaseHead: p.replica.registry.GetHead().Encode()})
-	case len(source.missing) > 0:
+	case len(source.missing) > 0 && !p.hasManyUnlisted(source):
 		request, count := &wire.RecordsRequest{RequestId: p.active.requestID, MayShorten: true}, min(len(source.missing), maxRequestedChanges)
 		request.Buckets, request.RequestedFingerprints = splitChanges(source.missing[:count])
 		slices.Sort(request.Buckets)

@@ -15,6 +15,8 @@ const (
 	publishIntervalPerRecord = 200 * time.Microsecond
 	minWriteInterval         = time.Second
 	writeIntervalPerRecord   = 5 * time.Millisecond
+	// While many records arrive, each directory is outdated at once.
+	publishIntervalPerAddition, maxGrowthInterval = 10 * time.Millisecond, 1500 * time.Millisecond
 	// Every member changes its link rates soon after a start, so minor changes are
 	// passed on minorIntervalRatio times less often.
 	minorIntervalRatio = 10
@@ -41,8 +43,10 @@ func newReplica(context *core.Context, initial core.InitialState) *replica {
 		r.setRecord(record)
 	}
 	r.publication = throttle{context: context, runAction: func() time.Duration {
+		addedCount := r.recordCount - len(context.Directory.ListRecords())
 		r.publishDirectory()
-		return GetPublishInterval(r.recordCount, membership.MajorDifference)
+		growthInterval := min(time.Duration(addedCount)*publishIntervalPerAddition, maxGrowthInterval)
+		return max(growthInterval, GetPublishInterval(r.recordCount, membership.MajorDifference))
 	}}
 	r.minorPublication = throttle{context: context, runAction: func() time.Duration {
 		r.publication.requestRun()

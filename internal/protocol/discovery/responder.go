@@ -18,6 +18,8 @@ const (
 	maxBacklog              = 200 * time.Millisecond
 	busyAnswerBytes         = 2 << 10
 	busyBytesPerFingerprint = 16
+	// A shortened answer for listed changes would cost a comparison, so each has room for its record.
+	busyBytesPerRequested = 256
 )
 
 // responder answers requests of members and clients through the upload
@@ -70,7 +72,8 @@ func (r *responder) answerRequest(peer identity.NodeID, request wire.Message) {
 func getAnswerLimit(request *wire.RecordsRequest, isBusy bool) int {
 	limit := int(min(cmp.Or(request.MaxAnswerBytes, wire.MaxRecordsAnswerBytes), wire.MaxRecordsAnswerBytes))
 	if isBusy && request.MayShorten {
-		return min(limit, busyAnswerBytes+busyBytesPerFingerprint*len(request.KnownFingerprints))
+		requestedBytes := busyBytesPerRequested * len(request.RequestedFingerprints)
+		return min(limit, busyAnswerBytes+requestedBytes+busyBytesPerFingerprint*len(request.KnownFingerprints))
 	}
 	return limit
 }

@@ -40,13 +40,13 @@ func (p *puller) isCovered(digest uint64) bool {
 func (p *puller) handleChanges(l *link, summary *wire.DirectorySummary) {
 	switch {
 	case p.isCovered(summary.Digest):
-		l.sync, l.missing = syncComplete, nil
+		l.sync, l.missing, l.listedByPeer = syncComplete, nil, nil
 	case !summary.HasAllChanges || !p.isTrusted(l.peer) || len(l.missing) > wire.MaxListedChanges:
 		l.sync, l.missing = syncUnknown, nil
 	default:
 		for index, fingerprint := range summary.ChangedFingerprints {
 			if listed := (change{summary.ChangedBuckets[index], fingerprint}); !p.replica.hasChange(listed) {
-				l.missing = append(l.missing, listed)
+				l.addMissing(listed)
 			}
 		}
 	}
@@ -74,6 +74,17 @@ func (p *puller) isBehind(l *link) bool {
 	return l.recordCount < ownCount-tolerance
 }
 
+// hasManyUnlisted reports whether a peer has far more records than this node and its listed changes.
+// A steady flow of listed changes would otherwise keep a joiner from fetching the older records.
+func (p *puller) hasManyUnlisted(l *link) bool {
+	return l.sync != syncComplete && l.recordCount-len(l.missing) > p.replica.recordCount*9/8+seedRecordCount
+}
+
+// needsSeed reports whether a node with recordCount records asks a source for only a few of its records.
+func needsSeed(recordCount, sourceRecordCount int) bool {
+	return recordCount < seedRecordCount && sourceRecordCount > 4*seedRecordCount
+}
+
 // selectSource returns a random peer among those with the most urgent difference.
 func (p *puller) selectSource() *link {
 	var selected *link
@@ -84,14 +95,21 @@ func (p *puller) selectSource() *link {
 		switch {
 		case l.skippedUntil > p.context.Now:
 		case p.hasNewerRegistry(l) && p.isTrusted(l.peer):
-			rank = 4
+			rank = 6
 		case p.hasNewerRegistry(l):
-			rank = 3
+			rank = 5
 		case p.replica.registry == nil:
+		case len(l.missing) == 0 && !p.needsComparison(l):
+		case p.context.Peers.Get(l.peer).BusyUntil > p.context.Now:
+			if p.replica.recordCount < seedRecordCount || !p.isGrowing() {
+				rank = 1
+			}
+		case p.hasManyUnlisted(l) && p.needsComparison(l):
+			rank = 4
 		case len(l.missing) > 0:
+			rank = 3
+		default:
 			rank = 2
-		case p.needsComparison(l):
-			rank = 1
 		}
 		if rank > bestRank {
 			bestRank, tieCount = rank, 0

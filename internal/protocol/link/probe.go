@@ -186,7 +186,9 @@ func isNetworkLocal(context *core.Context) bool {
 }
 
 func listMembers(context *core.Context) []*core.Peer {
-	return slices.DeleteFunc(slices.Clone(context.Peers.List()), func(peer *core.Peer) bool { return peer.Record == nil || peer.IsSuspect || peer.IsRelayed })
+	return slices.DeleteFunc(slices.Clone(context.Peers.List()), func(peer *core.Peer) bool {
+		return peer.Record == nil || peer.IsSuspect || peer.IsRelayed || peer.BusyUntil > context.Now
+	})
 }
 
 func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
