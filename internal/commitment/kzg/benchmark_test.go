@@ -91,6 +91,28 @@ func BenchmarkVerifyRound(b *testing.B) {
 	run("full-custody", slices.Repeat(drawChunks(encoded, round.ColumnCount, stripeRows), 6), 8)
 }
 
+// BenchmarkVerifySmallRound is a member's work for a round of 6 rows, in chunks of one cell.
+func BenchmarkVerifySmallRound(b *testing.B) {
+	encoded := getRandomRound(b, 6)
+	known, _ := drawColumns(encoded, 16)
+	var chunks []round.Chunk
+	for row := range encoded.Header.RowCount() {
+		for _, column := range known {
+			chunks = append(chunks, column.Slice(round.RowRange{First: row, Count: 1}).Chunk())
+		}
+	}
+	for _, batchChunkCount := range []int{1, 2, 4, 8, 12, 48} {
+		b.Run(fmt.Sprintf("batches=%d", len(chunks)/batchChunkCount), func(b *testing.B) {
+			for b.Loop() {
+				codec := newCodec(b)
+				for batch := range slices.Chunk(chunks, batchChunkCount) {
+					require.NoError(b, codec.VerifyBatch(encoded.Header, batch))
+				}
+			}
+		})
+	}
+}
+
 // BenchmarkRebuildStripe includes the verification of the rebuilt chunks.
 func BenchmarkRebuildStripe(b *testing.B) {
 	codec, encoded := newCodec(b), getRandomRound(b, stripeRows)
