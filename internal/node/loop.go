@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 const (
@@ -43,6 +44,7 @@ type eventLoop struct {
 	// perform must not block.
 	perform     func(core.Action)
 	observeStep func(time.Duration)
+	newTimer    func(callback func()) timerfd.Timer
 
 	origin      time.Time
 	inbox       chan core.Event
@@ -54,7 +56,7 @@ func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perfor
 	return &eventLoop{
 		stepper: stepper, getWallTime: getWallTime, perform: perform, observeStep: observeStep, origin: time.Now(),
 		inbox: make(chan core.Event, inboxCapacity), completions: make(chan core.JobFinished, completionCapacity),
-		stopped: make(chan struct{}),
+		stopped: make(chan struct{}), newTimer: timerfd.New,
 	}
 }
 
@@ -62,8 +64,14 @@ func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perfor
 // verified chunk is forwarded without waiting behind a burst of messages.
 func (l *eventLoop) run(ctx context.Context, source eventSource) {
 	defer close(l.stopped)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+	expiries := make(chan struct{}, 1)
+	timer := l.newTimer(func() {
+		select {
+		case expiries <- struct{}{}:
+		default:
+		}
+	})
+	defer timer.Close()
 	armedDeadline := time.Duration(-1)
 	for event := core.Event(core.Started{}); ctx.Err() == nil; {
 		if event != nil {
@@ -83,7 +91,7 @@ func (l *eventLoop) run(ctx context.Context, source eventSource) {
 		case event = <-l.inbox:
 		case <-source.Ready():
 			event = source.NextEvent()
-		case <-timer.C:
+		case <-expiries:
 			event, armedDeadline = core.TimerExpired{}, -1
 		case <-ctx.Done():
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 type componentFunc func(core.Event)
@@ -24,7 +25,9 @@ func (idleSource) Flush()                 {}
 func newTestLoop(handleEvent func(*core.Context, core.Event), perform func(core.Action)) *eventLoop {
 	machine := core.NewContext(&core.Config{}, core.InitialState{})
 	machine.AddComponents(componentFunc(func(event core.Event) { handleEvent(machine, event) }))
-	return newEventLoop(machine, time.Now, perform, func(time.Duration) {})
+	loop := newEventLoop(machine, time.Now, perform, func(time.Duration) {})
+	loop.newTimer = timerfd.NewRuntimeTimer
+	return loop
 }
 
 type timerRequested struct {

@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 // poller is an epoll instance with a socket and a timer. Only the instance is
@@ -90,13 +92,12 @@ func (p *poller) setTimer(until time.Time) (errno syscall.Errno) {
 	if until.IsZero() && !p.isTimerSet {
 		return 0
 	}
-	var setting unix.ItimerSpec
+	var delay time.Duration
 	p.isTimerSet = !until.IsZero()
 	if p.isTimerSet {
-		setting.Value = unix.NsecToTimespec(max(1, time.Until(until).Nanoseconds()))
+		delay = max(1, time.Until(until))
 	}
-	_, _, errno = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.timerFD), 0, uintptr(unsafe.Pointer(&setting)), 0, 0, 0)
-	return errno
+	return timerfd.SetTime(uintptr(p.timerFD), delay)
 }
 
 func hasEvents(epollFD uintptr) bool {
