@@ -17,9 +17,15 @@ import (
 
 // Windows that minimise the additions for tables and scalars together.
 const (
-	proofWindow = 4
-	// commitmentWindow is also that of the columns' proof sums.
+	proofWindow      = 4
 	commitmentWindow = 5
+)
+
+// Up to maxDirectCells, plus maxDirectCellsPerColumn for each column, it is faster to
+// multiply each proof by z_k than to sum the proofs of each column first.
+const (
+	maxDirectCells          = 8
+	maxDirectCellsPerColumn = 2
 )
 
 var errPairing = errors.New("KZG proof is invalid")
@@ -55,7 +61,7 @@ func (s *Scheme) VerifyBatch(header *round.Header, chunks []round.Chunk) error {
 			return fmt.Errorf("column %d: %w", column, err)
 		}
 	}
-	proofSums, err := b.sumProofs()
+	proofs, err := g1.DecodePoints(b.proofs)
 	if err != nil {
 		return fmt.Errorf("proof: %w", err)
 	}
@@ -63,7 +69,9 @@ func (s *Scheme) VerifyBatch(header *round.Header, chunks []round.Chunk) error {
 	if err != nil {
 		return fmt.Errorf("commitment: %w", err)
 	}
-	return s.checkEquation(b, proofSums, commitmentTerms)
+	left, rootTerms := b.weighProofs(proofs)
+	b.remainder.ScalarMul(b.remainder, new(fr.Element).Neg(cellScale))
+	return s.checkPairings(left, g1.SumLists(commitmentTerms, rootTerms, g1.NewTerms(s.setup.powers, b.remainder)))
 }
 
 func (b *batch) addColumn(cosets *cosets, column int, chunks []round.Chunk) error {
@@ -98,18 +106,34 @@ func drawWeight() fr.Element {
 	return g1.JoinHalves(binary.LittleEndian.Uint64(random[:]), binary.LittleEndian.Uint64(random[8:]))
 }
 
-// sumProofs returns the sum of r*proof for each column.
-func (b *batch) sumProofs() ([]g1.Point, error) {
-	proofs, err := g1.DecodePoints(b.proofs)
-	if err != nil {
-		return nil, err
+// weighProofs returns the sum of r*proof, and terms whose sum is that of r*z_k*proof.
+func (b *batch) weighProofs(proofs []g1.Point) (sum g1.Point, rootTerms []g1.Term) {
+	tables := g1.NewTables(proofs, proofWindow)
+	terms := g1.NewTerms(tables, b.weights)
+	if len(proofs) > maxDirectCells+maxDirectCellsPerColumn*len(b.roots) {
+		return b.weighColumnSums(terms)
 	}
-	terms := g1.NewTerms(g1.NewTables(proofs, proofWindow), b.weights)
+	products := make(fr.Vector, 0, len(proofs))
+	for index, cellCount := range b.cellCounts {
+		for range cellCount {
+			products = append(products, *new(fr.Element).Mul(&b.weights[len(products)], &b.roots[index]))
+		}
+	}
+	return g1.SumLists(terms), g1.NewTerms(tables, products)
+}
+
+// weighColumnSums is weighProofs for the terms r*proof. It applies the full-size factor z_k once a column.
+func (b *batch) weighColumnSums(terms []g1.Term) (sum g1.Point, rootTerms []g1.Term) {
 	lists := make([][]g1.Term, len(b.cellCounts))
 	for index, cellCount := range b.cellCounts {
 		lists[index], terms = terms[:cellCount], terms[cellCount:]
 	}
-	return g1.SumTerms(lists...), nil
+	columnSums := g1.SumTerms(lists...)
+	var total bls12381.G1Jac
+	for index := range columnSums {
+		total.AddMixed(&columnSums[index])
+	}
+	return *sum.FromJacobian(&total), g1.NewTerms(g1.NewTables(columnSums, proofWindow), b.roots)
 }
 
 // listCommitmentTerms returns weight*commitment for each row whose weight is not 0.
@@ -137,20 +161,11 @@ func (s *Scheme) listCommitmentTerms(header *round.Header, rowWeights fr.Vector)
 	return append(terms, g1.NewTerms(tables, uncachedWeights)...), nil
 }
 
-func (s *Scheme) checkEquation(b *batch, proofSums []g1.Point, commitmentTerms []g1.Term) error {
-	var proofTotal bls12381.G1Jac
-	for index := range proofSums {
-		proofTotal.AddMixed(&proofSums[index])
-	}
-	columnTerms := g1.NewTerms(g1.NewTables(proofSums, commitmentWindow), b.roots)
-	b.remainder.ScalarMul(b.remainder, cellScale)
-	var negatedLeft, right g1.Point
-	negatedLeft.FromJacobian(proofTotal.Neg(&proofTotal))
-	right.Sub(&g1.SumTerms(append(commitmentTerms, columnTerms...))[0], &g1.SumTerms(g1.NewTerms(s.setup.powers, b.remainder))[0])
-
+// checkPairings fails unless e(left, tau^64) = e(right, 1).
+func (s *Scheme) checkPairings(left, right g1.Point) error {
 	timeslice.YieldIfExpired()
 	lines := s.setup.lines // A copy: the Miller loop overwrites its lines.
-	product, err := bls12381.MillerLoopFixedQ([]g1.Point{right, negatedLeft}, lines[:])
+	product, err := bls12381.MillerLoopFixedQ([]g1.Point{right, *left.Neg(&left)}, lines[:])
 	if err != nil {
 		return err
 	}

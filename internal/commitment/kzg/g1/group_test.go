@@ -118,3 +118,24 @@ func TestTrustedDecodingRejectsPointOffTheCurve(t *testing.T) {
 		require.ErrorIs(t, err, errNotOnCurve)
 	})
 }
+
+func TestSumListsAgreesWithGnark(t *testing.T) {
+	points := []Point{multiplyGenerator(-1), infinity, multiplyGenerator(1), multiplyGenerator(2)}
+	runBackends(t, func(t *testing.T) {
+		random := rand.New(rand.NewPCG(5, 6))
+		for iteration := range 100 {
+			var total fr.Element
+			lists := make([][]Term, random.IntN(laneCount))
+			for list := range lists {
+				tables := NewTables(points, minWindow+random.IntN(6))
+				for range random.IntN([]int{2, 70}[iteration%2]) {
+					index, scalar := random.IntN(len(points)), new(fr.Element).SetBytes(drawBytes(random, random.IntN(2*fr.Bytes)))
+					lists[list] = append(lists[list], Term{tables[index], NewScalar(scalar)})
+					total.Add(&total, scalar.Mul(scalar, new(fr.Element).SetInt64(int64(index-1))))
+				}
+			}
+			expected := new(Point).ScalarMultiplicationBase(total.BigInt(new(big.Int)))
+			require.Equal(t, *expected, SumLists(lists...), "iteration %d", iteration)
+		}
+	})
+}

@@ -74,11 +74,28 @@ func SumTerms(lists ...[]Term) []Point {
 	results := make([]Point, len(lists))
 	for first := 0; first < len(lists); first += laneCount {
 		if group := newListGroup(lists[first:min(first+laneCount, len(lists))]); group.positionCount > 0 {
-			w.sumWindows(group)
+			w.sumWindows(group, w.windowSums[:])
 			w.combineWindows(results[first:], group)
 		}
 	}
 	return results
+}
+
+// SumLists returns the sum of the terms of all lists. There are fewer than laneCount,
+// and they share one sequence of doublings. The tables of one list have the same window.
+func SumLists(lists ...[]Term) Point {
+	w := workspaces.Get().(*workspace)
+	defer workspaces.Put(w)
+	groups := make([]listGroup, len(lists))
+	for index := range lists {
+		if groups[index] = newListGroup(lists[index : index+1]); groups[index].positionCount > 0 {
+			w.sumWindows(groups[index], w.windowSums[index*maxPositionCount:])
+		}
+	}
+	timeslice.YieldIfExpired()
+	return evaluateHorner(groups, func(group, position int) *Point {
+		return &w.windowSums[group*maxPositionCount+position]
+	})
 }
 
 // listGroup is up to laneCount lists of terms. The window sum of a digit position
@@ -128,9 +145,9 @@ func (g listGroup) loadAddends(blocks []affineBlock, termIndex, half int) {
 	}
 }
 
-// sumWindows sets w.windowSums. To fill a batch, it distributes the terms over
+// sumWindows sets windowSums. To fill a batch, it distributes the terms over
 // several partial sums, which it adds at the end.
-func (w *workspace) sumWindows(group listGroup) {
+func (w *workspace) sumWindows(group listGroup, windowSums []Point) {
 	blockCount := countBlocks(group.positionCount * len(group.lists))
 	partCount := min(batchBlockCount/blockCount, group.termCount)
 	sums := w.sums[:partCount*blockCount]
@@ -155,7 +172,7 @@ func (w *workspace) sumWindows(group listGroup) {
 		w.addBlocks(sums[:count/2*blockCount], sums[(count-count/2)*blockCount:])
 	}
 	for index := range blockCount {
-		sums[index].store(w.windowSums[index*laneCount:])
+		sums[index].store(windowSums[index*laneCount:])
 	}
 }
 
@@ -190,12 +207,25 @@ func (w *workspace) combineWindows(results []Point, group listGroup) {
 
 // combineListWindows is combineWindows for one list, with gnark-crypto's complete addition.
 func (w *workspace) combineListWindows(group listGroup, list int) Point {
+	return evaluateHorner([]listGroup{group}, func(_, position int) *Point {
+		return &w.windowSums[position*len(group.lists)+list]
+	})
+}
+
+// evaluateHorner returns the sum of 2^(position*window) times the window sum, over all groups and positions.
+func evaluateHorner(groups []listGroup, getWindowSum func(group, position int) *Point) Point {
+	topBit := 0
+	for _, group := range groups {
+		topBit = max(topBit, (group.positionCount-1)*group.window)
+	}
 	var sum bls12381.G1Jac
-	for position := group.positionCount - 1; position >= 0; position-- {
-		for range group.window {
-			sum.DoubleAssign()
+	for bit := topBit; bit >= 0; bit-- {
+		sum.DoubleAssign()
+		for index, group := range groups {
+			if bit < group.positionCount*group.window && bit%group.window == 0 {
+				sum.AddMixed(getWindowSum(index, bit/group.window))
+			}
 		}
-		sum.AddMixed(&w.windowSums[position*len(group.lists)+list])
 	}
 	return *new(Point).FromJacobian(&sum)
 }
