@@ -11,6 +11,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/datagram"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/udp"
 )
 
@@ -26,8 +27,8 @@ const (
 // that passes only QUIC, to avoid the delay of each session's fallback.
 func IsDatagramPathEnabled() bool { return os.Getenv("COLONNADE_LIVE_TRANSPORT") != "quic" }
 
-// datagramPath drives a datagram.Endpoint on the transport's socket. It has no
-// goroutine: packets are read on QUIC's, and written on the one that flushes.
+// datagramPath drives a datagram.Endpoint on the transport's socket. Packets are read
+// on QUIC's goroutine, and written on the one that flushes.
 type datagramPath struct {
 	writer          *udp.BurstWriter
 	origin          time.Time
@@ -43,7 +44,7 @@ type datagramPath struct {
 	burst        udp.Burst
 	burstSession *datagramSession
 	// timer expires at timerAt, or is stopped if that is 0.
-	timer   *time.Timer
+	timer   timerfd.Timer
 	timerAt time.Duration
 	// isTimerPostponed is set while timer gives the socket time to be read.
 	isTimerPostponed bool
@@ -53,8 +54,7 @@ type datagramPath struct {
 
 func newDatagramPath(socket net.PacketConn, isFlushExplicit bool) *datagramPath {
 	p := &datagramPath{writer: udp.NewBurstWriter(socket), origin: time.Now(), isFlushExplicit: isFlushExplicit, sessions: map[uint32]*datagramSession{}}
-	p.timer = time.AfterFunc(time.Hour, p.handleTimer)
-	p.timer.Stop()
+	p.timer = timerfd.New(p.handleTimer)
 	return p
 }
 

@@ -202,6 +202,7 @@ func (e *endpoint) Listen(tlsConfig *tls.Config, _ *quic.Config) (quicreuse.QUIC
 }
 
 func (e *endpoint) close() error {
+	defer e.datagrams.timer.Close()
 	var err error
 	if e.manager != nil {
 		err = e.manager.Close()
