@@ -25,15 +25,13 @@ const (
 	setupWindow = 8
 )
 
-type pairingLines = [2][len(bls12381.LoopCounter) - 1]bls12381.LineEvaluationAff
-
 // verificationSetup is immutable.
 type verificationSetup struct {
 	// powers[i] is the table of tau^i in G1.
 	powers []g1.Table
-	// lines holds the Miller loop lines of 1 and tau^64 in G2.
-	lines  [2]pairingLines
-	cosets *cosets
+	// pairing has the fixed points 1 and tau^64 of G2.
+	pairing *g1.Pairing
+	cosets  *cosets
 }
 
 var loadVerificationSetup = sync.OnceValues(parseVerificationSetup)
@@ -47,16 +45,14 @@ func parseVerificationSetup() (*verificationSetup, error) {
 	if err != nil {
 		return nil, err
 	}
-	setup := &verificationSetup{powers: g1.NewTables(powers, setupWindow), cosets: cosets}
+	var fixed [2]bls12381.G2Affine
 	decoder := bls12381.NewDecoder(bytes.NewReader(trustedSetup[rowElementCount*pointBytes:]), bls12381.NoSubgroupChecks())
-	for index := range setup.lines {
-		var point bls12381.G2Affine
-		if err := decoder.Decode(&point); err != nil {
+	for index := range fixed {
+		if err := decoder.Decode(&fixed[index]); err != nil {
 			return nil, fmt.Errorf("G2 point %d: %w", index, err)
 		}
-		setup.lines[index] = bls12381.PrecomputeLines(point)
 	}
-	return setup, nil
+	return &verificationSetup{powers: g1.NewTables(powers, setupWindow), pairing: g1.NewPairing(fixed), cosets: cosets}, nil
 }
 
 // decodePowers returns the first count powers of tau in G1.

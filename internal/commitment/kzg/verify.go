@@ -163,15 +163,9 @@ func (s *Scheme) listCommitmentTerms(header *round.Header, rowWeights fr.Vector)
 
 // checkPairings fails unless e(left, tau^64) = e(right, 1).
 func (s *Scheme) checkPairings(left, right g1.Point) error {
-	timeslice.YieldIfExpired()
-	lines := s.setup.lines // A copy: the Miller loop overwrites its lines.
-	product, err := bls12381.MillerLoopFixedQ([]g1.Point{right, *left.Neg(&left)}, lines[:])
-	if err != nil {
-		return err
-	}
-	timeslice.YieldIfExpired()
-	if result := bls12381.FinalExponentiation(&product); !result.IsOne() {
+	product, err := s.setup.pairing.ComputeProduct([2]g1.Point{right, *left.Neg(&left)})
+	if err == nil && !product.IsOne() {
 		return errPairing
 	}
-	return nil
+	return err
 }

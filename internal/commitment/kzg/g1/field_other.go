@@ -2,9 +2,14 @@
 
 package g1
 
-import "github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+import (
+	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+)
 
 func detectBackend() backend { return backendPortable }
+
+func newVectorPairing(*[2]millerLines) func([2]Point) bls12381.GT { return nil }
 
 func (l lanes) mul(z, x, y *vector)                     { mulPortable(z, x, y, l) }
 func (l lanes) add(z, x, y *vector)                     { addPortable(z, x, y, l) }

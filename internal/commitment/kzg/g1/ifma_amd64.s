@@ -110,6 +110,10 @@ TEXT ·subIFMA(SB), NOSPLIT, $0-25
 	ADD_P_PRODUCTS(VPMADD52HUQ, a1, a2, a3, a4, a5, a6, a7, a8); \
 	CARRY(a0, a1)
 
+#define CLEAR_LOWER_HALF \
+	VPXORQ Z8, Z8, Z8; VPXORQ Z9, Z9, Z9; VPXORQ Z10, Z10, Z10; VPXORQ Z11, Z11, Z11; \
+	VPXORQ Z12, Z12, Z12; VPXORQ Z13, Z13, Z13; VPXORQ Z14, Z14, Z14; VPXORQ Z15, Z15, Z15
+
 // JOIN sets z to low>>right | high<<left.
 #define JOIN(low, right, high, left, z) VPSRLQ $right, low, z; OR_SHIFTED(high, left, z)
 #define OR_SHIFTED(high, left, z) VPSLLQ $left, high, Z24; VPORQ Z24, z, z
@@ -129,8 +133,7 @@ TEXT ·mulIFMA(SB), NOSPLIT, $0-25
 	JOIN(Z20, 20, Z21, 32, Z5)
 	JOIN(Z21, 20, Z22, 32, Z6)
 	JOIN(Z22, 20, Z23, 32, Z7)
-	VPXORQ Z8, Z8, Z8; VPXORQ Z9, Z9, Z9; VPXORQ Z10, Z10, Z10; VPXORQ Z11, Z11, Z11
-	VPXORQ Z12, Z12, Z12; VPXORQ Z13, Z13, Z13; VPXORQ Z14, Z14, Z14; VPXORQ Z15, Z15, Z15
+	CLEAR_LOWER_HALF
 	MONTGOMERY_STEP(0, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16)
 	MONTGOMERY_STEP(1, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17)
 	MONTGOMERY_STEP(2, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18)
@@ -139,6 +142,69 @@ TEXT ·mulIFMA(SB), NOSPLIT, $0-25
 	MONTGOMERY_STEP(5, Z13, Z14, Z15, Z16, Z17, Z18, Z19, Z20, Z21)
 	MONTGOMERY_STEP(6, Z14, Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22)
 	MONTGOMERY_STEP(7, Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22, Z23)
+	REDUCE_AND_STORE
+	RET
+
+// SELECT_LIMB sets r to limb i of the lanes that indexes selects from the two vectors at base.
+#define SELECT_LIMB(i, base, indexes, r) VMOVDQU64 (i*64)(base), r; VPERMT2Q (i*64+512)(base), indexes, r
+#define SELECT_X(i, r, t) SELECT_LIMB(i, SI, Z26, t)
+#define CLEAR(i, r, t) VPXORQ r, r, r
+
+// PRODUCT_STEP adds x times limb i of y to a0 to a8.
+#define PRODUCT_STEP(i, a0, a1, a2, a3, a4, a5, a6, a7, a8) \
+	SELECT_LIMB(i, DX, Z27, Z24); \
+	ADD_X_PRODUCTS(VPMADD52LUQ, a0, a1, a2, a3, a4, a5, a6, a7); \
+	ADD_X_PRODUCTS(VPMADD52HUQ, a1, a2, a3, a4, a5, a6, a7, a8)
+
+// REDUCTION_STEP is MONTGOMERY_STEP without a product.
+#define REDUCTION_STEP(a0, a1, a2, a3, a4, a5, a6, a7, a8) \
+	VPXORQ Z25, Z25, Z25; \
+	VPMADD52LUQ.BCST negatedInverse<>(SB), a0, Z25; \
+	ADD_P_PRODUCTS(VPMADD52LUQ, a0, a1, a2, a3, a4, a5, a6, a7); \
+	ADD_P_PRODUCTS(VPMADD52HUQ, a1, a2, a3, a4, a5, a6, a7, a8); \
+	CARRY(a0, a1)
+
+// Each product, and the reduction, add at most 16 terms of 52 bits to a register, so 100
+// products stay below 2^63. Their sum divided by 2^416 is far below p, so the result is below 2p.
+//
+// func sumProductsIFMA(z *vector, operands *multiplier, products []laneProduct)
+TEXT ·sumProductsIFMA(SB), NOSPLIT, $0-40
+	MOVQ z+0(FP), DI
+	MOVQ operands+8(FP), AX
+	MOVQ products_base+16(FP), BX
+	MOVQ products_len+24(FP), CX
+	KXORW K2, K2, K2
+	CLEAR_LOWER_HALF
+	FOR_EACH(CLEAR)
+
+addProduct:
+	VPMOVZXBQ 0(BX), Z26
+	VPMOVZXBQ 8(BX), Z27
+	MOVQ 16(BX), SI
+	MOVQ 24(BX), DX
+	ADDQ AX, SI
+	ADDQ AX, DX
+	FOR_EACH(SELECT_X)
+	PRODUCT_STEP(0, Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16)
+	PRODUCT_STEP(1, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17)
+	PRODUCT_STEP(2, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18)
+	PRODUCT_STEP(3, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	PRODUCT_STEP(4, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19, Z20)
+	PRODUCT_STEP(5, Z13, Z14, Z15, Z16, Z17, Z18, Z19, Z20, Z21)
+	PRODUCT_STEP(6, Z14, Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22)
+	PRODUCT_STEP(7, Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22, Z23)
+	ADDQ $32, BX
+	DECQ CX
+	JNZ addProduct
+
+	REDUCTION_STEP(Z8, Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16)
+	REDUCTION_STEP(Z9, Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17)
+	REDUCTION_STEP(Z10, Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18)
+	REDUCTION_STEP(Z11, Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19)
+	REDUCTION_STEP(Z12, Z13, Z14, Z15, Z16, Z17, Z18, Z19, Z20)
+	REDUCTION_STEP(Z13, Z14, Z15, Z16, Z17, Z18, Z19, Z20, Z21)
+	REDUCTION_STEP(Z14, Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22)
+	REDUCTION_STEP(Z15, Z16, Z17, Z18, Z19, Z20, Z21, Z22, Z23)
 	REDUCE_AND_STORE
 	RET
 
