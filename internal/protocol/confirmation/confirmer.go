@@ -44,6 +44,8 @@ type Confirmer struct {
 
 	rounds []*roundState
 	traces []*Trace
+	// hedgeBackoff delays hedges after premature ones.
+	hedgeBackoff [roleCount]time.Duration
 	// lastArchivedRound is the highest round that is stored but not in memory.
 	lastArchivedRound round.Number
 	early             earlyMessages
@@ -165,7 +167,7 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 		stripeCount: config.CountStripes(header.RowCount()),
 		peers:       map[*core.Peer]*peerState{},
 	}
-	state.chunkBytes = config.GetChunkBytes(min(config.StripeRows, header.RowCount())) + upload.ChunkOverheadBytes
+	state.chunkBytes = config.GetChunkBytes(header.RowCount())/max(1, state.stripeCount) + upload.ChunkOverheadBytes
 	state.stripes = make([]stripeState, state.stripeCount)
 	state.record = c.table.Activate(header)
 	state.custody, state.samples = state.record.Custody, state.record.Samples

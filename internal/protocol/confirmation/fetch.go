@@ -23,15 +23,19 @@ const (
 	declinedLoad = 4
 
 	// overdueShare is the share of the expected duration after which planned
-	// sources are hedged.
-	overdueShare = 1.1
+	// sources are hedged. It grows by missingShareWeight times the share of missing chunks: a round that
+	// is mostly missing is late near the publisher, and pulls by every member would only slow that repair.
+	overdueShare       = 1.1
+	missingShareWeight = 2
 	// pathDelayFactor converts the queueing delay of a reply to that of a chunk, which
 	// takes several hops.
 	pathDelayFactor = 6
 	// A round is delayed if delayedShare of the chunks to or from this node are overdue.
 	delayedShare = 0.1
 	// idleThreshold is the time without a chunk that shows a downlink to be idle.
-	idleThreshold = 50 * time.Millisecond
+	// On a slow link it is the time of idleChunkCount chunks.
+	idleThreshold  = 50 * time.Millisecond
+	idleChunkCount = 4
 )
 
 type sourceKind uint8
@@ -158,10 +162,10 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	if isOverdue && state.lateShare == 0 {
 		state.lateShare = state.getMissingShare()
 	}
-	c.updateTails(state)
+	c.hedgeStragglers(state)
 	window := c.getRequestWindow(state)
 	for chunk := range state.listChunks {
-		if !chunk.hasArrived && !c.hedgeStraggler(state, chunk) && c.needsPull(state, chunk, isOverdue) {
+		if !chunk.hasArrived && c.needsPull(state, chunk, isOverdue) {
 			c.watchChunk(state, chunk)
 			if window > 0 && c.requestChunk(state, chunk) {
 				window--
@@ -179,8 +183,8 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 // downlink is idle.
 func (c *Confirmer) isOverdue(state *roundState) bool {
 	now, queueingDelay := c.context.Now, c.context.Peers.GetQueueingDelay()
-	return float64(now-state.startedAt-pathDelayFactor*queueingDelay) > overdueShare*float64(state.expectedDuration) &&
-		now-state.lastArrivalAt > idleThreshold+queueingDelay
+	return float64(now-state.startedAt-pathDelayFactor*queueingDelay) > (overdueShare+missingShareWeight*state.getMissingShare())*float64(state.expectedDuration) &&
+		now-state.lastArrivalAt > max(idleThreshold, c.getDownloadTime(state, idleChunkCount))+queueingDelay
 }
 
 // getMissingShare returns the share of the verdict's chunks that have not arrived.
@@ -207,7 +211,6 @@ func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bo
 		if c.context.Config.Design == core.DesignGossipsub && state.custody.Has(chunk.column) {
 			return c.context.Now-state.startedAt > c.context.Config.Interval/gossipRepairShare
 		}
-		c.releaseChildren(state, chunk)
 	}
 	return true
 }

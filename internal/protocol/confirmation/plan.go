@@ -46,11 +46,15 @@ func (c *Confirmer) planFetches(state *roundState) {
 	if state.stripeCount == 0 {
 		return
 	}
+	c.decayHedgeBackoff()
 	state.temporary = c.overlay.GetTemporaryColumns().Subtract(state.custody)
 	for column := range state.temporary.All() {
 		state.addColumn(column)
 	}
 	downloadTime := c.getDownloadTime(state, state.awaitedCount)
+	if publisher := c.context.GetPublisher(); publisher != nil {
+		state.seedTime = upload.GetTransferTime(round.ColumnCount*state.stripeCount*state.chunkBytes, max(1, publisher.UplinkBitsPerSecond))
+	}
 	state.expectedDuration = c.estimateDuration(state, downloadTime)
 	state.lastArrivalAt = c.context.Now
 	for column := range state.custody.All() {
@@ -71,18 +75,23 @@ func (c *Confirmer) getDownloadTime(state *roundState, chunkCount int) time.Dura
 	return upload.GetTransferTime(chunkCount*state.chunkBytes, c.context.Link.GetDownlink())
 }
 
+// getUploadTime returns how long all uplinks together need for a round.
+func (c *Confirmer) getUploadTime(state *roundState) time.Duration {
+	return c.overlay.GetCapacity().UploadTime * time.Duration(state.header.RowCount()) / time.Duration(c.context.Config.MaxRows)
+}
+
 // estimateDuration returns the longer of this node's download and the network's
 // upload. A member adds the time until a slow publisher has sent half the round.
 func (c *Confirmer) estimateDuration(state *roundState, downloadTime time.Duration) time.Duration {
-	uploadTime := c.overlay.GetCapacity().UploadTime * time.Duration(state.header.RowCount()) / time.Duration(c.context.Config.MaxRows)
+	uploadTime := c.getUploadTime(state)
 	if state.custody == round.AllColumns() {
 		uploadTime *= 2 // Hubs serve members first.
 	}
 	duration := max(downloadTime, uploadTime+state.getHopTime(pathHops), minExpectedDuration)
-	if publisher := c.context.GetPublisher(); publisher != nil && state.custody != round.AllColumns() {
-		duration += upload.GetTransferTime(round.DataColumnCount*state.stripeCount*state.chunkBytes, max(1, publisher.UplinkBitsPerSecond))
+	if state.custody != round.AllColumns() {
+		duration += state.seedTime / 2
 	}
-	return min(duration, c.context.Config.Interval/3+minExpectedDuration)
+	return min(duration, max(downloadTime, c.context.Config.Interval/3+minExpectedDuration))
 }
 
 func (c *Confirmer) planCustodyColumn(state *roundState, column int) {
@@ -93,6 +102,7 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int) {
 			fetch.parent = parent
 			state.getPeer(parent).plannedCount++
 			state.addSource(fetch, parent, sourceParent)
+			c.expectFromParent(state, &state.columns[column][stripe], parent)
 			if parent.HeardAt < c.context.Now-parentLeadTime {
 				c.context.Peers.ExpectReply(parent, parent.RoundTrip/2+headerSpread)
 			}
@@ -100,6 +110,24 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int) {
 			fetch.watched, fetch.watchedAt, fetch.nextWatchAt = announcers, c.context.Now, c.context.Now+state.expectedDuration
 		}
 	}
+}
+
+// expectFromParent sets the role and the expected time of a member's custody chunk.
+func (c *Confirmer) expectFromParent(state *roundState, chunk *chunkState, parent *core.Peer) {
+	own := c.context.Directory.GetRecord(c.context.Config.NodeID)
+	if own == nil || own.IsFullCustody() {
+		return
+	}
+	chunk.role, chunk.expectedAt = roleRelay, state.releasedAt+state.getRelayDelay(chunk)+state.hopTime/2
+	if !state.plan.IsHub(parent.ID) || !state.plan.IsRelay(own, assignment.GetTree(chunk.column, chunk.stripe)) {
+		chunk.role, chunk.expectedAt = roleLeaf, max(chunk.expectedAt+state.hopTime, state.releasedAt+state.getLeafDelay(own, chunk))
+	}
+}
+
+// getRelayDelay returns the time from the release until the relays have a chunk.
+func (s *roundState) getRelayDelay(chunk *chunkState) time.Duration {
+	spread := max(s.getHopTime(relaySpreadHops), s.seedTime)
+	return s.getHopTime(relayHops) + time.Duration(s.getReleaseShare(chunk)*float64(spread))
 }
 
 // reserveSample sends a standing request for a sample chunk to a custodian that
@@ -114,6 +142,7 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 		return false
 	}
 	state.addSource(fetch, source, sourceReservation)
+	chunk.expectedAt = max(fetch.slotAt+c.predictDelay(state, chunk, source), c.context.Now+source.RoundTrip)
 	control := c.editControl(state, source)
 	if len(fetch.tried) == maxReservationCount {
 		// A pull would wait for room on the downlink, and make this chunk the round's last.
@@ -124,9 +153,22 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 	return true
 }
 
+// listHolders returns the members that can be asked for column without an announcement. Every
+// member finds the last custodians of a thin column, so its temporary custodians are preferred.
+func (c *Confirmer) listHolders(column int) []*core.Peer {
+	holders := c.overlay.ListCustodians(column)
+	if c.overlay.GetThinColumns().Has(column) {
+		temporary := slices.DeleteFunc(slices.Clone(holders), func(peer *core.Peer) bool { return peer.Record.Columns.Has(column) })
+		if len(temporary) >= minSourceCount {
+			return temporary
+		}
+	}
+	return holders
+}
+
 // chooseSampleSource returns a custodian or a hub that was not asked for a chunk, or nil.
 func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState) *core.Peer {
-	source := c.chooseReservation(state, chunk, c.overlay.ListCustodians(chunk.column))
+	source := c.chooseReservation(state, chunk, c.listHolders(chunk.column))
 	// Hubs serve their share of the samples, preferably of the trees that they head.
 	state.fullCustodyCredit += c.overlay.GetCapacity().FullSampleShare
 	hub, isHead := c.chooseHub(state, chunk)
@@ -168,7 +210,7 @@ func (c *Confirmer) chooseReservation(state *roundState, chunk *chunkState, cand
 				load += declinedLoad
 			}
 		}
-		cost := load*float64(peer.Record.Columns.Len())/plan.MeanColumnCount/plan.GetWeight(peer.Record.UplinkBitsPerSecond) +
+		cost := load*float64(peer.Record.Columns.Len())/plan.MeanColumnCount/plan.GetWeight(plan.GetUplink(peer.Record)) +
 			float64(c.predictDelay(state, chunk, peer)+c.engine.GetPenalty(peer))/float64(delayPerLoad)
 		if best == nil || cost < bestCost {
 			best, bestCost = peer, cost
@@ -179,10 +221,10 @@ func (c *Confirmer) chooseReservation(state *roundState, chunk *chunkState, cand
 
 // predictDelay returns how long after its slot a member can deliver a sample chunk.
 func (c *Confirmer) predictDelay(state *roundState, chunk *chunkState, member *core.Peer) time.Duration {
-	readyAfter := state.getHopTime(relayHops + relaySpreadHops*state.getReleaseShare(chunk))
-	if !c.overlay.GetPlan().IsRelay(member.Record, assignment.GetTree(chunk.column, chunk.stripe)) {
+	readyAfter := state.getRelayDelay(chunk)
+	if !member.Record.IsFullCustody() && !c.overlay.GetPlan().IsRelay(member.Record, assignment.GetTree(chunk.column, chunk.stripe)) {
 		readyAfter = max(readyAfter, state.getLeafDelay(member.Record, chunk)) + state.getHopTime(2)
 	}
-	sendTime := upload.GetTransferTime(state.chunkBytes, max(1, member.Record.UplinkBitsPerSecond))
-	return max(0, state.releasedAt+readyAfter+sendTime+member.RoundTrip/2-chunk.fetch.slotAt)
+	sendTime := upload.GetTransferTime(state.chunkBytes, state.plan.GetUplink(member.Record))
+	return max(0, state.releasedAt+readyAfter+sendTime+member.RoundTrip/2-max(chunk.fetch.slotAt, c.context.Now))
 }

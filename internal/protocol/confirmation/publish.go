@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
@@ -81,8 +82,8 @@ func (c *Confirmer) seedHalf(state *roundState, order []*chunkState, half int, o
 	}
 }
 
-// listSeedReceivers returns a chunk's tree children, or else a random
-// full-custody node and custodians. A hub comes first, since it can rebuild,
+// listSeedReceivers returns a chunk's tree children, or else its first responsive hub
+// and random custodians. A hub comes first, since it can rebuild,
 // unless most hubs are lost: then a member root has the larger subtree.
 func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	children := slices.DeleteFunc(slices.Clone(c.overlay.ListChildren(chunk.column, chunk.stripe)), func(child overlay.Child) bool {
@@ -99,8 +100,12 @@ func (c *Confirmer) listSeedReceivers(chunk *chunkState) []*core.Peer {
 	if len(receivers) > 0 {
 		return receivers
 	}
-	if fullCustody := c.overlay.ListFullCustody(); len(fullCustody) > 0 {
-		receivers = append(receivers, fullCustody[c.context.Random.IntN(len(fullCustody))])
+	// Hubs whose plans differ can subscribe at each other. The head in this plan is one of them.
+	for hub := range c.overlay.GetPlan().IterateHubs(assignment.GetTree(chunk.column, chunk.stripe)) {
+		if peer := c.context.Peers.Get(hub.NodeID); peer != nil && !peer.IsSuspect {
+			receivers = append(receivers, peer)
+			break
+		}
 	}
 	custodians := c.overlay.ListCustodians(chunk.column)
 	for _, index := range c.context.Random.Perm(len(custodians))[:min(len(custodians), seedCopyCount-len(receivers))] {

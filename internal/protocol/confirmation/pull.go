@@ -85,11 +85,11 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	if state.custody.Len() == len(state.columns) {
 		// Any one full-custody node may be the only one that has rebuilt the chunk.
 		c.addWatches(state, chunk, fullCustody, len(fullCustody))
-	} else if isRepeat || len(members) < minSourceCount || !c.areMostHubsLost(fullCustody) {
+	} else if chunk.role == roleRelay || isRepeat && c.isOverdue(state) || len(members) < minSourceCount || !c.areMostHubsLost(fullCustody) {
 		c.addWatches(state, chunk, fullCustody, watchFullCount)
 	}
 	memberCount := watchMemberCount
-	if isRepeat && (len(fullCustody) == 0 || c.overlay.GetThinColumns().Has(chunk.column)) {
+	if chunk.role == roleRelay || isRepeat && (len(fullCustody) == 0 && c.isOverdue(state) || c.overlay.GetThinColumns().Has(chunk.column)) {
 		memberCount = maxThinSourceCount // Few of them may get the chunk.
 	}
 	c.addWatches(state, chunk, members, memberCount)
@@ -125,7 +125,7 @@ func (c *Confirmer) addWatches(state *roundState, chunk *chunkState, candidates 
 	start := int(state.getHashPrefix()>>40) + int(c.context.Config.NodeID[0]) + chunk.column
 	for offset := 0; offset < len(candidates) && limit > 0; offset++ {
 		peer := candidates[(start+offset)%len(candidates)]
-		if slices.Contains(fetch.watched, peer) || slices.Contains(fetch.pending, peer) {
+		if slices.Contains(fetch.watched, peer) || slices.Contains(fetch.pending, peer) || chunk.isOwedTo(peer) {
 			continue
 		}
 		limit--

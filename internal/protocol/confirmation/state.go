@@ -37,7 +37,7 @@ type roundState struct {
 	// releasedAt is estimated without clocks, and hopTime is Capacity.HopTime.
 	releasedAt, hopTime time.Duration
 	plan                *assignment.Forest
-	// chunkBytes is the size of a chunk of a whole stripe, with upload.ChunkOverheadBytes.
+	// chunkBytes is the mean size of a chunk, with upload.ChunkOverheadBytes.
 	chunkBytes int
 	record     *rounds.Round
 	custody    round.ColumnSet
@@ -57,9 +57,9 @@ type roundState struct {
 	// awaitedCount is the number of chunks that have not arrived.
 	awaitedCount  int
 	lastArrivalAt time.Duration
-	// custodyTailAt and tailAt are when only tailShare of the custody chunks, and of
-	// all chunks, were missing, or 0.
-	custodyTailAt, tailAt time.Duration
+	lateness      lateness
+	// seedTime is how long the publisher needs for one copy of every chunk.
+	seedTime time.Duration
 	// lateShare is the share of the chunks that were missing when the round became overdue.
 	lateShare float64
 	// expectedDuration is the time from the header to the last chunk in a healthy network.
@@ -82,10 +82,26 @@ type roundState struct {
 	isReviewUrgent bool
 }
 
+// chunkRole is a member's position on a chunk's path.
+type chunkRole uint8
+
+const (
+	roleSampler chunkRole = iota
+	roleLeaf
+	// roleRelay gets the chunk from a hub.
+	roleRelay
+	roleCount
+)
+
 // chunkState is one chunk that this node needs or holds.
 type chunkState struct {
 	column, stripe int
-	verified       commitment.VerifiedChunk
+	// expectedAt is when a member expects the chunk from the source that it asked last.
+	// It is 0, and role is undefined, without a planned source.
+	expectedAt time.Duration
+	role       chunkRole
+	isHedged   bool
+	verified   commitment.VerifiedChunk
 	// hasArrived is set while a copy awaits verification, and once it is verified.
 	hasArrived bool
 	// senders holds the peers whose copy was taken, and spareCopies the copies

@@ -1,68 +1,167 @@
 package confirmation
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
+// journal/stragglers.md has the measurements behind these constants.
 const (
-	// A planned chunk is a straggler if all but tailShare of its kind arrived
-	// stragglerHops ago, or stragglerShare of the round's time until then.
-	tailShare      = 0.1
-	stragglerHops  = 1.4
-	stragglerShare = 0.1
-	// The last custody chunks share the links with samples, which are due as soon.
-	custodyStragglerShare = 0.3
-	// A sample is no straggler until the downlink has been idle for idleChunkCount chunks.
-	idleChunkCount = 4
+	// A chunk is a straggler if it is later than the round's other chunks by
+	// stragglerHops, and by deviationFactor times their deviation.
+	stragglerHops   = 1.5
+	deviationFactor = 2
+	// latenessWeight is the inverse of the weight of one arrival in lateness.
+	latenessWeight = 8
+	// With fewer than arrivalsPerStraggler arrived chunks for each straggler, the cause
+	// is this node or the publisher, and no other source would help.
+	arrivalsPerStraggler = 2
+	// A leaf or a sampler hedges only once its downlink has work for fewer than this many
+	// hops, because a repair nearer to the publisher serves it without a duplicate.
+	leafLeadHops    = 6
+	samplerLeadHops = 3
+	// Each premature hedge delays later ones by backoffHops, which backoffDecay reduces in each round.
+	// That does not apply to the last tailShare of a round's chunks, whose duplicates delay nothing.
+	backoffHops  = 0.25
+	backoffDecay = 0.75
+	tailShare    = 0.1
+	// maxSourceCount sources are asked for a chunk before it is pulled.
+	maxSourceCount = 3
 )
 
-func (c *Confirmer) updateTails(state *roundState) {
-	if state.tailAt == 0 && state.getMissingShare() <= tailShare {
-		state.tailAt = c.context.Now
+// lateness estimates how long after their expected times chunks arrive, as TCP estimates a round trip.
+type lateness struct {
+	mean, deviation time.Duration
+	arrivalCount    int
+}
+
+// addSample counts a chunk that a fault delayed as at most maxOutlier beyond the deviation.
+func (l *lateness) addSample(sample, maxOutlier time.Duration) {
+	sample = max(0, sample)
+	if l.arrivalCount > 0 {
+		sample = min(sample, l.mean+l.deviation+maxOutlier)
 	}
-	if state.custodyTailAt != 0 {
-		return
+	l.arrivalCount++
+	weight := time.Duration(min(l.arrivalCount, latenessWeight))
+	l.mean += (sample - l.mean) / weight
+	l.deviation += ((sample - l.mean).Abs() - l.deviation) / weight
+}
+
+// recordLateness takes a copy of chunk. After a hedge, one from the planned source shows that it was premature.
+func (c *Confirmer) recordLateness(state *roundState, chunk *chunkState, sender *core.Peer) {
+	switch {
+	case chunk.expectedAt == 0 || sender != chunk.fetch.tried[0]:
+	case chunk.isHedged:
+		c.hedgeBackoff[chunk.role] = min(c.hedgeBackoff[chunk.role]+state.getHopTime(backoffHops), state.expectedDuration/2)
+	default:
+		state.lateness.addSample(c.context.Now-chunk.expectedAt, state.hopTime)
 	}
-	missingCount := 0
+}
+
+func (c *Confirmer) decayHedgeBackoff() {
+	for role, backoff := range c.hedgeBackoff {
+		c.hedgeBackoff[role] = time.Duration(backoffDecay * float64(backoff))
+	}
+}
+
+// hedgeStragglers asks a further source for each planned chunk whose source is silent or
+// late. The request stands until that source has the chunk, so no announcement is awaited
+// and this node's children keep their parent.
+func (c *Confirmer) hedgeStragglers(state *roundState) {
+	cutoff := c.context.Now - c.context.Peers.GetQueueingDelay() - state.lateness.mean -
+		max(state.getHopTime(stragglerHops), deviationFactor*state.lateness.deviation)
+	isInTail, uploadMargin := state.getMissingShare() <= tailShare, c.getUploadExcess(state)/2
+	var stragglers []*chunkState
 	for chunk := range state.listChunks {
-		if !chunk.hasArrived && state.custody.Has(chunk.column) {
-			missingCount++
+		switch source := chunk.fetch.source; {
+		case chunk.hasArrived || chunk.expectedAt == 0:
+		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt):
+			c.hedgeChunk(state, chunk)
+		case isInTail && chunk.expectedAt < cutoff, chunk.expectedAt < cutoff-uploadMargin-c.hedgeBackoff[chunk.role]:
+			stragglers = append(stragglers, chunk)
 		}
 	}
-	if float64(missingCount) <= tailShare*float64(state.custody.Len()*state.stripeCount) {
-		state.custodyTailAt = c.context.Now
+	if arrivalsPerStraggler*len(stragglers) > state.lateness.arrivalCount {
+		return
+	}
+	busyTime := c.getDownloadTime(state, state.awaitedCount-len(stragglers))
+	isUrgent := [roleCount]bool{
+		roleRelay: true, roleLeaf: busyTime < state.getHopTime(leafLeadHops), roleSampler: busyTime < state.getHopTime(samplerLeadHops),
+	}
+	for _, chunk := range stragglers {
+		if isUrgent[chunk.role] {
+			c.hedgeChunk(state, chunk)
+		}
 	}
 }
 
-// hedgeStraggler requests a straggler from a second source and reports whether it
-// did. Nearly every holder has the chunk by then, so no announcement is awaited.
-func (c *Confirmer) hedgeStraggler(state *roundState, chunk *chunkState) bool {
-	if !c.isStraggler(state, chunk) {
-		return false
-	}
-	// Other custodians may depend on the same late relay, so its hub is preferred.
-	source, isHead := c.chooseHub(state, chunk)
-	if !isHead || !state.custody.Has(chunk.column) || c.areMostHubsLost(c.overlay.ListFullCustody()) {
-		source = c.chooseSampleSource(state, chunk)
-	}
-	if source != nil {
-		c.requestFrom(state, chunk, source)
-	}
-	return source != nil
+// getUploadExcess returns how much longer the network's uplinks need for a round than a typical
+// downlink. For that long, chunks wait at their sources in no predictable order.
+func (c *Confirmer) getUploadExcess(state *roundState) time.Duration {
+	chunkCount := int(state.plan.MeanColumnCount+sampling.SampleCount) * state.stripeCount
+	return max(0, c.getUploadTime(state)-upload.GetTransferTime(chunkCount*state.chunkBytes, state.plan.MedianDownlink))
 }
 
-func (c *Confirmer) isStraggler(state *roundState, chunk *chunkState) bool {
-	fetch, now, tailAt := &chunk.fetch, c.context.Now-pathDelayFactor*c.context.Peers.GetQueueingDelay(), state.custodyTailAt
-	share := custodyStragglerShare
-	switch {
-	case len(fetch.pending) != 1 || state.custody == round.AllColumns():
-		return false
-	case fetch.kind == sourceReservation && now > max(fetch.slotAt+state.hopTime, state.lastArrivalAt+c.getDownloadTime(state, idleChunkCount)):
-		tailAt, share = state.tailAt, stragglerShare
-	case fetch.kind != sourceParent:
-		return false
+func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState) {
+	fetch := &chunk.fetch
+	if fetch.source == nil || len(fetch.watched) > 0 || len(fetch.tried) >= maxSourceCount {
+		return
 	}
-	return tailAt > 0 && now > tailAt+max(state.getHopTime(stragglerHops), time.Duration(share*float64(tailAt-state.releasedAt)))
+	if fetch.source.IsSuspect && fetch.kind == sourceReservation {
+		c.reserveSample(state, chunk)
+		return
+	}
+	if source := c.chooseSubstitute(state, chunk); source != nil && c.requestFrom(state, chunk, source) {
+		chunk.isHedged, chunk.expectedAt = true, c.context.Now+source.RoundTrip
+		if chunk.role == roleRelay {
+			chunk.expectedAt += state.getHopTime(2) // The hub asks the publisher.
+		}
+	}
+}
+
+// chooseSubstitute returns a responsive peer that was not asked for a chunk, and does not await it from this node, or nil.
+func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState) *core.Peer {
+	isExcluded := func(peer *core.Peer) bool { return slices.Contains(chunk.fetch.tried, peer) || chunk.isOwedTo(peer) }
+	var candidates []*core.Peer
+	if chunk.role != roleRelay {
+		candidates = slices.DeleteFunc(c.listHolders(chunk.column), isExcluded)
+	}
+	if hubs := c.overlay.ListFullCustody(); !c.areMostHubsLost(hubs) {
+		// All relays prefer the same hubs, so the publisher sends few copies. Only the head competes with members.
+		for hub := range state.plan.IterateHubs(assignment.GetTree(chunk.column, chunk.stripe)) {
+			peer := c.context.Peers.Get(hub.NodeID)
+			if slices.Contains(hubs, peer) && !isExcluded(peer) && !c.overlay.IsAvoided(peer.ID) {
+				candidates = append(candidates, peer)
+			}
+			if len(candidates) > 0 {
+				break
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	getCost := func(peer *core.Peer) time.Duration {
+		// A peer that was heard recently is less likely to have failed with the first source.
+		silence := c.context.Now - max(peer.HeardAt, state.startedAt)
+		return c.estimateArrival(state, peer) + c.predictDelay(state, chunk, peer) + c.engine.GetPenalty(peer) + silence/2
+	}
+	return slices.MinFunc(candidates, func(a, b *core.Peer) int { return cmp.Compare(getCost(a), getCost(b)) })
+}
+
+// bypassHub makes a hub request from the publisher a chunk that a member has requested, and
+// that would otherwise come from the hub that has failed that member.
+func (c *Confirmer) bypassHub(state *roundState, chunk *chunkState) {
+	publisher := c.overlay.GetPublisher()
+	isBehindHub := state.custody == round.AllColumns() && !chunk.hasArrived && !slices.Contains(chunk.fetch.tried, publisher)
+	if isBehindHub && publisher != nil && !publisher.IsSuspect {
+		c.requestFrom(state, chunk, publisher)
+	}
 }

@@ -26,8 +26,6 @@ type delivery struct {
 	notBefore, slotAt time.Duration
 	// isDeferred is set while the delivery is in roundState.deferred.
 	isDeferred bool
-	// isSubscribed is set for a tree child.
-	isSubscribed bool
 }
 
 // getBudgetCost is 0 for a delivery that only uses time which the others leave.
@@ -36,6 +34,10 @@ func (d *delivery) getBudgetCost() int {
 		return 0
 	}
 	return 1
+}
+
+func (c *chunkState) isOwedTo(peer *core.Peer) bool {
+	return slices.ContainsFunc(c.deliveries, func(owed *delivery) bool { return owed.item.Peer == peer.ID })
 }
 
 // planDeliveries turns the overlay's subscriptions into deliveries and watchers.
@@ -52,7 +54,7 @@ func (c *Confirmer) planDeliveries(state *roundState) {
 }
 
 func (s *roundState) planDelivery(chunk *chunkState, child overlay.Child, areHubCopiesAwaited bool) *delivery {
-	planned := &delivery{item: upload.Item{Peer: child.Peer.ID, Class: upload.ClassRelay}, isSubscribed: true}
+	planned := &delivery{item: upload.Item{Peer: child.Peer.ID, Class: upload.ClassRelay}}
 	if record := child.Peer.Record; !child.IsRelay && record != nil {
 		planned.item.Class = upload.ClassLeaf
 		planned.notBefore = min(s.releasedAt+s.getLeafDelay(record, chunk), s.deadlineAt) - child.Peer.RoundTrip/2
@@ -68,7 +70,7 @@ func (s *roundState) planDelivery(chunk *chunkState, child overlay.Child, areHub
 // a chunk. All its parents use the release order, and so together send at its rate.
 func (s *roundState) getLeafDelay(leaf *membership.Record, chunk *chunkState) time.Duration {
 	columnBytes := s.stripeCount * s.chunkBytes
-	custodyTime := float64(upload.GetTransferTime(leaf.Columns.Len()*columnBytes, assignment.GetDownlink(leaf)))
+	custodyTime := float64(upload.GetTransferTime(leaf.Columns.Len()*columnBytes, s.plan.GetDownlink(leaf)))
 	// A slower member than most is still busy with the chunks that it relays.
 	busyTime := 0.0
 	if !leaf.IsFullCustody() {
@@ -124,21 +126,6 @@ func (c *Confirmer) forwardChunk(state *roundState, chunk *chunkState) {
 	}
 }
 
-// releaseChildren tells the tree children of a chunk to pull it, because this
-// node's own parent failed. They become watchers.
-func (c *Confirmer) releaseChildren(state *roundState, chunk *chunkState) {
-	chunk.deliveries = slices.DeleteFunc(chunk.deliveries, func(pending *delivery) bool {
-		peer := c.context.Peers.Get(pending.item.Peer)
-		if !pending.isSubscribed || peer == nil {
-			return false
-		}
-		state.deliveryCount -= pending.getBudgetCost()
-		control := c.editControl(state, peer)
-		control.Decline = append(control.Decline, chunk.getIndex())
-		return true
-	})
-}
-
 // handleDemand handles the parts of a control message that ask for chunks.
 func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wire.ChunkControl) {
 	for _, index := range message.Cancel {
@@ -162,9 +149,11 @@ func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wi
 			delay = min(time.Duration(message.ReserveDelays[position])*time.Millisecond, c.context.Config.Interval)
 		}
 		chunk := c.findOfferedChunk(state, peer, index)
-		if chunk == nil || isReservation && !message.IsLastAttempt && !c.hasSpareBudget(state) || !c.acceptRequest(state, chunk, peer, delay) {
+		if chunk == nil || isReservation && !message.IsLastAttempt && !c.canReserve(state, chunk) || !c.acceptRequest(state, chunk, peer, delay) {
 			control := c.editControl(state, peer)
 			control.Decline = append(control.Decline, index)
+		} else if !isReservation {
+			c.bypassHub(state, chunk)
 		}
 	}
 	if needsReply(message) {
@@ -191,13 +180,15 @@ func (c *Confirmer) findOfferedChunk(state *roundState, peer *core.Peer, index u
 	return state.findChunk(index)
 }
 
-func (c *Confirmer) hasSpareBudget(state *roundState) bool {
-	return !state.isOwn &&
+// canReserve reports whether this node expects a chunk in time, and has the uplink for a further copy.
+func (c *Confirmer) canReserve(state *roundState, chunk *chunkState) bool {
+	isOrphaned := c.context.Config.Design == core.DesignForest && state.custody.Has(chunk.column) && !chunk.hasArrived && chunk.fetch.source == nil
+	return !state.isOwn && !isOrphaned &&
 		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount)
 }
 
 func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *core.Peer, delay time.Duration) bool {
-	if slices.ContainsFunc(chunk.deliveries, func(existing *delivery) bool { return existing.item.Peer == peer.ID }) {
+	if chunk.isOwedTo(peer) {
 		return true
 	}
 	peerState := state.getPeer(peer)
@@ -209,12 +200,23 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 		return false
 	}
 	*count++
-	if state.isOwn {
+	switch {
+	case state.isOwn && !peer.Record.IsFullCustody():
 		class = upload.ClassRebuild
+	case c.isForwarder(state, chunk, peer.Record):
+		class = upload.ClassRelay
 	}
 	slotAt := c.context.Now + delay
 	c.addDelivery(state, chunk, &delivery{item: upload.Item{Peer: peer.ID, Class: class}, notBefore: slotAt - maxAdvance, slotAt: slotAt})
 	return true
+}
+
+// isForwarder reports whether many other members wait for a member's copy of chunk.
+func (c *Confirmer) isForwarder(state *roundState, chunk *chunkState, member *membership.Record) bool {
+	if !member.Columns.Has(chunk.column) {
+		return assignment.IsTemporaryCustodian(c.context.Directory, member, chunk.column)
+	}
+	return !member.IsFullCustody() && state.plan.IsRelay(member, assignment.GetTree(chunk.column, chunk.stripe))
 }
 
 func (c *Confirmer) cancelDelivery(state *roundState, chunk *chunkState, peer *core.Peer) {

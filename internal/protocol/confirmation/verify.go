@@ -52,6 +52,7 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 	}
 	target.senders = append(target.senders, peer)
 	c.traceChunk(state, target, peer)
+	c.recordLateness(state, target, peer)
 	if !target.hasArrived {
 		c.engine.RecordDelivery(peer, 0)
 		c.context.ExtendRound()
