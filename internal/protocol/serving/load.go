@@ -14,7 +14,7 @@ const (
 	// It is high from highLoad until it falls below lowLoad. The rest of the uplink is
 	// for rounds, members, handshakes and retransmissions.
 	highLoad, lowLoad = loadWindow / 2, loadWindow / 8
-	// Below minFastUplink it is always high, because the handshakes of a crowd alone take seconds.
+	// Below minFastUplink a round makes it high too. The handshakes of a crowd would take seconds beside one.
 	minFastUplink = 10e6
 	// maxLoad bounds how long the load stays high after the last reply.
 	maxLoad = 8 * loadWindow
@@ -25,9 +25,8 @@ const (
 type clientLoad struct {
 	context       *core.Context
 	load, addedAt time.Duration
-	// isHigh is the last notice. timer is pending while replies are the cause.
-	isHigh bool
-	timer  *core.Timer
+	// timer is pending while the load is high.
+	timer *core.Timer
 }
 
 func (c *clientLoad) getLoad() time.Duration {
@@ -35,23 +34,27 @@ func (c *clientLoad) getLoad() time.Duration {
 }
 
 func (c *clientLoad) addReply(replyBytes int) {
-	linkTime := upload.GetTransferTime(replyBytes, c.context.Link.GetSpareUplink())
+	c.addLinkTime(upload.GetTransferTime(replyBytes, c.context.Link.GetSpareUplink()))
+}
+
+func (c *clientLoad) addRound() {
+	if c.context.Link.GetUplink() < minFastUplink {
+		c.addLinkTime(highLoad)
+	}
+}
+
+func (c *clientLoad) addLinkTime(linkTime time.Duration) {
 	c.load, c.addedAt = min(c.getLoad()+linkTime, maxLoad), c.context.Now
 	if c.load >= highLoad && !c.timer.IsPending() {
+		c.context.Notify(core.ClientLoadChanged{IsHigh: true})
 		c.reviewLoad()
 	}
 }
 
 func (c *clientLoad) reviewLoad() {
-	if c.getLoad() >= lowLoad {
+	if c.getLoad() < lowLoad {
+		c.context.Notify(core.ClientLoadChanged{})
+	} else {
 		c.timer = c.context.After(loadWindow, c.reviewLoad)
-	}
-	c.notifyChange()
-}
-
-func (c *clientLoad) notifyChange() {
-	if isHigh := c.timer.IsPending() || c.context.Link.GetAdvertisedUplink() < minFastUplink; isHigh != c.isHigh {
-		c.isHigh = isHigh
-		c.context.Notify(core.ClientLoadChanged{IsHigh: isHigh})
 	}
 }

@@ -110,8 +110,8 @@ func (s *Server) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.MessageReceived:
 		s.handleMessage(event.Peer, event.Message)
-	case core.Started, core.CapacityChanged:
-		s.clientLoad.notifyChange()
+	case core.RoundActivated:
+		s.clientLoad.addRound()
 	case core.ChunkSent:
 		if reader := s.readers[event.Peer]; reader != nil {
 			s.recordProgress(reader)
