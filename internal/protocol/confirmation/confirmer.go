@@ -61,7 +61,7 @@ type Confirmer struct {
 func NewConfirmer(context *core.Context, overlay *overlay.Overlay, scheduler *upload.Scheduler, table *rounds.Table, engine *fetch.Engine) *Confirmer {
 	return &Confirmer{
 		context: context, overlay: overlay, scheduler: scheduler, table: table, engine: engine,
-		verifier: fetch.NewVerifier(context, core.QueueVerify, maxBatchChunks), lastArchivedRound: context.NewestRound,
+		verifier: newVerifier(context), lastArchivedRound: context.NewestRound,
 	}
 }
 

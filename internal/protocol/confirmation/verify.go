@@ -18,11 +18,17 @@ const (
 	sampleBatchDelay = 200 * time.Millisecond
 	// deliveryLeadTime is how long before its first delivery a chunk is verified.
 	deliveryLeadTime = 25 * time.Millisecond
-	// maxBatchChunks bounds how long a batch blocks a worker.
-	maxBatchChunks = 12
-	// tailChunkCount is the number of a round's last chunks that are never deferred.
+	// maxBatchCells bounds how long a batch blocks a worker.
+	maxBatchCells = 96
+	// Once fewer than tailChunkCount chunks are awaited, maxTailCells queued cells are
+	// verified at once, so that the last batch is short. They cost as much as a batch's fixed part.
 	tailChunkCount = 3
+	maxTailCells   = 24
 )
+
+func newVerifier(context *core.Context) *fetch.Verifier {
+	return fetch.NewVerifier(context, core.QueueVerify, max(1, maxBatchCells/context.Config.StripeRows))
+}
 
 func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 	chunk := message.ToChunk()
@@ -77,13 +83,32 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 		}
 		received.DueAt = c.getDueTime(state, target)
 		c.verifier.Add(received)
-		if state.awaitedCount < tailChunkCount {
+		if c.isFlushDue(state, target) {
 			c.verifier.Flush(state.header.ID)
 		}
 	case !target.isVerified():
 		state.removeSource(&target.fetch, peer)
 		target.spareCopies = append(target.spareCopies, received)
 	}
+}
+
+// isFlushDue reports whether the arrival of chunk ends the wait for a larger batch. The verdict
+// waits for the round's last chunk, and this node's attestation for its last custody chunk.
+func (c *Confirmer) isFlushDue(state *roundState, chunk *chunkState) bool {
+	if state.awaitedCount == 0 || state.awaitedCount < tailChunkCount && c.verifier.CountQueuedCells() >= maxTailCells {
+		return true
+	}
+	if !state.custody.Has(chunk.column) {
+		return false
+	}
+	for column := range state.custody.All() {
+		for stripe := range state.columns[column] {
+			if !state.columns[column][stripe].hasArrived {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // getDueTime returns when the verification of a chunk that arrives now must start.

@@ -72,6 +72,16 @@ func (v *Verifier) Flush(id round.ID) {
 	v.Expedite(id, func(*Arrival) time.Duration { return flushTime })
 }
 
+// CountQueuedCells returns the number of cells whose verification has not started.
+func (v *Verifier) CountQueuedCells() (count int) {
+	for _, queued := range v.queue {
+		for _, chunk := range queued.Chunks {
+			count += chunk.Rows.Count
+		}
+	}
+	return count
+}
+
 // startBatches starts batches while one is due and a worker is free.
 func (v *Verifier) startBatches() {
 	v.timer.Stop()
