@@ -95,7 +95,7 @@ func VerifyBundleWithCodec(file *network.File, codec commitment.Codec, text []by
 	var claimed Bundle
 	err := json.Unmarshal(text, &claimed)
 	if err == nil {
-		err = claimed.verify(file, codec, text)
+		err = claimed.verifyText(file, codec, text)
 	}
 	if err == nil && claimed.Version == versionWithoutIndex && claimed.Reference != (round.Reference{}) {
 		claimed.Reference = round.Reference{}
@@ -110,8 +110,8 @@ func VerifyBundleWithCodec(file *network.File, codec commitment.Codec, text []by
 	return nil, err
 }
 
-// verify builds the bundle again from its signed parts, and compares the result with text.
-func (b *Bundle) verify(file *network.File, codec commitment.Codec, text []byte) (err error) {
+// verifyText builds the bundle again from its signed parts, and compares the result with text.
+func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []byte) (err error) {
 	if b.Version < versionWithoutIndex || b.Version > versionWithIndex || len(b.Rounds) == 0 {
 		return fmt.Errorf("document has version %d and %d rounds, expected version %d or %d and at least one round",
 			b.Version, len(b.Rounds), versionWithoutIndex, versionWithIndex)

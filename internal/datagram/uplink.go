@@ -17,8 +17,8 @@ const (
 	// for two periods. No other follows for undoBackoff.
 	minDeliveryShare = 0.8
 	undoBackoff      = 2 * time.Second
-	// The uplink is full if reductions cut the share of losses by curedLossRatio, and not the delivery rate.
-	curedLossRatio = 4
+	// The uplink is full if reductions cut the share of losses by minLossReduction, and not the delivery rate.
+	minLossReduction = 4
 	// A reduction leaves 1/headroomDivisor of what the path carried unused. The
 	// window grows by 1/growthDivisor in a period without one.
 	headroomDivisor = 4
@@ -128,7 +128,7 @@ func (c *Connection) finishSendPeriod() {
 	wasRateLow := w.isRateLow
 	w.isRateLow = period.wasLimited && float64(rate) < minDeliveryShare*float64(w.peakRate)
 	lossShare := float64(period.lostBytes) / float64(max(1, period.ackedBytes+period.lostBytes))
-	c.sampleUplink(now, &period, period.wasLimited && !w.isRateLow && curedLossRatio*lossShare < w.peakLossShare)
+	c.sampleUplink(now, &period, period.wasLimited && !w.isRateLow && minLossReduction*lossShare < w.peakLossShare)
 	switch {
 	case w.isRateLow && wasRateLow:
 		w.bytes, w.peakRate, w.peakLossShare, w.backoffEndsAt = 0, 0, 0, now+undoBackoff

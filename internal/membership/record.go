@@ -17,7 +17,7 @@ type Record struct {
 	PublicKey ed25519.PublicKey
 	NodeID    identity.NodeID
 	// Sequence rises with every record, and CustodySequence with every change of
-	// Custody that the member made in knowledge of its newest record.
+	// Custody that the member made while it knew its newest record.
 	Sequence, CustodySequence uint64
 	// Addresses are multiaddresses without the /p2p suffix.
 	Addresses []string

@@ -45,7 +45,7 @@ func (n *Node) FindNamespace(ctx context.Context, secret string) (namespace stri
 	if n.publisher == nil {
 		return "", tokens.ErrUnknown
 	}
-	err := n.repeatUntilReady(ctx, func() (isWorthWaiting bool, refusal error) {
+	err := n.repeatUntilReady(ctx, func() (isRetryable bool, refusal error) {
 		err := n.Inspect(ctx, func(machine *protocol.Machine) {
 			namespace, refusal = machine.Publishing.FindNamespace(secret)
 		})
@@ -54,16 +54,16 @@ func (n *Node) FindNamespace(ctx context.Context, secret string) (namespace stri
 	return namespace, err
 }
 
-// repeatUntilReady calls attempt until its error is not publishing.ErrNotReady, waiting
-// is pointless, or a submitter's timeout has passed.
-func (n *Node) repeatUntilReady(ctx context.Context, attempt func() (isWorthWaiting bool, _ error)) error {
+// repeatUntilReady calls attempt until its error is not publishing.ErrNotReady,
+// isRetryable is false, or a submitter's timeout has passed.
+func (n *Node) repeatUntilReady(ctx context.Context, attempt func() (isRetryable bool, _ error)) error {
 	timeout := time.After(publishing.GetTimeout(n.GetNetwork().Interval))
 	for {
-		isWorthWaiting, err := attempt()
+		isRetryable, err := attempt()
 		if !errors.Is(err, publishing.ErrNotReady) {
 			return err
 		}
-		if standbyError := n.checkNotStandby(ctx); standbyError != nil || !isWorthWaiting {
+		if standbyError := n.checkNotStandby(ctx); standbyError != nil || !isRetryable {
 			return cmp.Or(standbyError, err)
 		}
 		select {

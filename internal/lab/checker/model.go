@@ -45,7 +45,7 @@ func (r *roundModel) isEquivocated() bool {
 	return len(r.variants) > 1 || r.Behavior == scenario.ReleaseEquivocate
 }
 
-// isCurrent reports whether every node owed the round a verdict until a time.
+// isCurrent reports whether the round required a verdict from every node until a time.
 func (r *roundModel) isCurrent(until history.Time) bool {
 	return !r.IsInterrupted && until < r.supersededAt
 }

@@ -177,7 +177,7 @@ func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.D
 		default:
 			continue
 		}
-		if fault.Error == "" && (fault.GroupCount < current.groupCount || !n.isLostUnheard(fault)) {
+		if fault.Error == "" && (fault.GroupCount < current.groupCount || !n.isLostInPartition(fault)) {
 			current.end = fault.At
 			n.requirements = append(n.requirements, *current)
 			*current = requirement{span{start, maxTime}, fault.GroupCount}
@@ -191,9 +191,9 @@ func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.D
 	}
 }
 
-// isLostUnheard reports whether offer was made inside a partition in which the node then lost
+// isLostInPartition reports whether offer was made inside a partition in which the node then lost
 // its disk. No copy of that advertisement need remain.
-func (n *nodeModel) isLostUnheard(offer history.Fault) bool {
+func (n *nodeModel) isLostInPartition(offer history.Fault) bool {
 	return offer.Action == scenario.ActionOfferGroups && slices.ContainsFunc(n.partitioned, func(period span) bool {
 		return period.start <= offer.At && offer.At < n.findLastDiskLoss(period.end)
 	})

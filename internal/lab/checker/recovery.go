@@ -83,7 +83,7 @@ func (m *model) isRecoveryPromised(recovery history.Recovery) bool {
 // hasHalfOfCustodians reports whether the nodes that were honest and reachable
 // throughout period meet the condition of promise 5.
 func (m *model) hasHalfOfCustodians(released *roundModel, period span) bool {
-	var counts census
+	var counts custodianCounts
 	for _, node := range m.nodes {
 		var available round.ColumnSet
 		if node.isHonest() && node.isReachable(period) {

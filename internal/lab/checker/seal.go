@@ -16,7 +16,7 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime || !c.hasAllCommits() {
 		return
 	}
-	var counts census
+	var counts custodianCounts
 	for _, node := range c.nodes {
 		stored := node.listCommittedColumns(released, round.Hash{}, acceptedAt.Add(c.getClockError()))
 		// The publisher need not know of a node that joined, or of a count that rose.
@@ -79,7 +79,7 @@ func (m *model) canSeal(released *roundModel, period span) bool {
 	if result, isKnown := released.sealable[period]; isKnown {
 		return result
 	}
-	var counts census
+	var counts custodianCounts
 	for _, node := range m.nodes {
 		if !node.hasJoined(period.end) {
 			continue

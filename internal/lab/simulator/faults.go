@@ -33,7 +33,7 @@ func (s *simulation) applyFault(fault scenario.Fault) {
 	}
 	if fault.Action == scenario.ActionWipeDisk || fault.Action == scenario.ActionRestoreDisk {
 		for _, index := range fault.Nodes {
-			s.nodes[index].forgetUnheardAdvertisement()
+			s.nodes[index].dropUnreplicatedCustody()
 		}
 	}
 	canSpreadRecords := slices.ContainsFunc(s.nodes, func(node *nodeState) bool {
@@ -141,9 +141,9 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 	}
 }
 
-// forgetUnheardAdvertisement releases a node that lost its disk in a partition from a
+// dropUnreplicatedCustody releases a node that lost its disk in a partition from a
 // rise of its count that no running node has learned of. Nothing could recover that.
-func (n *nodeState) forgetUnheardAdvertisement() {
+func (n *nodeState) dropUnreplicatedCustody() {
 	var newest *membership.Record
 	for _, peer := range n.simulation.nodes {
 		if n.isPartitioned && peer.isUp && peer.Machine != nil {

@@ -122,7 +122,7 @@ func (a *Auditor) requestCell() {
 		OnRefusal:   func(status wire.ColumnStatus) { outcome = coverage.ClassifyReply(status, false) },
 		OnFinished: func() {
 			if outcome == coverage.OutcomeNone {
-				a.explainSilence()
+				a.finishUnansweredCheck()
 			} else {
 				a.finishCheck(outcome)
 			}
@@ -130,8 +130,8 @@ func (a *Auditor) requestCell() {
 	})
 }
 
-// explainSilence finishes a check that got no reply.
-func (a *Auditor) explainSilence() {
+// finishUnansweredCheck finishes a check that got no reply, with an outcome that names the cause.
+func (a *Auditor) finishUnansweredCheck() {
 	peers, id := a.context.Peers, a.running.custodian.NodeID
 	switch peer, pingedAt := peers.Get(id), a.context.Now; {
 	case peers.IsBanned(id):

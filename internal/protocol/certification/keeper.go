@@ -23,8 +23,8 @@ const (
 	absentAttemptCount = 2
 	// Anyone with a revoked key can cause a core.HeaderUnproven, so those searches are few and short.
 	maxProofSearches, proofAttemptCount = 64, 4
-	// dutyCheckIntervals is the period at which a change of holders is noticed.
-	dutyCheckIntervals = 2
+	// assignmentCheckIntervals is the period at which a change of holders is noticed.
+	assignmentCheckIntervals = 2
 )
 
 // search is the state of a certificate that the store may lack.
@@ -46,9 +46,9 @@ type Keeper struct {
 	requests    map[uint64]*search
 	// isUnproven holds the searches whose header is not stored.
 	isUnproven map[round.ID]bool
-	// duty holds the round numbers, modulo 128, for which the store has been scanned.
-	duty          round.ColumnSet
-	dutyDirectory *membership.Directory
+	// assignedResidues holds the round numbers, modulo 128, for which the store has been scanned.
+	assignedResidues  round.ColumnSet
+	assignedDirectory *membership.Directory
 }
 
 // NewKeeper returns a keeper that scans the store soon after core.Started.
@@ -60,7 +60,7 @@ func NewKeeper(context *core.Context) *Keeper {
 func (k *Keeper) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		k.context.Every(dutyCheckIntervals*k.context.Config.Interval, k.updateDuty)
+		k.context.Every(assignmentCheckIntervals*k.context.Config.Interval, k.updateAssignment)
 	case core.HeaderUnproven:
 		if id := event.Round; k.searches[id] == nil && len(k.isUnproven) < maxProofSearches {
 			k.searches[id], k.isUnproven[id] = &search{id: id}, true
@@ -89,19 +89,19 @@ func (k *Keeper) isHolder(number round.Number) bool {
 	return certificate.IsHolder(k.context.Directory, k.context.Config.NodeID, number)
 }
 
-// updateDuty scans the store for the rounds of which this node has become a holder.
-func (k *Keeper) updateDuty() {
-	if k.dutyDirectory == k.context.Directory {
+// updateAssignment scans the store for the rounds of which this node has become a holder.
+func (k *Keeper) updateAssignment() {
+	if k.assignedDirectory == k.context.Directory {
 		return
 	}
-	var duty round.ColumnSet
+	var assignedResidues round.ColumnSet
 	for column := range round.ColumnCount {
 		if k.isHolder(round.Number(column)) {
-			duty.Add(column)
+			assignedResidues.Add(column)
 		}
 	}
-	added := duty.Subtract(k.duty)
-	k.duty, k.dutyDirectory = duty, k.context.Directory
+	added := assignedResidues.Subtract(k.assignedResidues)
+	k.assignedResidues, k.assignedDirectory = assignedResidues, k.context.Directory
 	if added.IsEmpty() {
 		return
 	}

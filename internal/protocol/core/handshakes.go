@@ -15,8 +15,8 @@ const (
 	// handshakeBurst is how far dials may run ahead of that share. Their first
 	// flights then fill about half of a router's queue of 100 ms.
 	handshakeBurst = 200 * time.Millisecond
-	// maxHandshakeDebt bounds how long inbound connections can delay dials.
-	maxHandshakeDebt = time.Second
+	// maxHandshakeBacklog bounds how long inbound connections can delay dials.
+	maxHandshakeBacklog = time.Second
 	// Until the uplink is known, finished handshakes pace the dials: at most dialWindow
 	// are pending. One stops counting after dialWindowTimeout, since its peer may be down.
 	dialWindow        = 8
@@ -76,7 +76,7 @@ func (t *PeerTable) chargeHandshake() {
 		t.firstHandshakeAt = now
 	}
 	duration := GetHandshakeTime(min(link.GetUplink(), link.GetDownlink()))
-	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxHandshakeDebt)
+	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxHandshakeBacklog)
 }
 
 // GetDialJitter returns this node's offset in the time that the link of id

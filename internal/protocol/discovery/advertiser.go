@@ -23,7 +23,7 @@ const (
 type stage int
 
 const (
-	// stageProvisional lasts until the recovery ends, and stageUnconfirmed until the confirmation does.
+	// stageProvisional lasts until the recovery ends, and stageUnconfirmed until the record check does.
 	stageProvisional stage = iota
 	stageUnconfirmed
 	stageConfirmed

@@ -26,10 +26,10 @@ type changeLog struct {
 type changeLogEntry struct {
 	change
 	// source supplied the record. It is nil for the own record.
-	source *link
+	source *peerState
 }
 
-func (c *changeLog) appendChange(record *membership.Record, source *link) {
+func (c *changeLog) appendChange(record *membership.Record, source *peerState) {
 	entry := changeLogEntry{change{record.NodeID[0], record.GetFingerprint()}, source}
 	c.entries = core.AppendBounded(c.entries, wire.MaxListedChanges, entry)
 	c.totalCount++
@@ -37,7 +37,7 @@ func (c *changeLog) appendChange(record *membership.Record, source *link) {
 
 // listChanges returns the changes that receiver neither supplied, listed nor was told
 // of, and false if the log no longer has them all.
-func (c *changeLog) listChanges(receiver *link) (changes []change, isComplete bool) {
+func (c *changeLog) listChanges(receiver *peerState) (changes []change, isComplete bool) {
 	newCount := c.totalCount - receiver.listedCount
 	if newCount > len(c.entries) {
 		return nil, false
@@ -52,7 +52,7 @@ func (c *changeLog) listChanges(receiver *link) (changes []change, isComplete bo
 }
 
 // addMissing notes a change that the peer listed and this node lacks.
-func (l *link) addMissing(listed change) {
+func (l *peerState) addMissing(listed change) {
 	if l.listedByPeer == nil || len(l.listedByPeer) >= wire.MaxListedChanges {
 		l.listedByPeer = map[uint64]bool{}
 	}

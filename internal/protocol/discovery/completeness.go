@@ -10,9 +10,9 @@ func (s *Service) IsDirectoryBehind() bool {
 		return false
 	}
 	var counts []int
-	for _, l := range s.exchange.orderedLinks {
-		if l.isNode && s.exchange.isTrusted(l.peer) {
-			counts = append(counts, l.recordCount)
+	for _, remote := range s.exchange.orderedPeers {
+		if remote.isNode && s.exchange.isTrusted(remote.peer) {
+			counts = append(counts, remote.recordCount)
 		}
 	}
 	if len(counts) == 0 {

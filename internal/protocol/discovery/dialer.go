@@ -139,16 +139,18 @@ func (d *dialer) dialBootstrapNodes() {
 }
 
 func (d *dialer) isIsolated() bool {
-	return !slices.ContainsFunc(d.orderedLinks, func(l *link) bool { return l.isNode && d.isTrusted(l.peer) && d.context.Peers.IsReachable(l.peer) })
+	return !slices.ContainsFunc(d.orderedPeers, func(remote *peerState) bool {
+		return remote.isNode && d.isTrusted(remote.peer) && d.context.Peers.IsReachable(remote.peer)
+	})
 }
 
 func (d *dialer) pollPeer() {
-	var target *link
+	var target *peerState
 	if len(d.neighbors) > 0 {
-		target = d.links[d.neighbors[d.pollCount%len(d.neighbors)].peer]
+		target = d.peerStates[d.neighbors[d.pollCount%len(d.neighbors)].peer]
 	}
 	if target == nil {
-		target = d.orderedLinks[d.context.Random.IntN(len(d.orderedLinks))]
+		target = d.orderedPeers[d.context.Random.IntN(len(d.orderedPeers))]
 	}
 	d.sendSummary(target, true)
 }

@@ -20,7 +20,7 @@ const (
 	announceDelayPerChange                   = 20 * time.Millisecond
 	// maxAnnouncedLinks bounds the receivers of an announcement, besides the own neighbors. The others poll.
 	maxAnnouncedLinks = 3 * neighborCount
-	// pollLifetime is how long a poll makes a link an exchanging one.
+	// pollLifetime is how long a poll makes a connection an exchanging one.
 	pollLifetime = 3 * neighborCount * pollInterval
 	// recordCheckInterval limits the signature checks that one peer's summaries
 	// cause on the event loop. A record that exceeds it is pulled later.
@@ -40,8 +40,8 @@ const (
 	syncComplete
 )
 
-// link is the state of a connection on which summaries are exchanged.
-type link struct {
+// peerState is the state of a connection on which summaries are exchanged.
+type peerState struct {
 	peer identity.NodeID
 	// head, configurationVersion, digest and recordCount are from the peer's last summary.
 	head                 membership.RegistryHead
@@ -72,18 +72,18 @@ type link struct {
 
 // exchange sends and handles summaries, and routes the other messages.
 type exchange struct {
-	context      *core.Context
-	advertiser   *advertiser
-	replica      *replica
-	responder    responder
-	puller       puller
-	dialer       dialer
-	recovery     recovery
-	confirmation confirmation
-	updater      *updater
+	context     *core.Context
+	advertiser  *advertiser
+	replica     *replica
+	responder   responder
+	puller      puller
+	dialer      dialer
+	recovery    recovery
+	recordCheck recordCheck
+	updater     *updater
 
-	links        map[identity.NodeID]*link
-	orderedLinks []*link
+	peerStates   map[identity.NodeID]*peerState
+	orderedPeers []*peerState
 	announcement throttle
 	recordPush   throttle
 	// announcedCount is changeLog.totalCount at the last announcement.
@@ -94,12 +94,15 @@ type exchange struct {
 }
 
 func newExchange(context *core.Context, scheduler *upload.Scheduler, advertiser *advertiser, initial core.InitialState) *exchange {
-	e := &exchange{context: context, advertiser: advertiser, replica: newReplica(context, initial), links: map[identity.NodeID]*link{}}
+	e := &exchange{
+		context: context, advertiser: advertiser, replica: newReplica(context, initial),
+		peerStates: map[identity.NodeID]*peerState{},
+	}
 	e.responder = responder{replica: e.replica, scheduler: scheduler, isServing: map[identity.NodeID]bool{}}
 	e.puller = puller{exchange: e, start: throttle{context: context, runAction: e.puller.startPull}}
 	e.dialer = newDialer(e)
 	e.recovery = recovery{exchange: e}
-	e.confirmation, e.updater = newConfirmation(e), newUpdater(e)
+	e.recordCheck, e.updater = newRecordCheck(e), newUpdater(e)
 	e.announcement = throttle{context: context, runAction: e.announceChanges}
 	e.recordPush = throttle{context: context, runAction: e.pushOwnRecord}
 	advertiser.onRecordChanged = e.addOwnRecord
@@ -117,19 +120,19 @@ func (e *exchange) handleEvent(event core.Event) {
 			peer.BusyUntil = 2 * e.dialer.getJoinWindow()
 		}
 		if e.isTrusted(event.Peer) {
-			e.sendSummary(e.getLink(event.Peer), e.dialer.isNeighbor(event.Peer))
+			e.sendSummary(e.getPeerState(event.Peer), e.dialer.isNeighbor(event.Peer))
 		}
 	case core.PeerDisconnected:
-		if l := e.links[event.Peer]; l != nil {
-			delete(e.links, event.Peer)
-			e.orderedLinks = slices.DeleteFunc(e.orderedLinks, func(other *link) bool { return other == l })
+		if remote := e.peerStates[event.Peer]; remote != nil {
+			delete(e.peerStates, event.Peer)
+			e.orderedPeers = slices.DeleteFunc(e.orderedPeers, func(other *peerState) bool { return other == remote })
 		}
 		delete(e.responder.isServing, event.Peer)
 		delete(e.updater.isServing, event.Peer)
 		e.puller.handleDisconnect(event.Peer)
 	case core.DirectoryChanged:
 		e.dialer.selectNeighbors()
-		e.confirmation.checkCompletion()
+		e.recordCheck.checkCompletion()
 	case RegistryChanged:
 		e.recovery.checkCompletion()
 	case core.MessageReceived:
@@ -140,7 +143,7 @@ func (e *exchange) handleEvent(event core.Event) {
 func (e *exchange) handleMessage(peer identity.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.DirectorySummary:
-		if err := e.handleSummary(e.getLink(peer), message); err != nil {
+		if err := e.handleSummary(e.getPeerState(peer), message); err != nil {
 			e.context.RejectInput(peer, err)
 		}
 	case *wire.RegistryRequest, *wire.BucketsRequest, *wire.RecordsRequest:
@@ -162,81 +165,81 @@ func (e *exchange) isTrusted(peer identity.NodeID) bool {
 	return e.replica.registry.HasMember(peer) || e.replica.getRecord(peer) != nil || e.dialer.isBootstrap[peer]
 }
 
-func (e *exchange) getLink(peer identity.NodeID) *link {
-	if e.links[peer] == nil {
-		e.links[peer] = &link{peer: peer}
-		e.orderedLinks = append(e.orderedLinks, e.links[peer])
+func (e *exchange) getPeerState(peer identity.NodeID) *peerState {
+	if e.peerStates[peer] == nil {
+		e.peerStates[peer] = &peerState{peer: peer}
+		e.orderedPeers = append(e.orderedPeers, e.peerStates[peer])
 	}
-	return e.links[peer]
+	return e.peerStates[peer]
 }
 
-// isExchanging reports whether either end of l is the other's neighbor. Only
-// those links carry lists of changes.
-func (e *exchange) isExchanging(l *link) bool {
-	return l.polledUntil > e.context.Now || e.dialer.isNeighbor(l.peer)
+// isExchanging reports whether either end of remote is the other's neighbor. Only
+// those connections carry lists of changes.
+func (e *exchange) isExchanging(remote *peerState) bool {
+	return remote.polledUntil > e.context.Now || e.dialer.isNeighbor(remote.peer)
 }
 
-func (e *exchange) sendSummary(l *link, expectsReply bool) {
+func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	summary := &wire.DirectorySummary{
 		RegistryHead: e.replica.registry.GetHead().Encode(), Digest: e.replica.getDigest(), ExpectsReply: expectsReply,
 		RecordCount: uint32(e.replica.recordCount), ConfigurationVersion: e.context.Config.GetConfigurationVersion(),
 	}
 	if expectsReply {
-		l.polledUntil = e.context.Now + pollLifetime
+		remote.polledUntil = e.context.Now + pollLifetime
 	}
 	// What a node downloads while it joins is not new to its peers.
-	isJoining := e.replica.recordCount < l.recordCount-l.recordCount/behindRatio
-	summary.HasAllChanges = l.listedCount == e.replica.totalCount
-	needsList := l.digest != summary.Digest && !isJoining && !needsSeed(l.recordCount, e.replica.recordCount)
-	if l.isNode && needsList && e.isExchanging(l) && e.isTrusted(l.peer) {
+	isJoining := e.replica.recordCount < remote.recordCount-remote.recordCount/behindRatio
+	summary.HasAllChanges = remote.listedCount == e.replica.totalCount
+	needsList := remote.digest != summary.Digest && !isJoining && !needsSeed(remote.recordCount, e.replica.recordCount)
+	if remote.isNode && needsList && e.isExchanging(remote) && e.isTrusted(remote.peer) {
 		var changes []change
-		changes, summary.HasAllChanges = e.replica.listChanges(l)
+		changes, summary.HasAllChanges = e.replica.listChanges(remote)
 		summary.ChangedBuckets, summary.ChangedFingerprints = splitChanges(changes)
 	}
-	l.listedCount = e.replica.totalCount
-	if !l.hasSentFirst {
-		l.hasSentFirst, summary.IsFirst = true, true
-		summary.ReceiverRecord = e.replica.getRecord(l.peer).Encode()
+	remote.listedCount = e.replica.totalCount
+	if !remote.hasSentFirst {
+		remote.hasSentFirst, summary.IsFirst = true, true
+		summary.ReceiverRecord = e.replica.getRecord(remote.peer).Encode()
 	}
-	if own := e.advertiser.durable.Record; own != l.sentRecord {
-		l.sentRecord, summary.SenderRecord = own, own.Encode()
+	if own := e.advertiser.durable.Record; own != remote.sentRecord {
+		remote.sentRecord, summary.SenderRecord = own, own.Encode()
 	}
 	e.puller.markCovered(summary.Digest)
-	e.context.Send(l.peer, summary)
+	e.context.Send(remote.peer, summary)
 }
 
 // handleSummary returns an error only for a provably invalid summary.
-func (e *exchange) handleSummary(l *link, summary *wire.DirectorySummary) error {
+func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySummary) error {
 	head, err := membership.DecodeRegistryHead(summary.RegistryHead)
-	l.head, l.configurationVersion = head, summary.ConfigurationVersion
-	if err = errors.Join(ignoreUnverifiable(err), e.checkHead(l)); err != nil {
+	remote.head, remote.configurationVersion = head, summary.ConfigurationVersion
+	if err = errors.Join(ignoreUnverifiable(err), e.checkHead(remote)); err != nil {
 		return err
 	}
-	l.digest, l.recordCount, l.summaryAt = summary.Digest, int(summary.RecordCount), e.context.Now
+	remote.digest, remote.recordCount, remote.summaryAt = summary.Digest, int(summary.RecordCount), e.context.Now
 	if summary.ExpectsReply {
-		l.polledUntil = e.context.Now + pollLifetime
+		remote.polledUntil = e.context.Now + pollLifetime
 	}
 	// The reply goes first, so that it shows the peer's record as it was stored.
-	if summary.ExpectsReply || !l.hasSentFirst {
-		e.sendSummary(l, false)
+	if summary.ExpectsReply || !remote.hasSentFirst {
+		e.sendSummary(remote, false)
 	}
-	if summary.IsFirst && !l.isNode {
-		if _, err := e.checkRecord(l, summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
+	if summary.IsFirst && !remote.isNode {
+		if _, err := e.checkRecord(remote, summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
 			return err
 		}
-		l.isNode, l.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
+		remote.isNode, remote.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
 		e.recovery.checkCompletion()
 	}
-	if l.nextRecordCheckAt <= e.context.Now {
-		isChecked, err := e.checkRecord(l, summary.SenderRecord, l.peer)
+	if remote.nextRecordCheckAt <= e.context.Now {
+		isChecked, err := e.checkRecord(remote, summary.SenderRecord, remote.peer)
 		if err != nil {
 			return err
 		}
 		if isChecked {
-			l.nextRecordCheckAt = e.context.Now + recordCheckInterval
+			remote.nextRecordCheckAt = e.context.Now + recordCheckInterval
 		}
 	}
-	e.puller.handleChanges(l, summary)
+	e.puller.handleChanges(remote, summary)
 	return nil
 }
 
@@ -247,30 +250,31 @@ func ignoreUnverifiable(err error) error {
 	return err
 }
 
-// checkHead sets l.headKey if the peer's registry would replace the own one, and
+// checkHead sets remote.headKey if the peer's registry would replace the own one, and
 // asks for updates if that cannot be decided without them.
-func (e *exchange) checkHead(l *link) error {
-	l.headKey = nil
+func (e *exchange) checkHead(remote *peerState) error {
+	remote.headKey = nil
 	newest := e.updater.downloader.GetNewest()
-	if l.configurationVersion > newest.GetConfigurationVersion() {
-		e.updater.downloader.RequestUpdates(l.peer)
+	if remote.configurationVersion > newest.GetConfigurationVersion() {
+		e.updater.downloader.RequestUpdates(remote.peer)
 		return nil
 	}
-	if !newest.GetRegistryKey(l.configurationVersion).Equal(newest.RegistryKey) || !e.puller.isNewerHead(l.head) {
+	if !newest.GetRegistryKey(remote.configurationVersion).Equal(newest.RegistryKey) ||
+		!e.puller.isNewerHead(remote.head) {
 		return nil
 	}
-	if l.head != e.verifiedHead || !newest.RegistryKey.Equal(e.verifiedHeadKey) {
-		if err := l.head.Verify(newest.NetworkID, newest.RegistryKey); err != nil {
+	if remote.head != e.verifiedHead || !newest.RegistryKey.Equal(e.verifiedHeadKey) {
+		if err := remote.head.Verify(newest.NetworkID, newest.RegistryKey); err != nil {
 			return err
 		}
 	}
-	e.verifiedHead, e.verifiedHeadKey, l.headKey = l.head, newest.RegistryKey, newest.RegistryKey
+	e.verifiedHead, e.verifiedHeadKey, remote.headKey = remote.head, newest.RegistryKey, newest.RegistryKey
 	return nil
 }
 
 // checkRecord adds the record of owner from a summary, and reports whether that
 // took a signature check.
-func (e *exchange) checkRecord(source *link, encoded []byte, owner identity.NodeID) (bool, error) {
+func (e *exchange) checkRecord(source *peerState, encoded []byte, owner identity.NodeID) (bool, error) {
 	if len(encoded) == 0 {
 		return false, nil
 	}
@@ -290,7 +294,7 @@ func (e *exchange) checkRecord(source *link, encoded []byte, owner identity.Node
 }
 
 // addRecord takes a verified record from a peer.
-func (e *exchange) addRecord(record *membership.Record, source *link) {
+func (e *exchange) addRecord(record *membership.Record, source *peerState) {
 	if record.NodeID == e.context.Config.NodeID {
 		e.advertiser.observeOwnRecord(record)
 	}
@@ -317,23 +321,23 @@ func (e *exchange) addOwnRecord(record *membership.Record) {
 // pushOwnRecord sends one batch of summaries, and returns the delay until the next.
 func (e *exchange) pushOwnRecord() (delay time.Duration) {
 	own := e.advertiser.durable.Record
-	for _, l := range e.orderedLinks {
-		if l.sentRecord == own {
+	for _, remote := range e.orderedPeers {
+		if remote.sentRecord == own {
 			continue
 		}
 		if delay >= minAnnounceInterval {
 			e.context.After(delay, e.recordPush.requestRun)
 			break
 		}
-		e.sendSummary(l, false)
+		e.sendSummary(remote, false)
 		delay += pushLinkRatio * upload.GetTransferTime(summaryBytes, e.context.Link.GetUplink())
 	}
 	return delay
 }
 
 func (e *exchange) sendSummaryToAll() {
-	for _, l := range e.orderedLinks {
-		e.sendSummary(l, false)
+	for _, remote := range e.orderedPeers {
+		e.sendSummary(remote, false)
 	}
 }
 
@@ -350,7 +354,7 @@ func (e *exchange) adoptRegistry(job *registryJob) {
 	}
 	for _, peer := range e.context.Peers.List() {
 		if e.isTrusted(peer.ID) {
-			e.getLink(peer.ID)
+			e.getPeerState(peer.ID)
 		}
 	}
 	e.sendSummaryToAll()
@@ -358,17 +362,17 @@ func (e *exchange) adoptRegistry(job *registryJob) {
 
 func (e *exchange) announceChanges() time.Duration {
 	pollerCount := 0
-	for _, l := range e.orderedLinks {
-		if !e.isExchanging(l) {
+	for _, remote := range e.orderedPeers {
+		if !e.isExchanging(remote) {
 			continue
 		}
-		isNeighbor := e.dialer.isNeighbor(l.peer)
+		isNeighbor := e.dialer.isNeighbor(remote.peer)
 		if !isNeighbor {
 			pollerCount++
 		}
-		if l.listedCount != e.replica.totalCount && (isNeighbor || pollerCount <= maxAnnouncedLinks) {
+		if remote.listedCount != e.replica.totalCount && (isNeighbor || pollerCount <= maxAnnouncedLinks) {
 			// A new neighbor learns from a poll that it is one.
-			e.sendSummary(l, l.polledUntil <= e.context.Now)
+			e.sendSummary(remote, remote.polledUntil <= e.context.Now)
 		}
 	}
 	delay := time.Duration(max(0, e.replica.totalCount-e.announcedCount-1)) * announceDelayPerChange

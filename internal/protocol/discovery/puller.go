@@ -49,7 +49,7 @@ const (
 
 // pull is one transfer from one peer.
 type pull struct {
-	source    *link
+	source    *peerState
 	stage     pullStage
 	requestID uint64
 	deadline  time.Duration
@@ -267,7 +267,7 @@ func (p *puller) verifyRecords(isShortened bool) {
 		if job.err != nil {
 			p.context.Peers.Ban(active.source.peer, job.err.Error())
 		}
-		if job.err != nil || p.links[active.source.peer] != active.source {
+		if job.err != nil || p.peerStates[active.source.peer] != active.source {
 			p.abortPull()
 			return
 		}

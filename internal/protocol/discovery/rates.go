@@ -18,13 +18,13 @@ const (
 func (a *advertiser) setRates(record, previous *membership.Record) {
 	link := a.context.Link
 	record.UplinkBitsPerSecond, record.DownlinkBitsPerSecond = link.GetAdvertisedUplink(), link.GetAdvertisedDownlink()
-	isGuess := !a.hasLinkEstimate && a.context.Config.UplinkBitsPerSecond == 0
+	isUnmeasured := !a.hasLinkEstimate && a.context.Config.UplinkBitsPerSecond == 0
 	if previous == nil {
-		record.HasTypicalRates = isGuess
+		record.HasTypicalRates = isUnmeasured
 		return
 	}
-	record.HasTypicalRates = previous.HasTypicalRates && (isGuess || a.canOmitRates(record))
-	if isGuess || record.HasTypicalRates {
+	record.HasTypicalRates = previous.HasTypicalRates && (isUnmeasured || a.canOmitRates(record))
+	if isUnmeasured || record.HasTypicalRates {
 		record.UplinkBitsPerSecond = previous.UplinkBitsPerSecond
 		record.DownlinkBitsPerSecond = previous.DownlinkBitsPerSecond
 	}

@@ -18,7 +18,7 @@ const (
 
 // recovery decides when the node has asked enough peers for its own newest record
 // to store rounds and sign a record. That is a guess, so definitive answers wait
-// for the confirmation. Every start goes through both, because an old disk looks
+// for the record check. Every start goes through both, because an old disk looks
 // like an intact one. Neither ends without an answer, unless the node is the only member.
 type recovery struct {
 	*exchange
@@ -26,18 +26,19 @@ type recovery struct {
 	timer         *core.Timer
 }
 
-// collectAnswers looks at all links, because a peer may have answered before a
+// collectAnswers looks at all peers, because a peer may have answered before a
 // registry showed that it is a member.
 func (r *recovery) collectAnswers() {
-	for _, l := range r.orderedLinks {
-		if !l.isNode || !r.isTrusted(l.peer) {
+	for _, remote := range r.orderedPeers {
+		if !remote.isNode || !r.isTrusted(remote.peer) {
 			continue
 		}
 		if r.timer == nil {
 			r.timer = r.context.After(recoveryTimeout, r.checkCompletion)
 		}
-		if l.hasState && len(r.informedPeers) < recoveryAnswerCount && !slices.Contains(r.informedPeers, l.peer) {
-			r.informedPeers = append(r.informedPeers, l.peer)
+		if remote.hasState && len(r.informedPeers) < recoveryAnswerCount &&
+			!slices.Contains(r.informedPeers, remote.peer) {
+			r.informedPeers = append(r.informedPeers, remote.peer)
 		}
 	}
 }
@@ -47,7 +48,7 @@ func (r *recovery) checkCompletion() {
 		r.advertiser.setStage(stageUnconfirmed)
 		r.updater.bindStore()
 	}
-	r.confirmation.checkCompletion()
+	r.recordCheck.checkCompletion()
 }
 
 func (r *recovery) isComplete() bool {
@@ -57,7 +58,9 @@ func (r *recovery) isComplete() bool {
 		return false
 	}
 	// The stake in a newer registry may require a higher count.
-	if slices.ContainsFunc(r.orderedLinks, func(l *link) bool { return r.puller.hasNewerRegistry(l) && r.isTrusted(l.peer) && l.skippedUntil == 0 }) {
+	if slices.ContainsFunc(r.orderedPeers, func(remote *peerState) bool {
+		return r.puller.hasNewerRegistry(remote) && r.isTrusted(remote.peer) && remote.skippedUntil == 0
+	}) {
 		return false
 	}
 	otherCount := len(registry.ListMembers())

@@ -91,7 +91,7 @@ func (r *replica) isAdmissible(record *membership.Record) bool {
 
 // addRecord stores a verified record and reports whether it was new. source is
 // nil for the own record.
-func (r *replica) addRecord(record *membership.Record, source *link) bool {
+func (r *replica) addRecord(record *membership.Record, source *peerState) bool {
 	if !r.isAdmissible(record) {
 		return false
 	}

@@ -18,8 +18,8 @@ func (p *puller) markCovered(digest uint64) {
 // registry or configuration excluded may be admissible now.
 func (p *puller) forgetPulls() {
 	p.coveredDigests = nil
-	for _, l := range p.orderedLinks {
-		l.sync = syncUnknown
+	for _, remote := range p.orderedPeers {
+		remote.sync = syncUnknown
 	}
 }
 
@@ -28,8 +28,9 @@ func (p *puller) isNewerHead(head membership.RegistryHead) bool {
 	return head.Supersedes(p.replica.registry.GetHead()) || head.Version > 0 && p.updater.isAwaitingRegistry()
 }
 
-func (p *puller) hasNewerRegistry(l *link) bool {
-	return l.headKey != nil && l.headKey.Equal(p.updater.downloader.GetNewest().RegistryKey) && p.isNewerHead(l.head)
+func (p *puller) hasNewerRegistry(remote *peerState) bool {
+	return remote.headKey != nil && remote.headKey.Equal(p.updater.downloader.GetNewest().RegistryKey) &&
+		p.isNewerHead(remote.head)
 }
 
 func (p *puller) isCovered(digest uint64) bool {
@@ -37,20 +38,20 @@ func (p *puller) isCovered(digest uint64) bool {
 }
 
 // handleChanges notes the changes that a summary lists, and starts a pull if there is a difference.
-func (p *puller) handleChanges(l *link, summary *wire.DirectorySummary) {
+func (p *puller) handleChanges(remote *peerState, summary *wire.DirectorySummary) {
 	switch {
 	case p.isCovered(summary.Digest):
-		l.sync, l.missing, l.listedByPeer = syncComplete, nil, nil
-	case !summary.HasAllChanges || !p.isTrusted(l.peer) || len(l.missing) > wire.MaxListedChanges:
-		l.sync, l.missing = syncUnknown, nil
+		remote.sync, remote.missing, remote.listedByPeer = syncComplete, nil, nil
+	case !summary.HasAllChanges || !p.isTrusted(remote.peer) || len(remote.missing) > wire.MaxListedChanges:
+		remote.sync, remote.missing = syncUnknown, nil
 	default:
 		for index, fingerprint := range summary.ChangedFingerprints {
 			if listed := (change{summary.ChangedBuckets[index], fingerprint}); !p.replica.hasChange(listed) {
-				l.addMissing(listed)
+				remote.addMissing(listed)
 			}
 		}
 	}
-	if p.hasNewerRegistry(l) || len(l.missing) > 0 || p.needsComparison(l) {
+	if p.hasNewerRegistry(remote) || len(remote.missing) > 0 || p.needsComparison(remote) {
 		p.start.requestRun()
 	}
 }
@@ -58,26 +59,28 @@ func (p *puller) handleChanges(l *link, summary *wire.DirectorySummary) {
 // needsComparison reports whether a peer may have records that it has not listed.
 // While records keep changing, every digest differs, so a peer that is not a
 // neighbor must also have more records.
-func (p *puller) needsComparison(l *link) bool {
-	return l.sync != syncComplete && l.digest != 0 && (l.recordCount > p.replica.recordCount || p.isExchanging(l)) &&
-		!p.isCovered(l.digest) && p.isTrusted(l.peer) && !p.isBehind(l)
+func (p *puller) needsComparison(remote *peerState) bool {
+	return remote.sync != syncComplete && remote.digest != 0 &&
+		(remote.recordCount > p.replica.recordCount || p.isExchanging(remote)) &&
+		!p.isCovered(remote.digest) && p.isTrusted(remote.peer) && !p.isBehind(remote)
 }
 
 // isBehind reports whether a peer has too few records to be worth a pull. The
 // more records a growing directory lacks, the likelier that peer has some of them.
-func (p *puller) isBehind(l *link) bool {
+func (p *puller) isBehind(remote *peerState) bool {
 	ownCount := p.replica.recordCount
 	tolerance := ownCount/behindRatio + seedRecordCount
 	if p.isGrowing() {
 		tolerance += min(max(0, p.context.MemberCount-ownCount), ownCount/2)
 	}
-	return l.recordCount < ownCount-tolerance
+	return remote.recordCount < ownCount-tolerance
 }
 
 // hasManyUnlisted reports whether a peer has far more records than this node and its listed changes.
 // A steady flow of listed changes would otherwise keep a joiner from fetching the older records.
-func (p *puller) hasManyUnlisted(l *link) bool {
-	return l.sync != syncComplete && l.recordCount-len(l.missing) > p.replica.recordCount*9/8+seedRecordCount
+func (p *puller) hasManyUnlisted(remote *peerState) bool {
+	return remote.sync != syncComplete &&
+		remote.recordCount-len(remote.missing) > p.replica.recordCount*9/8+seedRecordCount
 }
 
 // needsSeed reports whether a node with recordCount records asks a source for only a few of its records.
@@ -86,27 +89,27 @@ func needsSeed(recordCount, sourceRecordCount int) bool {
 }
 
 // selectSource returns a random peer among those with the most urgent difference.
-func (p *puller) selectSource() *link {
-	var selected *link
+func (p *puller) selectSource() *peerState {
+	var selected *peerState
 	bestRank, tieCount := 1, 0
-	for _, l := range p.orderedLinks {
-		l.missing = slices.DeleteFunc(l.missing, p.replica.hasChange)
+	for _, remote := range p.orderedPeers {
+		remote.missing = slices.DeleteFunc(remote.missing, p.replica.hasChange)
 		rank := 0
 		switch {
-		case l.skippedUntil > p.context.Now:
-		case p.hasNewerRegistry(l) && p.isTrusted(l.peer):
+		case remote.skippedUntil > p.context.Now:
+		case p.hasNewerRegistry(remote) && p.isTrusted(remote.peer):
 			rank = 6
-		case p.hasNewerRegistry(l):
+		case p.hasNewerRegistry(remote):
 			rank = 5
 		case p.replica.registry == nil:
-		case len(l.missing) == 0 && !p.needsComparison(l):
-		case p.context.Peers.Get(l.peer).BusyUntil > p.context.Now:
+		case len(remote.missing) == 0 && !p.needsComparison(remote):
+		case p.context.Peers.Get(remote.peer).BusyUntil > p.context.Now:
 			if p.replica.recordCount < seedRecordCount || !p.isGrowing() {
 				rank = 1
 			}
-		case p.hasManyUnlisted(l) && p.needsComparison(l):
+		case p.hasManyUnlisted(remote) && p.needsComparison(remote):
 			rank = 4
-		case len(l.missing) > 0:
+		case len(remote.missing) > 0:
 			rank = 3
 		default:
 			rank = 2
@@ -117,7 +120,7 @@ func (p *puller) selectSource() *link {
 		if rank == bestRank {
 			tieCount++
 			if p.context.Random.IntN(tieCount) == 0 {
-				selected = l
+				selected = remote
 			}
 		}
 	}

@@ -42,9 +42,9 @@ func (u *updater) isAwaitingRegistry() bool {
 }
 
 func (u *updater) handleVerifiedUpdate() {
-	for _, l := range u.orderedLinks {
-		if err := u.checkHead(l); err != nil {
-			u.context.RejectInput(l.peer, err)
+	for _, remote := range u.orderedPeers {
+		if err := u.checkHead(remote); err != nil {
+			u.context.RejectInput(remote.peer, err)
 		}
 	}
 	u.adoptNewest()

@@ -27,7 +27,7 @@ const (
 type Candidate struct {
 	context    *core.Context
 	membership Membership
-	knowledge  knowledge
+	known      knownState
 	phase      phase
 	// termChangedAt is when the process started, or its last term started or ended.
 	termChangedAt time.Duration
@@ -42,13 +42,13 @@ type Candidate struct {
 	// reportedNonces holds the nonce of each connected voter that is recovering,
 	// and confirmedNonces those of them that a claim may return.
 	reportedNonces, confirmedNonces map[identity.NodeID]uint64
-	tenure
+	termState
 }
 
 // NewCandidate returns a candidate without a term.
 func NewCandidate(context *core.Context, membership Membership) *Candidate {
 	return &Candidate{
-		context: context, membership: membership, knowledge: knowledge{context: context},
+		context: context, membership: membership, known: knownState{context: context},
 		reportedNonces: map[identity.NodeID]uint64{}, confirmedNonces: map[identity.NodeID]uint64{},
 	}
 }
@@ -59,7 +59,7 @@ func (c *Candidate) HandleEvent(event core.Event) {
 	case core.Started:
 		c.start()
 	case core.ConfigurationChanged:
-		c.knowledge.applyConfiguration()
+		c.known.applyConfiguration()
 		if !c.canClaim() || c.claim.getTerm().Configuration != event.Config.GetConfigurationVersion() {
 			c.setPhase(phaseWaiting)
 		}
@@ -70,7 +70,7 @@ func (c *Candidate) HandleEvent(event core.Event) {
 	case core.CheckpointCommitted:
 		c.committedRound, c.committedAt = event.Checkpoint.Round.Number, c.context.Now
 	case core.CheckpointLearned:
-		c.knowledge.addTerm(event.Proof.Checkpoint.Term)
+		c.known.addTerm(event.Proof.Checkpoint.Term)
 		c.yieldToHigherTerm()
 	case core.PeerDisconnected:
 		c.removePeer(event.Peer)
@@ -86,9 +86,9 @@ func (c *Candidate) HandleEvent(event core.Event) {
 
 func (c *Candidate) start() {
 	c.termChangedAt = c.context.Now
-	c.knowledge.applyConfiguration()
+	c.known.applyConfiguration()
 	c.context.LoadNewestHeader(func() {
-		c.knowledge.addHeader(c.context.NewestHeader)
+		c.known.addHeader(c.context.NewestHeader)
 		c.context.Every(tickPeriod, c.handleTick)
 	})
 }
@@ -113,11 +113,11 @@ func (c *Candidate) setPhase(next phase) {
 
 func (c *Candidate) handleTick() {
 	now, timeout := c.context.Now, c.context.Config.GetVerdictTimeout()
-	c.knowledge.addCommittee(c.membership.GetRegistry().GetCommittee())
-	if c.knowledge.getParent() == nil {
-		c.knowledge.addCommittee(c.membership.GetRegistry().GetFirstCommittee())
+	c.known.addCommittee(c.membership.GetRegistry().GetCommittee())
+	if c.known.getParent() == nil {
+		c.known.addCommittee(c.membership.GetRegistry().GetFirstCommittee())
 	}
-	if _, successor := c.knowledge.listEligible(); successor == nil {
+	if _, successor := c.known.listEligible(); successor == nil {
 		c.successorSeenAt = now
 	}
 	c.connectVoters()
@@ -140,8 +140,8 @@ func (c *Candidate) handleTick() {
 
 // listRelevantCommittees returns those whose replies can count.
 func (c *Candidate) listRelevantCommittees() (committees []*knownCommittee, isComplete bool) {
-	committees, isComplete = c.knowledge.listIncumbents()
-	_, successor := c.knowledge.listEligible()
+	committees, isComplete = c.known.listIncumbents()
+	_, successor := c.known.listEligible()
 	if successor != nil {
 		committees = append(committees, successor)
 	}
@@ -211,7 +211,7 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 	if !isPolled && !isClaimed {
 		return
 	}
-	if err := c.knowledge.addState(state); err != nil {
+	if err := c.known.addState(state); err != nil {
 		c.context.RejectInput(peer, err)
 		return
 	}
@@ -232,10 +232,10 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 // observeHeader takes a new header of another process as a sign that it is alive,
 // if this one has been replaced. Two processes with one identity cannot exchange heartbeats.
 func (c *Candidate) observeHeader(header *round.Header) {
-	if own := c.claim.getTerm(); !own.IsZero() && header.Term.Compare(own) > 0 && header.IsNewerThan(c.knowledge.newestHeader) {
+	if own := c.claim.getTerm(); !own.IsZero() && header.Term.Compare(own) > 0 && header.IsNewerThan(c.known.newestHeader) {
 		c.renewOtherLease()
 	}
-	c.knowledge.addHeader(header)
+	c.known.addHeader(header)
 	c.yieldToHigherTerm()
 }
 
@@ -246,9 +246,9 @@ func (c *Candidate) handleOtherClaim(peer identity.NodeID, message *wire.TermCla
 		c.context.RejectInput(peer, err)
 		return
 	}
-	c.knowledge.addTerm(claimed.getTerm())
+	c.known.addTerm(claimed.getTerm())
 	c.yieldToHigherTerm()
-	if message.RenewsLease && claimed.getNodeID() == peer && claimed.getTerm() == c.knowledge.highestTerm &&
+	if message.RenewsLease && claimed.getNodeID() == peer && claimed.getTerm() == c.known.highestTerm &&
 		claimed.getTerm().Configuration == c.context.Config.GetConfigurationVersion() {
 		c.renewOtherLease()
 	}
@@ -261,7 +261,7 @@ func (c *Candidate) renewOtherLease() {
 // yieldToHigherTerm ends this process's claim or term if a higher one is known.
 // The next poll shows whether its claimant is alive.
 func (c *Candidate) yieldToHigherTerm() {
-	if c.phase == phaseWaiting || c.knowledge.highestTerm.Compare(c.claim.getTerm()) <= 0 {
+	if c.phase == phaseWaiting || c.known.highestTerm.Compare(c.claim.getTerm()) <= 0 {
 		return
 	}
 	c.setPhase(phaseWaiting)

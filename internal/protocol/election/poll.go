@@ -48,7 +48,7 @@ func (c *Candidate) startPoll() {
 
 // sendPolls asks the voters that have not been asked recently, and have not replied or were leased.
 func (c *Candidate) sendPolls() {
-	message := &wire.TermPoll{PollId: c.poll.id, Known: c.knowledge.describe()}
+	message := &wire.TermPoll{PollId: c.poll.id, Known: c.known.describe()}
 	if term := c.claim.getTerm(); !term.IsZero() {
 		message.OwnTerm = term.Encode()
 	}
@@ -82,7 +82,7 @@ func (c *Candidate) needsPoll() bool {
 	case phaseWaiting:
 		return c.canClaim() && c.context.Now >= c.otherLeaseEndsAt
 	case phaseLeading:
-		_, successor := c.knowledge.listEligible()
+		_, successor := c.known.listEligible()
 		return successor != nil || !maps.Equal(c.reportedNonces, c.confirmedNonces)
 	default:
 		return false
@@ -123,14 +123,14 @@ func (c *Candidate) confirmNonces() (confirmed []identity.NodeID) {
 // selectCommittee returns the committee for which answers justify a new claim, or nil.
 func (c *Candidate) selectCommittee(answers replies) *knownCommittee {
 	directory := c.context.Directory
-	incumbents, isComplete := c.knowledge.listIncumbents()
-	incumbent, successor := c.knowledge.listEligible()
+	incumbents, isComplete := c.known.listIncumbents()
+	incumbent, successor := c.known.listEligible()
 	if !isComplete || c.phase == phaseLeading && (successor == nil || !c.isBetweenSubmissions()) || c.membership.IsDirectoryBehind() {
 		return nil
 	}
 	for _, committee := range incumbents {
 		votes := answers.countVotes(committee, directory)
-		if !votes.hasConsent() || !votes.hasAllHistory() && c.knowledge.hasActed(committee) ||
+		if !votes.hasConsent() || !votes.hasAllHistory() && c.known.hasActed(committee) ||
 			votes.dependsOnDisks() && !c.hasAwaitedSilentVoters(votes) {
 			return nil
 		}

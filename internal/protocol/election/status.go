@@ -32,8 +32,8 @@ type Status struct {
 
 // GetStatus returns the current status.
 func (c *Candidate) GetStatus() Status {
-	status := Status{State: StateElecting, Term: c.knowledge.highestTerm}
-	committee := cmp.Or(c.knowledge.listEligible())
+	status := Status{State: StateElecting, Term: c.known.highestTerm}
+	committee := cmp.Or(c.known.listEligible())
 	if c.phase != phaseWaiting {
 		committee = c.committee
 	}
@@ -93,8 +93,8 @@ func (c *Candidate) ListProblems() []health.Problem {
 }
 
 func (c *Candidate) lacksFirstCommittee() bool {
-	first := c.knowledge.findFirstCommittee()
-	return c.knowledge.getParent() == nil && (first == nil || c.getQuorumStatus(first).ElectionMargin < 0)
+	first := c.known.findFirstCommittee()
+	return c.known.getParent() == nil && (first == nil || c.getQuorumStatus(first).ElectionMargin < 0)
 }
 
 // isAwaitingReadmission reports whether the term's quorum needs voters that are recovering.

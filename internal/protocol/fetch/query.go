@@ -153,10 +153,10 @@ func (q *Query) reportUnsourced() {
 // assignSource sends query to a source, or blocks it. It reports whether the
 // query has a responsive source or can expect one.
 func (e *Engine) assignSource(query *Query) bool {
-	peer, isPromising := e.findSource(query)
+	peer, expectsSource := e.findSource(query)
 	if peer == nil {
 		query.blockedUntil = e.context.Now + pollPeriod
-		return isPromising
+		return expectsSource
 	}
 	target := e.getSource(peer)
 	duration := e.EstimateTransfer(peer, target.pendingBytes+query.ReplyBytes)
@@ -172,7 +172,7 @@ func (e *Engine) assignSource(query *Query) bool {
 	e.attempts[sent.id], e.servedPosition = sent, max(e.servedPosition, query.position)
 	e.context.Send(peer.ID, query.BuildMessage(sent.id))
 	e.checkProgress(sent)
-	return isPromising
+	return expectsSource
 }
 
 // checkProgress hedges an attempt whose source has stalled, or else checks again

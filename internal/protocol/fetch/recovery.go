@@ -75,7 +75,7 @@ func (r *Request) startQueries() {
 			r.startQuery(column)
 		}
 	}
-	for !r.unstarted.IsEmpty() && r.running.Subtract(r.doubtful).Len()+r.Obtained.Len() < round.DataColumnCount {
+	for !r.unstarted.IsEmpty() && r.running.Subtract(r.failing).Len()+r.Obtained.Len() < round.DataColumnCount {
 		preferred := r.unstarted.Subtract(r.Columns)
 		if r.Mode == ModeDecode {
 			preferred = preferred.Intersect(round.DataColumns())

@@ -79,9 +79,9 @@ type Request struct {
 	state   requestState
 	queries [round.ColumnCount]*Query
 	// considered holds the columns that may be fetched: those that are unstarted,
-	// running or over. doubtful ones are not counted on for reaching 64.
-	considered, unstarted, running, doubtful round.ColumnSet
-	mayDialPublisher                         bool
+	// running or over. failing ones have had a refusal or no source, and do not count toward 64.
+	considered, unstarted, running, failing round.ColumnSet
+	mayDialPublisher                        bool
 }
 
 // Start begins request, whose Columns must not be empty. Callers bound their requests.
@@ -253,7 +253,7 @@ func (r *Request) recordRefusal(column int, sender identity.NodeID, status wire.
 		refuser.refusedAt = r.engine.context.Now
 	}
 	if r.Mode == ModeRebuild {
-		r.doubtful.Add(column)
+		r.failing.Add(column)
 	}
 	if r.OnRefusal != nil {
 		r.OnRefusal(status)
@@ -275,7 +275,7 @@ func (r *Request) addObtained(chunks []commitment.VerifiedChunk) {
 
 func (r *Request) markUnsourced(column int) {
 	r.Unsourced.Add(column)
-	r.doubtful.Add(column)
+	r.failing.Add(column)
 	if r.Mode == ModeDecode && r.considered != round.AllColumns() {
 		r.addColumns(round.AllColumns())
 	}

@@ -47,8 +47,8 @@ type candidates struct {
 }
 
 // findSource returns the peer to ask now, or nil, and dials as necessary.
-// isPromising is false if only stalled sources and failed dials remain.
-func (e *Engine) findSource(query *Query) (peer *core.Peer, isPromising bool) {
+// expectsSource is false if only stalled sources and failed dials remain.
+func (e *Engine) findSource(query *Query) (peer *core.Peer, expectsSource bool) {
 	var lost *membership.Record
 	dialLimit := 0
 	query.busySource = nil

@@ -29,7 +29,7 @@ func (s *Syncer) countMisses(first round.Number, count int) {
 // publisher released while it was cut off. By polling alone, the number of its
 // holders would only double every few seconds.
 func (s *Syncer) relayIfMissed(header *round.Header) {
-	// One request is the one that this header may be the answer to.
+	// The comparison is strict because missCounts may include the request that returned header.
 	if s.missCounts[header.Number] > relayMissCount {
 		s.pushHeader(header)
 	}

@@ -51,8 +51,8 @@ func newSchedule(now time.Duration) schedule {
 	return schedule{dueAt: now, savedCount: maxSavedCount, probedAt: now, heldSince: now}
 }
 
-// getEarningTime returns the time in which the budget earns one probe.
-func getEarningTime(probeBytes int) float64 {
+// getRefillTime returns the time in which the budget refills by one probe of probeBytes.
+func getRefillTime(probeBytes int) float64 {
 	return float64(probeBytes+probeOverheadBytes) / dailyProbeBytes * float64(24*time.Hour)
 }
 
@@ -61,7 +61,7 @@ func (s *schedule) getDueTime(probeBytes int) time.Duration {
 	if s.isRoutine {
 		missingCount += reservedCount
 	}
-	return max(s.dueAt, s.probedAt+time.Duration(missingCount*getEarningTime(probeBytes)))
+	return max(s.dueAt, s.probedAt+time.Duration(missingCount*getRefillTime(probeBytes)))
 }
 
 // observeRate restarts the trust in a rate that has changed, and reports whether it did.
@@ -93,7 +93,7 @@ func (s *schedule) requestCheck(at, period time.Duration) bool {
 
 // chargeProbe takes cost probes of probeBytes from the budget.
 func (s *schedule) chargeProbe(now time.Duration, probeBytes int, cost float64) {
-	s.savedCount = min(s.savedCount+float64(now-s.probedAt)/getEarningTime(probeBytes), maxSavedCount) - cost
+	s.savedCount = min(s.savedCount+float64(now-s.probedAt)/getRefillTime(probeBytes), maxSavedCount) - cost
 	s.probedAt, s.dueAt = now, now
 }
 

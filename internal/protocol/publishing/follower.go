@@ -67,7 +67,7 @@ func (f *follower) startScan() {
 	if f.applied != nil {
 		f.scan.base = f.applied.Round
 	}
-	f.scan.advance()
+	f.scan.advanceScan()
 }
 
 func (f *follower) isLost(header *round.Header) bool {

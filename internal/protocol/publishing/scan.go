@@ -72,8 +72,8 @@ func (s *chainScan) getOldestRound() round.Number {
 	return max(s.target.FirstRound, s.source.GetFloorRound(), windowStart)
 }
 
-// advance starts every read that is due, and ends the scan when none is left.
-func (s *chainScan) advance() {
+// advanceScan starts every read that is due, and ends the scan when none is left.
+func (s *chainScan) advanceScan() {
 	for !s.isLoadingHeaders && s.readingCount < maxConcurrentReads {
 		s.next = s.target.SkipGap(s.next)
 		if s.next.Number <= s.base.Number && s.next != s.base {
@@ -122,7 +122,7 @@ func (s *chainScan) loadHeaders() {
 			s.next = s.base // Nothing links the earlier rounds to the checkpoint.
 		}
 		s.headers, s.isLoadingHeaders = headers, false
-		s.advance()
+		s.advanceScan()
 	})
 }
 
@@ -145,7 +145,7 @@ func (s *chainScan) addRound(header *round.Header) {
 func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 	finish := func() {
 		s.readingCount--
-		s.advance()
+		s.advanceScan()
 	}
 	read := func(extent round.Extent, parse func([]byte) error) {
 		s.source.ReadPayload(header, extent, func(payload []byte, err error) {

@@ -48,7 +48,7 @@ func newMissingSeals() missingSeals {
 	return missingSeals{byID: map[round.ID]*missingSeal{}, queue: list.New()}
 }
 
-func (m *missingSeals) remove(id round.ID) {
+func (m *missingSeals) removeRound(id round.ID) {
 	if entry := m.byID[id]; entry != nil {
 		m.queue.Remove(entry.element)
 		delete(m.byID, id)
@@ -164,7 +164,7 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 		case variant == nil && !isStale: // The listing may have failed.
 		case variant == nil || variant.IsSealed,
 			variant.SampledAt.IsZero() && isStale && (variant.IsSuperseded || entry.pollCount >= prefetchPollCount):
-			s.missing.remove(id)
+			s.missing.removeRound(id)
 		case s.findSeal(id) != nil:
 			known = append(known, *s.findSeal(id))
 		case variant.IsSuperseded: // A later term may still continue from it.

@@ -127,7 +127,7 @@ func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
 func (s *Service) handleCommit(batch store.Batch) {
 	header := batch.Header
 	if len(batch.Seal) > 0 {
-		s.missing.remove(header.ID)
+		s.missing.removeRound(header.ID)
 		return
 	}
 	if !header.Term.IsSealing() || batch.Verdict != nil || s.findSeal(header.ID) != nil {

@@ -13,8 +13,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// knowledge is what a candidate has learned from signed headers, checkpoints and claims.
-type knowledge struct {
+// knownState is what a candidate has learned from signed headers, checkpoints and claims.
+type knownState struct {
 	context      *core.Context
 	newestHeader *round.Header
 	highestTerm  round.Term
@@ -33,13 +33,13 @@ type knownCommittee struct {
 }
 
 // getParent returns the header from which a term would continue, or nil.
-func (k *knowledge) getParent() *round.Header {
+func (k *knownState) getParent() *round.Header {
 	return k.context.Config.Network.Base.SelectParent(k.newestHeader)
 }
 
 // getCheckpoint returns the checkpoint that a term would commit again, or nil if it
 // must compute the network's first one.
-func (k *knowledge) getCheckpoint() *checkpoint.Checkpoint {
+func (k *knownState) getCheckpoint() *checkpoint.Checkpoint {
 	newest, parent := selectCheckpoint(k.context, k.signed), k.getParent()
 	if newest != nil && parent != nil && newest.IsAbandonedBy(parent) {
 		return nil
@@ -48,7 +48,7 @@ func (k *knowledge) getCheckpoint() *checkpoint.Checkpoint {
 }
 
 // addCheckpoint verifies and adds a reported checkpoint, which may be empty.
-func (k *knowledge) addCheckpoint(encoded []byte) error {
+func (k *knownState) addCheckpoint(encoded []byte) error {
 	if len(encoded) == 0 || slices.Equal(encoded, k.signed.Encode()) {
 		return nil
 	}
@@ -63,20 +63,20 @@ func (k *knowledge) addCheckpoint(encoded []byte) error {
 	return nil
 }
 
-func (k *knowledge) addTerm(term round.Term) {
+func (k *knownState) addTerm(term round.Term) {
 	if term.Compare(k.highestTerm) > 0 {
 		k.highestTerm = term
 	}
 }
 
-func (k *knowledge) addHeader(header *round.Header) {
+func (k *knownState) addHeader(header *round.Header) {
 	if header.IsNewerThan(k.newestHeader) {
 		k.newestHeader = header
 		k.addTerm(header.Term)
 	}
 }
 
-func (k *knowledge) findCommittee(hash round.Hash) *knownCommittee {
+func (k *knownState) findCommittee(hash round.Hash) *knownCommittee {
 	for _, known := range k.committees {
 		if known.Hash == hash {
 			return known
@@ -86,7 +86,7 @@ func (k *knowledge) findCommittee(hash round.Hash) *knownCommittee {
 }
 
 // addCommittee adds a verified committee, which may be nil.
-func (k *knowledge) addCommittee(committee *membership.Committee) {
+func (k *knownState) addCommittee(committee *membership.Committee) {
 	if committee == nil || k.findCommittee(committee.Hash) != nil {
 		return
 	}
@@ -99,7 +99,7 @@ func (k *knowledge) addCommittee(committee *membership.Committee) {
 }
 
 // applyConfiguration takes the registry key and the replacement committee from Context.Config.
-func (k *knowledge) applyConfiguration() {
+func (k *knownState) applyConfiguration() {
 	file := k.context.Config.Network
 	replacement, _ := membership.DecodeCommittee(file.CommitteeReplacement.Committee) // It is nil without a replacement.
 	k.addCommittee(replacement)
@@ -112,7 +112,7 @@ func (k *knowledge) applyConfiguration() {
 }
 
 // addState verifies and adds what a voter reported.
-func (k *knowledge) addState(state *wire.VoterState) error {
+func (k *knownState) addState(state *wire.VoterState) error {
 	config := k.context.Config
 	if len(state.NewestHeader) > 0 && (k.newestHeader == nil || !slices.Equal(state.NewestHeader, k.newestHeader.Encode())) {
 		header, err := config.VerifyHeader(state.NewestHeader)
@@ -143,7 +143,7 @@ func (k *knowledge) addState(state *wire.VoterState) error {
 	return k.addCheckpoint(state.NewestCheckpoint)
 }
 
-func (k *knowledge) addClaim(claimed claim) {
+func (k *knownState) addClaim(claimed claim) {
 	term := claimed.getTerm()
 	k.addTerm(term)
 	if known := k.findCommittee(term.Committee); known != nil && term.Compare(known.lastClaim.getTerm()) > 0 {
@@ -152,12 +152,12 @@ func (k *knowledge) addClaim(claimed claim) {
 }
 
 // isReplaced reports whether term is 0, or the registry key has replaced its committee.
-func (k *knowledge) isReplaced(term round.Term) bool {
+func (k *knownState) isReplaced(term round.Term) bool {
 	return term.IsZero() || term.Configuration < k.context.Config.Network.CommitteeReplacement.Version
 }
 
 // getActiveTerm returns the highest term that a header proves to have been won.
-func (k *knowledge) getActiveTerm() round.Term {
+func (k *knownState) getActiveTerm() round.Term {
 	if parent := k.getParent(); parent != nil {
 		return parent.Term
 	}
@@ -166,13 +166,13 @@ func (k *knowledge) getActiveTerm() round.Term {
 
 // hasActed reports whether a committee is that of the active term or of a later
 // claim. The election of the active term has retired all earlier committees.
-func (k *knowledge) hasActed(known *knownCommittee) bool {
+func (k *knownState) hasActed(known *knownCommittee) bool {
 	active, claimed := k.getActiveTerm(), known.lastClaim.getTerm()
 	return known.Hash == active.Committee && !k.isReplaced(active) || claimed.Compare(active) > 0 && !k.isReplaced(claimed)
 }
 
 // findFirstCommittee returns the committee without whose consent no chain starts, or nil if it is unknown.
-func (k *knowledge) findFirstCommittee() *knownCommittee {
+func (k *knownState) findFirstCommittee() *knownCommittee {
 	replacement := k.context.Config.Network.CommitteeReplacement
 	for _, known := range slices.Backward(k.committees) {
 		if replacement.Version == 0 && known.IsFirst() || slices.Equal(known.Encode(), replacement.Committee) {
@@ -185,7 +185,7 @@ func (k *knowledge) findFirstCommittee() *knownCommittee {
 // listIncumbents returns the committees that must consent to a new term, by ascending
 // version: those that may still certify rounds and, without a parent, the first one.
 // isComplete is false while that one, or the committee of the active term, is unknown.
-func (k *knowledge) listIncumbents() (incumbents []*knownCommittee, isComplete bool) {
+func (k *knownState) listIncumbents() (incumbents []*knownCommittee, isComplete bool) {
 	active := k.getActiveTerm()
 	isComplete = k.isReplaced(active) || k.findCommittee(active.Committee) != nil
 	var first *knownCommittee
@@ -202,7 +202,7 @@ func (k *knowledge) listIncumbents() (incumbents []*knownCommittee, isComplete b
 
 // listEligible returns the committees that a new term may name: the newest
 // incumbent, and the newest committee of all if it has other seats. Either may be nil.
-func (k *knowledge) listEligible() (incumbent, successor *knownCommittee) {
+func (k *knownState) listEligible() (incumbent, successor *knownCommittee) {
 	for _, known := range k.committees {
 		if known.isSigned && (successor == nil || known.Version >= successor.Version) {
 			successor = known
@@ -223,7 +223,7 @@ func (k *knowledge) listEligible() (incumbent, successor *knownCommittee) {
 }
 
 // describe returns what voters need not send.
-func (k *knowledge) describe() *wire.KnownState {
+func (k *knownState) describe() *wire.KnownState {
 	known := &wire.KnownState{}
 	if parent := k.getParent(); parent != nil {
 		known.NewestTerm, known.NewestRound = parent.Term.Encode(), parent.Number

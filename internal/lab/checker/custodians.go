@@ -16,13 +16,13 @@ type fraction struct{ matching, total int }
 func (f fraction) isMajority() bool    { return 2*f.matching > f.total }
 func (f fraction) isAtLeastHalf() bool { return 2*f.matching >= f.total }
 
-// census counts the custodians of each column: the ordinary members, and all nodes.
-type census struct {
+// custodianCounts holds the custodians of each column: the ordinary members, and all nodes.
+type custodianCounts struct {
 	ordinary, all [round.ColumnCount]fraction
 }
 
 // addNode counts a node as a custodian of custody, which meets the condition for matching.
-func (c *census) addNode(node *nodeModel, custody, matching round.ColumnSet) {
+func (c *custodianCounts) addNode(node *nodeModel, custody, matching round.ColumnSet) {
 	isOrdinary := node.Role == scenario.RoleMember && custody.Len() < round.ColumnCount
 	for column := range custody.All() {
 		increment := 0
@@ -37,14 +37,16 @@ func (c *census) addNode(node *nodeModel, custody, matching round.ColumnSet) {
 }
 
 // isSmall reports whether a column's ordinary custodians do not outnumber the others fourfold.
-func (c *census) isSmall(column int) bool {
+func (c *custodianCounts) isSmall(column int) bool {
 	return c.ordinary[column].total < largeColumnRatio*(c.all[column].total-c.ordinary[column].total)
 }
 
-func (c *census) hasUncoveredColumn() bool { return slices.Contains(c.ordinary[:], fraction{}) }
+func (c *custodianCounts) hasUncoveredColumn() bool {
+	return slices.Contains(c.ordinary[:], fraction{})
+}
 
 // countSealableColumns counts the columns that a matching custodian keeps if any half is lost.
-func (c *census) countSealableColumns(isDurabilityReduced bool) (count int) {
+func (c *custodianCounts) countSealableColumns(isDurabilityReduced bool) (count int) {
 	for column, all := range c.all {
 		if c.ordinary[column].isMajority() && (c.isSmall(column) || all.isMajority()) ||
 			isDurabilityReduced && all.isMajority() {
@@ -56,7 +58,7 @@ func (c *census) countSealableColumns(isDurabilityReduced bool) (count int) {
 
 // hasHalfOfEachColumn reports whether the matching custodians meet the condition of promise 5.
 // Half of the ordinary ones suffice, unless the round's durability is reduced.
-func (c *census) hasHalfOfEachColumn(isDurabilityReduced bool) bool {
+func (c *custodianCounts) hasHalfOfEachColumn(isDurabilityReduced bool) bool {
 	coveredCount, hasOrdinaryHalves, hasOverallHalves := 0, true, true
 	for column, ordinary := range c.ordinary {
 		coveredCount += min(1, ordinary.total)

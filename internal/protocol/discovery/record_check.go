@@ -19,11 +19,11 @@ const (
 	sampleGrowthInterval = 8 * time.Second
 )
 
-// confirmation decides when the node knows its own newest record: once most of a
+// recordCheck decides when the node knows its own newest record: once most of a
 // random sample of the registry's other members have shown their copy of it. Time
 // only makes the sample larger. A larger sample contains the smaller ones, so an
 // isolated minority cannot succeed by drawing again.
-type confirmation struct {
+type recordCheck struct {
 	*exchange
 	secret uint64
 	// sample is drawn from registry, in ascending rank.
@@ -34,13 +34,16 @@ type confirmation struct {
 	hasReplied map[identity.NodeID]bool
 }
 
-func newConfirmation(e *exchange) confirmation {
-	return confirmation{exchange: e, secret: e.context.Random.Uint64(), sampleSize: minSampleSize, hasReplied: map[identity.NodeID]bool{}}
+func newRecordCheck(e *exchange) recordCheck {
+	return recordCheck{
+		exchange: e, secret: e.context.Random.Uint64(), sampleSize: minSampleSize,
+		hasReplied: map[identity.NodeID]bool{},
+	}
 }
 
 // drawSample ranks the members by multiply-shift hashing, so that a new registry
 // changes the sample only by the members that it adds or removes.
-func (c *confirmation) drawSample() {
+func (c *recordCheck) drawSample() {
 	c.registry, c.sample, c.grownAt = c.replica.registry, nil, c.context.Now
 	for _, member := range c.registry.ListMembers() {
 		if member.NodeID != c.context.Config.NodeID {
@@ -52,15 +55,15 @@ func (c *confirmation) drawSample() {
 	c.sample = slices.Clone(c.sample[:min(len(c.sample), maxSampleSize)])
 }
 
-func (c *confirmation) getSample(size int) []identity.NodeID {
+func (c *recordCheck) getSample(size int) []identity.NodeID {
 	return c.sample[:min(size, len(c.sample))]
 }
 
-func (c *confirmation) hasMajority() bool {
+func (c *recordCheck) hasMajority() bool {
 	for size := minSampleSize; size <= c.sampleSize; size = 2*size + 1 {
 		replyCount := 0
 		for _, id := range c.getSample(size) {
-			if l := c.links[id]; c.hasReplied[id] || l != nil && l.isNode {
+			if remote := c.peerStates[id]; c.hasReplied[id] || remote != nil && remote.isNode {
 				c.hasReplied[id] = true
 				replyCount++
 			}
@@ -72,8 +75,8 @@ func (c *confirmation) hasMajority() bool {
 	return len(c.sample) == 0
 }
 
-// checkCompletion finishes the confirmation, or else dials the members that it lacks.
-func (c *confirmation) checkCompletion() {
+// checkCompletion finishes the record check, or else dials the members that it lacks.
+func (c *recordCheck) checkCompletion() {
 	if c.advertiser.stage == stageConfirmed || c.replica.registry == nil {
 		return
 	}

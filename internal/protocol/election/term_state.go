@@ -31,8 +31,8 @@ type TermWon struct {
 // TermLost is the notice that the term of the last TermWon is over, started or not.
 type TermLost struct{ core.EventMarker }
 
-// tenure is the state of a candidate's last claim. It is zero before the first.
-type tenure struct {
+// termState is the state of a candidate's last claim. It is zero before the first.
+type termState struct {
 	claim     claim
 	committee *knownCommittee
 	// grants holds the connected voters that have granted the claim.
@@ -64,18 +64,18 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 		Configuration: config.GetConfigurationVersion(), Counter: 1, Nonce: round.NewSealingNonce(c.context.Random.Uint64()),
 		Committee: committee.Hash, Publisher: round.Hash(config.NodeID),
 	}
-	if highest := c.knowledge.highestTerm; highest.Configuration == term.Configuration {
+	if highest := c.known.highestTerm; highest.Configuration == term.Configuration {
 		term.Counter = highest.Counter + 1
 	}
 	c.setPhase(phaseClaiming)
-	c.tenure = tenure{
+	c.termState = termState{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
 		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{},
 		progressAt: now, committedAt: now,
 	}
-	incumbents, _ := c.knowledge.listIncumbents()
-	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.knowledge.hasActed(known) })
-	c.knowledge.addTerm(term)
+	incumbents, _ := c.known.listIncumbents()
+	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.known.hasActed(known) })
+	c.known.addTerm(term)
 	c.readmitIfFenced()
 	c.sendClaims()
 }
@@ -129,13 +129,13 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 		message.RecoveryNonce = c.confirmedNonces[peer]
 	}
 	if _, hasGranted := c.grants[peer]; !hasGranted {
-		message.Known = c.knowledge.describe()
+		message.Known = c.known.describe()
 	}
-	if parent := c.knowledge.getParent(); parent != nil && message.RecoveryNonce != 0 {
+	if parent := c.known.getParent(); parent != nil && message.RecoveryNonce != 0 {
 		message.NewestHeader = parent.Encode()
 	}
 	if message.RecoveryNonce != 0 {
-		message.NewestCheckpoint = c.knowledge.getCheckpoint().Encode()
+		message.NewestCheckpoint = c.known.getCheckpoint().Encode()
 	}
 	if hasCommittee {
 		message.Committee = c.committee.Encode()
@@ -157,12 +157,12 @@ func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterStat
 		c.setPhase(phaseLeading)
 		c.progressAt = c.context.Now
 		c.context.ObserveTerm(c.claim.getTerm())
-		parent := c.knowledge.getParent()
+		parent := c.known.getParent()
 		if parent != nil {
 			c.context.ObserveHeader(parent)
 		}
 		c.context.Notify(TermWon{
-			Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: c.knowledge.getCheckpoint(),
+			Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: c.known.getCheckpoint(),
 		})
 	}
 }
@@ -178,7 +178,7 @@ func (c *Candidate) StartTerm(parent *round.Header, committed *checkpoint.Checkp
 
 // AddProposal records a checkpoint of the current term, which recovering voters must adopt.
 func (c *Candidate) AddProposal(proposed *checkpoint.Checkpoint) {
-	c.knowledge.signed = checkpoint.SelectNewest(c.knowledge.signed, proposed)
+	c.known.signed = checkpoint.SelectNewest(c.known.signed, proposed)
 }
 
 // RecordProgress keeps the lease during long work before the term's start.
@@ -186,12 +186,12 @@ func (c *Candidate) RecordProgress() { c.progressAt = c.context.Now }
 
 func (c *Candidate) isElected() bool {
 	// Only the loss of several disks leaves a checkpoint without its header. Its numbers must not be reused.
-	if newest, parent := c.knowledge.getCheckpoint(), c.knowledge.getParent(); newest != nil && newest.Round.Number > 0 &&
+	if newest, parent := c.known.getCheckpoint(), c.known.getParent(); newest != nil && newest.Round.Number > 0 &&
 		(parent == nil || parent.Number < newest.Round.Number) {
 		return false
 	}
 	directory := c.context.Directory
-	incumbents, isComplete := c.knowledge.listIncumbents()
+	incumbents, isComplete := c.known.listIncumbents()
 	return isComplete && c.grants.countVotes(c.committee, directory).canElect() &&
 		!slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
 			return incumbent.Version > c.committee.Version || !c.grants.countVotes(incumbent, directory).hasConsent()
