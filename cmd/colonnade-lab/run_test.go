@@ -144,6 +144,15 @@ func TestCustodyChanges(t *testing.T) {
 	}
 }
 
+func TestCustomerAcrossAPausedLeader(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	startProcessTest(t)
+	_, recorded := runToReport(t, "run", filepath.Join("..", "..", "scenarios", "ci", "customer.toml"), "--launch-rate=0")
+	last := recorded.Listings[len(recorded.Listings)-1]
+	require.False(t, last.IsFollower)
+	require.Greater(t, len(last.Entries), 10)
+}
+
 func TestMisbehavior(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	result, recorded := runScenario(t, "misbehavior")

@@ -27,7 +27,8 @@ func newSweepCommand() *cobra.Command {
 	workerCount := flags.Int("workers", runtime.GOMAXPROCS(0), "schedules to run in parallel")
 	isPrinting := flags.Bool("print", false, "print the first schedule as a scenario file for 'simulate', and run nothing")
 	hasPlainLinks := flags.Bool("plain-links", false, "leave out NAT, cross traffic, burst loss and rate variation")
-	hasNoCustomer := flags.Bool("no-customer", false, "leave out the customer, its readers, and their failovers and new registries")
+	hasNoCustomer := flags.Bool("no-customer", false,
+		"leave out the customer, its readers, and their failovers and new registries")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		generateScenario := func(seed uint64) string {
 			text := simulator.GenerateScenarioWithLinks(seed)

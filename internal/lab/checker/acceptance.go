@@ -25,7 +25,8 @@ func (c *checker) checkAcceptance() {
 		node := c.nodes[acceptance.Node]
 		released, _ := c.findRound(acceptance.Round, acceptance.HeaderHash, acceptance.At)
 		if released == nil || acceptance.HeaderHash != (round.Hash{}) && released.findVariant(acceptance.HeaderHash) == nil {
-			c.addViolation(promiseAcceptance, node, acceptance.Round, acceptance.At, "sampled or accepted a round that was never released")
+			c.addViolation(promiseAcceptance, node, acceptance.Round, acceptance.At,
+				"sampled or accepted a round that was never released")
 		} else if node.isHonest() {
 			c.checkPreconditions(node, released, acceptance.At, c.getPinnedColumns(node, released))
 		}
@@ -128,7 +129,8 @@ func (c *checker) checkPreconditions(node *nodeModel, released *roundModel, at h
 		return
 	}
 	if withheld := columns.Subtract(released.getObtainableColumns(at)); !withheld.IsEmpty() {
-		c.addViolation(promiseAcceptance, node, released.Round, at, "sampled although columns %v had not left the publisher", withheld.List())
+		c.addViolation(promiseAcceptance, node, released.Round, at,
+			"sampled although columns %v had not left the publisher", withheld.List())
 	}
 	if filledAt := node.findLastFault(at, scenario.ActionFillDisk); filledAt > node.findLastFault(at, scenario.ActionFreeDisk) && filledAt < released.At {
 		c.addViolation(promiseAcceptance, node, released.Round, at, "sampled although every write since the release failed")

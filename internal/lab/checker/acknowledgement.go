@@ -65,7 +65,8 @@ func (c *checker) checkReply(submission history.Submission) {
 	}
 	progressAt := max(submission.At, c.findLastCommit(submission.Node, submission.End))
 	if limit := max(minCertificateTimeout, certificateTimeoutIntervals*c.Run.Interval); submission.End.Sub(progressAt) > limit+c.roundTime/4 {
-		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End, "submission %d had no reply %v after the last commit, expected at most %v",
+		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End,
+			"submission %d had no reply %v after the last commit, expected at most %v",
 			submission.Number, submission.End.Sub(progressAt), limit)
 	}
 	// The lab records a timeout for a request that the end of the run cuts short.

@@ -25,7 +25,8 @@ func (m *model) addHoldings() {
 				columns, _ := parseColumns(verdict.CustodyColumns) // checkAcceptance reports an invalid list.
 				node.addHolding(released, holding{verdict.End, columns, verdict.HeaderHash, stageAccepted})
 			} else if released != nil && verdict.SampledAt != 0 {
-				node.addHolding(released, holding{verdict.End, m.getPinnedColumns(node, released), verdict.HeaderHash, stageSampled})
+				columns := m.getPinnedColumns(node, released)
+				node.addHolding(released, holding{verdict.End, columns, verdict.HeaderHash, stageSampled})
 			}
 		}
 		for _, read := range node.reads {
@@ -79,7 +80,9 @@ func (n *nodeModel) getAcceptanceTime(released *roundModel) history.Time {
 
 // getStoredColumns returns the columns of a variant (of the accepted one, if headerHash is zero) that the
 // node had stored before period and that no fault could destroy until its end, and the stage that they prove.
-func (n *nodeModel) getStoredColumns(released *roundModel, headerHash round.Hash, period span) (round.ColumnSet, stage) {
+func (n *nodeModel) getStoredColumns(
+	released *roundModel, headerHash round.Hash, period span,
+) (round.ColumnSet, stage) {
 	columns, reached := round.ColumnSet{}, stageServed
 	if n.findLastFault(period.end, scenario.ActionFlipBits) >= released.At {
 		return columns, reached

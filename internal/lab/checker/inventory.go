@@ -47,7 +47,8 @@ func (m *model) isObtainable(variant *variantModel) bool {
 	isRevealed := variant.RevealAt != 0 && variant.RevealAt <= m.inventoryAt
 	var columns round.ColumnSet
 	for _, stored := range variant.stores {
-		if !stored.node.isPublisher() || !variant.Behavior.IsRestricting() || isRevealed && stored.node.Index == variant.Node {
+		isWithholding := stored.node.isPublisher() && variant.Behavior.IsRestricting()
+		if !isWithholding || isRevealed && stored.node.Index == variant.Node {
 			columns = columns.Union(stored.Intact.ColumnSet)
 		}
 	}

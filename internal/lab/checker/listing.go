@@ -51,7 +51,8 @@ func (c *checker) checkOrder(listing history.Listing, order map[round.Number][]h
 		order[number], remaining = remaining[:count], remaining[count:]
 	}
 	if len(remaining) > 0 || listing.NextRound < listing.FirstRound {
-		c.addViolation(promiseAcknowledgement, nil, listing.FirstRound, listing.End, "a list is not in the order of its rounds")
+		c.addViolation(promiseAcknowledgement, nil, listing.FirstRound, listing.End,
+			"a list is not in the order of its rounds")
 	}
 }
 
@@ -97,7 +98,9 @@ func (m *model) canList(first round.Number, period span) bool {
 // checkPublishedOnce verifies that the same bytes got no second reference while the first was retained.
 // The lab repeats bytes only in a retry.
 func (c *checker) checkPublishedOnce(references []round.Reference) {
-	slices.SortStableFunc(references, func(a, b round.Reference) int { return cmp.Compare(a.Round.Number, b.Round.Number) })
+	slices.SortStableFunc(references, func(a, b round.Reference) int {
+		return cmp.Compare(a.Round.Number, b.Round.Number)
+	})
 	byDigest := map[round.Hash]round.Reference{}
 	for _, reference := range references {
 		earlier := byDigest[reference.Digest]

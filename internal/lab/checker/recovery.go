@@ -115,7 +115,8 @@ func (c *checker) checkFalseSamplings(released *roundModel) {
 	// For independent events with a mean count of m, P(count >= k) <= m^k / k!.
 	count := float64(sampledCount)
 	if math.Pow(expectedCount, count)/math.Gamma(count+1) < minPlausibleProbability {
-		c.addViolation(promiseRecovery, nil, released.Round, released.At, "%d nodes sampled with %d columns released, expected %.2g",
+		c.addViolation(promiseRecovery, nil, released.Round, released.At,
+			"%d nodes sampled with %d columns released, expected %.2g",
 			sampledCount, len(released.Columns), expectedCount)
 	}
 }

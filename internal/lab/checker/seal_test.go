@@ -38,7 +38,9 @@ func (f *fixture) addEmptyRound() {
 	next.Round, next.ParentHash, next.At = next.Round+1, next.HeaderHash, next.At.Add(time.Second)
 	next.HeaderHash, next.RowCount, next.Parts = getHeaderHash(next.Round, 1), 0, nil
 	f.Releases = append(f.Releases, next)
-	f.Certificates = append(f.Certificates, history.Certificate{At: next.At, Round: next.Round, HeaderHash: next.HeaderHash})
+	f.Certificates = append(f.Certificates, history.Certificate{
+		At: next.At, Round: next.Round, HeaderHash: next.HeaderHash,
+	})
 	f.Seals = append(f.Seals, history.Seal{Transition: *history.NewTransition(next.GetID(), 0, next.At)})
 	for _, node := range f.Nodes {
 		f.Acceptances = append(f.Acceptances, *history.NewTransition(next.GetID(), node.Index, next.At))

@@ -175,7 +175,8 @@ func (v validator) checkEvent(event Event) {
 		EventAddressChange, EventClockError, EventCustodyChange, EventJoin, EventLeave)
 	v.checkTime(event.Round, event.Offset)
 	v.checkTrigger(event)
-	v.require(event.Method != methodRegistry || event.Trigger == "", "trigger", "is not allowed with method %q", event.Method)
+	v.require(event.Method != methodRegistry || event.Trigger == "", "trigger",
+		"is not allowed with method %q", event.Method)
 	v.require(event.Side == "" || event.Action == EventPartition, "side", "is allowed only for action %q", EventPartition)
 	v.require(!event.IsPartitioned || event.Action != EventPartition && event.Action != EventJoin, "partitioned", "is not allowed for action %q", event.Action)
 	v.checkDuration("spread", event.Spread)

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,6 +23,11 @@ import (
 type componentFunc func(core.Event)
 
 func (f componentFunc) HandleEvent(event core.Event) { f(event) }
+
+type inconsistentComponent struct{}
+
+func (inconsistentComponent) HandleEvent(core.Event) {}
+func (inconsistentComponent) CheckState() error      { return errors.New("column 3 has no request") }
 
 // addDefect makes the node's machine call onEvent for every event of type T.
 func addDefect[T any](node *nodeState, onEvent func(*protocol.Machine, T)) {
@@ -92,6 +98,12 @@ func TestEachCheckFiresOnABrokenNode(t *testing.T) {
 		}},
 		"never sampled": {1, "", func(_ *simulation, node *nodeState) {
 			hideChunks(node, forever, func(chunk *wire.Chunk) bool { return !node.planned.Columns.Has(int(chunk.Column)) })
+		}},
+		"broken invariant": {0, "", func(_ *simulation, node *nodeState) {
+			node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+				machine.AddComponents(inconsistentComponent{})
+				return machine
+			}
 		}},
 		"bytes that differ":  {2, "", func(_ *simulation, node *nodeState) { addBehavior(node, scenario.BehaviorCorrupt) }},
 		"banned honest peer": {0, "", func(_ *simulation, node *nodeState) { addBehavior(node, scenario.BehaviorCorrupt) }},

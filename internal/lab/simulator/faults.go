@@ -152,7 +152,8 @@ func (n *nodeState) dropUnreplicatedCustody() {
 			}
 		}
 	}
-	if number := n.simulation.newestRound; newest != nil && !newest.GetColumns(number).Contains(n.getPromisedColumns(number)) {
+	number := n.simulation.newestRound
+	if newest != nil && !newest.GetColumns(number).Contains(n.getPromisedColumns(number)) {
 		n.promised, n.advertised, n.requiredCount = nil, newest.Custody, 0
 		n.ReplaceRecord(newest)
 	}

@@ -128,7 +128,8 @@ func TestStarvedRoundIsSampledBySomeButNeverAcceptedOrCertified(t *testing.T) {
 			result := simulateWithoutViolation(t, smallScenario+classes+"\nsettle = \"36s\"\nrelease = [{ rounds = [1], behavior = \"starve\" }]")
 			starved, next := result.Report.Rounds[0], result.Report.Rounds[1]
 			isOtherRound := func(transition history.Transition) bool { return transition.Round != 1 }
-			require.Greater(t, len(slices.DeleteFunc(result.History.Samplings, isOtherRound)), 2, "the publisher and two members")
+			require.Greater(t, len(slices.DeleteFunc(result.History.Samplings, isOtherRound)), 2,
+				"the publisher and two members")
 			require.Empty(t, slices.DeleteFunc(result.History.Acceptances, isOtherRound))
 			require.True(t, starved.CertificateSeconds.IsInfinite())
 			require.Equal(t, "not_certified", result.History.Submissions[0].Outcome)
@@ -160,7 +161,8 @@ func TestFullCustodyNodesAcceptOnlyOnceMembersStoreTheRound(t *testing.T) {
 		acceptedAt := convertTime(node.getTrace(id).acceptedAt)
 		var stored round.ColumnSet
 		for _, commit := range result.History.Commits {
-			if commit.HeaderHash == id.Hash && commit.At <= acceptedAt && s.nodes[commit.Node].planned.Role == scenario.RoleMember {
+			isMember := s.nodes[commit.Node].planned.Role == scenario.RoleMember
+			if isMember && commit.HeaderHash == id.Hash && commit.At <= acceptedAt {
 				stored = stored.Union(commit.Columns.ColumnSet)
 			}
 		}

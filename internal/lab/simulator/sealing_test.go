@@ -65,7 +65,8 @@ func TestMinorityWithThePublisherSamplesButNeverAccepts(t *testing.T) {
 
 func TestStartIsRecordedWhenItSucceeds(t *testing.T) {
 	recorded := simulateWithoutViolation(t, readScenario(t, "empty-and-full-disk")).History
-	require.GreaterOrEqual(t, findFaultTime(recorded, scenario.ActionStart), findFaultTime(recorded, scenario.ActionFreeDisk))
+	freedAt := findFaultTime(recorded, scenario.ActionFreeDisk)
+	require.GreaterOrEqual(t, findFaultTime(recorded, scenario.ActionStart), freedAt)
 }
 
 func TestCustomerIsServedAcrossAPausedLeader(t *testing.T) {
