@@ -17,7 +17,7 @@ type History struct {
 	Releases      []Release
 	Terms         []Term
 	Certificates  []Certificate
-	Checkpoints []Transition
+	Checkpoints   []Transition
 	Submissions   []Submission
 	Disclosures   []Disclosure
 	Faults        []Fault
@@ -52,7 +52,7 @@ type Record struct {
 	Release      *Release               `json:"release,omitempty"`
 	Term         *Term                  `json:"term,omitempty"`
 	Certificate  *Certificate           `json:"certificate,omitempty"`
-	Checkpoint *Transition `json:"checkpoint,omitempty"`
+	Checkpoint   *Transition            `json:"checkpoint,omitempty"`
 	Submission   *Submission            `json:"submission,omitempty"`
 	Disclosure   *Disclosure            `json:"disclosure,omitempty"`
 	Fault        *Fault                 `json:"fault,omitempty"`

@@ -140,10 +140,6 @@ func (n *nodeState) wasReachableSince(start time.Duration) bool {
 
 func (n *nodeState) isHonest() bool { return n.planned.Behavior == scenario.BehaviorHonest }
 
-func (n *nodeState) isHonestMember() bool {
-	return n.isHonest() && n.planned.Role == scenario.RoleMember
-}
-
 func (n *nodeState) addRecord(record *history.Record) { n.records = append(n.records, record) }
 
 func (n *nodeState) getTrace(id round.ID) *roundTrace {

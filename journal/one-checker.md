@@ -1,0 +1,54 @@
+# One checker, as strict as the promises
+
+## The problem
+
+Two sets of rules judged a simulation. The checker read the history, and the simulator read the stores. They disagreed: one tested promise 5's condition
+for each column, and the other averaged over columns. Real processes got only the first set. A [review](test-reviews.md) also found four rules that demanded less than the promises.
+
+The sweep never ran a client. It called a round recoverable if the stores had 64 columns, and nobody listed a namespace or retried at another publisher.
+So it passed while an independent check with real processes found lists that retracted entries and retries that were published twice.
+
+## Decisions
+
+**Record more, and judge in one place.** The history now has each node's commits, samplings and seals. Both drivers build these records with `history.ConvertNotice`.
+A simulation adds the arrival of a 64th column and a final inventory of every store. The simulator keeps only the rules about single steps, which would make the history too large.
+
+**Check a seal by its evidence.** "No acceptance before a seal" would repeat the product's own gate. The checker instead counts, at the first acceptance,
+the custodians that have committed each column. It does so without package `seal`, and so also covers a wrong tally or an incomplete directory.
+Its counts lean in opposite directions: for safety it ignores custodians that the publisher need not know, and for liveness it counts every one that the publisher may know.
+
+**Carry the true payload.** Lists and new publishers decode indexes from cells. A hook that replaced the decoding was landed first, and removed: it put a seam for the lab into the product, and skipped the decoder.
+The 64 data columns now hold the payload once for each round, 6.4 MB at 48 rows, and all nodes share it. The proof bytes still come from the random pool, so a cell of zeros under the wrong column fails verification.
+
+**Run the real client as coroutines.** `testing/synctest` gives virtual time but no fixed order of goroutines, and a client's packets change the rest of a run, so seeds would no longer replay. It was not tried.
+
+**Add the customer as a layer of the generator,** with its own random stream. The pinned seeds keep their faults, and `--no-customer` prints an earlier schedule.
+
+**Compensate for the condition in small networks.** At 48 to 96 members a column has 3 to 6 ordinary custodians, so a few hostile members void promise 5's condition, and its rules would pass vacuously.
+The final fetch must therefore also succeed whenever the inventories offer 64 columns.
+
+## What the stricter rules found
+
+All seeds are simulated, with 48 to 96 members at scale 8.
+
+| Seeds | Cause | Kind |
+|---|---|---|
+| 50052 | A publisher whose disk was full at a release never sampled that round. It was hidden while publishers owed no verdict. It passes since such a publisher reports its seal at once; the cause was not traced further. | Product |
+| 51484 | A client took its directory from a wiped leader, which had 5 records. That leader's empty reply then ended the search for a checkpoint, and a list lacked entries from 76 s before. | Product |
+| 51242 | A list ended early too. It passed at a later commit before it was examined. | Unknown |
+| 50014, 50051, 50077 | The memory spool deleted submission 0 for another publisher's record, and then supplied zeros. Only the real digest showed that. | Lab |
+| 50103, 51026, 51107, 51546, 51578 | The history has no commit for a publisher's own copy, which counts in a seal of reduced durability. | Lab |
+| 51335 | Liars attested a withheld round, and a rule from before seals did not count them as signers that are down. | Lab |
+| 51196 | A new rule expected an acknowledgement within four rounds. Four long submissions shared five rounds fairly. | Lab |
+| 51030 | A member raised its count inside a partition, and every node that heard of it was wiped. No copy remained. | Impossible demand |
+| 40106 | A start that failed was recorded as a start. | Lab |
+| 40587 | Two nodes changed their addresses while they could reach nobody, and were blamed for failed dials. | Lab |
+
+Component tests now sign their headers in a term that needs seals. That changed the header hashes, and showed that `TestHubThatClaimsAFastLinkLosesItsChildren` had passed by chance:
+with the old headers, the slow hub had children again after round 3 or 4 in three of four seeds.
+
+## Cost
+
+A seed took 25 core-seconds on a host with ten times more runnable threads than cores; four seeds of the previous release took 10 each while it was less busy, so these do not compare.
+In a profile of three seeds, the machines' steps take 58%, and the invariants, checked every 10 to 20 ms, take 3.8%. The checker takes under 1%.
+The largest single item is the overlay's maintenance, at 18%. No change to the lab would make a sweep much cheaper, so it is sharded by seed range instead.
