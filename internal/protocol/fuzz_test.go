@@ -228,6 +228,7 @@ func (s *script) runOperation() {
 func (s *script) runInput() {
 	for len(s.input) > 0 {
 		s.runOperation()
+		require.NoError(s.t, s.machine.CheckInvariants())
 		s.sent = s.sent[max(0, len(s.sent)-256):]
 	}
 }

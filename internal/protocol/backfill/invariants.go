@@ -19,7 +19,8 @@ func (b *Backfiller) CheckState() error {
 		case !t.isRunning():
 			return fmt.Errorf("backfill: the task of round %d has no request, commit or timer", id.Number)
 		case t.download.IsRunning() && t.download.Priority != t.getPriority():
-			return fmt.Errorf("backfill: round %d has priority %d, expected %d", id.Number, t.download.Priority, t.getPriority())
+			return fmt.Errorf("backfill: round %d has priority %d, expected %d",
+				id.Number, t.download.Priority, t.getPriority())
 		default:
 			hasTask[id] = true
 		}

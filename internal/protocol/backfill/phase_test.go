@@ -52,7 +52,8 @@ func TestWithheldRoundLosesItsPriorityToTheNextRound(t *testing.T) {
 	for range 2 {
 		push := &wire.HeaderPush{Header: network.AppendRound(2).Header.Encode()}
 		member.Inject(core.MessageReceived{Peer: network.Members[1].ID, Message: push})
-		require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return member.Machine.Backfill.CountTasks() > 0 }))
+		hasTask := func() bool { return member.Machine.Backfill.CountTasks() > 0 }
+		require.True(t, network.RunUntil(protocoltest.Interval, hasTask))
 		network.Run(100 * time.Millisecond)
 	}
 	require.EqualValues(t, 2, member.Machine.NewestRound)

@@ -23,7 +23,8 @@ func (c *Confirmer) CheckState() error {
 		}
 		switch {
 		case missingCount != state.awaitedCount:
-			return fmt.Errorf("confirmation: round %d lacks %d chunks but awaits %d", number, missingCount, state.awaitedCount)
+			return fmt.Errorf("confirmation: round %d lacks %d chunks but awaits %d",
+				number, missingCount, state.awaitedCount)
 		case missingCount > 0 && !state.reviewTimer.IsPending():
 			return fmt.Errorf("confirmation: round %d lacks %d chunks and has no review timer", number, missingCount)
 		}

@@ -22,7 +22,8 @@ func TestLateChunkIsAwaitedAtAFewHolders(t *testing.T) {
 	member.Observe = func(step engine.Step) {
 		for _, action := range step.Actions {
 			sent, _ := action.(core.Send)
-			if control, isControl := sent.Message.(*wire.ChunkControl); isControl && slices.Contains(network.FullNodes, network.GetNode(sent.Peer)) {
+			control, isControl := sent.Message.(*wire.ChunkControl)
+			if isControl && slices.Contains(network.FullNodes, network.GetNode(sent.Peer)) {
 				for _, index := range control.Watch {
 					hubWatchCounts[index]++
 				}

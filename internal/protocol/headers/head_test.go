@@ -46,7 +46,8 @@ func TestHeaderThatOnlyThePublisherHasReachesAllMembers(t *testing.T) {
 
 func TestHeaderThatOneComparisonFindsSpreadsWithoutFurtherPeriods(t *testing.T) {
 	network, missed := newSilentNetwork(t)
-	network.Members[0].Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().ObserveHeader(missed.Header) }})
+	observeHeader := func(e *fetch.Engine) { e.GetContext().ObserveHeader(missed.Header) }
+	network.Members[0].Inject(fetch.Call{Function: observeHeader})
 	require.True(t, waitForHeader(network, missed.Header, 2, protocoltest.Interval/2))
 	require.True(t, waitForHeader(network, missed.Header, 46, time.Second))
 }

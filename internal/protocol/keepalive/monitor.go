@@ -122,14 +122,16 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	isLeased := m.isLeased(peer)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
-		if m.context.Load.GetRunningTime()-probe.runningSince > deadTimeout+queueingDelayRatio*m.context.Peers.GetQueueingDelay() {
+		silence := m.context.Load.GetRunningTime() - probe.runningSince
+		if silence > deadTimeout+queueingDelayRatio*m.context.Peers.GetQueueingDelay() {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
 	case !isLeased && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
 		m.context.Peers.Disconnect(peer.ID, "connection is idle")
 	case peer.Record != nil && peer.IsSuspect, isLeased && m.isProbeDue(peer):
 		// The ping that keeps the peer from closing the connection as idle is not optional.
-		if now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)*3/4 && !m.context.Load.TrySpendSpare(core.CostPing) {
+		isOptional := now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)*3/4
+		if isOptional && !m.context.Load.TrySpendSpare(core.CostPing) {
 			return
 		}
 		probe.nonce, probe.sentAt, probe.runningSince = m.context.AllocateID(), now, m.context.Load.GetRunningTime()
