@@ -1,6 +1,7 @@
 package assignment
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -46,10 +47,12 @@ type Forest struct {
 	directory     *membership.Directory
 	quantizedHubs []Hub
 	// These are filled on demand, so a Forest is not safe for concurrent use.
-	maxRelayRanks [TreeCount]float64
-	meanFanouts   [TreeCount]float32
-	uplinkLimit   int64
-	hubIndexes    *[TreeCount]int
+	maxRelayRanks       [TreeCount]float64
+	meanFanouts         [TreeCount]float32
+	uplinkLimit         int64
+	hubIndexes          *[TreeCount]int
+	rankedCustodians    map[Tree][]*membership.Record
+	temporaryCustodians map[int][]*membership.Record
 }
 
 // NewForest plans the trees. It reuses what it can of previous, which may be nil.
@@ -57,7 +60,10 @@ func NewForest(directory *membership.Directory, previous *Forest) *Forest {
 	if previous != nil && previous.directory == directory {
 		return previous
 	}
-	f := &Forest{directory: directory}
+	f := &Forest{
+		directory: directory, rankedCustodians: map[Tree][]*membership.Record{},
+		temporaryCustodians: map[int][]*membership.Record{},
+	}
 	f.measureMembers(directory)
 	f.Hubs = listHubs(directory, f.uplinkLimit)
 	for _, hub := range f.Hubs {
@@ -139,6 +145,26 @@ func (f *Forest) GetRank(record *membership.Record, tree Tree) float64 {
 	columnIndex := (uint64(record.Columns.CountBelow(column)) + offset>>32) % uint64(columnCount)
 	position := (float64(laneIndex*uint64(columnCount)+columnIndex) + float64(uint32(offset))/(1<<32)) / float64(LaneCount*columnCount)
 	return math.Ldexp(position, -getRateClass(f.GetWeight(f.GetUplink(record))*f.MeanColumnCount/float64(columnCount)))
+}
+
+// ListByRank returns the custodians of a tree's column by ascending rank. The caller must not modify the slice.
+func (f *Forest) ListByRank(tree Tree) []*membership.Record {
+	if _, isCached := f.rankedCustodians[tree]; !isCached {
+		custodians := slices.Clone(f.directory.ListCustodians(tree.GetColumn()))
+		slices.SortFunc(custodians, func(a, b *membership.Record) int {
+			return cmp.Compare(f.GetRank(a, tree), f.GetRank(b, tree))
+		})
+		f.rankedCustodians[tree] = custodians
+	}
+	return f.rankedCustodians[tree]
+}
+
+// ListTemporaryCustodians caches the function of that name. The caller must not modify the slice.
+func (f *Forest) ListTemporaryCustodians(column int) []*membership.Record {
+	if _, isCached := f.temporaryCustodians[column]; !isCached {
+		f.temporaryCustodians[column] = ListTemporaryCustodians(f.directory, column)
+	}
+	return f.temporaryCustodians[column]
 }
 
 // IsRelay reports whether a custodian of a tree's column forwards that tree.

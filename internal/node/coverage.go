@@ -27,7 +27,7 @@ func (n *Node) collectCoverage(ctx context.Context, emitGauge, emitCounter emitF
 	var report coverage.Report
 	var status audit.Status
 	if err := n.Inspect(ctx, func(machine *protocol.Machine) {
-		report, status = machine.Audit.GetCoverage(), machine.Audit.GetStatus()
+		report, status = machine.Audit.GetRecentCoverage(), machine.Audit.GetStatus()
 	}); err != nil {
 		return err
 	}

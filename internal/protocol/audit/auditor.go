@@ -64,6 +64,8 @@ type Auditor struct {
 	// heardAt is the time of the last message from each member that has been connected.
 	heardAt                map[identity.NodeID]time.Duration
 	watchedUntil, probedAt time.Duration
+	recentMargins          recentValue[coverage.Margins]
+	recentCoverage         recentValue[coverage.Report]
 	// next is the custodian whose check awaits credit, and running the check in progress.
 	next           *membership.Record
 	running        *check

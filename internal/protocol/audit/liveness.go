@@ -95,12 +95,12 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 	if a.registry == nil || downCount == 0 && a.context.Now < probeAge {
 		return problems
 	}
-	risks := a.GetMargins().Risks
+	risks := a.recentMargins.getValue(a.context, a.GetMargins).Risks
 	if len(risks) == 0 {
 		return problems
 	}
 	if downCount > 0 && a.context.NewestRound > 0 && risks[0].IsLost() {
-		if margin := a.GetCoverage().PresumedMargin.ColumnCount; margin < 0 {
+		if margin := a.GetRecentCoverage().PresumedMargin.ColumnCount; margin < 0 {
 			problems = append(problems, health.DataLost.NewProblem("Only %d columns have a working custodian, and recovering a round needs %d.",
 				round.DataColumnCount+margin, round.DataColumnCount))
 		}

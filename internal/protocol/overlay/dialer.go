@@ -30,6 +30,8 @@ type dialer struct {
 	pending      []*membership.Record
 	slow         []*membership.Record
 	nextRedialAt time.Duration
+	// wasRequested is set if a dial was needed since removeFinished, even if it had to wait.
+	wasRequested bool
 	// earlierDirectory is the directory before it grew at grownAt.
 	directory, earlierDirectory *membership.Directory
 	grownAt                     time.Duration
@@ -44,6 +46,7 @@ func (d *dialer) observeDirectory() {
 
 func (d *dialer) removeFinished() {
 	peers := d.context.Peers
+	d.wasRequested = false
 	d.slow = slices.DeleteFunc(d.slow, func(record *membership.Record) bool { return !peers.IsDialing(record.NodeID) })
 	d.pending = slices.DeleteFunc(d.pending, func(record *membership.Record) bool {
 		isSlow := peers.GetDialDuration(record.NodeID) > slowDialTimeout
@@ -53,6 +56,8 @@ func (d *dialer) removeFinished() {
 		return isSlow || !peers.IsDialing(record.NodeID)
 	})
 }
+
+func (d *dialer) isBusy() bool { return d.wasRequested || len(d.pending)+len(d.slow) > 0 }
 
 // isDialable reports whether a dial to record would start.
 func (d *dialer) isDialable(record *membership.Record) bool {
@@ -68,6 +73,7 @@ func (d *dialer) isDialable(record *membership.Record) bool {
 // no capacity for a handshake.
 func (d *dialer) dial(record *membership.Record) {
 	limit := max(1, maxDialCount-int(d.context.Peers.GetQueueingDelay()/queueingDelayPerDial)) - len(d.slow)/slowDialWeight
+	d.wasRequested = d.wasRequested || d.isDialable(record)
 	if len(d.pending) >= limit || !d.context.Peers.HasDialCapacity() || !d.isDialable(record) {
 		return
 	}

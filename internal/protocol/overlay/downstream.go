@@ -35,10 +35,11 @@ type Subscriber struct {
 }
 
 type downstream struct {
-	subscribers []*Subscriber
-	children    map[assignment.Tree][]Child
-	leafCount   int
-	relayCount  int
+	subscribers    []*Subscriber
+	subscriberByID map[identity.NodeID]*Subscriber
+	children       map[assignment.Tree][]Child
+	leafCount      int
+	relayCount     int
 }
 
 // ListSubscribers returns the subscribers. The caller must not modify them.
@@ -78,6 +79,7 @@ func (o *Overlay) handleSubscribe(peer *core.Peer, message *wire.Subscribe) {
 	// confirmation serves it once it is.
 	if subscriber.WantsHeaders || len(subscriber.trees) > 0 || !subscriber.AnnouncedColumns.IsEmpty() {
 		o.downstream.subscribers = append(o.downstream.subscribers, subscriber)
+		o.downstream.subscriberByID[peer.ID] = subscriber
 	}
 }
 
@@ -184,11 +186,12 @@ func (d *downstream) countChild(child Child, delta int) {
 // removeSubscriber ends a peer's subscription and returns it, or the zero value.
 func (o *Overlay) removeSubscriber(id identity.NodeID) Subscriber {
 	d := &o.downstream
-	index := slices.IndexFunc(d.subscribers, func(subscriber *Subscriber) bool { return subscriber.Peer.ID == id })
-	if index < 0 {
+	subscriber := d.subscriberByID[id]
+	if subscriber == nil {
 		return Subscriber{}
 	}
-	subscriber := d.subscribers[index]
+	delete(d.subscriberByID, id)
+	index := slices.Index(d.subscribers, subscriber)
 	d.subscribers = slices.Delete(d.subscribers, index, index+1)
 	for _, tree := range subscriber.trees {
 		d.removeChild(tree, subscriber.Peer)

@@ -1,10 +1,9 @@
 package overlay
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
@@ -86,6 +85,7 @@ func (f forest) maintainFullCustodyParent(tree assignment.Tree, state *parentSta
 			break
 		}
 	}
+	f.isUnsettled = f.isUnsettled || state.parent == nil || len(state.rejectedUntil) > 0
 	isRelay := isHub || len(f.downstream.children[tree]) > 0
 	if parent != nil && (parent != state.parent || isRelay != state.isRelay) && f.isEligible(parent.Record, state) {
 		f.setParent(tree, parent, isRelay)
@@ -102,6 +102,7 @@ func (f forest) maintainMemberParent(own *membership.Record, tree assignment.Tre
 		f.clearParent(tree)
 		current = parentNone
 	}
+	f.isUnsettled = f.isUnsettled || current != parentPlanned
 	// A working parent is given up only while there is time to find another.
 	if current == parentPlanned || current != parentNone && f.isNearRelease() {
 		return
@@ -217,12 +218,8 @@ func (f forest) chooseHub(tree assignment.Tree, state *parentState) *membership.
 // publisher. It returns nil if none is eligible.
 func (f forest) chooseLowerRank(own *membership.Record, tree assignment.Tree, state *parentState) *membership.Record {
 	ownRank := f.plan.GetRank(own, tree)
-	lower := slices.DeleteFunc(slices.Clone(f.context.Directory.ListCustodians(tree.GetColumn())), func(record *membership.Record) bool {
-		return f.plan.GetRank(record, tree) >= ownRank
-	})
-	slices.SortFunc(lower, func(a, b *membership.Record) int {
-		return cmp.Compare(f.plan.GetRank(a, tree), f.plan.GetRank(b, tree))
-	})
+	ranked := f.plan.ListByRank(tree)
+	lower := ranked[:sort.Search(len(ranked), func(i int) bool { return f.plan.GetRank(ranked[i], tree) >= ownRank })]
 	for offset := range lower {
 		if record := lower[((len(lower)-1)/relayFanout+offset)%len(lower)]; f.isEligible(record, state) {
 			return record

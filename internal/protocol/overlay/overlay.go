@@ -23,8 +23,8 @@ import (
 
 const (
 	maintenancePeriod = 700 * time.Millisecond
-	// reactionDelay coalesces the maintenance that connections and rejections trigger.
-	reactionDelay = 50 * time.Millisecond
+	// A delay coalesces the maintenance that connections and rejections trigger. It grows with its cost.
+	minReactionDelay, reactionDelayPerPeer = 50 * time.Millisecond, 400 * time.Microsecond
 	// The overlay waits until the directory has filledDirectoryShare of the
 	// members, or has not grown by directoryGrowthRatio for directoryStallTimeout.
 	filledDirectoryShare  = 0.95
@@ -58,6 +58,9 @@ type Overlay struct {
 	reactionTimer *core.Timer
 	// The last two runs of maintain renewed leases at these times.
 	maintainedAt, previousMaintenanceAt time.Duration
+	maintainedInputs                    inputs
+	// isUnsettled is set by an event that needs maintenance, and by maintenance that changes or lacks something.
+	isUnsettled bool
 	// The directory last grew by directoryGrowthRatio to grownRecordCount.
 	grownRecordCount int
 	fillingUntil     time.Duration
@@ -70,7 +73,7 @@ func NewOverlay(context *core.Context) *Overlay {
 		context:          context,
 		dialer:           dialer{context: context, directory: context.Directory, earlierDirectory: context.Directory},
 		upstream:         upstream{hubAvoidRounds: map[identity.NodeID]int{}, subscriptions: map[*core.Peer]*subscription{}, parents: map[assignment.Tree]*parentState{}},
-		downstream:       downstream{children: map[assignment.Tree][]Child{}},
+		downstream:       downstream{children: map[assignment.Tree][]Child{}, subscriberByID: map[identity.NodeID]*Subscriber{}},
 		thin:             thinColumnState{leasedUntil: map[int]time.Duration{}, dialAt: map[int]time.Duration{}},
 		grownRecordCount: len(context.Directory.ListRecords()),
 		avoidedUntil:     map[identity.NodeID]time.Duration{},
@@ -92,13 +95,13 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		o.maintain()
-		o.context.Every(min(maintenancePeriod, o.context.Config.Interval/3), o.maintainIfIdle)
+		o.context.Every(min(maintenancePeriod, o.context.Config.Interval/3), o.maintainIfDue)
 	case core.PeerConnected, core.DirectoryChanged, core.CustodyChanged:
 		o.sources.isStale = true
 		o.dialer.observeDirectory()
 		o.scheduleMaintenance()
 	case core.PeerDisconnected:
-		o.sources.isStale = true
+		o.sources.isStale, o.isUnsettled = true, true
 		o.removeSubscriber(event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
@@ -111,14 +114,10 @@ func (o *Overlay) HandleEvent(event core.Event) {
 }
 
 func (o *Overlay) scheduleMaintenance() {
+	o.isUnsettled = true
 	if !o.reactionTimer.IsPending() {
-		o.reactionTimer = o.context.After(reactionDelay, o.maintainIfIdle)
-	}
-}
-
-func (o *Overlay) maintainIfIdle() {
-	if o.context.IsBetweenRounds() {
-		o.maintain()
+		delay := max(minReactionDelay, time.Duration(len(o.context.Peers.List()))*reactionDelayPerPeer)
+		o.reactionTimer = o.context.After(delay, o.maintainIfDue)
 	}
 }
 
@@ -128,7 +127,7 @@ func (o *Overlay) maintain() {
 	o.updatePlan()
 	o.capacity = estimateCapacity(o.context, o.plan)
 	o.context.FullRoundTime = o.capacity.roundTime
-	if o.isDirectoryFilling() {
+	if o.isUnsettled = o.isDirectoryFilling(); o.isUnsettled {
 		return
 	}
 	o.dialer.removeFinished()
@@ -142,6 +141,7 @@ func (o *Overlay) maintain() {
 	o.maintainCoverage()
 	o.maintainHeaderSources()
 	o.sendSubscriptions()
+	o.maintainedInputs = o.readInputs()
 }
 
 // leaseSubscriptions renews the lease of each member with a subscription in either direction.

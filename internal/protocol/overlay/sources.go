@@ -139,6 +139,7 @@ func (o *Overlay) maintainCoverage() {
 			deficient.Add(column)
 		}
 	}
+	o.isUnsettled = o.isUnsettled || !deficient.IsEmpty()
 	columns := deficient.List()
 	o.context.Random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
 	for _, column := range columns {
@@ -222,6 +223,7 @@ func (o *Overlay) maintainFullCustody() {
 	}); !o.isFullCustody() && len(lost) >= fullTarget {
 		candidates = lost
 	}
+	o.isUnsettled = o.isUnsettled || missingCount > 0 && o.hasFailedHub()
 	o.dialer.dialRandom(candidates, missingCount, o.dialer.dial)
 	// Without a full-custody node, only the publisher has the columns that no
 	// member of a small network advertises.
@@ -230,6 +232,8 @@ func (o *Overlay) maintainFullCustody() {
 		o.dialer.dial(publisher)
 		if peer := o.GetPublisher(); peer != nil {
 			o.context.Peers.RenewLease(peer)
+		} else if !o.isActivePublisher() {
+			o.isUnsettled = true
 		}
 	}
 }
@@ -238,6 +242,7 @@ func (o *Overlay) maintainFullCustody() {
 func (o *Overlay) hasFailedHub() bool {
 	return slices.ContainsFunc(o.plan.Hubs, func(hub assignment.Hub) bool {
 		peers, id := o.context.Peers, hub.Record.NodeID
-		return !peers.IsReachable(id) || peers.HasFailedDial(id) || peers.NeedsRelay(id)
+		isFailed := !peers.IsReachable(id) || peers.HasFailedDial(id) || peers.NeedsRelay(id)
+		return isFailed && id != o.context.Config.NodeID
 	})
 }

@@ -102,7 +102,7 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 	if isScheduled && o.context.Now < dialAt {
 		return
 	}
-	temporaryCustodians := assignment.ListTemporaryCustodians(o.context.Directory, column)
+	temporaryCustodians := o.plan.ListTemporaryCustodians(column)
 	if len(temporaryCustodians) == 0 {
 		return
 	}
@@ -129,7 +129,7 @@ func (o *Overlay) ExpandSources(column int, isRelay bool) {
 	}
 	o.thin.columns.Add(column)
 	o.dialer.dialRandom(directory.ListCustodians(column), expansionDialCount, connect)
-	o.dialer.dialRandom(assignment.ListTemporaryCustodians(directory, column), expansionDialCount, connect)
+	o.dialer.dialRandom(o.plan.ListTemporaryCustodians(column), expansionDialCount, connect)
 	if !isRelay || len(o.ListFullCustody()) > 0 {
 		return
 	}

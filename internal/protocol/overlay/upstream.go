@@ -109,7 +109,7 @@ func (o *Overlay) editSubscription(peer *core.Peer) *subscription {
 		o.upstream.subscriptions[peer] = entry
 		o.upstream.ordered = append(o.upstream.ordered, entry)
 	}
-	entry.isChanged = true
+	entry.isChanged, o.isUnsettled = true, true
 	return entry
 }
 

@@ -1,0 +1,34 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+const (
+	// A report visits every record, so its lifetime grows with their number beyond
+	// uncachedRecordCount. Its share of the event loop is then the same in any network.
+	lifetimePerRecord   = 10 * time.Millisecond
+	uncachedRecordCount = 256
+)
+
+// recentValue caches a value that is computed from the findings on all members.
+type recentValue[T any] struct {
+	value     T
+	expiresAt time.Duration
+}
+
+func (r *recentValue[T]) getValue(context *core.Context, computeValue func() T) T {
+	if context.Now >= r.expiresAt {
+		lifetime := time.Duration(len(context.Directory.ListRecords())-uncachedRecordCount) * lifetimePerRecord
+		r.value, r.expiresAt = computeValue(), context.Now+lifetime
+	}
+	return r.value
+}
+
+// GetRecentCoverage is GetCoverage for periodic callers. It is up to a minute old with 6,000 members.
+func (a *Auditor) GetRecentCoverage() coverage.Report {
+	return a.recentCoverage.getValue(a.context, a.GetCoverage)
+}

@@ -1,0 +1,38 @@
+package overlay
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// inputs are the values that maintenance depends on, and that change without an event for the overlay.
+type inputs struct {
+	publisher            *membership.Record
+	columns, thinColumns round.ColumnSet
+	uplink               int64
+	avoidedCount         int
+}
+
+func (o *Overlay) readInputs() inputs {
+	return inputs{
+		publisher: o.context.GetPublisher(), columns: o.context.GetCustodyColumns(o.context.NewestRound + 1),
+		thinColumns: o.thin.columns, uplink: o.context.Link.GetUplink(), avoidedCount: len(o.avoidedUntil),
+	}
+}
+
+// isMaintenanceDue is false while the last maintenance found nothing to do and nothing has
+// changed since. It still runs twice an interval, which renews the leases and ends expired rejections.
+func (o *Overlay) isMaintenanceDue() bool {
+	return o.isUnsettled || o.dialer.isBusy() || o.readInputs() != o.maintainedInputs ||
+		o.context.Now-o.maintainedAt >= o.context.Config.Interval/2 ||
+		slices.ContainsFunc(o.context.Peers.List(), func(peer *core.Peer) bool { return peer.IsSuspect })
+}
+
+func (o *Overlay) maintainIfDue() {
+	if o.context.IsBetweenRounds() && o.isMaintenanceDue() {
+		o.maintain()
+	}
+}
