@@ -59,6 +59,8 @@ func (largeDisk) GetFreeBytes(string) (int64, error) { return 1 << 50, nil }
 
 // TestWriteFixture writes the data directories of a publisher and a member. Add a
 // fixture when a format changes, and never rewrite one. Its keys are test keys.
+//
+//	go test ./internal/node -run TestWriteFixture -args -write-fixture testdata/version4
 func TestWriteFixture(t *testing.T) {
 	if *newFixturePath == "" {
 		t.Skip("-write-fixture is not set")
