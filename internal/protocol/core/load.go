@@ -29,7 +29,7 @@ const (
 	// CostAudit is a spot check of a peer or of the store.
 	CostAudit WorkCost = 8
 	CostDial  WorkCost = 4
-	// CostTemporaryColumn is a lease of temporary custody.
+	// CostTemporaryColumn is one period of temporary custody.
 	CostTemporaryColumn WorkCost = 12
 	// CostProbe is a link probe, and CostRecord a change of this node's record.
 	CostProbe  = maxCredit

@@ -48,8 +48,8 @@ type Peer struct {
 	BusyUntil time.Duration
 	// Capabilities is PeerConnected.Capabilities.
 	Capabilities wire.Capabilities
-	// LeaseRenewedAt is when a component last called RenewLease.
-	LeaseRenewedAt time.Duration
+	// KeptAliveAt is when a component last called KeepAlive.
+	KeptAliveAt time.Duration
 
 	expectation expectation
 	// IsPinned is set by PeerPinned. A pinned connection is never closed for being idle.
@@ -120,8 +120,8 @@ func (t *PeerTable) IterateKnown() iter.Seq[identity.NodeID] {
 	}
 }
 
-// RenewLease keeps peer's connection open and monitored for a little over one interval.
-func (t *PeerTable) RenewLease(peer *Peer) { peer.LeaseRenewedAt = t.context.Now }
+// KeepAlive keeps peer's connection open and monitored for a little over one interval.
+func (t *PeerTable) KeepAlive(peer *Peer) { peer.KeptAliveAt = t.context.Now }
 
 // IsBanned reports whether id is banned.
 func (t *PeerTable) IsBanned(id identity.NodeID) bool { return t.bannedUntil[id] > t.context.Now }

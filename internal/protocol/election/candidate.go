@@ -169,7 +169,7 @@ func (c *Candidate) connectVoters() {
 	peers, directory := c.context.Peers, c.context.Directory
 	connect := func(id identity.NodeID) {
 		if peer := peers.Get(id); peer != nil {
-			peers.RenewLease(peer)
+			peers.KeepAlive(peer)
 		} else if record := directory.GetRecord(id); record != nil && peers.HasDialCapacity() {
 			peers.Connect(record)
 		}

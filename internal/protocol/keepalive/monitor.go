@@ -13,7 +13,7 @@ import (
 
 const (
 	checkPeriod = 900 * time.Millisecond
-	// probeAge is the silence after which a leased peer is pinged. It is shorter
+	// probeAge is the silence after which a kept-alive peer is pinged. It is shorter
 	// than a round, so a peer that dies at a release is replaced before the next.
 	probeAge     = 10 * time.Second
 	replyTimeout = 1500 * time.Millisecond
@@ -23,11 +23,11 @@ const (
 	queueingDelayRatio = 8
 	clientIdleTimeout  = time.Minute
 	// A publisher with more than maxPublisherPeers members closes the connections
-	// that it does not lease after surplusIdleTimeout. It leases its voters, hubs and subscribers.
+	// that it does not keep alive after surplusIdleTimeout. It keeps its voters, hubs and subscribers alive.
 	maxPublisherPeers  = 384
 	surplusIdleTimeout = 2 * time.Second
-	// leaseTimeout is how long, beyond one interval, a call of RenewLease lasts.
-	leaseTimeout = 5 * time.Second
+	// keepAliveTimeout is how long, beyond one interval, a call of KeepAlive lasts.
+	keepAliveTimeout = 5 * time.Second
 )
 
 type probeState struct {
@@ -97,19 +97,19 @@ func (m *Monitor) closeSurplus() {
 	})
 	surplusCount := len(members) - maxPublisherPeers
 	for _, peer := range members {
-		if surplusCount > 0 && !m.isLeased(peer) && m.context.Now-peer.UsedAt > surplusIdleTimeout {
+		if surplusCount > 0 && !m.isKeptAlive(peer) && m.context.Now-peer.UsedAt > surplusIdleTimeout {
 			peers.Disconnect(peer.ID, "publisher has too many peers")
 			surplusCount--
 		}
 	}
 }
 
-func (m *Monitor) isLeased(peer *core.Peer) bool {
-	age := m.context.Now - peer.LeaseRenewedAt
-	return peer.IsPinned || peer.LeaseRenewedAt > 0 && age < leaseTimeout+m.context.Config.Interval
+func (m *Monitor) isKeptAlive(peer *core.Peer) bool {
+	age := m.context.Now - peer.KeptAliveAt
+	return peer.IsPinned || peer.KeptAliveAt > 0 && age < keepAliveTimeout+m.context.Config.Interval
 }
 
-// getIdleTimeout is, for a member, twice the longest time between the pings of one that leases this node.
+// getIdleTimeout is, for a member, twice the longest time between the pings of one that keeps it alive.
 func (m *Monitor) getIdleTimeout(peer *core.Peer) time.Duration {
 	if peer.Record == nil {
 		return clientIdleTimeout
@@ -119,16 +119,16 @@ func (m *Monitor) getIdleTimeout(peer *core.Peer) time.Duration {
 
 func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	now := m.context.Now
-	isLeased := m.isLeased(peer)
+	isKeptAlive := m.isKeptAlive(peer)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
 		silence := m.context.Load.GetRunningTime() - probe.runningSince
 		if silence > deadTimeout+queueingDelayRatio*m.context.Peers.GetQueueingDelay() {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
-	case !isLeased && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
+	case !isKeptAlive && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
 		m.context.Peers.Disconnect(peer.ID, "connection is idle")
-	case peer.Record != nil && peer.IsSuspect, isLeased && m.isProbeDue(peer):
+	case peer.Record != nil && peer.IsSuspect, isKeptAlive && m.isProbeDue(peer):
 		// The ping that keeps the peer from closing the connection as idle is not optional.
 		isOptional := now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)*3/4
 		if isOptional && !m.context.Load.TrySpendSpare(core.CostPing) {

@@ -30,15 +30,15 @@ func findPingAndDisconnect(actions []core.Action) (ping *wire.Ping, reason strin
 func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 	const roundTrip = 30 * time.Millisecond
 	for name, test := range map[string]struct {
-		isLeased, isAlive, isPinging, isPinned, isPadding bool
-		expectedReason                                    string
+		isKeptAlive, isAlive, isPinging, isPinned, isPadding bool
+		expectedReason                                       string
 	}{
-		"leased and alive":   {isLeased: true, isAlive: true},
-		"leased by the peer": {isAlive: true, isPinging: true},
-		"pinned":             {isAlive: true, isPinned: true},
-		"leased and dead":    {isLeased: true, expectedReason: "ping timed out"},
-		"only keep-alives":   {isAlive: true, isPadding: true, expectedReason: "connection is idle"},
-		"unused":             {isAlive: true, expectedReason: "connection is idle"},
+		"kept and alive":   {isKeptAlive: true, isAlive: true},
+		"kept by the peer": {isAlive: true, isPinging: true},
+		"pinned":           {isAlive: true, isPinned: true},
+		"kept and dead":    {isKeptAlive: true, expectedReason: "ping timed out"},
+		"only keep-alives": {isAlive: true, isPadding: true, expectedReason: "connection is idle"},
+		"unused":           {isAlive: true, expectedReason: "connection is idle"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			id := identity.NodeID{1}
@@ -65,8 +65,8 @@ func TestConnectionIsClosedOnlyIfDeadOrUnused(t *testing.T) {
 					context.Step(core.Clock{Now: now + roundTrip}, core.MessageReceived{Peer: id, Message: &wire.Pong{Nonce: ping.Nonce}})
 					require.Equal(t, roundTrip, context.Peers.Get(id).RoundTrip)
 				}
-				if test.isLeased {
-					context.Peers.RenewLease(context.Peers.Get(id))
+				if test.isKeptAlive {
+					context.Peers.KeepAlive(context.Peers.Get(id))
 				}
 			}
 			require.Equal(t, test.expectedReason, reason)
@@ -98,8 +98,8 @@ func TestPauseOfThisNodeDoesNotCloseAConnection(t *testing.T) {
 	require.InDelta(t, deadTimeout, context.Now-resumedAt, float64(2*time.Second))
 }
 
-func TestPublisherClosesOnlyUnleasedConnectionsBeyondItsLimit(t *testing.T) {
-	const leasedCount, surplusCount = 300, 50
+func TestPublisherClosesOnlyUnusedConnectionsBeyondItsLimit(t *testing.T) {
+	const keptAliveCount, surplusCount = 300, 50
 	records := make([]*membership.Record, maxPublisherPeers+surplusCount)
 	for index := range records {
 		records[index] = &membership.Record{NodeID: identity.NodeID{1, byte(index), byte(index >> 8)}}
@@ -110,12 +110,12 @@ func TestPublisherClosesOnlyUnleasedConnectionsBeyondItsLimit(t *testing.T) {
 	context.Step(core.Clock{}, core.Started{})
 	for index, record := range records {
 		context.Step(core.Clock{Now: time.Millisecond}, core.PeerConnected{Peer: record.NodeID})
-		if index < leasedCount {
-			context.Peers.RenewLease(context.Peers.Get(record.NodeID))
+		if index < keptAliveCount {
+			context.Peers.KeepAlive(context.Peers.Get(record.NodeID))
 		}
 	}
 	context.Step(core.Clock{Now: 2 * surplusIdleTimeout}, core.TimerExpired{})
 	for index, peer := range context.Peers.List() {
-		require.Equal(t, index < leasedCount || index >= leasedCount+surplusCount, context.Peers.IsOpen(peer))
+		require.Equal(t, index < keptAliveCount || index >= keptAliveCount+surplusCount, context.Peers.IsOpen(peer))
 	}
 }

@@ -56,7 +56,7 @@ type Overlay struct {
 	thin          thinColumnState
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
-	// The last two runs of maintain renewed leases at these times.
+	// The last two runs of maintain called KeepAlive at these times.
 	maintainedAt, previousMaintenanceAt time.Duration
 	maintainedInputs                    inputs
 	// isUnsettled is set by an event that needs maintenance, and by maintenance that changes or lacks something.
@@ -74,7 +74,7 @@ func NewOverlay(context *core.Context) *Overlay {
 		dialer:           dialer{context: context, directory: context.Directory, earlierDirectory: context.Directory},
 		upstream:         upstream{hubAvoidRounds: map[identity.NodeID]int{}, subscriptions: map[*core.Peer]*subscription{}, parents: map[assignment.Tree]*parentState{}},
 		downstream:       downstream{children: map[assignment.Tree][]Child{}, subscriberByID: map[identity.NodeID]*Subscriber{}},
-		thin:             thinColumnState{leasedUntil: map[int]time.Duration{}, dialAt: map[int]time.Duration{}},
+		thin:             thinColumnState{expiresAt: map[int]time.Duration{}, dialAt: map[int]time.Duration{}},
 		grownRecordCount: len(context.Directory.ListRecords()),
 		avoidedUntil:     map[identity.NodeID]time.Duration{},
 	}
@@ -137,23 +137,23 @@ func (o *Overlay) maintain() {
 	if o.context.Now > o.maintainedAt {
 		o.previousMaintenanceAt, o.maintainedAt = o.maintainedAt, o.context.Now
 	}
-	o.leaseSubscriptions()
+	o.keepSubscriptionsAlive()
 	o.maintainCoverage()
 	o.maintainHeaderSources()
 	o.sendSubscriptions()
 	o.maintainedInputs = o.readInputs()
 }
 
-// leaseSubscriptions renews the lease of each member with a subscription in either direction.
-func (o *Overlay) leaseSubscriptions() {
+// keepSubscriptionsAlive calls KeepAlive for each member with a subscription in either direction.
+func (o *Overlay) keepSubscriptionsAlive() {
 	for _, entry := range o.upstream.ordered {
 		if !entry.isEmpty() {
-			o.context.Peers.RenewLease(entry.peer)
+			o.context.Peers.KeepAlive(entry.peer)
 		}
 	}
 	for _, subscriber := range o.downstream.subscribers {
 		if subscriber.Peer.Record != nil {
-			o.context.Peers.RenewLease(subscriber.Peer)
+			o.context.Peers.KeepAlive(subscriber.Peer)
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (o *Overlay) readInputs() inputs {
 }
 
 // isMaintenanceDue is false while the last maintenance found nothing to do and nothing has
-// changed since. It still runs twice an interval, which renews the leases and ends expired rejections.
+// changed since. It still runs twice an interval, which keeps peers alive and ends expired rejections.
 func (o *Overlay) isMaintenanceDue() bool {
 	return o.isUnsettled || o.dialer.isBusy() || o.readInputs() != o.maintainedInputs ||
 		o.context.Now-o.maintainedAt >= o.context.Config.Interval/2 ||

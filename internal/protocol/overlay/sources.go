@@ -57,17 +57,17 @@ func listResponsive(peers []*core.Peer) []*core.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(peer *core.Peer) bool { return peer.IsSuspect })
 }
 
-// listSources returns the responsive peers that are leased, and further ones up to a total of
+// listSources returns the responsive peers that are kept alive, and further ones up to a total of
 // minCount. Requests to any others would keep their connections from becoming idle.
 func (o *Overlay) listSources(peers []*core.Peer, minCount int) []*core.Peer {
 	sources := make([]*core.Peer, 0, len(peers))
 	for _, peer := range peers {
-		if !peer.IsSuspect && peer.LeaseRenewedAt >= o.maintainedAt {
+		if !peer.IsSuspect && peer.KeptAliveAt >= o.maintainedAt {
 			sources = append(sources, peer)
 		}
 	}
 	for _, peer := range peers {
-		if len(sources) < minCount && !peer.IsSuspect && peer.LeaseRenewedAt < o.maintainedAt {
+		if len(sources) < minCount && !peer.IsSuspect && peer.KeptAliveAt < o.maintainedAt {
 			sources = append(sources, peer)
 		}
 	}
@@ -133,7 +133,7 @@ func (o *Overlay) maintainCoverage() {
 		if o.columns.Has(column) {
 			target = o.design.getNeighborTarget()
 		}
-		liveCount := o.leasePeers(custodians, target)
+		liveCount := o.keepPeersAlive(custodians, target)
 		o.updateThinColumn(column, liveCount, lostCounts[column])
 		if liveCount+o.countPendingDials(column) < target {
 			deficient.Add(column)
@@ -156,22 +156,22 @@ func (o *Overlay) maintainCoverage() {
 	}
 }
 
-// leasePeers renews leases until target of the responsive peers have one, and returns their
-// number. Peers that were leased since the last maintenance, such as parents and children, count first.
-func (o *Overlay) leasePeers(peers []*core.Peer, target int) int {
-	leasedCount := 0
+// keepPeersAlive calls KeepAlive until target of the responsive peers are kept alive, and returns their
+// number. Peers kept alive since the last maintenance, such as parents and children, count first.
+func (o *Overlay) keepPeersAlive(peers []*core.Peer, target int) int {
+	keptAliveCount := 0
 	for _, peer := range peers {
-		if !peer.IsSuspect && peer.LeaseRenewedAt > o.previousMaintenanceAt {
-			leasedCount++
+		if !peer.IsSuspect && peer.KeptAliveAt > o.previousMaintenanceAt {
+			keptAliveCount++
 		}
 	}
 	for _, peer := range peers {
-		if leasedCount < target && !peer.IsSuspect && peer.LeaseRenewedAt <= o.previousMaintenanceAt {
-			o.context.Peers.RenewLease(peer)
-			leasedCount++
+		if keptAliveCount < target && !peer.IsSuspect && peer.KeptAliveAt <= o.previousMaintenanceAt {
+			o.context.Peers.KeepAlive(peer)
+			keptAliveCount++
 		}
 	}
-	return leasedCount
+	return keptAliveCount
 }
 
 func (o *Overlay) countPendingDials(column int) int {
@@ -206,7 +206,7 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 // full-custody node to all of them and to the publisher.
 func (o *Overlay) maintainFullCustody() {
 	directory := o.context.Directory
-	missingCount := o.getHubTarget() - o.leasePeers(o.getSources().full, o.getHubTarget())
+	missingCount := o.getHubTarget() - o.keepPeersAlive(o.getSources().full, o.getHubTarget())
 	for _, record := range o.dialer.pending {
 		if record.IsFullCustody() {
 			missingCount--
@@ -231,7 +231,7 @@ func (o *Overlay) maintainFullCustody() {
 	if publisher := o.context.GetPublisher(); publisher != nil && needsPublisher {
 		o.dialer.dial(publisher)
 		if peer := o.GetPublisher(); peer != nil {
-			o.context.Peers.RenewLease(peer)
+			o.context.Peers.KeepAlive(peer)
 		} else if !o.isActivePublisher() {
 			o.isUnsettled = true
 		}

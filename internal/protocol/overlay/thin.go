@@ -16,7 +16,7 @@ const (
 	thinLostCount = 5
 	// thinProbeRatio slows the search for the custodians of a thin column.
 	thinProbeRatio = 8
-	// temporaryCustodyRounds is how long one request leases a column to a temporary custodian.
+	// temporaryCustodyRounds is how long one request assigns a column to a temporary custodian.
 	temporaryCustodyRounds = 3
 	// temporaryDialSpread is the inverse of the share of a temporary custodian's handshake
 	// budget that members use. All members notice a thin column at the same time.
@@ -26,8 +26,8 @@ const (
 )
 
 type thinColumnState struct {
-	columns     round.ColumnSet
-	leasedUntil map[int]time.Duration
+	columns   round.ColumnSet
+	expiresAt map[int]time.Duration
 	// dialAt is when a temporary custodian of each thin column may be dialed next.
 	dialAt map[int]time.Duration
 }
@@ -40,20 +40,20 @@ func (o *Overlay) RequestTemporaryCustody(requester *core.Peer, column int) bool
 	if own == nil || !assignment.IsTemporaryCustodian(directory, own, column) {
 		return false
 	}
-	if o.thin.leasedUntil[column] <= o.context.Now && !o.context.Load.TrySpend(core.CostTemporaryColumn) {
+	if o.thin.expiresAt[column] <= o.context.Now && !o.context.Load.TrySpend(core.CostTemporaryColumn) {
 		return false
 	}
-	// Temporary custodians ask each other, which must not renew the lease forever.
+	// Temporary custodians ask each other, which must not extend expiresAt forever.
 	if !assignment.IsTemporaryCustodian(directory, requester.Record, column) {
-		o.thin.leasedUntil[column] = o.context.Now + temporaryCustodyRounds*o.context.Config.Interval
+		o.thin.expiresAt[column] = o.context.Now + temporaryCustodyRounds*o.context.Config.Interval
 	}
 	return true
 }
 
-// GetTemporaryColumns returns the columns of which this node has a lease as a temporary custodian.
+// GetTemporaryColumns returns the columns of which this node is a temporary custodian.
 func (o *Overlay) GetTemporaryColumns() round.ColumnSet {
 	var columns round.ColumnSet
-	for column, until := range o.thin.leasedUntil {
+	for column, until := range o.thin.expiresAt {
 		if until > o.context.Now {
 			columns.Add(column)
 		}
@@ -84,13 +84,14 @@ func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 	o.thin.columns.Remove(column)
 	hasManyLost := lostCount > 0 && lostCount >= min(thinLostCount, (len(o.context.Directory.ListCustodians(column))+1)/2)
 	if liveCount >= thinLiveCount && !hasManyLost {
-		delete(o.thin.leasedUntil, column) // The custodians are back.
+		delete(o.thin.expiresAt, column) // The custodians are back.
 	}
 	if liveCount >= thinLiveCount || !hasManyLost {
 		return
 	}
 	o.thin.columns.Add(column)
-	if o.leasePeers(o.ListCustodians(column), sourceTarget) < sourceTarget && len(o.dialer.pending) < coverageDialCount {
+	if o.keepPeersAlive(o.ListCustodians(column), sourceTarget) < sourceTarget &&
+		len(o.dialer.pending) < coverageDialCount {
 		o.dialTemporaryCustodian(column)
 	}
 }

@@ -80,14 +80,14 @@ func TestTemporaryCustodyEndsOnceTheCustodiansAreBack(t *testing.T) {
 			temporary = member
 		}
 	}
-	isLeaseKept := func() bool {
+	isCustodyKept := func() bool {
 		machine := temporary.Machine
 		require.True(t, machine.Overlay.RequestTemporaryCustody(machine.Peers.Get(network.FullNodes[0].ID), column))
 		network.Run(2 * time.Second)
 		return machine.Overlay.GetTemporaryColumns().Has(column)
 	}
-	require.False(t, isLeaseKept())
+	require.False(t, isCustodyKept())
 	protocoltest.KillAll(custodians...)
 	network.Run(3 * protocoltest.Interval)
-	require.True(t, isLeaseKept())
+	require.True(t, isCustodyKept())
 }
