@@ -28,7 +28,7 @@ func TestRelaysReplaceAStalledHubWithoutAPull(t *testing.T) {
 	for _, member := range network.Members {
 		member.Observe = func(step engine.Step) {
 			received, _ := step.Event.(core.MessageReceived)
-			if control, ok := received.Message.(*wire.ChunkControl); ok {
+			if control, ok := received.Message.(*wire.ChunkControl); ok && network.GetNode(received.Peer).GroupCount < round.ColumnCount {
 				watchCount.Add(int64(len(control.Watch)))
 			}
 		}
