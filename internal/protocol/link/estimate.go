@@ -179,10 +179,16 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	duration, rate := result.duration, clampRate(cmp.Or(result.rate, maxRate))
 	sentBytes, meanRate := e.probeBytes, clampRate(result.getMeanRate(result.arrivedBytes*(tailPercent-headPercent)/100))
 	isFastLink := result.span > targetDispersion && meanRate > core.InitialLinkRate
-	if duration >= minDispersion && !result.hasLagged {
+	// A shallow queue cuts every burst short, and the rest of it is sent again.
+	isCutShort := result.isRegular && duration >= minDispersion/3 && duration < minDispersion && result.span > 2*minDispersion
+	if (duration >= minDispersion || isCutShort) && !result.hasLagged {
 		e.streak.addBurst(rate, sentBytes)
 		if e.streak.isProof() && 2*rate < e.getRate(now) {
 			e.upper = bound{rate, now}
+		}
+		if isCutShort && (e.streak.count > 1 || isInAgreement(rate, e.getProbedRate())) {
+			e.probeBytes = getProbeBytes(rate * 2 / 3)
+			return e.addBurstRate(now, rate, result.minRate)
 		}
 	}
 	// A long burst with short runs overflowed a queue and was retransmitted.
@@ -213,9 +219,14 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 			result.minRate = maxRate
 		}
 	}
+	return e.addBurstRate(now, rate, result.minRate)
+}
+
+// addBurstRate takes the rate of a burst that filled the link. Below provableRate it lowers nothing.
+func (e *estimate) addBurstRate(now time.Duration, rate, provableRate int64) outcome {
 	e.raiseUpperBound(now, rate)
 	switch probed := e.getProbedRate(); {
-	case rate >= result.minRate:
+	case rate >= provableRate:
 		return e.addValidResult(rate)
 	case probed > 0 && isAtLeast(rate, probed):
 		return e.addValidResult(max(rate, probed))

@@ -68,3 +68,12 @@ func TestTrafficOnTheLANDoesNotRaiseTheEstimate(t *testing.T) {
 	network.Run(time.Millisecond)
 	assert.InEpsilon(t, 1e8, member.Machine.Link.GetDownlink(), 0.2)
 }
+
+func TestLinkWithAShallowQueueIsMeasured(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 24, 1)
+	member := network.Members[0]
+	member.Host.Link.QueueDelay = 10 * time.Millisecond
+	setRates(member, homeRates)
+	network.Run(time.Minute)
+	assertMeasuredRates(t, member, homeRates)
+}

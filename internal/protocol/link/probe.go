@@ -67,7 +67,7 @@ type probe struct {
 
 	// lacksPeers is set if all members together may be too slow for the probe.
 	lacksPeers bool
-	// isUplinkBlocked is set if no ping was answered in time although other packets kept arriving.
+	// isUplinkBlocked is set if no ping, or no part of a queued burst, was answered in time.
 	isUplinkBlocked bool
 	// handshakeCount is the number of connections that were opened during the probe.
 	handshakeCount int
@@ -106,13 +106,15 @@ func (p *probe) start() bool {
 	return true
 }
 
-func (p *probe) countHeardPeers() (count int) {
+// hasWitnesses reports whether neither the peers, the downlink nor the CPU explain missing answers.
+func (p *probe) hasWitnesses() bool {
+	count := 0
 	for _, peer := range p.context.Peers.List() {
 		if peer.HeardAt > p.context.Now-pingTimeout/2 && !isLocal(peer) {
 			count++
 		}
 	}
-	return count
+	return min(len(p.peers), count) >= minWitnessCount && !p.hasLagged()
 }
 
 // hasLagged reports whether this node's own lateness may have distorted the probe's times.
@@ -273,7 +275,7 @@ func (p *probe) sendBurst() {
 			timelyCount++
 		}
 	}
-	p.isUplinkBlocked = timelyCount == 0 && !p.hasLagged() && min(len(p.peers), p.countHeardPeers()) >= minWitnessCount
+	p.isUplinkBlocked = timelyCount == 0 && p.hasWitnesses()
 	p.peers = slices.DeleteFunc(p.peers, func(peer *probePeer) bool {
 		return peer.roundTrip == 0 || peer.roundTrip < datagram.MaxLocalRoundTrip && !p.usesLocalPeers
 	})
@@ -317,6 +319,9 @@ func (p *probe) sendBurst() {
 }
 
 func (p *probe) finish() {
+	if p.phase == phaseBurst && p.direction == uplink && len(p.arrivals) == 0 && p.isQueued() {
+		p.isUplinkBlocked = p.hasWitnesses()
+	}
 	p.phase = phaseFinished
 	p.onFinished(p.arrivals)
 }

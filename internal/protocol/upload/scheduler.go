@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -261,7 +260,7 @@ func (s *Scheduler) sendItems() {
 func (s *Scheduler) getPacingRate(item *Item) int64 {
 	rate := s.context.Link.GetUplink()
 	if record := s.context.Directory.GetRecord(item.Peer); record != nil {
-		rate = min(rate, assignment.GetDownlink(record))
+		rate = min(rate, s.context.Directory.GetDownlink(record))
 	}
 	if GetTransferTime(item.messageBytes, rate) <= maxUnpacedTime {
 		return 0
