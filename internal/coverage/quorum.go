@@ -33,6 +33,11 @@ type Committees struct {
 	IsSealing bool
 }
 
+// CountsAsLive reports whether a member with finding counts toward the Margins.
+func (c Committees) CountsAsLive(finding Finding) bool {
+	return !finding.IsDown() && (!finding.IsOutdated || !c.IsSealing)
+}
+
 // FindCommittees looks for the newest term's committee in registry, proof and previous, an
 // earlier result. Every argument but file may be nil.
 func FindCommittees(
@@ -100,10 +105,7 @@ type Sealing struct {
 
 // AssessMargins combines the findings on the members of directory.
 func AssessMargins(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) (m Margins) {
-	isLive := func(record *membership.Record) bool {
-		finding := getFinding(record.NodeID)
-		return !finding.IsDown() && (!finding.IsOutdated || !committees.IsSealing)
-	}
+	isLive := func(record *membership.Record) bool { return committees.CountsAsLive(getFinding(record.NodeID)) }
 	m.Sealing = assessSealing(directory, isLive)
 	if acting := committees.Acting; acting != nil {
 		m.Quorum, m.Committee.Version = assessQuorum(acting.GetQuorumStatus(directory, isLive)), acting.Version

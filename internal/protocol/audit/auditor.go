@@ -61,6 +61,7 @@ type Auditor struct {
 	registry *membership.Registry
 	// previousCommittee was acting at the last change of the registry, or is nil.
 	previousCommittee *membership.Committee
+	marginCache       marginCache
 	// heardAt is the time of the last message from each member that has been connected.
 	heardAt                map[identity.NodeID]time.Duration
 	watchedUntil, probedAt time.Duration

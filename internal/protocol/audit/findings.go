@@ -51,11 +51,6 @@ func (a *Auditor) GetCoverage() coverage.Report {
 	return coverage.BuildReport(a.context.Directory, a.findCommittees(), a.getFinding)
 }
 
-// GetMargins returns the Margins of GetCoverage.
-func (a *Auditor) GetMargins() coverage.Margins {
-	return coverage.AssessMargins(a.context.Directory, a.findCommittees(), a.getFinding)
-}
-
 func (a *Auditor) findCommittees() coverage.Committees {
 	return coverage.FindCommittees(a.context.Config.Network, a.registry, a.context.NewestHeader, a.context.Proof, a.previousCommittee)
 }
