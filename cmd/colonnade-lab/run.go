@@ -98,13 +98,27 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
+const hostDetails = `Nodes launch at --start, by host 0's clock. The warm-up follows after --startup,
+and hosts stay up for --linger after the end. A host uses its base UDP port, and the
+next two for each of its nodes. Consecutive runs need different values of --seed, or
+a late host's nodes join the next network.
+
+Hosts send each other no commands. A trigger fires only on the host that sees its
+signal, and times out on the others. Clients read from their own host's nodes, and
+the customer submits only to the publishers of host 0.
+
+Shares are synced every second. After a power loss, repeat the command on that host:
+its nodes restart on their disks, and 'merge' records a power loss. The nodes of a
+lost host count as down from the end of its share. Declare a real partition with
+'merge --partition 3,4/START/END'.`
+
 func newHostCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "host SCENARIO_FILE --hosts LIST --index N --start TIME --dir DIR",
 		Short: "Run this machine's part of a scenario that is spread over several machines",
 		Long: "Run this machine's part of a scenario that is spread over several machines.\n\n" +
 			"Give every host the same arguments, apart from --index and the directories, and\n" +
-			"collect their shares for 'merge'. After a power loss, repeat the command to resume.",
+			"collect their shares for 'merge', which needs at least those of the publishers.\n\n" + hostDetails,
 		Args: cobra.ExactArgs(1),
 	}
 	var cluster runner.Cluster

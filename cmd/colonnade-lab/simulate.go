@@ -13,7 +13,16 @@ func newSimulateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "simulate SCENARIO_FILE",
 		Short: "Run a scenario on the real protocol code in virtual time",
-		Args:  cobra.ExactArgs(1),
+		Long: `Run a scenario on the real protocol code in virtual time.
+
+A trace follows the summary, and is under "simulation" in the JSON report. It covers
+the honest nodes that no fault hit: the time at which a member passes each stage,
+traffic and CPU time by role, and messages by type.
+
+In a chunk's path, "held by its sender" is the time from its arrival there until it is
+sent on. "In transit" includes congestion control, both link queues and retransmission.
+"After the last chunk" is verification and the fsync.`,
+		Args: cobra.ExactArgs(1),
 	}
 	var options simulator.Options
 	plans, outputs, flags := addPlanFlags(command), addOutputFlags(command), command.Flags()

@@ -85,7 +85,7 @@ func validateAPIURL(text string) error {
 
 func publishFile(command *cobra.Command, publisher client.Publisher, path string, options client.SubmitOptions) error {
 	input := command.InOrStdin()
-	progress := &cli.Progress{Label: "Uploading", WaitingLabel: "done, waiting for certificates"}
+	progress := &cli.Progress{Label: "Uploading", WaitingLabel: "done, waiting for the acknowledgement"}
 	if path != standardStream {
 		file, err := os.Open(path)
 		if err != nil {

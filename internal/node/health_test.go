@@ -118,17 +118,23 @@ func TestFailingPruneIsReported(t *testing.T) {
 	devnettest.WaitUntil(t, "store_failure is reported", func() bool { return member.hasReported(health.StoreFailure, "prune before round") })
 }
 
-func TestSyncThatNeverReturnsIsReported(t *testing.T) {
-	disk, released := faultfs.New(), make(chan struct{})
-	member := startObservedMember(t, func(options *node.Options) { options.FS = disk })
-	release := sync.OnceFunc(func() { close(released) })
-	defer release()
+// blockSyncs makes every sync on disk wait until release is called.
+func blockSyncs(disk *faultfs.FS) (release func()) {
+	released := make(chan struct{})
 	disk.SetHook(func(operation faultfs.Operation) error {
 		if operation.Kind == faultfs.KindSync {
 			<-released
 		}
 		return nil
 	})
+	return sync.OnceFunc(func() { close(released) })
+}
+
+func TestSyncThatNeverReturnsIsReported(t *testing.T) {
+	disk := faultfs.New()
+	member := startObservedMember(t, func(options *node.Options) { options.FS = disk })
+	release := blockSyncs(disk)
+	defer release()
 	devnettest.WaitUntil(t, "store_failure is reported", func() bool { return member.hasReported(health.StoreFailure, "waited for the disk") })
 	release()
 	member.waitUntilReady()

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,7 +18,7 @@ import (
 func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
 	t.Parallel()
 	const fullIndex = 1
-	network, disk, released := devnettest.Create(t, 1, 3), faultfs.New(), make(chan struct{})
+	network, disk := devnettest.Create(t, 1, 3), faultfs.New()
 	for index := range network.Nodes {
 		options := network.GetOptions(index)
 		if index == fullIndex {
@@ -31,14 +30,8 @@ func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
 	_, publication := network.Publish(1000)
 	full, err := network.Nodes[fullIndex].GetClient().GetNode(t.Context())
 	require.NoError(t, err)
-	release := sync.OnceFunc(func() { close(released) })
+	release := blockSyncs(disk)
 	defer release()
-	disk.SetHook(func(operation faultfs.Operation) error {
-		if operation.Kind == faultfs.KindSync {
-			<-released
-		}
-		return nil
-	})
 	require.Error(t, publisher.GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader("blocked"), new(any)))
 
 	status := waitForProblem(t, publisher, health.NotAcknowledging)

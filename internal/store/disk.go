@@ -40,7 +40,7 @@ type Options struct {
 }
 
 // Disk is the Store of a node: an append-only log and an index for each range
-// of rounds. docs/storage.md specifies the files and their recovery.
+// of rounds. The package comment specifies the files and their recovery.
 //
 // Its memory use does not depend on the number of stored rounds, except for a
 // few hundred bytes for each segment. Between calls only its lock file is open.

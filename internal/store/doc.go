@@ -1,5 +1,5 @@
 // Package store keeps headers, columns, verdicts, seals, certificates and small state on
-// disk. docs/storage.md lists the files, and what each kind of damage loses.
+// disk. docs/storage.md lists the files.
 //
 // # Formats
 //
@@ -50,4 +50,18 @@
 // Loading a segment drops index entries that the log does not confirm, and checks all
 // records that the index lacks. An unindexed last group is kept up to its first damaged
 // record and synced again, because data can be readable without being durable.
+//
+// # Damage
+//
+// Until backfill repairs it, each kind of damage loses the following:
+//
+//   - Bytes of a column, header, seal or certificate, or a read error: that item. The
+//     verdict stays.
+//   - A descriptor in the log or in the index: nothing, unless it is the log's last
+//     descriptor, which loses its record.
+//   - Both copies of a descriptor: that record, and those up to the next valid index entry.
+//   - A truncated or stale log: the records that it no longer holds whole.
+//   - A missing or swapped log: the segment.
+//   - Segments of another node: its verdicts. Headers and columns are kept.
+//   - An index, "format", "oldest", or one of a small value's two copies: nothing.
 package store
