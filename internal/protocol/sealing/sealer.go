@@ -133,8 +133,8 @@ func (s *sealer) sealIfHeld(c *collection) {
 		return
 	}
 	// Full-custody nodes attest first. Ordinary members get the time to give the round full durability.
-	mayImprove := outcome.Covered.Len() >= round.DataColumnCount &&
-		(s.isProgressing(c) || s.context.Now-c.startedAt < requestDelay)
+	isEarly := s.context.Now-c.startedAt < max(requestDelay, s.context.Config.GetVerdictTimeout()/3)
+	mayImprove := outcome.Covered.Len() >= round.DataColumnCount && (s.isProgressing(c) || isEarly)
 	if outcome.IsDurabilityReduced() && mayImprove {
 		return
 	}
