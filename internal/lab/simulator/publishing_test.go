@@ -88,7 +88,9 @@ func TestCheckerCatchesAPublisherThatAcceptsAtTheRelease(t *testing.T) {
 func TestStalePublisherSupersedesOnlyUncertifiedRounds(t *testing.T) {
 	for _, action := range []string{"old_disk", "wipe_disk"} {
 		t.Run(action, func(t *testing.T) {
-			result := simulateWithoutViolation(t, strings.Replace(readScenario(t, "stale-majority"), "old_disk", action, 1))
+			// An election takes more than three fifths of the voters.
+			text := strings.NewReplacer("old_disk", action, "0.55", "0.65").Replace(readScenario(t, "stale-majority"))
+			result := simulateWithoutViolation(t, text)
 			var superseded []round.Number
 			for _, summary := range result.Report.Rounds {
 				require.Equal(t, summary.IsSuperseded, summary.CertificateSeconds.IsInfinite(), "round %d", summary.Number)
@@ -98,6 +100,17 @@ func TestStalePublisherSupersedesOnlyUncertifiedRounds(t *testing.T) {
 			}
 			require.Equal(t, []round.Number{2, 3}, superseded)
 			require.Empty(t, result.History.Equivocations)
+		})
+	}
+}
+
+func TestStaleMajorityBelowThreeFifthsElectsNobody(t *testing.T) {
+	for _, action := range []string{"old_disk", "wipe_disk"} {
+		t.Run(action, func(t *testing.T) {
+			text := strings.Replace(readScenario(t, "stale-majority"), "old_disk", action, 1)
+			recorded := simulateWithoutViolation(t, text).History
+			require.Greater(t, recorded.Terms[1].At, findFaultTime(recorded, scenario.ActionHeal))
+			require.Empty(t, recorded.FindSuperseded())
 		})
 	}
 }

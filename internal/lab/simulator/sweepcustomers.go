@@ -38,6 +38,8 @@ func AddCustomer(seed uint64, base string) string {
 // addFailover stops the leader until the standby has taken over, mostly between a release and its
 // checkpoint. The standby may then fail, so that the first publisher leads again.
 func (g *generator) addFailover(roundIndex int) {
+	// The standby joins late, or it could win the first election.
+	g.addLine("\n[[event]]\naction = \"join\"\nround = 1\noffset = \"-5s\"\ncount = 1\n%s", targetStandby)
 	action := choose(g, scenario.EventPause, scenario.EventPause, g.chooseOutage())
 	trigger := fmt.Sprintf("trigger = \"release\"\nafter = \"%dms\"", g.random.IntN(choose(g, 500, 1000, 1500, 12000)))
 	g.addOutage(action, roundIndex, choose(g, "18s", "26s", "40s"), trigger, targetPublisher)
