@@ -76,8 +76,8 @@ func (c *checker) checkReply(submission history.Submission) {
 	}
 }
 
-// findLastCommit returns when a publisher last committed a checkpoint, as it also does at the start of
-// a term, by until. Before checkpoints, a certificate had that role.
+// findLastCommit returns when a publisher last committed a checkpoint by until.
+// Before checkpoints, a certificate had that role.
 func (m *model) findLastCommit(node int, until history.Time) history.Time {
 	last := minTime
 	addCommit := func(publisher int, at history.Time) {
@@ -87,11 +87,6 @@ func (m *model) findLastCommit(node int, until history.Time) history.Time {
 	}
 	for _, checkpoint := range m.Checkpoints {
 		addCommit(checkpoint.Node, checkpoint.At)
-	}
-	for _, term := range m.Terms {
-		if !term.IsEnd && term.Term.IsSealing() {
-			addCommit(term.Node, term.At)
-		}
 	}
 	for _, released := range m.roundList {
 		if !released.Term.IsSealing() {

@@ -64,6 +64,11 @@ func TestRunRules(t *testing.T) {
 			f.History = &history.History{Run: f.Run, Nodes: f.Nodes, Releases: f.Releases[:1]}
 			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 12)
 		}},
+		{"publisher never releases, and is lost late", "no live round", func(f *fixture) {
+			f.History = &history.History{Run: f.Run, Nodes: f.Nodes}
+			f.Run.FirstReleaseAt = convertSecond(12)
+			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 49)
+		}},
 		{"simulation without probes", "", func(f *fixture) {
 			f.Run.Mode, f.Statuses, f.Verdicts, f.Recoveries, f.Reads[0].SHA256 = history.ModeSimulation, nil, nil, nil, round.Hash{}
 		}},
@@ -198,6 +203,14 @@ func TestCustodyRules(t *testing.T) {
 		}},
 		{"set shrinks with the disk", "expected at least 16", func(f *fixture) { shrinkAfterWipe(f) }},
 		{"provisional set after a disk loss", "", func(f *fixture) { shrinkAfterWipe(f).IsCustodyProvisional = true }},
+		{"rise is lost with the disk inside a partition", "", func(f *fixture) { wipeAfterIsolatedRise(f, 28) }},
+		{"rise is lost after the partition", "expected at least 16", func(f *fixture) { wipeAfterIsolatedRise(f, 34) }},
+		{"configured rise is ignored", "expected at least 16", configureRise},
+		{"configured rise on a full disk", "", func(f *fixture) {
+			configureRise(f)
+			f.addFault(memberIndex, scenario.ActionFillDisk, 26)
+			f.addFault(memberIndex, scenario.ActionFreeDisk, 32)
+		}},
 		{"stake is ignored", "expected at least 16", func(f *fixture) { f.addFault(memberIndex, scenario.ActionSetStake, 26).GroupCount = 16 }},
 		{"fall within the window", "expected at least 16", func(f *fixture) { addRiseAndFall(f); f.addStatus(memberIndex, 8, 60) }},
 		{"fall after the window", "", func(f *fixture) { addRiseAndFall(f) }},
@@ -259,6 +272,19 @@ func TestCustodyRules(t *testing.T) {
 		cases = append(cases, historyCase{outcome, outcome, func(f *fixture) { f.addRefusal(2, outcome, 30) }})
 	}
 	runHistoryCases(t, promiseCustody, cases)
+}
+
+func configureRise(f *fixture) {
+	f.restartMember(28, scenario.ActionStop)
+	f.addFault(memberIndex, scenario.ActionConfigureGroups, 28.5).GroupCount = 16
+}
+
+// wipeAfterIsolatedRise raises the member's count in a partition that heals at second 30.
+func wipeAfterIsolatedRise(f *fixture, wipeSecond float64) {
+	f.addFault(memberIndex, scenario.ActionPartition, 26)
+	f.addFault(memberIndex, scenario.ActionOfferGroups, 27).GroupCount = 16
+	f.addFault(memberIndex, scenario.ActionHeal, 30)
+	f.restartMember(wipeSecond, scenario.ActionKill, scenario.ActionWipeDisk)
 }
 
 func shrinkAfterWipe(f *fixture) *history.Status {

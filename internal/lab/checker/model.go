@@ -33,8 +33,9 @@ type roundModel struct {
 	disclosures []history.Disclosure
 	// The times are maxTime for what never happened.
 	firstAcceptedAt, sealedAt, certifiedAt, supersededAt history.Time
-	// isDurabilityReduced is set if a seal of the round says so.
-	isPreloaded, isDurabilityReduced bool
+	isPreloaded                                          bool
+	// isReductionClaimed is set if a seal claims reduced durability, and isDurabilityReduced if it may.
+	isReductionClaimed, isDurabilityReduced bool
 	// sealable caches canSeal.
 	sealable map[span]bool
 }
@@ -111,6 +112,9 @@ func newModel(recorded *history.History, roundTime time.Duration) *model {
 		node.addFaultPeriods()
 		node.addRequirements(m.Run.StakePerGroup, m.getLivenessLimit())
 	}
+	for _, released := range m.roundList {
+		released.isDurabilityReduced = released.isReductionClaimed && m.mayReduceDurability(released)
+	}
 	m.addHoldings()
 	m.addInventories()
 	return m
@@ -154,7 +158,7 @@ func (m *model) addRounds() {
 	for _, seal := range m.Seals {
 		if released, _ := m.findRound(seal.Round, seal.HeaderHash, seal.At); released != nil {
 			released.sealedAt = min(released.sealedAt, seal.At)
-			released.isDurabilityReduced = released.isDurabilityReduced || seal.IsDurabilityReduced
+			released.isReductionClaimed = released.isReductionClaimed || seal.IsDurabilityReduced
 		}
 	}
 }

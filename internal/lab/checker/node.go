@@ -177,7 +177,8 @@ func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.D
 		default:
 			continue
 		}
-		if fault.Error == "" && (fault.GroupCount < current.groupCount || !n.isLostInPartition(fault)) {
+		isRequired := !fault.IsUnconfirmed && !n.isLostInPartition(fault) && !n.lacksSpace(fault)
+		if fault.Error == "" && (fault.GroupCount < current.groupCount || isRequired) {
 			current.end = fault.At
 			n.requirements = append(n.requirements, *current)
 			*current = requirement{span{start, maxTime}, fault.GroupCount}
@@ -196,6 +197,15 @@ func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.D
 func (n *nodeModel) isLostInPartition(offer history.Fault) bool {
 	return offer.Action == scenario.ActionOfferGroups && slices.ContainsFunc(n.partitioned, func(period span) bool {
 		return period.start <= offer.At && offer.At < n.findLastDiskLoss(period.end)
+	})
+}
+
+// lacksSpace reports whether the node started with a new count in its configuration and a full disk.
+// It refuses a rise then.
+func (n *nodeModel) lacksSpace(change history.Fault) bool {
+	return change.Action == scenario.ActionConfigureGroups && slices.ContainsFunc(n.stopped, func(period span) bool {
+		startup := span{period.end, period.end.Add(storageTime)}
+		return period.start <= change.At && change.At <= period.end && n.diskFull.hasOverlap(startup)
 	})
 }
 

@@ -73,7 +73,7 @@ func (c *checker) checkTraffic() {
 // hasLostPublishersAtOnce reports whether faults stopped every publisher for good before the first
 // live round, at firstLiveIndex or -1, had to be accepted. No node need then accept anything.
 func (m *model) hasLostPublishersAtOnce(firstLiveIndex int) bool {
-	deadline := maxTime
+	deadline := m.Run.FirstReleaseAt.Add(m.getLivenessLimit())
 	if firstLiveIndex >= 0 {
 		deadline = m.roundList[firstLiveIndex].At.Add(m.getLivenessLimit())
 	}

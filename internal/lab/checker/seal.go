@@ -12,18 +12,19 @@ import (
 // checkSealEvidence verifies that, at a round's first acceptance, any half of
 // each column's custodians had stored enough to rebuild it.
 func (c *checker) checkSealEvidence(released *roundModel) {
+	if released.isReductionClaimed && !released.isDurabilityReduced {
+		c.addViolation(promiseRecovery, nil, released.Round, released.sealedAt,
+			"sealed with reduced durability, although every column has an ordinary custodian")
+	}
 	acceptedAt := released.firstAcceptedAt
 	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime || !c.hasAllCommits() {
 		return
 	}
 	var counts custodianCounts
+	ownWrite := span{released.At.Add(-c.roundTime), released.At.Add(storageTime)}
 	for _, node := range c.nodes {
 		stored := node.listCommittedColumns(released, round.Hash{}, acceptedAt.Add(c.getClockError()))
-		// The publisher need not know of a node that joined, or of a count that rose.
-		custody := c.getPinnedColumns(node, released).Intersect(node.getColumns(node.GroupCount))
-		if node.IsAbsent || !node.isRegistered(span{released.At, acceptedAt}) {
-			custody = round.ColumnSet{}
-		}
+		custody := c.getKnownCustody(node, released, acceptedAt)
 		// A process may end before it reports a commit.
 		isUnreported := !c.isSimulated() && node.stopped.hasOverlap(span{released.At, acceptedAt.Add(storageTime)})
 		if !node.isHonest() || isUnreported {
@@ -32,7 +33,7 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		// A publisher's commit of its own round has no record. The store refuses its sampling without it.
 		if node.Index == released.Node && node.getSamplingTime(released) <= acceptedAt.Add(c.getClockError()) {
 			stored = round.AllColumns()
-		} else if node.Index == released.Node && !node.isHealthy(span{released.At.Add(-c.roundTime), released.At}) {
+		} else if node.Index == released.Node && node.diskFull.hasOverlap(ownWrite) {
 			custody = round.ColumnSet{} // If its disk refused the round, it counts as down.
 		}
 		advertised := c.getAdvertisedColumns(node, released, acceptedAt.Add(c.getLivenessLimit()))
@@ -42,6 +43,26 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		c.addViolation(promiseRecovery, nil, released.Round, acceptedAt,
 			"accepted while most custodians of only %d columns had stored them", count)
 	}
+}
+
+// getKnownCustody returns the node's columns that a publisher must know of by until. It need
+// not know of a node that joined, or of a count that rose.
+func (m *model) getKnownCustody(node *nodeModel, released *roundModel, until history.Time) round.ColumnSet {
+	if node.IsAbsent || !node.isRegistered(span{released.At, until}) {
+		return round.ColumnSet{}
+	}
+	return m.getPinnedColumns(node, released).Intersect(node.getColumns(node.GroupCount))
+}
+
+// mayReduceDurability reports whether, as far as the publisher had to know, a column had no ordinary custodian.
+func (m *model) mayReduceDurability(released *roundModel) bool {
+	var counts custodianCounts
+	for _, node := range m.nodes {
+		if node.getHighestCount(released.sealedAt) < round.ColumnCount {
+			counts.addNode(node, m.getKnownCustody(node, released, released.sealedAt), round.ColumnSet{})
+		}
+	}
+	return counts.hasUncoveredColumn()
 }
 
 // checkSealDeadline verifies that a node that has sampled a round accepts it once

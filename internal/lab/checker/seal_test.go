@@ -145,6 +145,7 @@ func TestStorageRules(t *testing.T) {
 				f.delayNode(node.Index, 112)
 			}
 		}},
+		{"needless reduction", "every column has", func(f *fixture) { f.Seals[0].IsDurabilityReduced = true }},
 		{"commit in time", "", func(f *fixture) { f.delayNode(memberIndex, 120) }},
 		{"late commit", "after the first acceptance", func(f *fixture) { f.delayNode(memberIndex, 122) }},
 		{"commit after an outage", "", func(f *fixture) { isolateMember(f, 116); f.delayNode(memberIndex, 161) }},

@@ -86,6 +86,8 @@ type Run struct {
 	// LiveRoundCount is the number of rounds that the scenario releases.
 	LiveRoundCount int `json:"live_round_count"`
 	HostCount      int `json:"host_count"`
+	// FirstReleaseAt is the planned time of the first release. Only a simulation has it.
+	FirstReleaseAt Time `json:"first_release_at,omitempty"`
 	// AreRatesConfigured is set if each node had its link's rates as caps.
 	AreRatesConfigured bool `json:"are_rates_configured"`
 }
@@ -167,6 +169,8 @@ type Fault struct {
 	GroupCount int           `json:"group_count,omitempty"`
 	Delay      time.Duration `json:"delay_nanoseconds,omitempty"`
 	ClockError time.Duration `json:"clock_error_nanoseconds,omitempty"`
+	// IsUnconfirmed is set for a simulated offer that the node refused or never answered.
+	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	// Error is set if the action failed or the node refused it.
 	Error string `json:"error,omitempty"`
 }

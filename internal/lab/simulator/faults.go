@@ -7,6 +7,7 @@ import (
 	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -22,9 +23,9 @@ func (s *simulation) applyFault(fault scenario.Fault) {
 	_, signal := s.triggers.GetDueTime(fault)
 	for _, index := range fault.Nodes {
 		node := s.nodes[index]
-		node.applyFault(fault)
-		node.isDisturbed, node.lastFaultAt = true, s.engine.Now()
 		record := history.NewFault(fault, signal, index, now, now)
+		node.applyFault(fault, &record)
+		node.isDisturbed, node.lastFaultAt = true, s.engine.Now()
 		if s.faultCount++; fault.Action == scenario.ActionStart {
 			node.pendingStart = &record
 		} else {
@@ -36,17 +37,28 @@ func (s *simulation) applyFault(fault scenario.Fault) {
 			s.nodes[index].dropUnreplicatedCustody()
 		}
 	}
+	s.updateReachability()
+}
+
+// updateReachability follows each fault. It finds the running nodes that no client can dial.
+func (s *simulation) updateReachability() {
+	hasRelay := slices.ContainsFunc(s.nodes, func(node *nodeState) bool {
+		return node.isReachable() && node.Link.NAT == access.NATNone
+	})
 	canSpreadRecords := slices.ContainsFunc(s.nodes, func(node *nodeState) bool {
 		return node.isHonest() && node.isReachable() && !node.isAddressUnknown
 	})
 	for _, node := range s.nodes {
+		if lacksRelay := !hasRelay && node.Link.NAT != access.NATNone; lacksRelay != node.lacksRelay {
+			node.lacksRelay, node.lastFaultAt = lacksRelay, s.engine.Now()
+		}
 		if node.isAddressUnknown {
 			node.isAddressUnknown, node.lastFaultAt = !canSpreadRecords || !node.isReachable(), s.engine.Now()
 		}
 	}
 }
 
-func (n *nodeState) applyFault(fault scenario.Fault) {
+func (n *nodeState) applyFault(fault scenario.Fault, record *history.Fault) {
 	if n.IsPublisher {
 		n.publisher.applyFault(fault.Action)
 	}
@@ -75,7 +87,13 @@ func (n *nodeState) applyFault(fault scenario.Fault) {
 	case scenario.ActionSetClock:
 		n.ClockOffset = fault.ClockError
 	case scenario.ActionOfferGroups:
-		n.Inject(discovery.CustodyOffered{GroupCount: fault.GroupCount})
+		record.IsUnconfirmed = true
+		n.Inject(discovery.CustodyOffered{GroupCount: fault.GroupCount, OnFinished: func(err error) {
+			record.End, record.IsUnconfirmed = convertTime(n.Host.Now()), err != nil
+			if err != nil && !errors.Is(err, discovery.ErrInsufficientSpace) && !errors.Is(err, syscall.ENOSPC) {
+				record.Error = err.Error()
+			}
+		}})
 	case scenario.ActionConfigureGroups:
 		n.GroupCount = fault.GroupCount
 	case scenario.ActionRegister:

@@ -37,7 +37,9 @@ type nodeState struct {
 	isUp, isPaused, isPartitioned, isDiskFull bool
 	// isAddressUnknown is set from a change of address until the node can reach another whose address is known.
 	isAddressUnknown bool
-	diskSnapshot     *storetest.Memory
+	// lacksRelay is set while the node is behind NAT and no public node is reachable.
+	lacksRelay   bool
+	diskSnapshot *storetest.Memory
 	// joinedRound is the first round that the node must accept without being
 	// asked. It is 0 while the disk is empty.
 	joinedRound round.Number
@@ -135,7 +137,7 @@ func (n *nodeState) isReachable() bool { return n.isUp && !n.isPaused && !n.isPa
 
 // wasReachableSince reports whether the node is reachable and no fault has hit it since start.
 func (n *nodeState) wasReachableSince(start time.Duration) bool {
-	return n.isReachable() && !n.isAddressUnknown && (!n.isDisturbed || n.lastFaultAt < start)
+	return n.isReachable() && !n.isAddressUnknown && !n.lacksRelay && (n.lastFaultAt == 0 || n.lastFaultAt < start)
 }
 
 func (n *nodeState) isHonest() bool { return n.planned.Behavior == scenario.BehaviorHonest }

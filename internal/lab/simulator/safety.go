@@ -121,7 +121,9 @@ func (n *nodeState) checkSentMessage(message wire.Control) {
 
 func (n *nodeState) checkRequest(number round.Number, columns round.ColumnSet) {
 	if again := columns.Intersect(n.storedAtStart[number]); !again.IsEmpty() && n.simulation.headerCounts[number] == 1 {
-		n.addViolation(3, number, "requested columns %v, which it had stored before its restart", again.List())
+		if oldest, _ := n.Store.GetBounds(); number >= oldest {
+			n.addViolation(3, number, "requested columns %v, which it had stored before its restart", again.List())
+		}
 	}
 	n.checkDisclosure(number, columns)
 }

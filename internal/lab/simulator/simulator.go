@@ -162,6 +162,7 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 		plan: plan, options: options, history: history.New(plan, history.ModeSimulation, costs.ProofBytes, 1),
 		origin: startupDuration + plan.WarmUp, releasedAt: map[round.ID]time.Duration{}, triggers: scenario.NewTriggers(plan), headerCounts: map[round.Number]int{},
 	}
+	s.history.Run.FirstReleaseAt = convertTime(s.origin)
 	for index := range plan.Nodes {
 		s.positions = append(s.positions, plan.Nodes[index].Position)
 	}
