@@ -16,6 +16,7 @@ A simulation adds the arrival of a 64th column and a final inventory of every st
 **Check a seal by its evidence.** "No acceptance before a seal" would repeat the product's own gate. The checker instead counts, at the first acceptance,
 the custodians that have committed each column. It does so without package `seal`, and so also covers a wrong tally or an incomplete directory.
 Its counts lean in opposite directions: for safety it ignores custodians that the publisher need not know, and for liveness it counts every one that the publisher may know.
+The first version took a seal's claim of reduced durability on trust, so a publisher that always claimed it would have passed. A model that wrote none of it found that.
 
 **Carry the true payload.** Lists and new publishers decode indexes from cells. A hook that replaced the decoding was landed first, and removed: it put a seam for the lab into the product, and skipped the decoder.
 The 64 data columns now hold the payload once for each round, 6.4 MB at 48 rows, and all nodes share it. The proof bytes still come from the random pool, so a cell of zeros under the wrong column fails verification.
@@ -35,12 +36,15 @@ All seeds are simulated, with 48 to 96 members at scale 8.
 |---|---|---|
 | 50052 | A publisher whose disk was full at a release never sampled that round. It was hidden while publishers owed no verdict. It passes since such a publisher reports its seal at once; the cause was not traced further. | Product |
 | 51484 | A client took its directory from a wiped leader, which had 5 records. That leader's empty reply then ended the search for a checkpoint, and a list lacked entries from 76 s before. | Product |
+| `slow-clock` | With 16 members a round took 1.2 s, and the publisher sealed it with reduced durability after 1 s, when no member had stored a column. It now waits a third of the verdict timeout. | Product |
 | 51242 | A list ended early too. It passed at a later commit before it was examined. | Unknown |
 | 50014, 50051, 50077 | The memory spool deleted submission 0 for another publisher's record, and then supplied zeros. Only the real digest showed that. | Lab |
 | 50103, 51026, 51107, 51546, 51578 | The history has no commit for a publisher's own copy, which counts in a seal of reduced durability. | Lab |
 | 51335 | Liars attested a withheld round, and a rule from before seals did not count them as signers that are down. | Lab |
 | 51196 | A new rule expected an acknowledgement within four rounds. Four long submissions shared five rounds fairly. | Lab |
 | 51030 | A member raised its count inside a partition, and every node that heard of it was wiped. No copy remained. | Impossible demand |
+| 52039 | The five members that remained were all behind NAT, with no relay. | Impossible demand |
+| 52259, 4 | A request for a pruned round counted as a repeated download, and a rise that a full disk refused counted as required. | Lab |
 | 40106 | A start that failed was recorded as a start. | Lab |
 | 40587 | Two nodes changed their addresses while they could reach nobody, and were blamed for failed dials. | Lab |
 
