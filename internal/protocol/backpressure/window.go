@@ -42,6 +42,8 @@ func getTargetTime(config *core.Config) time.Duration {
 type Window struct {
 	context  *core.Context
 	rowLimit int
+	// hasDecided is set once reports have set rowLimit.
+	hasDecided bool
 	// proposals holds each member's lowest limit since the last decision, and
 	// recentProposals its newest since the last release.
 	proposals, recentProposals map[identity.NodeID]int
@@ -60,7 +62,17 @@ func NewWindow(context *core.Context) *Window {
 func (w *Window) GetRowLimit() int {
 	config := w.context.Config
 	linkTime := getTargetTime(config)
-	return max(1, min(w.rowLimit, int(time.Duration(config.MaxRows)*linkTime/max(linkTime, w.context.FullRoundTime))))
+	linkLimit := int(time.Duration(config.MaxRows) * linkTime / max(linkTime, w.context.FullRoundTime))
+	if w.isFirstOverload() {
+		linkLimit = linkLimit * 2 / 3
+	}
+	return max(1, min(w.rowLimit, linkLimit))
+}
+
+// isFirstOverload reports whether the links are too slow for full rounds, and no report
+// has shown yet how much of their rate is lost to retransmissions.
+func (w *Window) isFirstOverload() bool {
+	return !w.hasDecided && w.context.FullRoundTime > getBudget(w.context.Config, latePercent)
 }
 
 // HandleEvent collects reports, and decides once after each release.
@@ -82,6 +94,9 @@ func (w *Window) HandleEvent(event core.Event) {
 
 func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) {
 	config, proposal := w.context.Config, w.rowLimit
+	if w.isFirstOverload() {
+		proposal = w.GetRowLimit()
+	}
 	if duration := time.Duration(report.Milliseconds) * time.Millisecond; duration > 0 {
 		scaleRows := func(available time.Duration) int {
 			return int(min(round.RowCountLimit, time.Duration(report.RowCount)*available/duration))
@@ -110,6 +125,7 @@ func (w *Window) decideLimit() {
 	} else {
 		w.rowLimit = max(1, selectLimit(w.proposals))
 	}
+	w.hasDecided = true
 	clear(w.proposals)
 }
 

@@ -18,6 +18,8 @@ const (
 	// stragglerHops, and by deviationFactor times their deviation.
 	stragglerHops   = 1.5
 	deviationFactor = 2
+	// On a slow link, about stragglerChunkCount chunks are in transfer together, and end in any order.
+	stragglerChunkCount = 12
 	// latenessWeight is the inverse of the weight of one arrival in lateness.
 	latenessWeight = 8
 	// With fewer than arrivalsPerStraggler arrived chunks for each straggler, the cause
@@ -76,7 +78,7 @@ func (c *Confirmer) decayHedgeBackoff() {
 // and this node's children keep their parent.
 func (c *Confirmer) hedgeStragglers(state *roundState) {
 	cutoff := c.context.Now - c.context.Peers.GetQueueingDelay() - state.lateness.mean -
-		max(state.getHopTime(stragglerHops), deviationFactor*state.lateness.deviation)
+		max(state.getHopTime(stragglerHops), deviationFactor*state.lateness.deviation, c.getDownloadTime(state, stragglerChunkCount))
 	isInTail, uploadMargin := state.getMissingShare() <= tailShare, c.getUploadExcess(state)/2
 	var stragglers []*chunkState
 	for chunk := range state.listChunks {

@@ -51,11 +51,11 @@ const (
 	// During a round, clients get 1/roundClientRatio of the spare rate. The gaps between its
 	// chunks are what drains the router's queue.
 	roundClientRatio = 3
-	// A chunk that occupies a link for over maxUnpacedTime is paced, at chunkPacingGain
-	// times that link's rate and at least minPacingRate.
-	maxUnpacedTime  = 15 * time.Millisecond
-	chunkPacingGain = 1.25
-	minPacingRate   = 100e3
+	// A chunk that occupies a link for over maxUnpacedTime is paced, at no less than minPacingRate.
+	// It takes receiverShare of its receiver's downlink, because other senders overlap with it.
+	maxUnpacedTime = 15 * time.Millisecond
+	receiverShare  = 0.8
+	minPacingRate  = 100e3
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
@@ -258,14 +258,14 @@ func (s *Scheduler) sendItems() {
 // getPacingRate returns the rate of the slower link between this node and a chunk's
 // receiver, or 0 if the queue in front of that link has room for the chunk as one burst.
 func (s *Scheduler) getPacingRate(item *Item) int64 {
-	rate := s.context.Link.GetUplink()
+	rate := s.context.Link.GetPacingUplink()
 	if record := s.context.Directory.GetRecord(item.Peer); record != nil {
-		rate = min(rate, s.context.Directory.GetDownlink(record))
+		rate = min(rate, 1+int64(receiverShare*float64(s.context.Directory.GetDownlink(record))))
 	}
 	if GetTransferTime(item.messageBytes, rate) <= maxUnpacedTime {
 		return 0
 	}
-	return max(minPacingRate, int64(chunkPacingGain*float64(rate)))
+	return max(minPacingRate, rate)
 }
 
 func (s *Scheduler) hasSpareShare() bool { return s.spareFreeAt-s.context.Now < burstDuration }

@@ -206,5 +206,5 @@ func TestClientsGetAThirdOfTheUplinkDuringARoundAndDoNotDelayIt(t *testing.T) {
 func TestOnlyChunksForSlowLinksArePaced(t *testing.T) {
 	h := newHarness(t)
 	require.Zero(t, h.scheduler.getPacingRate(&Item{messageBytes: 1000}))
-	require.EqualValues(t, chunkPacingGain*uplinkBitsPerSecond, h.scheduler.getPacingRate(&Item{messageBytes: 16 << 10}))
+	require.EqualValues(t, uplinkBitsPerSecond, h.scheduler.getPacingRate(&Item{messageBytes: 16 << 10}))
 }
