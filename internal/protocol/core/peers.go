@@ -44,7 +44,7 @@ type Peer struct {
 	// IsRelayed is PeerConnected.IsRelayed. Such a connection has a fraction of a
 	// third node's uplink, so it suits a live round only as the last resort.
 	IsRelayed bool
-	// BusyUntil is set for a bootstrap node that many other joiners may be using. Optional requests avoid it.
+	// BusyUntil is set if either end is a bootstrap node with many joiners. Optional requests avoid it.
 	BusyUntil time.Duration
 	// Capabilities is PeerConnected.Capabilities.
 	Capabilities wire.Capabilities

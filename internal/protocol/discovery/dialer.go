@@ -68,6 +68,19 @@ func (d *dialer) loadBootstrapNodes() {
 	}
 }
 
+func (d *dialer) isBootstrapNode() bool { return d.isBootstrap[d.context.Config.NodeID] }
+
+func (d *dialer) hasFullCustody() bool {
+	return d.context.Custody.GetCurrentCount() == round.ColumnCount
+}
+
+// markIfBusy marks a new connection if joiners may be filling the link of either end.
+func (d *dialer) markIfBusy(peer *core.Peer) {
+	if d.isBootstrap[peer.ID] || d.isBootstrapNode() && !d.hasFullCustody() {
+		peer.BusyUntil = 2 * d.getJoinWindow()
+	}
+}
+
 // isSharedBootstrap reports whether peer is a bootstrap node that many joiners use.
 func (d *dialer) isSharedBootstrap(peer identity.NodeID) bool {
 	return d.isBootstrap[peer] && d.context.MemberCount > minMembersPerBootstrap*len(d.bootstrap)
@@ -94,7 +107,7 @@ func (d *dialer) runMaintenance() {
 		// A bootstrap node without a record may be part of a group that formed
 		// separately at the network's first start. While records arrive, its own may follow.
 		unknown := slices.DeleteFunc(slices.Clone(d.bootstrap), func(record *membership.Record) bool { return d.replica.getRecord(record.NodeID) != nil })
-		if d.isBootstrap[d.context.Config.NodeID] || d.puller.active == nil && !d.puller.isGrowing() {
+		if d.isBootstrapNode() || d.puller.active == nil && !d.puller.isGrowing() {
 			d.dialRandom(unknown, 1)
 		}
 		if d.context.Load.TrySpendSpare(core.CostPoll) {
@@ -108,9 +121,6 @@ func (d *dialer) runMaintenance() {
 
 // getJoinWindow returns the time that the bootstrap nodes need if all members join at once.
 func (d *dialer) getJoinWindow() time.Duration {
-	if d.isBootstrap[d.context.Config.NodeID] {
-		return 0
-	}
 	joinerCount := d.context.MemberCount / max(1, len(d.bootstrap))
 	return min(time.Duration(max(0, joinerCount-joinBurstCount))*joinServiceTime, maxJoinWindow)
 }
@@ -119,12 +129,12 @@ func (d *dialer) getJoinWindow() time.Duration {
 // dials one node at a time. Handshakes beyond a link's capacity would make each other fail.
 func (d *dialer) dialBootstrapNodes() {
 	now, window := d.context.Now, d.getJoinWindow()
-	if window == 0 {
+	if window == 0 || d.isBootstrapNode() {
 		d.dialRandom(d.bootstrap, joinDialCount)
 		return
 	}
 	// Every member's plan needs the records of the full-custody nodes.
-	if d.nextJoinAt == 0 && d.context.Custody.GetCurrentCount() < round.ColumnCount {
+	if d.nextJoinAt == 0 && !d.hasFullCustody() {
 		d.nextJoinAt = now + time.Duration(1+d.context.Random.Int64N(int64(window)))
 		d.context.After(d.nextJoinAt-now, func() {
 			if d.isIsolated() {
@@ -152,7 +162,11 @@ func (d *dialer) pollPeer() {
 	if target == nil {
 		target = d.orderedPeers[d.context.Random.IntN(len(d.orderedPeers))]
 	}
-	d.sendSummary(target, true)
+	// While nothing changes, every second poll of a neighbor is left out.
+	isUnchanged := target.listedCount == d.replica.totalCount && target.digest == d.replica.getDigest()
+	if !isUnchanged || target.polledUntil-d.context.Now < pollLifetime/2 {
+		d.sendSummary(target, true)
+	}
 }
 
 // drawRecord returns a random reachable record that isExcluded does not exclude, or nil.

@@ -59,8 +59,8 @@ type peerState struct {
 	listedByPeer map[uint64]bool
 	// listedCount is changeLog.totalCount at the last summary to the peer.
 	listedCount int
-	// polledUntil is pollLifetime after the last poll in either direction.
-	polledUntil time.Duration
+	// polledUntil is pollLifetime after the last poll in either direction, and subscribedUntil after the peer's.
+	polledUntil, subscribedUntil time.Duration
 	// isNode is set once the peer sent a first summary, which clients do not.
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
@@ -116,9 +116,7 @@ func (e *exchange) handleEvent(event core.Event) {
 		e.addOwnRecord(e.advertiser.durable.Record)
 		e.dialer.runMaintenance()
 	case core.PeerConnected:
-		if peer := e.context.Peers.Get(event.Peer); e.dialer.isBootstrap[peer.ID] {
-			peer.BusyUntil = 2 * e.dialer.getJoinWindow()
-		}
+		e.dialer.markIfBusy(e.context.Peers.Get(event.Peer))
 		if e.isTrusted(event.Peer) {
 			e.sendSummary(e.getPeerState(event.Peer), e.dialer.isNeighbor(event.Peer))
 		}
@@ -218,6 +216,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 	remote.digest, remote.recordCount, remote.summaryAt = summary.Digest, int(summary.RecordCount), e.context.Now
 	if summary.ExpectsReply {
 		remote.polledUntil = e.context.Now + pollLifetime
+		remote.subscribedUntil = remote.polledUntil
 	}
 	// The reply goes first, so that it shows the peer's record as it was stored.
 	if summary.ExpectsReply || !remote.hasSentFirst {
@@ -363,10 +362,10 @@ func (e *exchange) adoptRegistry(job *registryJob) {
 func (e *exchange) announceChanges() time.Duration {
 	pollerCount := 0
 	for _, remote := range e.orderedPeers {
-		if !e.isExchanging(remote) {
-			continue
-		}
 		isNeighbor := e.dialer.isNeighbor(remote.peer)
+		if !isNeighbor && remote.subscribedUntil <= e.context.Now {
+			continue // Every joiner polls its bootstrap node, which must not get the lists of all.
+		}
 		if !isNeighbor {
 			pollerCount++
 		}

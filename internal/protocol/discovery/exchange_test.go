@@ -478,3 +478,22 @@ func TestSimultaneousJoinersSpreadTheirDialsToBootstrapNodes(t *testing.T) {
 		require.Less(t, dialCount, memberCount/4, "at %v", second)
 	}
 }
+
+func TestBootstrapNodeDoesNotGetTheListsOfAllItsJoiners(t *testing.T) {
+	c := newCluster(t, 300, 1)
+	bootstrap, listedCount := c.nodes[0], 0
+	for _, n := range c.nodes {
+		n.storeRegistry(c.Registry)
+		n.checkStep = func(actions []core.Action) {
+			for _, action := range actions {
+				send, _ := action.(core.Send)
+				if summary, ok := send.Message.(*wire.DirectorySummary); ok && send.Peer == bootstrap.config.NodeID {
+					listedCount += len(summary.ChangedFingerprints)
+				}
+			}
+		}
+	}
+	startNodes(c.nodes...)
+	c.waitForConvergence()
+	require.Less(t, listedCount, 30*len(c.nodes))
+}

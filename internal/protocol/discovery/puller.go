@@ -86,7 +86,7 @@ func (p *puller) startPull() time.Duration {
 	if source == nil {
 		return 0
 	}
-	if !p.hasNewerRegistry(source) && len(source.missing) == 0 && p.context.Now-source.summaryAt > maxSummaryAge {
+	if p.needsNewSummary(source) {
 		source.digest = 0
 		p.sendSummary(source, true)
 		p.start.requestRun()
@@ -106,12 +106,33 @@ func (p *puller) startPull() time.Duration {
 		slices.Sort(request.Buckets)
 		request.Buckets, source.missing, p.active.stage = slices.Compact(request.Buckets), source.missing[count:], pullRecords
 		p.context.Send(source.peer, request)
+	case p.active.isSeed: // Every bucket differs, and their digests are half as large as the answer.
+		for _, bucket := range p.context.Random.Perm(wire.BucketCount) {
+			p.active.unrequested = append(p.active.unrequested, byte(bucket))
+		}
+		source.sync, p.active.stage = syncComparing, pullRecords
+		p.requestRecords()
 	default:
 		source.sync, p.active.stage = syncComparing, pullBuckets
 		p.context.Send(source.peer, &wire.BucketsRequest{RequestId: p.active.requestID, MayDecline: p.isGrowing()})
 	}
 	p.awaitMessage()
 	return minPullInterval
+}
+
+// needsNewSummary reports whether to poll source before a comparison. A poll also subscribes to its
+// changes, so a node that has fallen behind hundreds of peers would fill its downlink with their lists.
+func (p *puller) needsNewSummary(source *peerState) bool {
+	if p.hasNewerRegistry(source) || len(source.missing) > 0 || p.context.Now-source.summaryAt <= maxSummaryAge {
+		return false
+	}
+	exchangingCount := 0
+	for _, remote := range p.orderedPeers {
+		if p.isExchanging(remote) {
+			exchangingCount++
+		}
+	}
+	return p.isExchanging(source) || exchangingCount < maxAnnouncedLinks
 }
 
 func (p *puller) awaitMessage() {

@@ -103,7 +103,7 @@ func (p *puller) selectSource() *peerState {
 			rank = 5
 		case p.replica.registry == nil:
 		case len(remote.missing) == 0 && !p.needsComparison(remote):
-		case p.context.Peers.Get(remote.peer).BusyUntil > p.context.Now:
+		case p.context.Peers.Get(remote.peer).BusyUntil > p.context.Now && !p.dialer.isBootstrapNode():
 			if p.replica.recordCount < seedRecordCount || !p.isGrowing() {
 				rank = 1
 			}

@@ -141,9 +141,11 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 }
 
 // isProbeDue reports whether peer has been silent since shortly before the
-// newest release or, while no rounds arrive, for a longer time.
+// newest release or, while no data arrives, for a longer time.
 func (m *Monitor) isProbeDue(peer *core.Peer) bool {
 	silence := m.context.Now - peer.HeardAt
+	// Few peers send anything in a round without rows.
+	isRoundEmpty := m.context.NewestHeader != nil && m.context.NewestHeader.RowCount() == 0
 	return silence > probeAge+m.context.Config.Interval/2 ||
-		silence > probeAge && peer.HeardAt < m.context.NewestRoundSeenAt
+		silence > probeAge && peer.HeardAt < m.context.NewestRoundSeenAt && !isRoundEmpty
 }

@@ -98,3 +98,33 @@ func TestSamplesKeepNoSurplusConnectionOpen(t *testing.T) {
 	network.RunRounds(3, stripeCount)
 	require.LessOrEqual(t, member.Host.CountConnections(), plannedCount+10)
 }
+
+func TestSettledMemberMaintainsTwiceAnInterval(t *testing.T) {
+	network := startNetwork(t, core.DesignForest, 2)
+	member := network.Members[0]
+	hub, renewals := member.Machine.Peers.Get(network.FullNodes[0].ID), map[time.Duration]bool{}
+	for range 24 {
+		network.Run(500 * time.Millisecond)
+		renewals[hub.KeptAliveAt] = true
+	}
+	require.LessOrEqual(t, len(renewals), 4)
+}
+
+func TestMemberThatRestartsAtAReleaseRejoinsItsTreesWithoutThePublisher(t *testing.T) {
+	network := startNetwork(t, core.DesignForest, 2)
+	network.RunRounds(1, stripeCount)
+	member := network.Members[0]
+	protocoltest.KillAll(member)
+	network.Run(time.Second)
+	member.Start()
+	network.Run(time.Millisecond)
+	// A member that has a header and no source yet does this.
+	member.Machine.Overlay.ExpandSources(member.Record.Columns.List()[0], true)
+	require.False(t, member.Machine.Peers.IsDialing(network.Publisher.ID))
+	network.Run(2 * time.Second)
+	for column := range member.Record.Columns.All() {
+		for stripe := range stripeCount {
+			require.NotNil(t, member.Machine.Overlay.GetParent(column, stripe))
+		}
+	}
+}
