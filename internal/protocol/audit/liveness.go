@@ -47,7 +47,7 @@ func (a *Auditor) probeMembers() {
 		return
 	}
 	a.probedAt = a.context.Now
-	if !isWatched && len(a.ListProblems()) == 0 {
+	if !isWatched && (!a.hasDownMember() || len(a.ListProblems()) == 0) {
 		return
 	}
 	for range probeCount {
@@ -55,6 +55,15 @@ func (a *Auditor) probeMembers() {
 			a.context.Peers.Connect(record)
 		}
 	}
+}
+
+func (a *Auditor) hasDownMember() bool {
+	for _, known := range a.entries {
+		if known.isDown {
+			return true
+		}
+	}
+	return false
 }
 
 // selectProbeTarget returns the unconnected member with the oldest evidence, or

@@ -131,7 +131,7 @@ func (o *Overlay) shedChildren() {
 	if 8*excessCount <= o.capacity.maxChildCount {
 		excessCount = 0
 	}
-	if excessCount == 0 && o.isFullCustody() {
+	if excessCount == 0 && (o.isFullCustody() || !o.hasOverfullTree()) {
 		return
 	}
 	for _, subscriber := range slices.Backward(d.subscribers) {
@@ -151,6 +151,15 @@ func (o *Overlay) shedChildren() {
 			o.context.Send(subscriber.Peer.ID, &wire.SubscribeReply{RejectedTrees: rejected})
 		}
 	}
+}
+
+func (o *Overlay) hasOverfullTree() bool {
+	for tree := range o.downstream.children {
+		if o.downstream.countLeaves(tree) > o.getMaxLeafFanout(tree) {
+			return true
+		}
+	}
+	return false
 }
 
 func (d *downstream) countLeaves(tree assignment.Tree) (count int) {
