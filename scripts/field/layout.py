@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""Create a network with random identities, and assign its nodes to hosts.
+"""Create a network with random identities (create), and assign its nodes to hosts (assign).
 
-Hosts 0 and 1 run the publishers, the next ones a full-custody node each, and the rest --density members each.
+Hosts 0 and 1 run the publishers, and the next ones a full-custody node each. The others share the members in proportion to their speeds.
 """
 import argparse
+import heapq
 import json
 import subprocess
 import tempfile
@@ -23,41 +24,55 @@ def run_command(*arguments, **options):
     return result.stdout
 
 
+def create_network(args):
+    network, hub_mbit = ("--network", args.dir / "network.toml"), min(1000, HUB_MBIT_PER_MEMBER * args.members / args.full)
+    links = [("publisher", 1000)] * PUBLISHER_COUNT + [("full", hub_mbit)] * args.full + [("member", 25)] * args.members
+    run_command(args.colonnade, "network", "create", "--dir", args.dir, "--max-blobs", 48 // args.scale, "--stripe-rows", 8 // args.scale)
+
+    def create_node(link):
+        with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+            reply = json.loads(run_command(args.colonnade, "init", "--json", *network, "--data-dir", directory))
+            return dict({key: reply[key] for key in ("node_id", "public_key", "columns")},
+                        role=link[0], mbit=link[1] / args.scale, key=Path(directory, "identity.key").read_bytes().hex())
+
+    with ThreadPoolExecutor(8) as pool:
+        nodes = list(pool.map(create_node, links))
+    rows = ["Node ID,Stake"] + [node["node_id"] + ",32" for node in nodes]
+    run_command(args.colonnade, "registry", "import", "-", *network, "--offline", "--yes", input="\n".join(rows))
+    return dict(row_count=48 // args.scale, nodes=nodes)
+
+
 def assign_hosts(args):
-    hub_mbit = min(1000, HUB_MBIT_PER_MEMBER * args.members / args.full)
-    servers = [("publisher", 1000)] * PUBLISHER_COUNT + [("full", hub_mbit)] * args.full
-    nodes = [dict(role=role, host=host, port=FIRST_PORT, mbit=mbit / args.scale) for host, (role, mbit) in enumerate(servers)]
-    for index in range(args.members):
-        host, slot = divmod(index, args.density)
-        nodes.append(dict(role="member", host=len(servers) + host, port=FIRST_PORT + slot, mbit=25 / args.scale))
-    return nodes
+    layout = json.loads((args.dir / "layout.json").read_text())
+    addresses, speeds = zip(*((address, float(speed or 1)) for address, _, speed in (host.partition("=") for host in args.hosts)))
+    members = [node for node in layout["nodes"] if node["role"] == "member"]
+    servers = layout["nodes"][:-len(members)]
+    for host, node in enumerate(servers):
+        node.update(host=host, port=FIRST_PORT)
+    loads = sorted((1 / speeds[host], host, 0) for host in range(len(servers), len(addresses)))
+    for node in members:
+        _, host, count = loads[0]
+        node.update(host=host, port=FIRST_PORT + count)
+        heapq.heapreplace(loads, ((count + 2) / speeds[host], host, count + 1))
+    for node in servers[PUBLISHER_COUNT::5] + members[::max(1, len(members) // BOOTSTRAP_MEMBER_COUNT)]:
+        run_command(args.colonnade, "network", "add-bootstrap", "--network", args.dir / "network.toml",
+                    "--public-key", node["public_key"], "--address", f"{addresses[node['host']]}:{node['port']}")
+    return dict(layout, addresses=addresses)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--colonnade", required=True, help="the binary")
     parser.add_argument("--dir", type=Path, required=True, help="output directory, which every host needs; it holds all keys")
-    for flag in ("members", "full", "density", "scale"):
-        parser.add_argument("--" + flag, type=int, required=True)
-    parser.add_argument("addresses", nargs="+", help="name or IPv4 address of each host")
+    commands = parser.add_subparsers(required=True)
+    create, assign = commands.add_parser("create"), commands.add_parser("assign")
+    create.set_defaults(run=create_network)
+    for flag in ("members", "full", "scale"):
+        create.add_argument("--" + flag, type=int, required=True)
+    assign.set_defaults(run=assign_hosts)
+    assign.add_argument("hosts", nargs="+", metavar="ADDRESS[=SPEED]", help="each host's name or IPv4 address, and the output of speed.py there")
     args = parser.parse_args()
-    network, nodes = ("--network", args.dir / "network.toml"), assign_hosts(args)
-    run_command(args.colonnade, "network", "create", "--dir", args.dir, "--max-blobs", 48 // args.scale, "--stripe-rows", 8 // args.scale)
-
-    def create_identity(node):
-        with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
-            reply = json.loads(run_command(args.colonnade, "init", "--json", *network, "--data-dir", directory))
-            node.update({key: reply[key] for key in ("node_id", "public_key", "columns")}, key=Path(directory, "identity.key").read_bytes().hex())
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(create_identity, nodes))
-    rows = ["Node ID,Stake"] + [node["node_id"] + ",32" for node in nodes]
-    run_command(args.colonnade, "registry", "import", "-", *network, "--offline", "--yes", input="\n".join(rows))
-    hubs, members = nodes[PUBLISHER_COUNT:][:args.full], nodes[-args.members:]
-    for node in hubs[::5] + members[::max(1, args.members // BOOTSTRAP_MEMBER_COUNT)]:
-        address = f"{args.addresses[node['host']]}:{node['port']}"
-        run_command(args.colonnade, "network", "add-bootstrap", *network, "--public-key", node["public_key"], "--address", address)
-    layout = dict(row_count=48 // args.scale, addresses=args.addresses[:nodes[-1]["host"] + 1], nodes=nodes)
+    layout = args.run(args)
     (args.dir / "layout.json").write_text(json.dumps(layout))
 
 

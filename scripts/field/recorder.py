@@ -15,7 +15,7 @@ CLOCK_PORT = 7599
 # Nodes are queried this long after a release, when they are idle.
 SAMPLE_PHASE = 7
 REQUEST_ERRORS = (OSError, HTTPException)
-TRACE_FIELDS = ("header_at", "last_custody_chunk_at", "last_sample_chunk_at", "repaired_count", "duplicate_count", "last_column")
+TRACE_FIELDS = ("header_at", "last_custody_chunk_at", "last_sample_chunk_at", "repaired_count", "duplicate_count", "last_column", "last_sender", "last_planned_sender")
 
 
 def start_thread(function, *arguments):
@@ -95,7 +95,8 @@ class Recorder:
             verdict = node.get_json(f"/v1/rounds/{number}")
             fields = {key: verdict[key] for key in ("round", "status", "released_at", "sampled_at", "accepted_at") if key in verdict}
             with contextlib.suppress(*REQUEST_ERRORS):
-                fields.update({key: value for key, value in node.get_json(f"/v1/rounds/{number}/trace").items() if key in TRACE_FIELDS})
+                fields.update({key: value[:10] if key.endswith("sender") else value
+                               for key, value in node.get_json(f"/v1/rounds/{number}/trace").items() if key in TRACE_FIELDS})
             self.write("verdict", port=node.port, hash=verdict.get("header_hash", "")[:10], **fields)
             self.released_at = max(self.released_at, verdict.get("released_at", 0))
             if verdict["status"] == "accepted":

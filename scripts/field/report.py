@@ -8,6 +8,8 @@ from collections import Counter, defaultdict
 
 from nodes import INTERVAL
 
+MAX_BUSY_SHARE = 0.85
+
 
 def get_percentile(values, fraction):
     return sorted(values)[min(len(values) - 1, int(len(values) * fraction))] if values else math.nan
@@ -41,15 +43,18 @@ def print_rounds(hosts, releases):
     acknowledged = {record["round"]: record["time"] for record in sorted(list_records(hosts, "acknowledgement"), key=lambda record: -record["time"])}
     members, healthy = [host for host in hosts if host.role == "member"], []
     first_fault_at = min((fault["time"] for fault in list_records(hosts, "fault")), default=math.inf)
-    print("Waits in seconds of the members that no fault hit. Stages are p50/p99.\n"
-          "round  time members   p50   p90   p99   max    header   custody   samples seal wait repaired   ack  host CPU p50/p95")
+    print("Waits in seconds of the members that no fault hit. p99* leaves out hosts that were over 85% busy. Stages are p50/p99.\n"
+          "round  time members   p50   p90   p99   max  p99*    header   custody   samples seal wait repaired   ack  host CPU p50/p95")
     for number, at in releases.items():
-        verdicts = [(host.verdicts.get((port, number), {}), at + host.offset) for host in members for port in host.ports if not host.is_disturbed(port, at, at + INTERVAL - 2)]
+        nodes = [(host, port) for host in members for port in host.ports if not host.is_disturbed(port, at, at + INTERVAL - 2)]
+        verdicts = [(host.verdicts.get((port, number), {}), at + host.offset) for host, port in nodes]
         waits, *stages = ([verdict.get(key, math.inf) - origin for verdict, origin in verdicts] for key in ("accepted_at", "header_at", "last_custody_chunk_at", "last_sample_chunk_at"))
         stages.append([verdict["accepted_at"] - verdict["sampled_at"] for verdict, _ in verdicts if "accepted_at" in verdict and "sampled_at" in verdict])
-        busy = [record["busy"] for record in list_records(members, "cpu") if 0.5 < record["time"] - at < 1.3]
+        loads = {host.index: record["busy"] for host in members for record in host["cpu"] if 0.5 < record["time"] - at < 1.3}
+        busy = list(loads.values())
+        unsaturated = [wait for wait, (host, _) in zip(waits, nodes) if loads.get(host.index, 0) <= MAX_BUSY_SHARE]
         faults = Counter(f"{fault['action']} {host.role}" for host in hosts for fault in host["fault"] for _ in fault["ports"] if -INTERVAL + 1 < fault["time"] - at <= 1)
-        print(f"{number:5} {at - hosts[0].start_at:5.0f} {len(waits):7}", *(f"{get_percentile(waits, fraction):5.2f}" for fraction in (0.5, 0.9, 0.99, 1)),
+        print(f"{number:5} {at - hosts[0].start_at:5.0f} {len(waits):7}", *(f"{get_percentile(waits, fraction):5.2f}" for fraction in (0.5, 0.9, 0.99, 1)), f"{get_percentile(unsaturated, 0.99):5.2f}",
               *(f"{get_percentile(stage, 0.5):4.2f}/{get_percentile(stage, 0.99):4.2f}" for stage in stages),
               f"{sum(verdict.get('repaired_count', 0) for verdict, _ in verdicts) / max(1, len(verdicts)):8.1f} {acknowledged.get(number, math.nan) - at:5.2f}",
               f" {get_percentile(busy, 0.5):.0%}/{get_percentile(busy, 0.95):.0%}", *(f"{name} x{count}" for name, count in faults.items()))
