@@ -58,6 +58,7 @@ func addHostFlags(command *cobra.Command, layout *simulator.HostLayout) {
 	flags.IntVar(&layout.CoreCount, "host-cores", 0, "cores of each host; required with --host-count")
 	flags.IntVar(&layout.DedicatedCount, "dedicated", 0, "give each of the first `N` nodes a host to itself")
 	flags.Float64Var(&layout.Slowdown, "host-slowdown", 0, "a host's CPU time for the same work, relative to the modeled costs (default 1)")
+	flags.Float64Var(&layout.SlowdownDeviation, "host-deviation", 0, "standard deviation of the logarithm of the hosts' slowdowns")
 	flags.DurationVar(&layout.Delay, "host-delay", 0, "one-way delay that the real network adds between hosts")
 	flags.DurationVar(&layout.TunnelCPU, "tunnel-cpu", 0, "CPU time of a single-threaded tunnel for each datagram that a host sends or receives")
 	flags.BoolVar(&layout.HasSingleThreadedMembers, "single-threaded-members", false, "limit each member to one core, like 'run --member-threads 1'")

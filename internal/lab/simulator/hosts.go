@@ -1,8 +1,11 @@
 package simulator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
@@ -28,6 +31,8 @@ type HostLayout struct {
 	// one to itself, and the other nodes are dealt to the other hosts in turn.
 	Count, DedicatedCount int
 	netmodel.ComputerOptions
+	// SlowdownDeviation is the standard deviation of the logarithm of the hosts' slowdowns.
+	SlowdownDeviation float64
 	// Delay is the one-way delay that the real network adds between two hosts.
 	Delay time.Duration
 	// HasSingleThreadedMembers limits each member to one core at a time.
@@ -47,12 +52,21 @@ func (l *HostLayout) validate(nodeCount int) error {
 		problem = fmt.Sprintf("core count is %d, expected 1 to %d", l.CoreCount, maxHostCoreCount)
 	case !(l.Slowdown >= 0 && l.Slowdown <= maxHostSlowdown):
 		problem = fmt.Sprintf("slowdown is %g, expected 0 to %d", l.Slowdown, maxHostSlowdown)
+	case !(l.SlowdownDeviation >= 0 && l.SlowdownDeviation <= 1):
+		problem = fmt.Sprintf("slowdown deviation is %g, expected 0 to 1", l.SlowdownDeviation)
 	case min(l.TunnelCPU, l.Delay) < 0 || max(l.TunnelCPU, l.Delay) > time.Second:
 		problem = fmt.Sprintf("tunnel CPU time is %s and delay is %s, expected 0s to 1s", l.TunnelCPU, l.Delay)
 	default:
 		return nil
 	}
 	return fmt.Errorf("%w: %s", ErrInvalidHosts, problem)
+}
+
+// drawComputer returns the options of one host.
+func (l *HostLayout) drawComputer(random *rand.Rand) netmodel.ComputerOptions {
+	options := l.ComputerOptions
+	options.Slowdown = cmp.Or(l.Slowdown, 1) * math.Exp(l.SlowdownDeviation*random.NormFloat64())
+	return options
 }
 
 // getHostIndex returns the host of a node. Count must be positive.

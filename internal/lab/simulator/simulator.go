@@ -175,8 +175,8 @@ func newSimulation(plan *scenario.Plan, options Options) (*simulation, error) {
 			},
 		},
 	})
-	for range options.Hosts.Count {
-		s.computers = append(s.computers, s.engine.AddComputer(options.Hosts.ComputerOptions))
+	for index := range options.Hosts.Count {
+		s.computers = append(s.computers, s.engine.AddComputer(options.Hosts.drawComputer(plan.NewRandom("host", index))))
 	}
 	for index := range plan.Nodes {
 		s.nodes = append(s.nodes, s.addNode(&plan.Nodes[index]))
