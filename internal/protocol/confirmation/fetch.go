@@ -23,8 +23,8 @@ const (
 	declinedLoad = 4
 
 	// overdueShare is the share of the expected duration after which planned
-	// sources are hedged. It grows by missingShareWeight times the share of missing chunks: a round that
-	// is mostly missing is late near the publisher, and pulls by every member would only slow that repair.
+	// sources are hedged. While most hubs are lost, it grows by missingShareWeight times the share of
+	// missing chunks: relays then repair the trees, and pulls by every member would slow that.
 	overdueShare       = 1.1
 	missingShareWeight = 2
 	// pathDelayFactor converts the queueing delay of a reply to that of a chunk, which
@@ -183,7 +183,11 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 // downlink is idle.
 func (c *Confirmer) isOverdue(state *roundState) bool {
 	now, queueingDelay := c.context.Now, c.context.Peers.GetQueueingDelay()
-	return float64(now-state.startedAt-pathDelayFactor*queueingDelay) > (overdueShare+missingShareWeight*state.getMissingShare())*float64(state.expectedDuration) &&
+	share := overdueShare
+	if c.areMostHubsLost(c.overlay.ListFullCustody()) {
+		share += missingShareWeight * state.getMissingShare()
+	}
+	return float64(now-state.startedAt-pathDelayFactor*queueingDelay) > share*float64(state.expectedDuration) &&
 		now-state.lastArrivalAt > max(idleThreshold, c.getDownloadTime(state, idleChunkCount))+queueingDelay
 }
 

@@ -27,7 +27,7 @@ const (
 	// That schedule starts firstChunkHops after the release, which is about one hop
 	// early, so that a short queue bridges the gaps. Leaves are sent their custody
 	// chunks from firstLeafHops on.
-	firstChunkHops = 1.8
+	firstChunkHops = 1.4
 	firstLeafHops  = 1
 	// A relay has a round's first chunk after relayHops, and its last after relaySpreadHops more.
 	relayHops       = 2
@@ -63,7 +63,8 @@ func (c *Confirmer) planFetches(state *roundState) {
 	sampleChunks := state.sortByRelease(state.samples.Subtract(state.temporary))
 	lastSlotAt := state.releasedAt + state.getHopTime(firstChunkHops) + time.Duration(slotStretch*float64(downloadTime))
 	state.fullCustodyCredit = -c.context.Random.Float64()
-	for position, chunk := range sampleChunks {
+	// The last slots get the best sources, because nothing can hide their delay.
+	for position, chunk := range slices.Backward(sampleChunks) {
 		chunk.fetch.slotAt = lastSlotAt - time.Duration(slotStretch*float64(c.getDownloadTime(state, len(sampleChunks)-position)))
 		c.reserveSample(state, chunk)
 	}

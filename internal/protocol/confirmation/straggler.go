@@ -67,6 +67,14 @@ func (c *Confirmer) recordLateness(state *roundState, chunk *chunkState, sender 
 	}
 }
 
+// getSourcePenalty rates the sender of a chunk that arrives now, so that later rounds avoid a busy peer.
+func (c *Confirmer) getSourcePenalty(state *roundState, chunk *chunkState) time.Duration {
+	if chunk.expectedAt == 0 || chunk.isHedged || len(chunk.fetch.watched) > 0 {
+		return 0
+	}
+	return deviationFactor * (c.context.Now - chunk.expectedAt - state.lateness.mean)
+}
+
 func (c *Confirmer) decayHedgeBackoff() {
 	for role, backoff := range c.hedgeBackoff {
 		c.hedgeBackoff[role] = time.Duration(backoffDecay * float64(backoff))

@@ -60,7 +60,7 @@ func (c *Confirmer) handleChunk(peer *core.Peer, message *wire.Chunk) {
 	c.traceChunk(state, target, peer)
 	c.recordLateness(state, target, peer)
 	if !target.hasArrived {
-		c.engine.RecordDelivery(peer, 0)
+		c.engine.RecordDelivery(peer, c.getSourcePenalty(state, target))
 		c.context.ExtendRound()
 		c.context.Load.RecordUsefulChunk()
 	}
