@@ -64,7 +64,7 @@ func (r *Round) scheduleWrite() {
 	// A round is no longer active while it awaits its seal, but its verdict is still urgent.
 	if context.ActiveRounds[r.Header.ID] || r.isNew && r.isSampled && r.canAccept() {
 		target, delay = &r.table.liveWriter, max(0, r.openedAt+custodyWriteDelay-context.Now)
-		if write.needsHeader || r.stored.Union(r.writing).Contains(r.Custody) || r.isPartialWriteDue() {
+		if write.needsHeader || r.GetStoredColumns().Union(r.writing).Contains(r.Custody) || r.isPartialWriteDue() {
 			delay = 0
 		}
 	}

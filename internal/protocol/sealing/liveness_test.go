@@ -199,3 +199,8 @@ func TestMemberAttestsItsCompleteColumnsWhileOneIsLate(t *testing.T) {
 	require.Equal(t, complete, (*seal.Attestation)((*sent)[0].Attestations).GetColumns().List())
 	require.Equal(t, complete, protocoltest.ListStoredColumns(member, built.Header.ID).List())
 }
+
+func TestVerdictOfARoundWithoutRowsDoesNotWaitForColumns(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	n.waitForAcceptance(time.Second, n.publisher.Release(0), n.Nodes...)
+}
