@@ -20,6 +20,10 @@ const (
 	minGrowthRatio = 4
 	// minLiveHeapBytes bounds GOGC, which also scales the runtime's minimum heap size.
 	minLiveHeapBytes = 8 << 20
+	// prefaultMarginBytes is about how far below its goal a member's heap is when it is collected anyway.
+	prefaultMarginBytes = 3 << 20
+	// prefaultBlockBytes is too large for the stack.
+	prefaultBlockBytes = 128 << 10
 )
 
 // heapPolicy sizes the collector's allocation budget. See journal/event-loop.md.
@@ -83,6 +87,7 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 	defer cancel()
 	var idle <-chan time.Time
 	var forecast heapForecast
+	var prefaultedBytes uint64
 	for {
 		select {
 		case _, isOpen := <-notices:
@@ -91,13 +96,43 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 			}
 			idle = time.After(d.GetNetwork().Interval / 2)
 		case <-idle:
-			if !d.IsMemberSized || !forecast.hasCapacityForRound() {
+			if !d.IsMemberSized {
 				runtime.GC()
+			} else if !forecast.hasCapacityForRound() || readHeapGoal() > prefaultedBytes+prefaultMarginBytes {
+				prefaultedBytes = readHeapGoal()
+				prefaultAndCollect()
+				forecast.hasCapacityForRound() // The next forecast leaves out those allocations.
 			}
 		case <-ctx.Done():
 			return
 		}
 	}
+}
+
+// readHeapGoal returns the heap size of the next collection, up to a member's limit.
+func readHeapGoal() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/goal:bytes"}}
+	metrics.Read(samples)
+	return min(samples[0].Value.Uint64(), memberHeapPolicy.limitBytes)
+}
+
+// prefaultAndCollect fills the heap nearly to its goal with garbage, and collects that. The runtime
+// keeps as many pages resident as were in use at a collection, so the next rounds cause few page
+// faults. On a virtual machine those cost 8% of a round. See journal/small-rounds.md.
+func prefaultAndCollect() {
+	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}
+	metrics.Read(samples)
+	usedBytes, goalBytes := samples[0].Value.Uint64()+samples[1].Value.Uint64(), readHeapGoal()
+	// After a collection that the garbage triggered, the one below would find few pages in use.
+	percent := debug.SetGCPercent(-1)
+	for ; usedBytes+prefaultMarginBytes < goalBytes; usedBytes += prefaultBlockBytes {
+		block := make([]byte, prefaultBlockBytes)
+		for offset := 0; offset < len(block); offset += os.Getpagesize() {
+			block[offset] = 1
+		}
+	}
+	debug.SetGCPercent(percent)
+	runtime.GC()
 }
 
 // heapForecast predicts the allocations of a round from those of the previous one.
