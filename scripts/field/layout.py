@@ -6,6 +6,7 @@ Hosts 0 and 1 run the publishers, and the next ones a full-custody node each. Th
 import argparse
 import heapq
 import json
+import statistics
 import subprocess
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
@@ -45,6 +46,8 @@ def create_network(args):
 def assign_hosts(args):
     layout = json.loads((args.dir / "layout.json").read_text())
     addresses, speeds = zip(*((address, float(speed or 1)) for address, _, speed in (host.partition("=") for host in args.hosts)))
+    # A host's network path does not grow with its CPU speed.
+    speeds = [min(speed, 1.1 * statistics.median(speeds)) for speed in speeds]
     members = [node for node in layout["nodes"] if node["role"] == "member"]
     servers = layout["nodes"][:-len(members)]
     for host, node in enumerate(servers):
