@@ -41,7 +41,8 @@ func TestBottleneckBoundsTheLinkFromBothSides(t *testing.T) {
 		}
 		require.NotEmpty(t, network.listSampledRates(isUplink, true), "uplink %v", isUplink)
 		require.InEpsilon(t, 10e6, slices.Max(network.listSampledRates(isUplink, true)), 0.15, "uplink %v", isUplink)
-		require.Less(t, slices.Max(append(network.listSampledRates(isUplink, false), 0)), int64(10.5e6), "uplink %v", isUplink)
+		lowerBounds := append(network.listSampledRates(isUplink, false), 0)
+		require.Less(t, slices.Max(lowerBounds), int64(10.5e6), "uplink %v", isUplink)
 	}
 }
 

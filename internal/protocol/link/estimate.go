@@ -157,7 +157,8 @@ func (e *estimate) addDelivery(now time.Duration, rate int64, window time.Durati
 // addOverflow takes the rate that the link carried while it dropped packets.
 func (e *estimate) addOverflow(now time.Duration, rate int64, window time.Duration) {
 	e.lower.recordRate(now, int64(float64(clampRate(rate))/agreementRatio), window)
-	if highest := int64(agreementRatio * float64(e.lower.rate)); !isAtLeast(highest, cmp.Or(e.getRate(now), core.InitialLinkRate)) {
+	highest := int64(agreementRatio * float64(e.lower.rate))
+	if !isAtLeast(highest, cmp.Or(e.getRate(now), core.InitialLinkRate)) {
 		e.upper, e.probeBytes = bound{clampRate(highest), now}, min(e.probeBytes, getProbeBytes(2*highest))
 	} else {
 		e.raiseUpperBound(now, rate)
@@ -180,7 +181,8 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	sentBytes, meanRate := e.probeBytes, clampRate(result.getMeanRate(result.arrivedBytes*(tailPercent-headPercent)/100))
 	isFastLink := result.span > targetDispersion && meanRate > core.InitialLinkRate
 	// A shallow queue cuts every burst short, and the rest of it is sent again.
-	isCutShort := result.isRegular && duration >= minDispersion/3 && duration < minDispersion && result.span > 2*minDispersion
+	isShort := duration >= minDispersion/3 && duration < minDispersion
+	isCutShort := isShort && result.isRegular && result.span > 2*minDispersion
 	if (duration >= minDispersion || isCutShort) && !result.hasLagged {
 		e.streak.addBurst(rate, sentBytes)
 		if e.streak.isProof() && 2*rate < e.getRate(now) {
@@ -246,7 +248,8 @@ func (e *estimate) addValidResult(rate int64) outcome {
 	e.probeBytes = max(e.probeBytes, getProbeBytes(probed*3/4))
 	// On a noisy link the latest results may never agree with each other.
 	latest, isLongSeries := e.listLatest(resultCount), len(e.results) == 2*resultCount
-	isSettled := isLongSeries || len(e.results) >= firstSeriesCount && isInAgreement(slices.Min(latest), slices.Max(latest))
+	isConsistent := isInAgreement(slices.Min(latest), slices.Max(latest))
+	isSettled := isLongSeries || len(e.results) >= firstSeriesCount && isConsistent
 	switch {
 	case isSettled && isInAgreement(rate, probed):
 		return outcomeConfirmed

@@ -22,7 +22,8 @@ func TestLANPeersAreProbedOnlyIfTheRoundsComeFromThem(t *testing.T) {
 	}
 	local, remote := records[0].NodeID, []identity.NodeID{records[1].NodeID, records[2].NodeID}
 	config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second}}
-	context := core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(records), Custody: records[0].Custody})
+	initial := core.InitialState{Directory: membership.NewDirectory(records), Custody: records[0].Custody}
+	context := core.NewContext(config, initial)
 	meter := NewMeter(context, upload.NewScheduler(context))
 	context.AddComponents(meter)
 	listProbedPeers := func() map[identity.NodeID]bool {

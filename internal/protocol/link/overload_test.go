@@ -25,7 +25,8 @@ func TestHouseholdUploadDoesNotLowerTheDownlink(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 16, 1)
 	member, rates := network.Members[0], core.LinkRates{Uplink: 2.5e6, Downlink: 16e6}
 	member.Host.Link.QueueDelay = 700 * time.Millisecond
-	setConditions(member, access.Load{BitsPerSecond: rates.Uplink, HasTCPFlow: true}, access.Load{BitsPerSecond: rates.Downlink})
+	upload := access.Load{BitsPerSecond: rates.Uplink, HasTCPFlow: true}
+	setConditions(member, upload, access.Load{BitsPerSecond: rates.Downlink})
 	setRates(member, rates)
 	network.Run(time.Minute)
 	assertMeasuredRates(t, member, rates)

@@ -199,7 +199,8 @@ func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
 		if peer := p.findPeer(id, message.Nonce, phasePing); peer != nil && peer.roundTrip == 0 {
 			connection := p.context.Peers.Get(id)
 			connection.AddRoundTripSample(p.context.Now - p.startedAt)
-			peer.roundTrip, peer.queueingDelay = connection.RoundTrip, max(0, p.context.Now-p.startedAt-connection.RoundTrip)
+			peer.roundTrip = connection.RoundTrip
+			peer.queueingDelay = max(0, p.context.Now-p.startedAt-peer.roundTrip)
 			if peer.queueingDelay > burstTime/2 {
 				p.delayedCount++
 			}

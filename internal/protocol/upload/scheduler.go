@@ -349,7 +349,8 @@ func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
 			return queue, item
 		}
 	}
-	for _, class := range [...]Class{ClassSeed, ClassRelay, ClassLeaf, ClassSample, ClassRebuild, s.guaranteed[0], s.guaranteed[1]} {
+	order := [...]Class{ClassSeed, ClassRelay, ClassLeaf, ClassSample, ClassRebuild, s.guaranteed[0], s.guaranteed[1]}
+	for _, class := range order {
 		if class >= ClassClient && !s.hasSpareShare() {
 			break
 		}
