@@ -52,9 +52,7 @@ const (
 	// chunks are what drains the router's queue.
 	roundClientRatio = 3
 	// A chunk that occupies a link for over maxUnpacedTime is paced, at no less than minPacingRate.
-	// It takes receiverShare of its receiver's downlink, because other senders overlap with it.
 	maxUnpacedTime = 15 * time.Millisecond
-	receiverShare  = 0.8
 	minPacingRate  = 100e3
 	// maxUnsentChunks bounds the chunks that wait in one connection's congestion
 	// controller, so that a stalled peer does not consume the link's budget.
@@ -260,7 +258,7 @@ func (s *Scheduler) sendItems() {
 func (s *Scheduler) getPacingRate(item *Item) int64 {
 	rate := s.context.Link.GetPacingUplink()
 	if record := s.context.Directory.GetRecord(item.Peer); record != nil {
-		rate = min(rate, 1+int64(receiverShare*float64(s.context.Directory.GetDownlink(record))))
+		rate = min(rate, max(1, s.context.Directory.GetDownlink(record)))
 	}
 	if GetTransferTime(item.messageBytes, rate) <= maxUnpacedTime {
 		return 0
