@@ -94,7 +94,7 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 		waitForStatus(t, described)
 	}
 	n.verifyAcknowledged()
-	require.Contains(t, result.stderr, "expected all, or half with intact disks")
+	require.Contains(t, result.stderr, "expected all, or 6 that include half with intact disks")
 	require.Contains(t, replacement.stderr, "a certificate needs 64")
 	require.Contains(t, intervalChange.stderr, "needs the network's newest round")
 	require.NoFileExists(t, getSiblingPath(n.operatorFile, network.UpdatesFileName))
