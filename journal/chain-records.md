@@ -35,9 +35,18 @@ Real processes on loopback: a devnet with one full-custody node, host load 170 t
 A publisher at first skipped any unreadable round below its last stored acknowledgement. But the queue's directory can outlive the store that holds the tokens, and it has no acknowledgements of other publishers.
 It now skips at once only its own rounds, and only up to the round that the stored table names.
 
+## Three faults of the first version
+
+Fault tests on real processes found the first two, and a review the third.
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| A paused leader resumed, admitted a revoked token from its stale table, and published the queued data after a failback. | The token is checked again before packing. The name of the queue file has 56 bits of its hash, since the whole hash would exceed 255 bytes. | Refusing requests while no round was committed lately rests on a timeout. The namespace does not identify a token, because a name can be created again. |
+| Keys from before the upgrade were only on the publishers' disks. | The first rounds carry them, 53 bytes each, with the position of their submission. The old index supplies the rest, including the age. | A note in the upgrade steps would leave the promise broken for an hour. |
+| A round that was given up took its revocations with it. | The publisher revokes every token that no later round confirms. Each record counts the revoked tokens, and a standby stores how far it has read, so this happens only if a revocation is really missing or the newest record is lost. | Suspending those tokens needs a third state that every publisher must carry on after the lost round expires. |
+
 ## What remains
 
-- Any other counted round is given up if it stays unreadable while two minutes of new rounds are committed. Its keys and token changes are then lost with it. Waiting for ever would turn one lost round into the end of publishing.
-- Keys from before the upgrade are not written into the chain, so for one hour they still depend on the publishers' disks.
+- Any other counted round is given up if it stays unreadable while two minutes of new rounds are committed. Its keys and new tokens are then lost with it. Waiting for ever would turn one lost round into the end of publishing.
 - A submission cannot span terms, so a restart repeats a large one from its first byte. Released clients refuse a reference whose rounds change term.
 - Usage is still counted per publisher.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -31,13 +32,19 @@ func getIdempotencyKey(request *http.Request) string {
 	return key
 }
 
-func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request, namespace string) (publishing.Acknowledgement, error) {
+func (s *Server) publishBody(
+	writer http.ResponseWriter, request *http.Request, submission publisher.Request,
+) (publishing.Acknowledgement, error) {
 	maxBytes := s.node.Config.GetMaxQueueBytes()
 	if request.ContentLength > maxBytes {
 		return publishing.Acknowledgement{}, &http.MaxBytesError{Limit: maxBytes}
 	}
 	body := limitBody(writer, request, maxBytes)
-	published, err := s.node.Publish(request.Context(), publisher.Request{Namespace: namespace, IdempotencyKey: getIdempotencyKey(request)}, body)
+	submission.IdempotencyKey = getIdempotencyKey(request)
+	published, err := s.node.Publish(request.Context(), submission, body)
+	if errors.Is(err, tokens.ErrRevoked) {
+		err = refuseToken(writer)
+	}
 	if errors.Is(err, node.ErrStandby) && request.Header.Get("Expect") == "" {
 		// A reply during the upload resets the connection, and the client may never read it.
 		_, _ = io.Copy(io.Discard, body)
@@ -46,16 +53,15 @@ func (s *Server) publishBody(writer http.ResponseWriter, request *http.Request, 
 }
 
 func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
-	published, err := s.publishBody(writer, request, round.DefaultNamespace)
+	published, err := s.publishBody(writer, request, publisher.Request{})
 	return published.Reference, err
 }
 
 // selectNamespace returns a customer's own namespace. The operator may name any.
-func (s *Server) selectNamespace(writer http.ResponseWriter, request *http.Request) (string, error) {
+func selectNamespace(request *http.Request, own string) (string, error) {
 	requested := request.URL.Query().Get("namespace")
-	own, err := s.authenticateBearer(writer, request)
-	if err != nil || requested == "" {
-		return own, err
+	if requested == "" {
+		return own, nil
 	}
 	if own != round.DefaultNamespace && own != requested {
 		return "", newError(http.StatusForbidden, "forbidden", "namespace is %.80q, but this token publishes only into %q", requested, own)
@@ -72,11 +78,15 @@ func (s *Server) getPublisher(writer http.ResponseWriter, request *http.Request)
 }
 
 func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
-	namespace, err := s.selectNamespace(writer, request)
+	token, err := s.authenticateBearer(writer, request)
 	if err != nil {
 		return err
 	}
-	published, err := s.publishBody(writer, request, namespace)
+	namespace, err := selectNamespace(request, token.Name)
+	if err != nil {
+		return err
+	}
+	published, err := s.publishBody(writer, request, publisher.Request{Namespace: namespace, TokenID: token.GetID()})
 	if err != nil {
 		return err
 	}

@@ -41,25 +41,29 @@ func loadOrCreateToken(path string) (string, error) {
 
 // checkToken admits the operator's token to every route, and a customer's to one.
 func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) error {
-	namespace, err := s.authenticateBearer(writer, request)
-	if err == nil && namespace != round.DefaultNamespace && request.Pattern != "POST /v1/data" {
-		return newError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", namespace)
+	token, err := s.authenticateBearer(writer, request)
+	if err == nil && token.Name != round.DefaultNamespace && request.Pattern != "POST /v1/data" {
+		return newError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", token.Name)
 	}
 	return err
 }
 
-// authenticateBearer returns the namespace of the request's token: round.DefaultNamespace for the operator's.
-func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Request) (string, error) {
+// authenticateBearer returns the request's token. That of this node's token file has no Hash.
+func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Request) (tokens.Token, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") && len(token) >= minTokenLength {
 		if subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) == 1 {
-			return round.DefaultNamespace, nil
+			return tokens.Token{Name: round.DefaultNamespace}, nil
 		}
-		namespace, err := s.node.FindNamespace(request.Context(), token)
+		found, err := s.node.FindToken(request.Context(), token)
 		if !errors.Is(err, tokens.ErrUnknown) && !errors.Is(err, tokens.ErrRevoked) {
-			return namespace, err
+			return found, err
 		}
 	}
+	return tokens.Token{}, refuseToken(writer)
+}
+
+func refuseToken(writer http.ResponseWriter) error {
 	writer.Header().Set("WWW-Authenticate", "Bearer")
-	return "", newError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with the token in the node's token_file, or a customer's valid token to publish")
+	return newError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with the token in the node's token_file, or a customer's valid token to publish")
 }

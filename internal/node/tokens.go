@@ -38,20 +38,20 @@ func (n *Node) SetOperatorToken(secret string) {
 	}
 }
 
-// FindNamespace returns the namespace of a customer's secret, or round.DefaultNamespace for
+// FindToken returns the token with this secret, which is a customer's or
 // the operator's token of another publisher. Only tokens.ErrUnknown and tokens.ErrRevoked
 // say that the secret is invalid. One that was valid when last known waits for an election.
-func (n *Node) FindNamespace(ctx context.Context, secret string) (namespace string, _ error) {
+func (n *Node) FindToken(ctx context.Context, secret string) (token tokens.Token, _ error) {
 	if n.publisher == nil {
-		return "", tokens.ErrUnknown
+		return token, tokens.ErrUnknown
 	}
 	err := n.repeatUntilReady(ctx, func() (isRetryable bool, refusal error) {
 		err := n.Inspect(ctx, func(machine *protocol.Machine) {
-			namespace, refusal = machine.Publishing.FindNamespace(secret)
+			token, refusal = machine.Publishing.FindToken(secret)
 		})
-		return namespace != "", cmp.Or(err, refusal)
+		return token.Name != "", cmp.Or(err, refusal)
 	})
-	return namespace, err
+	return token, err
 }
 
 // repeatUntilReady calls attempt until its error is not publishing.ErrNotReady,

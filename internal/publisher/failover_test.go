@@ -293,5 +293,15 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 		}
 		standby.startPublisher()
 		require.Equal(t, certified, standby.publishKeyed("2", 2))
+
+		// The chain now has the keys too, and they are written only once.
+		recordCount := len(h.network.listReferences(round.ReservedNamespace))
+		standby.startPublisher()
+		time.Sleep(2 * interval)
+		wiped := standby.failOver()
+		require.Equal(t, answered, wiped.publishKeyed("1", 1))
+		require.ErrorIs(t, (<-wiped.startKeyedSubmission("2", []byte{9})).err, publishing.ErrKeyReused)
+		time.Sleep(2 * interval)
+		require.Len(t, h.network.listReferences(round.ReservedNamespace), recordCount)
 	})
 }

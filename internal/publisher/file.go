@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
@@ -37,9 +38,13 @@ type queueFile struct {
 // errMismatch reports a queue file that has changed since its upload.
 var errMismatch = errors.New("the file does not match its digest")
 
+// tokenIDBase keeps the longest file name within 255 bytes.
+const tokenIDBase = 36
+
 func getFileName(queued publishing.Submission) string {
-	return fmt.Sprintf("%020d.%d.%t-%s-%s-%s",
-		queued.Sequence, queued.AfterRound, queued.IsKeyGenerated, queued.Digest, queued.Key, queued.Namespace)
+	return fmt.Sprintf("%020d.%d.%.1s.%s-%s-%s-%s",
+		queued.Sequence, queued.AfterRound, strconv.FormatBool(queued.IsKeyGenerated),
+		strconv.FormatUint(uint64(queued.TokenID), tokenIDBase), queued.Digest, queued.Key, queued.Namespace)
 }
 
 // parseFileName is the inverse of getFileName. It also parses format versions 1 and 2.
@@ -52,14 +57,20 @@ func parseFileName(name string, length int64) (parsed publishing.Submission, ok 
 	if len(upload) == 1 {
 		upload = append(upload, "0", "true") // These versions matched every submission by its content.
 	}
-	if len(fields) != 4 || len(upload) != 3 {
+	if len(upload) == 3 {
+		upload = append(upload, "0")
+	}
+	if len(fields) != 4 || len(upload) != 4 {
 		return parsed, false
 	}
-	parsed = publishing.Submission{Namespace: fields[3], Length: length, IsKeyGenerated: upload[2] == "true"}
-	var sequenceError, roundError error
+	parsed = publishing.Submission{Namespace: fields[3], Length: length}
+	var sequenceError, roundError, keyError error
 	parsed.Sequence, sequenceError = strconv.ParseUint(upload[0], 10, 63)
 	parsed.AfterRound, roundError = strconv.ParseUint(upload[1], 10, 64)
-	err := errors.Join(sequenceError, roundError, round.CheckNamespace(parsed.Namespace),
+	parsed.IsKeyGenerated, keyError = strconv.ParseBool(upload[2])
+	tokenID, tokenError := strconv.ParseUint(upload[3], tokenIDBase, 64)
+	parsed.TokenID = tokens.ID(tokenID)
+	err := errors.Join(sequenceError, roundError, keyError, tokenError, round.CheckNamespace(parsed.Namespace),
 		parsed.Digest.UnmarshalText([]byte(fields[1])), parsed.Key.UnmarshalText([]byte(fields[2])))
 	return parsed, err == nil
 }

@@ -2,14 +2,28 @@ package publisher
 
 import (
 	"encoding/json"
+	"math"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
+
+func TestLongestFileNameFitsAndIsParsed(t *testing.T) {
+	expected := publishing.Submission{
+		Sequence: math.MaxInt64, AfterRound: math.MaxUint64, Namespace: strings.Repeat("n", 64), Length: 1,
+		IsKeyGenerated: true, TokenID: tokens.Token{Hash: round.Hash{0xff}}.GetID(),
+	}
+	name := getFileName(expected)
+	require.LessOrEqual(t, len(name), 255)
+	parsed, _ := parseFileName(name, 1)
+	require.Equal(t, expected, parsed)
+}
 
 func FuzzParseFileName(f *testing.F) {
 	f.Add(getFileName(publishing.Submission{Sequence: 3, Digest: round.Hash{1}, Key: round.Hash{2}, Namespace: "roll-up"}))

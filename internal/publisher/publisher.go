@@ -3,7 +3,7 @@
 // what happens to a submission once it is durable.
 //
 // The directory holds one file for each submission, named
-// SEQUENCE.AFTER_ROUND.IS_KEY_GENERATED-DIGEST-KEY-NAMESPACE, and the segments of the
+// SEQUENCE.AFTER_ROUND.IS_KEY_GENERATED.TOKEN_ID-DIGEST-KEY-NAMESPACE, and the segments of the
 // ledger. Format version 2 has only SEQUENCE before DIGEST, and version 1 nothing after it.
 package publisher
 
@@ -139,6 +139,8 @@ type Request struct {
 	// IdempotencyKey, if not empty, makes a later request with the same key and
 	// namespace a retry, for publishing.RetryWindow.
 	IdempotencyKey string
+	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
+	TokenID tokens.ID
 }
 
 // Submit queues the content of source and returns once a committed checkpoint
@@ -149,7 +151,9 @@ type Request struct {
 // the same bytes in the same namespace are a retry, also while the queue is full,
 // unless the caller has chosen a new key.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
-	described := publishing.Submission{Namespace: cmp.Or(request.Namespace, round.DefaultNamespace)}
+	described := publishing.Submission{
+		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID,
+	}
 	if err := round.CheckNamespace(described.Namespace); err != nil {
 		return publishing.Acknowledgement{}, err
 	}

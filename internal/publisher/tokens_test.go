@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -34,7 +35,7 @@ func (h *host) createToken(name string) {
 }
 
 func (h *host) checkToken(secret string) (err error) {
-	h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) { _, err = component.FindNamespace(secret) })
+	h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) { _, err = component.FindToken(secret) })
 	return err
 }
 
@@ -145,10 +146,10 @@ func TestStoredTableIsWrittenAgainBeforeItExpires(t *testing.T) {
 func TestOperatorTokenWorksAtTheOtherPublisherUntilItIsReplaced(t *testing.T) {
 	runOnHost(t, func(t *testing.T, first *host) {
 		var records []*membership.Record
-		for index := range byte(2) {
+		for index := range byte(3) {
 			key := append(make([]byte, ed25519.PublicKeySize-1), index)
 			records = append(records, membership.NewRecord(key, nil, 1, custody.NewHistory(round.ColumnCount)))
-			records[index].IsPublisher = true
+			records[index].IsPublisher = index < 2
 		}
 		first.initial.Directory = membership.NewDirectory(records)
 		second := first.newSuccessor()
@@ -170,6 +171,12 @@ func TestOperatorTokenWorksAtTheOtherPublisherUntilItIsReplaced(t *testing.T) {
 		digest := hmac.New(sha256.New, testKey)
 		digest.Write([]byte("colonnade/operator-token/v1" + "announced"))
 		announcement := &wire.OperatorToken{Hash: digest.Sum(nil)}
+		for _, peer := range []identity.NodeID{records[2].NodeID, {9}} {
+			second.injectEvent(core.PeerConnected{Peer: peer})
+			second.injectEvent(core.MessageReceived{Peer: peer, Message: announcement})
+		}
+		time.Sleep(interval + time.Second)
+		require.ErrorIs(t, second.checkToken("announced"), tokens.ErrUnknown, "from a member or a client")
 		second.injectEvent(core.MessageReceived{Peer: first.config.NodeID, Message: announcement})
 		time.Sleep(interval + time.Second)
 		require.ErrorIs(t, second.checkToken("replacement"), tokens.ErrRevoked)

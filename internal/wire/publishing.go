@@ -36,7 +36,12 @@ func (m *ReservedRecord) Validate() error {
 			return err
 		}
 	}
-	return checkTokens(m.Tokens)
+	for _, key := range m.InheritedKeys {
+		if err := checkLength("hash", key.Hash, len(round.Hash{})); err != nil {
+			return err
+		}
+	}
+	return errors.Join(checkRange("revoked_count", int(m.RevokedCount), 0, MaxTokenEntries), checkTokens(m.Tokens))
 }
 
 func checkTokens(entries []*TokenEntry) error {

@@ -31,8 +31,11 @@ type ReservedRecord struct {
 	Tokens []*TokenEntry `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The records from this round on hold the whole token table. 0 if that is empty.
 	FirstTokenRound uint64 `protobuf:"varint,3,opt,name=first_token_round,json=firstTokenRound,proto3" json:"first_token_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The number of revoked tokens in the whole table. It shows whether a lost round held a revocation.
+	RevokedCount  uint32          `protobuf:"varint,4,opt,name=revoked_count,json=revokedCount,proto3" json:"revoked_count,omitempty"`
+	InheritedKeys []*InheritedKey `protobuf:"bytes,5,rep,name=inherited_keys,json=inheritedKeys,proto3" json:"inherited_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservedRecord) Reset() {
@@ -86,6 +89,83 @@ func (x *ReservedRecord) GetFirstTokenRound() uint64 {
 	return 0
 }
 
+func (x *ReservedRecord) GetRevokedCount() uint32 {
+	if x != nil {
+		return x.RevokedCount
+	}
+	return 0
+}
+
+func (x *ReservedRecord) GetInheritedKeys() []*InheritedKey {
+	if x != nil {
+		return x.InheritedKeys
+	}
+	return nil
+}
+
+// InheritedKey is the idempotency key of a submission from before rounds had records.
+type InheritedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The round and the offset at which the submission starts.
+	Round  uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The SHA-256 of the key.
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InheritedKey) Reset() {
+	*x = InheritedKey{}
+	mi := &file_publishing_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedKey) ProtoMessage() {}
+
+func (x *InheritedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_publishing_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedKey.ProtoReflect.Descriptor instead.
+func (*InheritedKey) Descriptor() ([]byte, []int) {
+	return file_publishing_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *InheritedKey) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *InheritedKey) GetOffset() uint32 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *InheritedKey) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
 // RetryKey is the idempotency key of a submission that ends in the record's round.
 type RetryKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -99,7 +179,7 @@ type RetryKey struct {
 
 func (x *RetryKey) Reset() {
 	*x = RetryKey{}
-	mi := &file_publishing_proto_msgTypes[1]
+	mi := &file_publishing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +191,7 @@ func (x *RetryKey) String() string {
 func (*RetryKey) ProtoMessage() {}
 
 func (x *RetryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[1]
+	mi := &file_publishing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +204,7 @@ func (x *RetryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryKey.ProtoReflect.Descriptor instead.
 func (*RetryKey) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{1}
+	return file_publishing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RetryKey) GetEntryIndex() uint32 {
@@ -153,7 +233,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_publishing_proto_msgTypes[2]
+	mi := &file_publishing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -165,7 +245,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[2]
+	mi := &file_publishing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -178,7 +258,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{2}
+	return file_publishing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TokenList) GetEntries() []*TokenEntry {
@@ -210,7 +290,7 @@ type TokenEntry struct {
 
 func (x *TokenEntry) Reset() {
 	*x = TokenEntry{}
-	mi := &file_publishing_proto_msgTypes[3]
+	mi := &file_publishing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +302,7 @@ func (x *TokenEntry) String() string {
 func (*TokenEntry) ProtoMessage() {}
 
 func (x *TokenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[3]
+	mi := &file_publishing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +315,7 @@ func (x *TokenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenEntry.ProtoReflect.Descriptor instead.
 func (*TokenEntry) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{3}
+	return file_publishing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenEntry) GetName() string {
@@ -283,7 +363,7 @@ type OperatorToken struct {
 
 func (x *OperatorToken) Reset() {
 	*x = OperatorToken{}
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +375,7 @@ func (x *OperatorToken) String() string {
 func (*OperatorToken) ProtoMessage() {}
 
 func (x *OperatorToken) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +388,7 @@ func (x *OperatorToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorToken.ProtoReflect.Descriptor instead.
 func (*OperatorToken) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{4}
+	return file_publishing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OperatorToken) GetHash() []byte {
@@ -331,7 +411,7 @@ type SamplingReport struct {
 
 func (x *SamplingReport) Reset() {
 	*x = SamplingReport{}
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -343,7 +423,7 @@ func (x *SamplingReport) String() string {
 func (*SamplingReport) ProtoMessage() {}
 
 func (x *SamplingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -356,7 +436,7 @@ func (x *SamplingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplingReport.ProtoReflect.Descriptor instead.
 func (*SamplingReport) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{5}
+	return file_publishing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SamplingReport) GetRowCount() uint32 {
@@ -377,11 +457,17 @@ var File_publishing_proto protoreflect.FileDescriptor
 
 const file_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x10publishing.proto\x12\fcolonnade.v1\"\x9a\x01\n" +
+	"\x10publishing.proto\x12\fcolonnade.v1\"\x82\x02\n" +
 	"\x0eReservedRecord\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.colonnade.v1.RetryKeyR\x04keys\x120\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12*\n" +
-	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\"?\n" +
+	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12#\n" +
+	"\rrevoked_count\x18\x04 \x01(\rR\frevokedCount\x12A\n" +
+	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\"P\n" +
+	"\fInheritedKey\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\"?\n" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
@@ -415,24 +501,26 @@ func file_publishing_proto_rawDescGZIP() []byte {
 	return file_publishing_proto_rawDescData
 }
 
-var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_publishing_proto_goTypes = []any{
 	(*ReservedRecord)(nil), // 0: colonnade.v1.ReservedRecord
-	(*RetryKey)(nil),       // 1: colonnade.v1.RetryKey
-	(*TokenList)(nil),      // 2: colonnade.v1.TokenList
-	(*TokenEntry)(nil),     // 3: colonnade.v1.TokenEntry
-	(*OperatorToken)(nil),  // 4: colonnade.v1.OperatorToken
-	(*SamplingReport)(nil), // 5: colonnade.v1.SamplingReport
+	(*InheritedKey)(nil),   // 1: colonnade.v1.InheritedKey
+	(*RetryKey)(nil),       // 2: colonnade.v1.RetryKey
+	(*TokenList)(nil),      // 3: colonnade.v1.TokenList
+	(*TokenEntry)(nil),     // 4: colonnade.v1.TokenEntry
+	(*OperatorToken)(nil),  // 5: colonnade.v1.OperatorToken
+	(*SamplingReport)(nil), // 6: colonnade.v1.SamplingReport
 }
 var file_publishing_proto_depIdxs = []int32{
-	1, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
-	3, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
-	3, // 2: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
+	4, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
+	1, // 2: colonnade.v1.ReservedRecord.inherited_keys:type_name -> colonnade.v1.InheritedKey
+	4, // 3: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_publishing_proto_init() }
@@ -446,7 +534,7 @@ func file_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_publishing_proto_rawDesc), len(file_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

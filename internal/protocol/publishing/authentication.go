@@ -8,21 +8,21 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
-// FindNamespace returns the namespace of the token with this secret. tokens.ErrRevoked
-// and tokens.ErrUnknown are definitive. With ErrNotReady, namespace is what the table
-// says so far, and may be empty.
-func (p *Publisher) FindNamespace(secret string) (namespace string, err error) {
+// FindToken returns the token with this secret. tokens.ErrRevoked
+// and tokens.ErrUnknown are definitive. With ErrNotReady, token is what the table
+// says so far, and may be zero.
+func (p *Publisher) FindToken(secret string) (token tokens.Token, err error) {
 	if p.tokens == nil {
-		return "", ErrNotReady
+		return token, ErrNotReady
 	}
-	switch namespace, err = p.tokens.FindNamespace(secret); {
+	switch token, err = p.tokens.FindToken(secret); {
 	case errors.Is(err, tokens.ErrRevoked):
 	case p.grant == nil || !p.follower.isCurrent(p.grant.Term):
 		err = ErrNotReady
 	case err != nil && p.mayHaveSuccessor():
 		err = fmt.Errorf("%w: the token is unknown here, but no round has been committed lately", ErrNotReady)
 	}
-	return namespace, err
+	return token, err
 }
 
 // mayHaveSuccessor reports whether the term has gone unconfirmed for long enough that

@@ -11,7 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// The errors that Submitted.OnFinished receives.
+// The errors that Submitted.OnFinished receives, besides tokens.ErrRevoked.
 var (
 	// ErrNotCertified reports that no round was committed in time. Unless another
 	// publisher has taken over, the submission stays queued, and a retry joins it.
@@ -43,6 +43,8 @@ type Submission struct {
 	IsKeyGenerated bool `json:"-"`
 	// AfterRound was committed before the upload, so no round up to it holds the bytes. It may be 0.
 	AfterRound round.Number `json:"-"`
+	// TokenID names the token that admitted the upload. It is 0 for this publisher's own.
+	TokenID tokens.ID `json:"-"`
 }
 
 // Acknowledgement is the result of a submission that a committed checkpoint counts.

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,10 +18,11 @@ const LossTimeout = 2 * time.Minute
 // follower keeps the retry table and the token table in step with the committed chain.
 // It reads every round that this process has not itself decided, on a standby too.
 type follower struct {
-	context *core.Context
-	source  Source
-	queue   *queue
-	tokens  *tokens.Keeper
+	context   *core.Context
+	source    Source
+	queue     *queue
+	tokens    *tokens.Keeper
+	inherited inheritedKeys
 	// onCurrent is called whenever a scan has reached target.
 	onCurrent func()
 
@@ -45,6 +47,12 @@ func (f *follower) isCurrent(term round.Term) bool {
 // markApplied records a checkpoint whose new rounds the producer has applied.
 func (f *follower) markApplied(committed *checkpoint.Checkpoint) {
 	f.target, f.applied, f.targetSeenAt = committed, committed, f.context.Now
+}
+
+// discardRounds forgets the tokens and keys that were packed for the rounds from first on.
+func (f *follower) discardRounds(first round.Number) {
+	f.tokens.DiscardRounds(first)
+	f.inherited.discardRounds(first, math.MaxUint64)
 }
 
 // readUpTo raises target to committed, which may be nil.
@@ -93,12 +101,13 @@ func (f *follower) applyScan() {
 		f.tokens.ForgetRounds()
 		f.deleteUncountedRecords(scan)
 	}
+	f.applyTokens(scan)
 	for _, counted := range slices.Backward(scan.rounds) {
-		f.tokens.AddRound(counted.id.Number, tokens.DecodeEntries(counted.record.GetTokens()))
 		if counted.age < entryLifetime {
 			f.addSubmissions(scan.target, counted)
 		}
 	}
+	f.inherited.applyScan(scan, f.queue.retries)
 	f.queue.answerRetries()
 	if count := len(scan.rounds); count > 0 && !scan.hasReachedUnsealed {
 		if unread := scan.target.SkipGap(scan.child.GetParentID()); unread != scan.base {
@@ -109,6 +118,23 @@ func (f *follower) applyScan() {
 	f.startScan()
 	if f.scan == nil {
 		f.onCurrent()
+	}
+}
+
+func (f *follower) applyTokens(scan *chainScan) {
+	revokedOperatorCount, revokedCount := f.tokens.CountRevokedOperators(), math.MaxInt
+	for _, counted := range slices.Backward(scan.rounds) {
+		f.tokens.AddRound(counted.id.Number, tokens.DecodeEntries(counted.record.GetTokens()))
+		if counted.isRead && counted.id.Number > scan.lostRound {
+			revokedCount = int(counted.record.GetRevokedCount())
+		}
+	}
+	f.tokens.RevokeUnconfirmed(scan.lostRound, revokedCount)
+	if f.tokens.CountRevokedOperators() > revokedOperatorCount {
+		f.tokens.CancelRequests("another publisher has revoked an operator's token since the request")
+	}
+	if hasIndex := scan.lostRound > 0 || revokedCount < math.MaxInt; hasIndex && !f.tokens.IsEmpty() {
+		f.tokens.StoreTable(scan.target.Round.Number)
 	}
 }
 

@@ -85,6 +85,9 @@ func (p *producer) getPackingLead() time.Duration {
 
 // advance takes every step that is due, and sets the timer for the next one.
 func (p *producer) advance() {
+	if p.follower.isCurrent(p.term) && !p.isStopped {
+		p.queue.dropRevoked(p.follower.tokens)
+	}
 	p.timer.Stop()
 	now := p.context.Now
 	var wakeAt time.Duration
@@ -183,16 +186,16 @@ func (p *producer) countEncodableRows() int {
 // getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.
 func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
 	keeper := p.follower.tokens
-	tokenBytes := keeper.GetReservedBytes(p.tip.Number + 1)
-	if tokenBytes == 0 && keeper.IsEmpty() && !slices.ContainsFunc(p.queue.listSubmissions(), (*submission).hasKey) {
+	dueBytes := keeper.GetReservedBytes(p.tip.Number+1) + p.follower.inherited.getReservedBytes()
+	if dueBytes == 0 && keeper.IsEmpty() && !slices.ContainsFunc(p.queue.listSubmissions(), (*submission).hasKey) {
 		return 0
 	}
-	return min(emptyRecordBytes+min(tokenBytes, capacityBytes/2), max(0, capacityBytes-target.dataBytes-target.entryBytes))
+	return min(emptyRecordBytes+min(dueBytes, capacityBytes/2), max(0, capacityBytes-target.dataBytes-target.entryBytes))
 }
 
 // encodeLastRows completes the draft of the round after tip.
 func (p *producer) encodeLastRows(target *draft, reservedBytes int) {
-	target.encodeTrailer(p.tip.Number+1, p.follower.tokens, reservedBytes)
+	target.encodeTrailer(p.tip.Number+1, p.follower, reservedBytes)
 	rowCount := round.CountRows(target.dataBytes + len(target.trailer))
 	for workerCount := max(1, p.encoders.countIdleWorkers()); len(target.rows) < rowCount; workerCount-- {
 		p.startEncoding(target, (rowCount-len(target.rows)+workerCount-1)/workerCount)
@@ -242,7 +245,7 @@ func (p *producer) startEncoding(target *draft, rowCount int) {
 // discardDrafts starts the next round again, for a release after at least minDelay.
 func (p *producer) discardDrafts(minDelay time.Duration) {
 	p.closed, p.open = nil, newDraft(max(cmp.Or(p.closed, p.open).releaseAt, p.context.Now+minDelay))
-	p.follower.tokens.DiscardRounds(p.tip.Number + 1)
+	p.follower.discardRounds(p.tip.Number + 1)
 	for _, queued := range p.queue.listSubmissions() {
 		queued.packedBytes = queued.signedBytes
 	}

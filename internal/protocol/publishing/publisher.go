@@ -106,7 +106,7 @@ func (p *Publisher) HandleEvent(event core.Event) {
 func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = opened.NotBefore, opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
-	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.OperatorToken)
+	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, opened.OperatorToken)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
 	}
@@ -149,7 +149,7 @@ func (p *Publisher) stopProducer() {
 		return
 	}
 	p.producer.isStopped, p.producer = true, nil
-	p.tokens.DiscardRounds(0)
+	p.follower.discardRounds(0)
 	for _, queued := range p.queue.listSubmissions() {
 		queued.progress, queued.hasOutlivedTerm = progress{}, true
 	}

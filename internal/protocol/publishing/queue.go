@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -28,7 +29,9 @@ type submission struct {
 	Submission
 	progress
 	// keys holds Key, and the generated keys of the retries that have joined.
-	keys     []round.Hash
+	keys []round.Hash
+	// tokenIDs holds TokenID, and those of the retries that have joined.
+	tokenIDs []tokens.ID
 	queuedAt time.Duration
 	waiters  []*waiter
 	// hasOutlivedTerm is set if a term of this process has ended since its upload.
@@ -127,6 +130,9 @@ func (q *queue) addSubmission(event Submitted) {
 	switch {
 	case err == nil && queued != nil:
 		queued.keys = appendKey(queued.keys, event.Key)
+		if !slices.Contains(queued.tokenIDs, event.TokenID) {
+			queued.tokenIDs = append(queued.tokenIDs, event.TokenID)
+		}
 		q.addWaiter(queued, onFinished)
 	case onFinished == nil:
 	case err != nil:
@@ -215,6 +221,17 @@ func (q *queue) dropUnverifiable(lastUnread round.Number) {
 		if queued.AfterRound < lastUnread && len(queued.waiters) == 0 && queued.packedBytes == 0 {
 			q.dropSubmission(queued, fmt.Errorf("it was uploaded after round %d, more than the retry window of %s ago, "+
 				"and may have been published since", queued.AfterRound, RetryWindow))
+		}
+	}
+}
+
+// dropRevoked drops the submissions that are not packed yet, and whose tokens are all revoked.
+// The table that admitted them may have been stale.
+func (q *queue) dropRevoked(keeper *tokens.Keeper) {
+	isValid := func(id tokens.ID) bool { return !keeper.IsRevoked(id) }
+	for _, queued := range q.listSubmissions() {
+		if queued.packedBytes == 0 && !slices.ContainsFunc(queued.tokenIDs, isValid) {
+			q.dropSubmission(queued, tokens.ErrRevoked)
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -20,7 +19,7 @@ const (
 	// retryKeyBytes bounds what a wire.RetryKey adds to a record.
 	retryKeyBytes = 40
 	// emptyRecordBytes bounds a record without keys and tokens, with its index entry.
-	emptyRecordBytes = 11 + 1 + len(round.ReservedNamespace) + round.ReferenceBytes
+	emptyRecordBytes = 11 + 3 + 1 + len(round.ReservedNamespace) + round.ReferenceBytes
 )
 
 // getEntryBytes returns what a round needs for a submission that ends in it, besides the bytes.
@@ -33,7 +32,7 @@ func (s Submission) getEntryBytes() int {
 
 // encodeTrailer sets the record and the index of a draft that takes no further data.
 // The record gets reservedBytes beyond its keys, and the padding of the last row.
-func (d *draft) encodeTrailer(number round.Number, keeper *tokens.Keeper, reservedBytes int) {
+func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedBytes int) {
 	var index []byte
 	record, entryCount := &wire.ReservedRecord{}, uint32(0)
 	for _, packed := range d.pieces {
@@ -49,9 +48,11 @@ func (d *draft) encodeTrailer(number round.Number, keeper *tokens.Keeper, reserv
 	}
 	usedBytes := d.dataBytes + d.entryBytes
 	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes
-	packed, firstRound := keeper.PackTokens(number, freeBytes)
-	if len(packed) > 0 || entryCount > 0 {
+	packed, firstRound := tables.tokens.PackTokens(number, freeBytes)
+	record.InheritedKeys = tables.inherited.packKeys(number, freeBytes-packed.GetEncodedBytes())
+	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 {
 		record.Tokens, record.FirstTokenRound = packed.EncodeEntries(), firstRound
+		record.RevokedCount = uint32(tables.tokens.CountRevoked())
 	}
 	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.
 	if len(encoded) > 0 {

@@ -14,10 +14,12 @@ import (
 )
 
 func TestRecordSizesAreBounded(t *testing.T) {
-	record := &wire.ReservedRecord{FirstTokenRound: math.MaxUint64}
+	record := &wire.ReservedRecord{FirstTokenRound: math.MaxUint64, RevokedCount: wire.MaxTokenEntries}
 	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
 	record = &wire.ReservedRecord{Keys: []*wire.RetryKey{{EntryIndex: 1<<21 - 1, Hash: make([]byte, 32)}}}
 	require.Equal(t, retryKeyBytes, proto.Size(record))
+	inherited := &wire.InheritedKey{Round: math.MaxUint64, Offset: math.MaxUint32, Hash: make([]byte, 32)}
+	require.Equal(t, inheritedKeyBytes, proto.Size(&wire.ReservedRecord{InheritedKeys: []*wire.InheritedKey{inherited}}))
 	largest := Submission{Namespace: strings.Repeat("n", 64), Key: round.Hash{1}}
 	require.LessOrEqual(t, largest.getEntryBytes()+emptyRecordBytes+tokens.ReservedBytes, MaxOverheadBytes)
 }
@@ -28,8 +30,9 @@ func FuzzDecodeTrailer(f *testing.F) {
 	index := entry.AppendEncoding(nil)
 	entry.Namespace = round.ReservedNamespace
 	seed, err := proto.Marshal(&wire.ReservedRecord{
-		Keys:   []*wire.RetryKey{{Hash: make([]byte, 32)}},
-		Tokens: tokens.Table{{Name: round.DefaultNamespace}}.EncodeEntries(),
+		Keys:          []*wire.RetryKey{{Hash: make([]byte, 32)}},
+		Tokens:        tokens.Table{{Name: round.DefaultNamespace}}.EncodeEntries(),
+		InheritedKeys: []*wire.InheritedKey{{Round: 1, Hash: make([]byte, 32)}},
 	})
 	require.NoError(f, err)
 	f.Add(entry.AppendEncoding(index), seed)
@@ -39,6 +42,9 @@ func FuzzDecodeTrailer(f *testing.F) {
 		record, _ := decodeRecord(encoded, len(entries))
 		for _, key := range record.GetKeys() {
 			require.Less(t, int(key.EntryIndex), len(entries))
+			require.Len(t, key.Hash, len(round.Hash{}))
+		}
+		for _, key := range record.GetInheritedKeys() {
 			require.Len(t, key.Hash, len(round.Hash{}))
 		}
 		require.Len(t, tokens.DecodeEntries(record.GetTokens()), len(record.GetTokens()))

@@ -160,6 +160,7 @@ func (p *producer) findUndecidedRound() *signedRound {
 func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed := event.Checkpoint
 	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
+	p.follower.inherited.decideRounds(committed)
 	if p.queue.restartUncounted(committed) {
 		p.discardDrafts(0)
 	}

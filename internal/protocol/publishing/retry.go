@@ -122,15 +122,19 @@ func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration,
 		t.byReference[record.Reference], t.history = entry, append(t.history, entry)
 		insertEntry(t.byDigest, entry, entry.Digest)
 	}
+	t.addKeys(entry, keys)
+	if record.IsDelivered {
+		entry.IsDelivered = true
+		removeEntry(t.byDigest, entry, entry.Digest)
+	}
+}
+
+func (t *retryTable) addKeys(entry *retryEntry, keys []round.Hash) {
 	for _, key := range keys {
 		entry.keys = appendKey(entry.keys, key)
 	}
 	for _, key := range entry.keys {
 		insertEntry(t.byKey, entry, key)
-	}
-	if record.IsDelivered {
-		entry.IsDelivered = true
-		removeEntry(t.byDigest, entry, entry.Digest)
 	}
 }
 

@@ -62,6 +62,8 @@ type chainScan struct {
 	isLoadingHeaders bool
 	// hasReachedUnsealed is set at a round from before checkpoints, which has no record.
 	hasReachedUnsealed bool
+	// lostRound is the newest round that was given up, or 0.
+	lostRound round.Number
 	// lastFailure is the error of the latest failed attempt.
 	lastFailure error
 }
@@ -154,7 +156,7 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 					finish()
 				}
 			} else if err := parse(payload); err != nil {
-				s.context.Notify(RoundSkipped{Number: header.Number, Err: err})
+				s.skipRound(header.Number, err)
 				finish()
 			}
 		})
@@ -201,9 +203,14 @@ func (s *chainScan) scheduleRetry(number round.Number, header *round.Header, err
 	case number < s.source.GetFloorRound():
 		return false
 	case s.isLost(header):
-		s.context.Notify(RoundSkipped{Number: number, Err: err})
+		s.skipRound(number, err)
 		return false
 	}
 	s.context.After(readRetryDelay, retry)
 	return true
+}
+
+func (s *chainScan) skipRound(number round.Number, err error) {
+	s.lostRound = max(s.lostRound, number)
+	s.context.Notify(RoundSkipped{Number: number, Err: err})
 }

@@ -29,7 +29,7 @@ const (
 	ReservedBytes = 680
 )
 
-// The refusals of Keeper.FindNamespace.
+// The refusals of Keeper.FindToken.
 var (
 	// ErrRevoked is final, however old the table is.
 	ErrRevoked = errors.New("the token is revoked")
@@ -53,33 +53,57 @@ type packedRound struct {
 type Keeper struct {
 	context *core.Context
 	table   Table
-	// storedRound is the argument of the last StoreTable.
+	// revoked holds the revoked tokens of table.
+	revoked map[ID]bool
+	// storedRound is a round up to which the stored table has every change.
 	storedRound round.Number
 	// writtenRounds has the newest counted round that holds each token as table has it.
 	writtenRounds map[round.Hash]round.Number
-	packed        []packedRound
-	requests      []*request
+	// outdated holds the tokens that were revoked after their entry in writtenRounds.
+	outdated map[round.Hash]bool
+	packed   []packedRound
+	requests []*request
 
 	operatorSecret string
 	// operatorHashes holds the wire.OperatorToken of each connected publisher.
 	operatorHashes map[identity.NodeID]round.Hash
 }
 
-// NewKeeper returns a keeper that starts from the stored table. operatorSecret may be empty.
-func NewKeeper(context *core.Context, stored Table, operatorSecret string) *Keeper {
+// NewKeeper returns a keeper that starts from the results of LoadTable. operatorSecret may be empty.
+func NewKeeper(context *core.Context, stored Table, storedRound round.Number, operatorSecret string) *Keeper {
 	k := &Keeper{
-		context: context, table: stored, writtenRounds: map[round.Hash]round.Number{}, operatorSecret: operatorSecret,
-		operatorHashes: map[identity.NodeID]round.Hash{},
+		context: context, storedRound: storedRound, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
+		operatorSecret: operatorSecret, operatorHashes: map[identity.NodeID]round.Hash{},
+		outdated: map[round.Hash]bool{},
 	}
+	k.setTable(stored)
 	if operatorSecret != "" {
 		context.Every(announcementPeriod, k.announceOperatorToken)
 	}
 	return k
 }
 
-// FindNamespace returns the namespace of the token with this secret. The table does
+func (k *Keeper) setTable(table Table) {
+	k.table = table
+	for _, token := range table.selectRevoked() {
+		k.revoked[token.GetID()] = true
+	}
+}
+
+// updateTable installs and announces merged, if it differs from the table.
+func (k *Keeper) updateTable(merged Table) {
+	if !slices.Equal(merged, k.table) {
+		k.setTable(merged)
+		k.context.Notify(TableChanged{Table: merged})
+	}
+}
+
+// IsRevoked reports whether the table revokes the token with this ID.
+func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] }
+
+// FindToken returns the token with this secret. The table does
 // not decide about this publisher's own operator token: its token file does.
-func (k *Keeper) FindNamespace(secret string) (string, error) {
+func (k *Keeper) FindToken(secret string) (Token, error) {
 	config := k.context.Config
 	token, isFound := k.table.findToken(HashSecret(secret))
 	if !isFound || token.IsOperator() {
@@ -87,11 +111,11 @@ func (k *Keeper) FindNamespace(secret string) (string, error) {
 	}
 	switch {
 	case !isFound:
-		return "", ErrUnknown
+		return Token{}, ErrUnknown
 	case token.IsRevoked || token.IsOperator() && token.Publisher == config.NodeID:
-		return "", ErrRevoked
+		return Token{}, ErrRevoked
 	}
-	return token.Name, nil
+	return token, nil
 }
 
 // IsEmpty reports whether there is no token, not even in an undecided round.
@@ -105,7 +129,9 @@ func (k *Keeper) getQuarterWindow(number round.Number) uint64 {
 // its epoch lacks, the least recently written first.
 func (k *Keeper) listDue(number round.Number) Table {
 	epochStart := max(1, number-number%min(MaxEpochRounds, k.getQuarterWindow(number)))
-	unwritten := k.table.selectTokens(func(token Token) bool { return k.writtenRounds[token.Hash] < epochStart })
+	unwritten := k.table.selectTokens(func(token Token) bool {
+		return k.writtenRounds[token.Hash] < epochStart || k.outdated[token.Hash]
+	})
 	slices.SortStableFunc(unwritten, func(a, b Token) int {
 		return cmp.Compare(k.writtenRounds[a.Hash], k.writtenRounds[b.Hash])
 	})
@@ -128,8 +154,8 @@ func (k *Keeper) removePacked(tokens Table) Table {
 
 // GetReservedBytes returns how much of round number must be left to PackTokens.
 func (k *Keeper) GetReservedBytes(number round.Number) int {
-	limit := max(ReservedBytes, k.table.getEncodedBytes()/int(k.getQuarterWindow(number)))
-	return min(limit, k.listDue(number).getEncodedBytes())
+	limit := max(ReservedBytes, k.table.GetEncodedBytes()/int(k.getQuarterWindow(number)))
+	return min(limit, k.listDue(number).GetEncodedBytes())
 }
 
 // PackTokens returns up to maxBytes of tokens for round number, and its
@@ -159,6 +185,7 @@ func (k *Keeper) DiscardRounds(first round.Number) {
 
 // DecideRounds applies what PackTokens returned for the rounds up to last, if they count.
 func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) bool) {
+	undecidedCount := len(k.packed)
 	for len(k.packed) > 0 && k.packed[0].number <= last {
 		decided := k.packed[0]
 		k.packed = k.packed[1:]
@@ -166,20 +193,22 @@ func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) 
 			k.AddRound(decided.number, decided.tokens)
 		}
 	}
+	if len(k.packed) < undecidedCount {
+		k.StoreTable(last)
+	}
 }
 
-// AddRound merges the tokens of a round that counts.
+// AddRound merges the tokens of a round that counts. The caller then stores the table.
 func (k *Keeper) AddRound(number round.Number, added Table) {
 	merged := k.table.mergeTable(added)
 	for _, token := range added {
 		if current, isKept := merged.findToken(token.Hash); isKept && current.IsRevoked == token.IsRevoked {
 			k.writtenRounds[token.Hash] = max(k.writtenRounds[token.Hash], number)
+			delete(k.outdated, token.Hash)
 		}
 	}
-	if len(added) > 0 && !slices.Equal(merged, k.table) {
-		k.table = merged
-		k.context.Notify(TableChanged{Table: merged})
-		k.StoreTable(k.storedRound)
+	if len(added) > 0 {
+		k.updateTable(merged)
 	}
 	k.finishRequests()
 }

@@ -78,6 +78,13 @@ func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
 	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(now.Unix(), 0)}}, nil
 }
 
+// CancelRequests fails every change that no counted round holds yet.
+func (k *Keeper) CancelRequests(reason string) {
+	for _, waiting := range slices.Clone(k.requests) {
+		k.finishRequest(waiting, fmt.Errorf("%w: %s", ErrNotCommitted, reason))
+	}
+}
+
 // HasUnpackedRequest reports whether a caller of RequestChange waits for a further round.
 func (k *Keeper) HasUnpackedRequest() bool {
 	return len(k.requests) > 0 && len(k.removePacked(k.listRequested())) > 0

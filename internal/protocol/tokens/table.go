@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,6 +46,12 @@ func hashOperatorSecret(publisherKey ed25519.PrivateKey, secret string) round.Ha
 	digest.Write([]byte(operatorDomain + secret))
 	return round.Hash(digest.Sum(nil))
 }
+
+// ID is the first 56 bits of a token's Hash, which fit in the name of a queue file.
+type ID uint64
+
+// GetID returns 0 for a token without a Hash.
+func (t Token) GetID() ID { return ID(binary.BigEndian.Uint64(t.Hash[:]) >> 8) }
 
 // IsOperator reports whether t is an operator's token.
 func (t Token) IsOperator() bool { return t.Name == round.DefaultNamespace }
@@ -93,6 +100,10 @@ func (t Table) CountCustomers() int {
 	return len(t.selectTokens(func(token Token) bool { return !token.IsRevoked && !token.IsOperator() }))
 }
 
+func (t Table) selectRevoked() Table {
+	return t.selectTokens(func(token Token) bool { return token.IsRevoked })
+}
+
 func (t Table) findToken(hash round.Hash) (_ Token, isFound bool) {
 	if index := slices.IndexFunc(t, func(token Token) bool { return token.Hash == hash }); index >= 0 {
 		return t[index], true
@@ -138,7 +149,8 @@ func (t Table) mergeTable(other Table) Table {
 	return merged
 }
 
-func (t Table) getEncodedBytes() (byteCount int) {
+// GetEncodedBytes bounds what t adds to a wire.ReservedRecord.
+func (t Table) GetEncodedBytes() (byteCount int) {
 	for _, token := range t {
 		byteCount += token.getEncodedBytes()
 	}

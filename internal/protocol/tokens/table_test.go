@@ -26,7 +26,7 @@ func FuzzLoadTable(f *testing.F) {
 		merged := revoked.mergeTable(table)
 		record := &wire.ReservedRecord{Tokens: merged.EncodeEntries()}
 		require.NoError(t, record.Validate())
-		require.LessOrEqual(t, proto.Size(record), merged.getEncodedBytes())
+		require.LessOrEqual(t, proto.Size(record), merged.GetEncodedBytes())
 		token, _ := merged.findToken(HashSecret("secret"))
 		require.True(t, token.IsRevoked)
 	})
