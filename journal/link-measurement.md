@@ -1,5 +1,7 @@
 # Measuring the link
 
+[link-overload.md](link-overload.md) has since replaced the schedule of probes, the rule for failed ones and the mean of the results.
+
 Figures are simulated at scale 1 unless a line says otherwise, one run each. Errors are the 1st, 50th and 99th percentile over all members.
 
 ## The problem
