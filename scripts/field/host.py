@@ -87,22 +87,18 @@ class Host:
             start_thread(self.clients.fetch_popular_references)
 
     def run_timeline(self):
-        is_resumed = time.time() > self.args.start_at
         links.shape_links(links.find_interface(self.addresses[self.args.host - 1]), self.nodes)
         for node in self.nodes:
             node.initialize()
         os.sync()
-        self.recorder.write("host", host=self.args.host, role=self.role, ports=[node.port for node in self.nodes],
+        self.recorder.write("host", host=self.args.host, host_count=len(self.addresses), role=self.role, ports=[node.port for node in self.nodes],
                             start_at=self.args.start_at, end_at=self.args.start_at + self.timeline["end"])
         if self.args.host == 0:
             start_thread(serve_clock)
-        if not is_resumed:
-            self.wait_until(-3)
-            self.recorder.record_clock_offset(self.addresses[0])
         self.wait_until(0)
         for node in self.nodes:
             node.start()
-        start_thread(self.recorder.record_nodes)
+        start_thread(self.recorder.record_nodes, self.addresses[0])
         start_thread(self.recorder.record_cpu)
         for event in self.timeline.get("event", []):
             if self.args.start_at + event["at"] > time.time():
@@ -112,7 +108,6 @@ class Host:
         self.wait_until(self.timeline["end"])
         self.clients.is_running = False
         self.recorder.record_sample()
-        self.recorder.record_clock_offset(self.addresses[0])
         if audit := self.timeline.get("audit"):
             self.wait_until(audit["at"])
             if self.args.host < PUBLISHER_COUNT:

@@ -44,7 +44,7 @@ class Recorder:
     def record_clock_offset(self, reference_address):
         client, samples = socket.socket(type=socket.SOCK_DGRAM), []
         client.settimeout(0.5)
-        for _ in range(10):
+        for _ in range(3):
             with contextlib.suppress(OSError):
                 client.sendto(struct.pack("d", time.time()), (reference_address, CLOCK_PORT))
                 sent_at, remote_time = struct.unpack("dd", client.recv(16))
@@ -66,10 +66,11 @@ class Recorder:
             last = read_ticks()
             self.write("cpu", busy=round(1 - (last[0] - first[0]) / max(1, last[1] - first[1]), 2))
 
-    def record_nodes(self):
+    def record_nodes(self, clock_address):
         while True:
             time.sleep((self.released_at + SAMPLE_PHASE - time.time()) % INTERVAL)
             self.record_sample()
+            self.record_clock_offset(clock_address)
 
     def record_sample(self):
         rows, received, totals = [], Counter(), links.read_totals()

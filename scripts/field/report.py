@@ -21,7 +21,7 @@ class HostRecords(defaultdict):
         for record in (json.loads(line) for line in lzma.open(path, "rt") if line.endswith("}\n")):
             self[record["kind"]].append(record)
         self.index, self.role, self.ports, self.start_at, self.end_at = (self["host"][0][key] for key in ("host", "role", "ports", "start_at", "end_at"))
-        self.offset = min(self["clock"], key=lambda record: record["round_trip"], default={"offset": 0})["offset"]
+        self.offset = get_percentile([record["offset"] for record in self["clock"]], 0.5)
         self.verdicts = {(record["port"], record["round"]): record for record in self["verdict"]}
 
     def is_disturbed(self, port, start, end, ignored=()):
@@ -93,6 +93,7 @@ def list_records(hosts, kind):
 
 def check_nodes(hosts, releases):
     digests, running = defaultdict(set), ("custody_change", "slow_link")
+    yield from (f"host {index} has no output" for index in set(range(hosts[0]["host"][0]["host_count"])) - {host.index for host in hosts})
     for host in hosts:
         yield from (f"crash: host {host.index}: {record}" for record in host["crash"])
         for port in host.ports:
