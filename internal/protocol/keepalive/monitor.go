@@ -127,7 +127,9 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
 	case !isKeptAlive && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
-		m.context.Peers.Disconnect(peer.ID, "connection is idle")
+		if !m.context.Load.IsOverloaded() { // Otherwise the peer's pings may be unread.
+			m.context.Peers.Disconnect(peer.ID, "connection is idle")
+		}
 	case peer.Record != nil && peer.IsSuspect, isKeptAlive && m.isProbeDue(peer):
 		// The ping that keeps the peer from closing the connection as idle is not optional.
 		isOptional := now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)*3/4
