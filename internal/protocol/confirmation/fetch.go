@@ -158,6 +158,11 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	if state.awaitedCount == 0 || state.stage == stageEvicted || state.stage != stageActive && c.context.Equivocated[state.header.Number] || c.isPastDeadline(state) {
 		return
 	}
+	// An overloaded node pulls for the newest round first.
+	if c.context.Load.IsOverloaded() && c.context.IsRoundInProgress() && state.header.Number < c.context.GetChainHeight() {
+		state.reviewTimer = c.context.After(c.context.Load.GetLag(), func() { c.reviewFetches(state) })
+		return
+	}
 	isOverdue := c.isOverdue(state)
 	if isOverdue && state.lateShare == 0 {
 		state.lateShare = state.getMissingShare()
