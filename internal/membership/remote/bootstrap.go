@@ -17,7 +17,9 @@ import (
 )
 
 const (
-	maxConcurrentDials = 8
+	// The limit on concurrent dials starts at initialDialLimit, and doubles after each dialBatchDelay without an event.
+	initialDialLimit = 8
+	dialBatchDelay   = 400 * time.Millisecond
 	// maxVisitCount bounds the successful visits of VisitBootstrapNodes.
 	maxVisitCount = 3
 	visitTimeout  = 30 * time.Second
@@ -74,8 +76,8 @@ type bootstrapConnection struct {
 }
 
 func (c *bootstrapConnection) waitForConnection(ctx context.Context) bool {
-	for len(c.connected) == 0 {
-		for ; len(c.undialed) > 0 && c.pendingDialCount < maxConcurrentDials; c.undialed = c.undialed[1:] {
+	for dialLimit := initialDialLimit; len(c.connected) == 0; {
+		for ; len(c.undialed) > 0 && c.pendingDialCount < dialLimit; c.undialed = c.undialed[1:] {
 			node := c.undialed[0]
 			c.transport.Perform(core.Dial{Peer: node.GetNodeID(), PublicKey: node.PublicKey, Addresses: node.Addresses})
 			c.pendingDialCount++
@@ -83,8 +85,14 @@ func (c *bootstrapConnection) waitForConnection(ctx context.Context) bool {
 		if c.pendingDialCount == 0 {
 			return false
 		}
-		if _, err := c.readEvent(ctx); err != nil {
+		batchContext, cancel := context.WithTimeout(ctx, dialBatchDelay)
+		_, err := c.readEvent(batchContext)
+		cancel()
+		if ctx.Err() != nil {
 			return false
+		}
+		if err != nil && len(c.undialed) > 0 {
+			dialLimit *= 2
 		}
 	}
 	return true

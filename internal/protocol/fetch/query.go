@@ -50,6 +50,8 @@ type Query struct {
 	position     int64
 	tried, dials []identity.NodeID
 	attempts     []*attempt
+	// dialedAt is when dials last grew.
+	dialedAt time.Duration
 	// openCount counts the attempts that have not stalled and the replies that are not rejected.
 	openCount int
 	// receivedBytes, if not nil, counts chunk data.
@@ -123,8 +125,18 @@ func (q *Query) forgetFailures() {
 	for _, open := range q.attempts {
 		q.tried = append(q.tried, open.source.peer.ID)
 	}
-	q.dials = slices.DeleteFunc(q.dials, func(id identity.NodeID) bool { return !q.engine.context.Peers.IsDialing(id) })
+	q.dials = slices.DeleteFunc(q.dials, func(id identity.NodeID) bool { return !q.awaitsDial(id) })
 	q.engine.enqueue(q)
+}
+
+func (q *Query) addDial(id identity.NodeID) {
+	q.dials, q.dialedAt = append(q.dials, id), q.engine.context.Now
+}
+
+// awaitsDial reports whether the dial to id, which is in dials, is in progress and is no later redial.
+func (q *Query) awaitsDial(id identity.NodeID) bool {
+	context := q.engine.context
+	return context.Peers.IsDialing(id) && context.Peers.GetDialDuration(id) >= context.Now-q.dialedAt
 }
 
 func (q *Query) needsSource() bool { return !q.isDone && q.openCount == 0 }
@@ -141,7 +153,7 @@ func (q *Query) reportUnsourced() {
 	}
 	switch e := q.engine; {
 	case !q.needsSource() || q.isWaiting:
-	case len(q.attempts) > 0 || slices.ContainsFunc(q.dials, e.context.Peers.IsDialing):
+	case len(q.attempts) > 0 || slices.ContainsFunc(q.dials, q.awaitsDial):
 		q.timer.Stop()
 		q.timer = e.context.After(staleDialTime/2, func() { e.enqueue(q) })
 	default:

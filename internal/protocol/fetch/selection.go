@@ -16,6 +16,8 @@ const (
 	// of dials is twice the last, up to maxTierDials in all for each tier.
 	staleDialTime = 400 * time.Millisecond
 	maxTierDials  = 7
+	// maxJoinDials more are allowed while the engine has no connection and the query has an ExtraDialCount.
+	maxJoinDials = 256
 	// enoughSourceCount busy sources are waited for without dialing another.
 	enoughSourceCount = 8
 	// rankJitter spreads the load over sources of about equal rank.
@@ -51,6 +53,9 @@ type candidates struct {
 func (e *Engine) findSource(query *Query) (peer *core.Peer, expectsSource bool) {
 	var lost *membership.Record
 	dialLimit := 0
+	if query.ExtraDialCount > 0 && len(e.context.Peers.List()) == 0 {
+		dialLimit = maxJoinDials
+	}
 	query.busySource = nil
 	for records, tryLimit := range query.Sources {
 		dialLimit += maxTierDials
@@ -71,7 +76,7 @@ func (e *Engine) findSource(query *Query) (peer *core.Peer, expectsSource bool) 
 	}
 	if lost != nil && len(query.dials) == 0 && e.trySpendDial() {
 		e.context.Peers.Connect(lost)
-		query.dials = append(query.dials, lost.NodeID)
+		query.addDial(lost.NodeID)
 	}
 	return peer, false
 }
@@ -125,9 +130,15 @@ func (e *Engine) trySpendDial() bool {
 
 // dialCandidates joins or starts dials, and reports whether to wait for this tier.
 func (e *Engine) dialCandidates(query *Query, found candidates, dialLimit int) bool {
+	// A query waits for one dial to each node. Queries that share dead nodes would
+	// otherwise keep waiting for each other's redials.
 	isOwn := func(id identity.NodeID) bool { return slices.Contains(query.dials, id) }
+	found.dialable = slices.DeleteFunc(found.dialable, func(r *membership.Record) bool { return isOwn(r.NodeID) })
+	found.dialing = slices.DeleteFunc(found.dialing, func(id identity.NodeID) bool {
+		return isOwn(id) && !query.awaitsDial(id)
+	})
 	if len(found.dialing) > 0 && len(query.dials) < dialLimit && !slices.ContainsFunc(found.dialing, isOwn) {
-		query.dials = append(query.dials, found.dialing[0])
+		query.addDial(found.dialing[0])
 	}
 	for len(found.dialable) > 0 && len(query.dials) < dialLimit && 2*len(found.dialing) <= len(query.dials)+query.ExtraDialCount {
 		if !e.trySpendDial() {
@@ -137,7 +148,8 @@ func (e *Engine) dialCandidates(query *Query, found candidates, dialLimit int) b
 		record := found.dialable[index]
 		e.context.Peers.Connect(record)
 		found.dialable = slices.Delete(found.dialable, index, index+1)
-		found.dialing, query.dials = append(found.dialing, record.NodeID), append(query.dials, record.NodeID)
+		found.dialing = append(found.dialing, record.NodeID)
+		query.addDial(record.NodeID)
 	}
 	return slices.ContainsFunc(found.dialing, isOwn)
 }
