@@ -130,6 +130,9 @@ func (e *Engine) trySpendDial() bool {
 
 // dialCandidates joins or starts dials, and reports whether to wait for this tier.
 func (e *Engine) dialCandidates(query *Query, found candidates, dialLimit int) bool {
+	if query.isUnsourced {
+		return false // Nodes whose backoff has ended since are left to the caller's retry.
+	}
 	// A query waits for one dial to each node. Queries that share dead nodes would
 	// otherwise keep waiting for each other's redials.
 	isOwn := func(id identity.NodeID) bool { return slices.Contains(query.dials, id) }
