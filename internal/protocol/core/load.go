@@ -21,8 +21,9 @@ type WorkCost float64
 
 // The costs of optional work.
 const (
-	// CostHedge is a request for a chunk that a responsive peer is still to send.
-	CostHedge WorkCost = 1
+	// CostHedge is a request for a chunk that a responsive peer is still to send,
+	// with the duplicate and the cancellation.
+	CostHedge WorkCost = 3
 	CostPing  WorkCost = 1
 	// CostPoll is an exchange of summaries on the stream.
 	CostPoll WorkCost = 3

@@ -32,8 +32,8 @@ func (n laggingNode) runTimers(duration, lag time.Duration) {
 	}
 }
 
-func (n laggingNode) countAllowedHedges() (count int) {
-	for count < 1000 && n.Load.TrySpend(CostHedge) {
+func (n laggingNode) spendAllCredit() (count int) {
+	for count < 1000 && n.Load.TrySpend(1) {
 		count++
 	}
 	return count
@@ -54,15 +54,15 @@ func TestPeerIsNotSuspectedForThisNodesPause(t *testing.T) {
 func TestOnlyAnOverloadedNodeLimitsOptionalWork(t *testing.T) {
 	n := newLaggingNode(0)
 	n.runTimers(time.Second, normalLag)
-	require.Equal(t, 1000, n.countAllowedHedges())
+	require.Equal(t, 1000, n.spendAllCredit())
 	n.runTimers(time.Second, 2*OverloadLag)
-	require.EqualValues(t, maxCredit, n.countAllowedHedges())
+	require.EqualValues(t, maxCredit, n.spendAllCredit())
 	for range 101 {
 		n.Load.RecordUsefulChunk()
 	}
-	require.Equal(t, 5, n.countAllowedHedges())
+	require.Equal(t, 5, n.spendAllCredit())
 	n.runTimers(3*time.Second, 2*OverloadLag)
-	require.Equal(t, 3, n.countAllowedHedges())
+	require.Equal(t, 3, n.spendAllCredit())
 }
 
 func TestOverloadedNodeDialsFreelyOnlyWhileItHasFewPeers(t *testing.T) {
@@ -86,5 +86,5 @@ func TestPeriodicWorkLeavesHalfOfTheBudget(t *testing.T) {
 	for range 100 {
 		n.Load.TrySpendSpare(CostPing)
 	}
-	require.EqualValues(t, maxCredit/2, n.countAllowedHedges())
+	require.EqualValues(t, maxCredit/2, n.spendAllCredit())
 }
