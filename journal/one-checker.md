@@ -36,8 +36,8 @@ All seeds are simulated, with 48 to 96 members at scale 8.
 |---|---|---|
 | 50052 | A publisher whose disk was full at a release never sampled that round. It was hidden while publishers owed no verdict. It passes since such a publisher reports its seal at once; the cause was not traced further. | Product |
 | 51484 | A client took its directory from a wiped leader, which had 5 records. That leader's empty reply then ended the search for a checkpoint, and a list lacked entries from 76 s before. | Product |
+| 51242 | A list ended early in the second in which a wiped leader started. That is probably the same fault; its messages were not traced. | Product |
 | `slow-clock` | With 16 members a round took 1.2 s, and the publisher sealed it with reduced durability after 1 s, when no member had stored a column. It now waits a third of the verdict timeout. | Product |
-| 51242 | A list ended early too. It passed at a later commit before it was examined. | Unknown |
 | 50014, 50051, 50077 | The memory spool deleted submission 0 for another publisher's record, and then supplied zeros. Only the real digest showed that. | Lab |
 | 50103, 51026, 51107, 51546, 51578 | The history has no commit for a publisher's own copy, which counts in a seal of reduced durability. | Lab |
 | 51335 | Liars attested a withheld round, and a rule from before seals did not count them as signers that are down. | Lab |
