@@ -18,9 +18,9 @@ func (b *Backfiller) CheckState() error {
 			return fmt.Errorf("backfill: a variant of round %d has two fetchers", id.Number)
 		case !t.isRunning():
 			return fmt.Errorf("backfill: the task of round %d has no request, commit or timer", id.Number)
-		case t.download.IsRunning() && t.download.Priority != t.getPriority():
+		case t.download.IsRunning() && t.download.Priority != b.getDownloadPriority(t):
 			return fmt.Errorf("backfill: round %d has priority %d, expected %d",
-				id.Number, t.download.Priority, t.getPriority())
+				id.Number, t.download.Priority, b.getDownloadPriority(t))
 		default:
 			hasTask[id] = true
 		}

@@ -73,6 +73,11 @@ func (b *Backfiller) isRecent(number round.Number) bool {
 	return number+recentRoundCount >= b.context.GetChainHeight()
 }
 
+// hasPrecedence reports whether a round must not wait for old ones: its custodians have one interval to store it.
+func (b *Backfiller) hasPrecedence(number round.Number) bool {
+	return b.isRecent(number) && number <= b.context.GetChainHeight() && b.schedule.storeError == nil
+}
+
 // expediteRound starts a round without waiting for its turn.
 func (b *Backfiller) expediteRound(number round.Number) {
 	s := &b.schedule
@@ -110,7 +115,7 @@ func (b *Backfiller) getTaskBytes(columnCount, rowCount int) int {
 	return max(minTaskBytes, columnCount*b.context.Config.GetChunkBytes(rowCount))
 }
 
-// loadTasks starts the expedited, announced and queued rounds that fit the budgets.
+// loadTasks starts the recent rounds, and the expedited, announced and queued ones that fit the budgets.
 func (b *Backfiller) loadTasks() {
 	s := &b.schedule
 	if s.changed != nil || s.suspension.IsPending() {
@@ -131,15 +136,22 @@ func (b *Backfiller) loadTasks() {
 			b.inventory.setState(added.number, stateStarted)
 		}
 	}
+	s.expedited = slices.DeleteFunc(s.expedited, func(number round.Number) bool {
+		if b.hasPrecedence(number) {
+			addLoad(&load{number: number, priority: fetch.PriorityRepair})
+		}
+		return b.hasPrecedence(number)
+	})
 	for ; len(s.expedited) > 0 && hasBudget(fetch.PriorityRepair); s.expedited = s.expedited[:len(s.expedited)-1] {
 		addLoad(&load{number: s.expedited[len(s.expedited)-1], priority: fetch.PriorityRepair})
 	}
 	b.takeOffers(func() bool { return hasBudget(fetch.PriorityRepair) }, addLoad)
 	for number := range b.inventory.iterateRounds(stateQueued, b.context.NewestRound) {
-		if !hasBudget(fetch.PriorityBackground) {
+		if b.hasPrecedence(number) || hasBudget(fetch.PriorityBackground) {
+			addLoad(&load{number: number, priority: fetch.PriorityBackground})
+		} else if !b.isRecent(number) {
 			break
 		}
-		addLoad(&load{number: number, priority: fetch.PriorityBackground})
 	}
 	if len(loads) > 0 {
 		s.changed = map[round.Number]bool{}

@@ -174,7 +174,7 @@ func (b *Backfiller) deliverOffer(member *supplier, number round.Number) {
 			known.receivedAt, retried = b.context.Now, announced.columns
 		}
 		known.columns = known.columns.Union(announced.columns)
-		t.applyPriority()
+		b.applyPriority(t)
 		if t.download != nil {
 			t.download.Retry(retried.Intersect(t.download.Columns))
 		}

@@ -76,7 +76,7 @@ func (b *Backfiller) startTasks(loaded *load) {
 	b.deliverOffers(loaded.number)
 	for _, t := range b.listTasks(loaded.number) {
 		t.priority = min(t.priority, loaded.priority)
-		t.applyPriority()
+		b.applyPriority(t)
 		if loaded.priority != fetch.PriorityBackground || t.round.GetMissingColumns().IsEmpty() {
 			t.round.StartDeadline()
 		}
@@ -134,8 +134,16 @@ func (t *task) getPriority() fetch.Priority {
 	return t.round.GetPriority(t.priority)
 }
 
-func (t *task) applyPriority() {
-	t.download.SetPriority(t.getPriority())
+// getDownloadPriority puts the few queries for a recent round ahead of the hundreds that a rebuild can queue.
+func (b *Backfiller) getDownloadPriority(t *task) fetch.Priority {
+	if b.isRecent(t.round.Header.Number) {
+		return min(t.getPriority(), fetch.PriorityRecent)
+	}
+	return t.getPriority()
+}
+
+func (b *Backfiller) applyPriority(t *task) {
+	t.download.SetPriority(b.getDownloadPriority(t))
 	t.rebuild.SetPriority(t.getPriority())
 }
 
@@ -145,7 +153,7 @@ func (b *Backfiller) reconcileTasks() {
 		if t.round.GetPhase() == rounds.PhaseLive {
 			b.closeTask(t, stateComplete)
 		} else {
-			t.applyPriority()
+			b.applyPriority(t)
 		}
 	}
 }
@@ -154,7 +162,8 @@ func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 	advance := func() { b.advanceTask(t) }
 	t.download.Cancel()
 	t.download = &fetch.Request{
-		Header: t.round.Header, Columns: missing, Priority: t.getPriority(), OnUnsourced: advance, OnFinished: advance,
+		Header: t.round.Header, Columns: missing, Priority: b.getDownloadPriority(t),
+		OnUnsourced: advance, OnFinished: advance,
 		OnColumn: func(chunks []commitment.VerifiedChunk) { b.addColumn(t, chunks) },
 		ListSources: func(column int, holders fetch.Sources) fetch.Sources {
 			return func(yield func([]*membership.Record, int) bool) {

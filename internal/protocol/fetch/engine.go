@@ -26,6 +26,8 @@ type Priority int
 const (
 	// PriorityUrgent is for the round in progress and for small reads.
 	PriorityUrgent Priority = iota
+	// PriorityRecent is for a node's own columns of the last few rounds. It is paced like PriorityRepair.
+	PriorityRecent
 	// PriorityRepair is for rounds with a deadline. It is paced to the spare downlink.
 	PriorityRepair
 	// PriorityRead is for large reads, which may fill the downlink.

@@ -39,7 +39,7 @@ type window struct {
 	linkFreeAt time.Duration
 }
 
-func (p Priority) isPaced() bool { return p == PriorityRepair || p == PriorityBackground }
+func (p Priority) isPaced() bool { return p != PriorityUrgent && p != PriorityRead }
 
 func (w *window) getDeliveryRate() float64 {
 	return w.deliveryRate * math.Exp(float64(w.deliveredAt-w.context.Now)/float64(targetQueueDelay))
