@@ -37,7 +37,9 @@ func (c *checker) checkDecodableRounds() {
 		released, _ := c.findRound(decodable.Round, decodable.HeaderHash, decodable.At)
 		deadline := decodable.At.Add(c.getCommitLimit(rebuildRoundCount))
 		node, hash := c.nodes[decodable.Node], decodable.HeaderHash
-		if released != nil && !isChecked[hash] && c.isLiveCustodian(node, released, deadline) {
+		// Nobody need learn of a round that is off the chain, unless it was accepted.
+		isRequired := released != nil && (decodable.At < released.supersededAt || released.firstAcceptedAt != maxTime)
+		if isRequired && !isChecked[hash] && c.isLiveCustodian(node, released, deadline) {
 			isChecked[hash] = true
 			c.checkCommitDeadline(promiseRebuilding, released, hash, deadline, "a full-custody node had 64 columns")
 		}

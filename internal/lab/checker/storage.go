@@ -40,7 +40,9 @@ func (c *checker) checkCommitDeadline(
 	}
 	for _, node := range c.nodes {
 		missing := c.getPinnedColumns(node, released).Subtract(node.listCommittedColumns(released, hash, deadline))
-		if !missing.IsEmpty() && c.isLiveCustodian(node, released, deadline) {
+		// As with a rise, a node that has just joined may not have advertised its columns by the release.
+		isAdvertised := node.hasJoined(released.At.Add(-c.Run.Interval / 4))
+		if !missing.IsEmpty() && isAdvertised && c.isLiveCustodian(node, released, deadline) {
 			c.addViolation(promise, node, released.Round, deadline, "had not stored %d of its columns %v after the release, "+
 				"at the deadline after "+cause, missing.Len(), deadline.Sub(released.At).Round(time.Millisecond))
 		}

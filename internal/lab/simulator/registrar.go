@@ -13,15 +13,17 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// registrarPeriod is how often the registrar repeats an offer that no node has taken.
+// registrarPeriod is how often the registrar repeats an offer that too few nodes have taken.
 const registrarPeriod = time.Second
 
 // registrar is the cooperative's client, which offers each new registry to the
-// bootstrap nodes until one of them has it.
+// bootstrap nodes until a quarter of them have it. The first to ask are often banned
+// nodes, which are idle and pass nothing on.
 type registrar struct {
 	context *core.Context
 	// offered is nil while the network has the newest registry.
-	offered *membership.Registry
+	offered    *membership.Registry
+	recipients map[identity.NodeID]bool
 }
 
 func (s *simulation) addRegistrar() {
@@ -41,7 +43,7 @@ func (r *registrar) HandleEvent(event core.Event) {
 		r.context.Every(registrarPeriod, r.offerToAll)
 	case discovery.RegistryChanged:
 		if event.Registry.GetHead().Version > 1 {
-			r.offered = event.Registry
+			r.offered, r.recipients = event.Registry, map[identity.NodeID]bool{}
 			r.offerToAll()
 		}
 	case core.PeerConnected:
@@ -79,6 +81,9 @@ func (r *registrar) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 	case *wire.DirectorySummary:
 		if bytes.Equal(message.RegistryHead, r.offered.GetHead().Encode()) {
+			r.recipients[peer] = true
+		}
+		if 4*len(r.recipients) > len(r.context.Config.Network.Bootstrap) {
 			r.offered = nil
 		}
 	}
