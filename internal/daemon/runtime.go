@@ -20,8 +20,8 @@ const (
 	minGrowthRatio = 4
 	// minLiveHeapBytes bounds GOGC, which also scales the runtime's minimum heap size.
 	minLiveHeapBytes = 8 << 20
-	// prefaultMarginBytes is about how far below its goal a member's heap is when it is collected anyway.
-	prefaultMarginBytes = 3 << 20
+	// prefaultMarginBytes is how far below its goal the heap is left untouched. Half of it took members of 6,000 past 100 MB.
+	prefaultMarginBytes = 6 << 20
 	// prefaultBlockBytes is too large for the stack.
 	prefaultBlockBytes = 128 << 10
 )
