@@ -265,3 +265,40 @@ A model that wrote none of the product read the changes in [lab-faults.md](lab-f
 
 The others correct the lab: a read by number of a superseded round, a link's lowest rate, empty rounds, members that never joined, a slow disk after its fault,
 a snapshot of an empty disk, and the first variant of an equivocated round.
+
+## Tests and rules that changed with seals and checkpoints
+
+The author of this section is a model that wrote none of the changes. It read every changed or deleted line of the tests, the checker and the simulator's own checks from 0c6ec55 to 00e6577.
+The verdicts come from reading. No defect was injected, and tests that were only added were not reviewed.
+
+### Objections
+
+| Change | Why it was weaker | Outcome |
+|---|---|---|
+| The checker believed a seal's flag for reduced durability. | A publisher that always set it needed no majority of ordinary custodians, and narrowed the condition of promises 5 and 6. | Fixed: the checker must find an uncovered column itself. |
+| A releasing publisher was no custodian after any recent fault. | The product allows that only if its disk refused the round. | Fixed: only a full disk. |
+| A run without any release passed if every publisher was killed at some time. | That included a publisher that never released and was killed at the end. | Fixed: only within three rounds of the planned first release. |
+| The start of a term restarted the bound on a submitter's wait. | Repeated elections could hold a request for ever. | Fixed: only a checkpoint does. |
+| A dial that meets the client limit is no violation of promise 3. | The promise excuses a documented limit, and the lower one under load was not documented. | Fixed in `docs/transport.md`. |
+| `TestOtherMembersNeitherGetNorGiveTokens` and `TestRecordsOfAnOrdinaryMemberAreIgnored` were deleted with replication. | `OperatorToken` still passes between publishers and grants the operator's rights. The guard existed, but no test sent that message from a member. | Fixed: a test sends it from a member and a client. |
+
+### Weaker, and justified
+
+| Change | Justification |
+|---|---|
+| Rounds without a majority or a publisher are expected to be sampled, not accepted. The liveness limit applies to sampling, and acceptance has its own. | Promise 1 now says so. The tests in which the publisher or the majority returns still require the acceptance, unless the round was superseded. |
+| Six election tests, the stale majority's scenario and the rule "no round was released" use more voters. | An election takes more than three fifths. A bare majority is now tested to elect nobody, and to keep an existing leader. |
+| One restored voter of 7 is tolerated instead of three. | This is a real loss for disks that are restored by copying, and a gain for rollbacks in place. The design chose it, and the changelog and the assumptions state it. |
+| The condition of promise 5 also needs half of the ordinary custodians in a small column, and an outage is judged per column. | Promise 5 says so. A final fetch must now succeed whenever 64 columns are reachable. |
+| A dishonest signer counts as having stored a sealed round. | It counts as down under promise 5. |
+| A rise of custody is not required if it was refused, never confirmed, or lost with the disk inside the partition in which it was made. | The first two were not confirmed to the caller, and no copy of the third remains, which is a stated assumption. |
+| A node is not blamed for failed dials while it has no relay or nobody can learn its address, nor for requesting a round that it has pruned. | No implementation could answer in the first two cases, and the third is outside the window. |
+| Another namespace waits behind a stalled round. A different chosen key is a new submission. A retry has one counted copy, not one certified copy. | Checkpoints decide rounds in order, and the manual describes all three. |
+| The tests of absent certificates, the doubtful state of `list`, the instance ID, the assumed uplink and the rest of replication were deleted. | Their mechanisms are gone, and the behavior that remains has new tests. |
+| Several ranges give 200. QUIC packets no longer grow. The tree vectors and the pacing rate have new values. | Each follows a deliberate change of the product, and is still an exact expectation. Old and new nodes can now plan different trees, which costs only time. |
+| The new test of a stalled hub ignores the hubs' own watches, and the new rule for a stalled queue skips rounds with fragments. | Neither existed at 0c6ec55. The test still requires no pull from any member, and that chunks were repaired. |
+
+All other changes are as strict as before or stricter. The exemptions for the publisher's partition and for a lying voter are gone, and so is `postponePublisherLoss`.
+
+Two limits of the lab remain. The simulator now answers `standby` itself when a publisher has no term, so it never queues a submission there, which is the path of [the revoked token's fault](fifth-promise-check.md#findings).
+And one failed host in a run of real processes disables, for that whole run, the rules that need every node's commits.

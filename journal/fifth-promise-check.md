@@ -1,0 +1,91 @@
+# Fifth promise check: lists, retries and the upgrade
+
+An earlier check passed 18 of 18 scenarios while `list` and retries were wrong, because it followed neither through a failover. This one does.
+Its author is a model that wrote none of the product. Its recorder and checker use nothing of `internal/lab`, and verify headers, columns and certificates from `docs/protocol.md` alone.
+
+**It found five faults, three of them wrong answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
+At 00e6577, the last commit checked, the first two are fixed and the other three are open.
+
+## Method
+
+Each scenario runs the shipped binary as 40 members, 2 full-custody nodes, a publisher and a standby, with `sha256`, 3 s rounds of up to 6 rows, and stores on tmpfs.
+The links are loopback in a network namespace, and partitions are nftables rules. The host's load average was 150 to 400 on 32 cores, so no time here is a benchmark.
+
+Clients run throughout. They submit with keys, without keys, with early disconnects, across several rounds, through `publish` and through alt-DA, and retry at both publishers.
+Others replay old keys with the same and with other bytes, and use revoked tokens. Readers run `list`, also inside the minority, and one `list --follow` for each namespace. They also read verdicts, custody sets, columns and references from all nodes.
+
+| Scenario | Faults |
+|---|---|
+| `pauses` | The leader is paused six times: three times between a release and its certificate, and three times just after the first acceptance. It resumes after the takeover, twice as its successor dies. It misses two revocations. |
+| `disks` | The standby is down while keys and a revocation are committed. Publishers are killed, terminated, restored with an old queue, and wiped together with the full-custody nodes at the instant of a reply. |
+| `minority` | The leader is cut off with 11 members and wiped, and then with 4 members and a full-custody node. After a third partition and a failover, the publisher key is rotated. |
+| `voters` | Custody is raised, lowered, wiped and rolled back, and a store is corrupted. One rolled-back and six wiped voters give a deposed leader a nominal quorum. Then all nodes are killed and restarted. |
+| `rebuild` | The publishers, the full-custody nodes and all custodians of some columns are wiped. One empty full-custody node returns, and dies after the rebuild. |
+| `upgrade` | A network of 0c6ec55 with a failover and a revocation is upgraded under load: members one by one, then the standby and the leader. Old and new clients list and follow. Then both publishers are wiped. |
+
+Each ends alike. At the instant of an acknowledgement, all publishers and full-custody nodes are wiped, with as many members as promise 5 allows. New clients with only the original network file then fetch, certify and list everything.
+More members die until about 64 columns and few bootstrap nodes remain, usually one. After one more death, `audit --all-rounds` must name the lost rounds.
+
+| Promise | What the checker requires |
+|---|---|
+| 1 | The right custody and 8 other columns, fixed across restarts. `accepted` is final, and its columns are served. A minority has `sampled_at` but never accepts. Every node accepts every recoverable round of the chain once the faults end. |
+| 2 | Every served column matches the signed header of the requested round. |
+| 3 | A set never shrinks unless it is provisional after a disk loss. An advertised column is served or `backfilling`. A restart downloads nothing. |
+| 4 | Columns that no node has return to their custodians in three rounds. |
+| 5 | Every accepted round keeps 64 columns, and every live custodian has its own. `audit` reports a loss exactly when there is one. |
+| 6 | One reference and one list entry for each submission. Every list is a prefix of the last, in real-time order. Certificates verify, and not for another digest. No equivocation or superseded acknowledgement. Valid tokens never get 401, and revoked ones never publish. A reply comes in 30 s. |
+
+## Findings
+
+All six scenarios ran at 059cb4a, a025b36 and b355e68. `pauses` and `upgrade` also ran at b523a70 and 00e6577.
+
+1. **A revoked token published,** in 3 of 4 runs of `pauses`. Requests sent after the confirmed revocation waited in the paused leader's socket. It resumed, admitted them from its old table, kept them as a standby, and published them in its next term.
+   Fixed by 85f4093. One run since then refused all 714 such requests.
+2. **Keys from before the upgrade depended on a disk,** in 4 of 4 runs of `upgrade`. After the publishers were wiped, retries were published twice, and a key was accepted for other bytes. Fixed by 85f4093, and absent from one run since then.
+3. **`audit` does not exit when rounds are lost.** It still ran after 90 s in 6 of 14 attempts with default flags, and once after 300 s with a shorter timeout. It waits in `Reader.tryRequest`, which has no timeout, for a request that never reports its end.
+4. **One live bootstrap node of 32 is found slowly.** The other 8 of those audits gave up after 10 s without a directory. `fetch` always succeeded, but took up to 14 s.
+5. **A restarted member stays on a superseded branch,** in 1 of 3 runs of `voters`. It had rounds 16 to 23 of the deposed leader, and was killed after it stored round 24 of the chain, but before that round's parent.
+   For the remaining 70 s it answered by number with the superseded headers and `pending`, even for three rounds that it had accepted, and reported no problem. `inspectStoredRound` resumes the search for a parent only if the child's own number has several variants.
+
+Because of 3 and 4, no scenario has passed as a whole, and no audit in them has named a lost round yet.
+
+## What held
+
+These counts are from the six scenarios at b355e68, which took under 10 minutes, two at a time.
+
+| Observation | Count |
+|---|---|
+| Submission requests; terms | 4,982; 40 |
+| References fetched, certified and verified after the final kills | 869 of 869, 42 of them across rounds |
+| Accepted rounds with rows that kept 64 columns | 156 of 156 |
+| Lists; of those inside a minority; entries that followers printed | 1,039; 56; 1,075 |
+| Columns verified; verdicts | 65,551; 28,286 |
+| Verdicts on a minority's rounds during the partition | 260: 230 with `sampled_at`, and none accepted |
+
+Two of the minorities' rounds were accepted once the majority was back. Apart from the findings, no deadline was missed in any run, despite the load. A takeover took at most 4.2 s, and the rebuild 2.7 s.
+
+In five upgrades, every verdict kept its time and samples, every reference stayed fetchable and listed, and tokens and revocations survived, also the later wipe. In the three that were timed, acknowledgements paused for 3 to 7 s.
+The client of 0c6ec55 keeps two faults of its own, so upgrade it promptly. While members restart, its `list` shows an uncertified round and later retracts it. And it fails at such a round if under half of the holders answer, among which it counts the dead publishers.
+
+## The checker fails the previous release
+
+| Scenario on 0c6ec55 | Violations found |
+|---|---|
+| `pauses` | 42 of 169 list entries were copies, 8 submissions had two references, and a follower disagreed. `verify` took a false digest 36 of 36 times. |
+| `minority` | 187 observed acceptances in a minority, 3 accepted rounds lost, and 29 of 66 lists that were no prefix of the last. |
+| `disks` | 13 publications with a revoked token, 362 definitive refusals of valid submissions, and duplicates. The run then stopped, because nothing was acknowledged any more. |
+
+## Corrections to the check
+
+These were made after a failure, and nobody else has reviewed them.
+
+- A refused connection to a killed node counted as a missing column, and followers were awaited for a namespace that had none.
+- Publishers were expected to accept an uncertified round of 0c6ec55, which that release never did.
+- The last audit ran with `--timeout 5s`. It now uses the default, with which it still fails.
+- The two faults of the old client are reported separately, and do not fail a run. It must still show every counted entry in order.
+- Finding 5 first appeared only as a missed deadline. A new rule reports it as a wrong answer, and found no other case in the earlier records.
+
+## Not covered
+
+Power loss and failed writes, since a kill keeps tmpfs. `kzg`, slow links, NAT, and chunks between peers. Pruning, expiry and wrong clocks. Registry changes, committees smaller than the registry, and columns with many custodians.
+Lying nodes and withholding publishers. The operator's token across a failover, the end of the retry hour, and stores of format 1.
