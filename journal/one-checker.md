@@ -38,6 +38,10 @@ All seeds are simulated, with 48 to 96 members at scale 8.
 | 51484 | A client took its directory from a wiped leader, which had 5 records. That leader's empty reply then ended the search for a checkpoint, and a list lacked entries from 76 s before. | Product |
 | 51242 | A list ended early in the second in which a wiped leader started. That is probably the same fault; its messages were not traced. | Product |
 | `slow-clock` | With 16 members a round took 1.2 s, and the publisher sealed it with reduced durability after 1 s, when no member had stored a column. It now waits a third of the verdict timeout. | Product |
+| 53124, 53315, 53412 | A custodian stored an accepted round late; see below. | Product |
+| 53122 | After an equivocated round was committed, the next term continued from the other variant, and no later checkpoint got votes. | Product |
+| 53018, 53218, 53391 | The simulated registrar stopped at the first node that asked for a new registry. That was a banned flooder, because honest nodes were busy with a round. | Lab |
+| 53216, 53322 | A node that first started under a second before the release counted as a custodian, although it had no record yet. | Lab |
 | 50014, 50051, 50077 | The memory spool deleted submission 0 for another publisher's record, and then supplied zeros. Only the real digest showed that. | Lab |
 | 50103, 51026, 51107, 51546, 51578 | The history has no commit for a publisher's own copy, which counts in a seal of reduced durability. | Lab |
 | 51335 | Liars attested a withheld round, and a rule from before seals did not count them as signers that are down. | Lab |
@@ -50,6 +54,23 @@ All seeds are simulated, with 48 to 96 members at scale 8.
 
 Component tests now sign their headers in a term that needs seals. That changed the header hashes, and showed that `TestHubThatClaimsAFastLinkLosesItsChildren` had passed by chance:
 with the old headers, the slow hub had children again after round 3 or 4 in three of four seeds.
+
+## Late custody behind withheld rounds
+
+Promise 5's deadline used to cover only the nodes that no fault ever hit. With all live custodians covered, three of 800 seeds missed it by up to 3 s.
+Each late node had hundreds of queries queued for old or withheld rounds, many of them to gather stripes for other members. Its 16 queries for the accepted round waited behind those.
+
+| Change, each on top of the kept ones before it | 53412 | 53315 | 53124 | Kept |
+|---|---|---|---|---|
+| The last five rounds get a task whatever the budget | Passes | Passes | Fails | Yes |
+| They share the priority of repairs | Passes; fails with the next change | Fails | Fails | No: one priority is first in, first out |
+| They have a priority of their own, ahead of repairs | Passes | Passes | One late node | Yes |
+| A round's gathering goes to the background once a stripe has failed | | | The same node | No: the first attempts take 4 s |
+| A node's own rebuild yields to recent downloads | | | The same node | No |
+| Gathering for others is urgent only for a third of the verdict timeout | | | Passes, by 0.6 s | Yes |
+
+The first change alone passed two seeds by chance. The cause showed only in a dump of the fetch engine's queues.
+`thin-columns` and `thin-columns-rebuild` have the same p99 with and without the last change: 1.472 s and 2.742 s (simulated, 256 members, scale 8, one seed).
 
 ## Cost
 

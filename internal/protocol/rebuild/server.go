@@ -130,8 +130,10 @@ func (s *Server) startGathering(current *stripe, header *round.Header) {
 }
 
 // getPriority makes an earlier round, such as a withheld one, leave the downlink to the newest.
+// That one may be withheld too, so after a third of the verdict timeout the node's own custody goes first.
 func (s *Server) getPriority(current *stripe) fetch.Priority {
-	if current.id.Number >= s.context.GetChainHeight() && s.context.IsBetweenRounds() {
+	isEarly := s.context.Now-s.context.NewestRoundSeenAt < s.context.Config.GetVerdictTimeout()/3
+	if isEarly && current.id.Number >= s.context.GetChainHeight() && s.context.IsBetweenRounds() {
 		return fetch.PriorityUrgent
 	}
 	return fetch.PriorityRepair
