@@ -45,5 +45,9 @@ Stalled sources still count for all but urgent queries, because on a slow and lo
 - A fuzz seed began to fail after an unrelated change. A member that advertised a tiny uplink got a timeout in proportion, and held a sample without end. Timeouts now assume at least 128 kbit/s.
 - After a missed key rotation, the rotation's base was briefly the newest header. Its age then ran from that moment, and so did that of every later round.
   A stale peer's header could do the same during the catch-up. On a real network of six nodes with a 30 s window, a member that had missed a rotation and two windows now matched its peer's oldest round 3 s after its start.
+- A member that restarted above a superseded branch stayed on it, because the search for a parent resumed only at rounds with several variants.
+  A node now checks every stored header against its predecessor after a start, 64 a second and newest first, which takes 34 minutes for a full window.
+- An audit of lost rounds never ended, because its queries waited for each other's redials of dead custodians. With one dial per query and node, 16 audits of 60 real members took 47 to over 70 s.
+  With no new dials after a query has run out of sources, they took 25 to 31 s.
 - `TestBackfillSlowsWhileTheRoutersQueueGrows` passed without the queue monitor, because the fetch window alone prevents an overflow. Checking the queue's delay instead failed:
   at that time it was 45 to 65 ms with or without the monitor. The test now checks the paced rate.

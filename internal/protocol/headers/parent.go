@@ -1,6 +1,8 @@
 package headers
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -11,12 +13,45 @@ const (
 	// publisher can name a parent that does not exist.
 	maxParentAttempts = 8
 	maxParentSearches = 1024
+	// After a start, parentPageRounds stored rounds are checked per parentPageDelay.
+	parentPageRounds = 64
+	parentPageDelay  = time.Second
 )
 
 // isOrphan reports whether child names another parent than the known variants of
 // the previous round, which means that the publisher signed one more.
 func isOrphan(child *round.Header, parents []*round.Header) bool {
 	return len(parents) > 0 && !hasVariant(parents, child.ParentHash)
+}
+
+// checkStoredParents resumes the searches that a restart interrupted. Any stored header up
+// to round last may be an orphan, so it reads them all, slowly and newest first.
+func (s *Syncer) checkStoredParents(last round.Number) {
+	if gap := s.GetGap(); gap.Contains(last) {
+		last = gap.First
+	}
+	if last <= s.GetFloorRound() {
+		return
+	}
+	first := max(s.GetFloorRound(), last-min(last, parentPageRounds))
+	var orphans []*round.Header
+	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
+		var parents []*round.Header
+		for number := first; number <= last; number++ {
+			children := readVariants(resources.Store, number)
+			for _, child := range children {
+				if isOrphan(child, parents) {
+					orphans = append(orphans, child)
+				}
+			}
+			parents = children
+		}
+	}, func() {
+		for _, child := range orphans {
+			s.startParentSearch(child)
+		}
+		s.context.After(parentPageDelay, func() { s.checkStoredParents(first) })
+	})
 }
 
 func (s *Syncer) startParentSearch(child *round.Header) {
@@ -27,7 +62,12 @@ func (s *Syncer) startParentSearch(child *round.Header) {
 }
 
 func (s *Syncer) requestParent(child *round.Header, attempt int) {
-	for _, peer := range s.chooseMembers(parentFetchCount, nil) {
+	peers := s.chooseMembers(parentFetchCount, nil)
+	if len(peers) == 0 { // An outage of this node uses up no attempts.
+		s.context.After(pollTimeout, func() { s.requestParent(child, attempt) })
+		return
+	}
+	for _, peer := range peers {
 		s.sendRequest(peer, child.Number-1, 1, func(*wire.HeadersReply) {})
 	}
 	s.context.After(pollTimeout<<attempt, func() {

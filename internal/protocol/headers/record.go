@@ -1,8 +1,6 @@
 package headers
 
 import (
-	"slices"
-
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -55,21 +53,10 @@ func (s *Syncer) compareWithRecent(header *round.Header) {
 	r.recent = core.AppendBounded(r.recent, recentHeaderCount, header)
 }
 
-// inspectStoredRound restores Context.Equivocated after a start, and resumes the
-// search for the parent of a round that replaced a superseded one.
+// inspectStoredRound restores Context.Equivocated after a start.
 func (s *Syncer) inspectStoredRound(stored store.Round) {
 	if stored.IsEquivocated() {
 		s.context.Equivocated[stored.Number] = true
-	} else if len(stored.Variants) > 1 {
-		var orphans []*round.Header
-		s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
-			parents := readVariants(resources.Store, stored.Number-1)
-			orphans = slices.DeleteFunc(readVariants(resources.Store, stored.Number), func(child *round.Header) bool { return !isOrphan(child, parents) })
-		}, func() {
-			for _, child := range orphans {
-				s.startParentSearch(child)
-			}
-		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package headers_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -53,5 +54,38 @@ func TestSupersededRoundsStayReadableByHashAndAreNoEquivocation(t *testing.T) {
 	network.Run(protocoltest.Interval / 4)
 	for _, member := range minority {
 		require.True(t, member.HasAccepted(next.ID))
+	}
+}
+
+// The member has rounds 1 to 3 of a superseded term, and rounds 4 on of the chain. No round
+// has a certificate, whose holders would learn the chain's header from it.
+func TestRestartResumesTheSearchBelowAHeaderWithoutAnotherVariant(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 1)
+	network.Run(time.Millisecond)
+	member, config := network.Members[0], network.Publisher.Machine.Config
+	protocoltest.KillAll(network.Nodes...)
+	signBranch := func(counter uint64, length int) (branch []engine.Round) {
+		fields := round.HeaderFields{
+			NetworkID: config.NetworkID, ReleasedAt: engine.StartTime.Add(-time.Hour),
+			Term: round.Term{Configuration: config.GetConfigurationVersion(), Counter: counter},
+		}
+		for range length {
+			header, err := fields.Sign(config.PublisherPrivateKey)
+			require.NoError(t, err)
+			branch, fields.Parent = append(branch, network.GetRound(header)), header.ID
+		}
+		return branch
+	}
+	chain, peers := signBranch(2, 100), slices.Concat(network.FullNodes, network.Members[1:])
+	for index, stored := range slices.Concat(signBranch(1, 3), chain[3:]) {
+		network.StoreColumns(stored, round.AllColumns(), member)
+		network.StoreColumns(chain[index], round.AllColumns(), peers...)
+	}
+	for _, node := range append(peers, member) {
+		node.Start()
+	}
+	network.Run(2 * protocoltest.Interval)
+	for _, built := range chain[:4] {
+		require.Equal(t, built.Header.ID, readOwnColumn(member, round.ID{Number: built.Header.Number}).Round)
 	}
 }

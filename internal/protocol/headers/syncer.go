@@ -118,6 +118,7 @@ func (s *Syncer) start() {
 		s.continueCatchUp()
 	})
 	s.context.ScanRounds(s.inspectStoredRound)
+	s.checkStoredParents(s.context.NewestRound)
 	s.context.Repeat(func() time.Duration { return max(s.context.Config.Interval/8, 50*time.Millisecond) }, func() {
 		s.compareHeads()
 		s.requestSoughtHeader()
