@@ -89,14 +89,15 @@ func (c *Confirmer) activateRound(header *round.Header, sender *core.Peer, age t
 }
 
 // relayHeader sends the header to the header subscribers and announces it
-// to the others, which tells them that their parent is alive.
+// to the others, which tells them that their parent is alive. Without rows they
+// await nothing from it, and pings show the same.
 func (c *Confirmer) relayHeader(state *roundState) {
 	for _, subscriber := range c.overlay.ListSubscribers() {
 		switch peer := subscriber.Peer; {
 		case peer.Record == nil:
 		case subscriber.WantsHeaders && !state.getPeer(peer).hasHeader:
 			c.pushHeader(state, peer)
-		default:
+		case state.stripeCount > 0:
 			c.editControl(state, peer)
 		}
 	}

@@ -52,9 +52,7 @@ func (c *Confirmer) planFetches(state *roundState) {
 		state.addColumn(column)
 	}
 	downloadTime := c.getDownloadTime(state, state.awaitedCount)
-	if publisher := c.context.GetPublisher(); publisher != nil {
-		state.seedTime = upload.GetTransferTime(round.ColumnCount*state.stripeCount*state.chunkBytes, max(1, publisher.UplinkBitsPerSecond))
-	}
+	state.seedTime = c.overlay.GetSeedTime(state.header.RowCount())
 	state.expectedDuration = c.estimateDuration(state, downloadTime)
 	state.lastArrivalAt = c.context.Now
 	for column := range state.custody.All() {
@@ -82,14 +80,17 @@ func (c *Confirmer) getUploadTime(state *roundState) time.Duration {
 }
 
 // estimateDuration returns the longer of this node's download and the network's
-// upload. A member adds the time until a slow publisher has sent half the round.
+// upload. A member adds the time until a slow publisher has sent half the round, from which
+// hubs can rebuild it. A hub awaits the whole, because its pulls would compete with the first copies.
 func (c *Confirmer) estimateDuration(state *roundState, downloadTime time.Duration) time.Duration {
 	uploadTime := c.getUploadTime(state)
 	if state.custody == round.AllColumns() {
 		uploadTime *= 2 // Hubs serve members first.
 	}
 	duration := max(downloadTime, uploadTime+state.getHopTime(pathHops), minExpectedDuration)
-	if state.custody != round.AllColumns() {
+	if state.custody == round.AllColumns() {
+		duration = max(duration, state.seedTime+state.getHopTime(pathHops))
+	} else {
 		duration += state.seedTime / 2
 	}
 	return min(duration, max(downloadTime, c.context.Config.Interval/3+minExpectedDuration))

@@ -100,7 +100,7 @@ type chunkState struct {
 	// It is 0, and role is undefined, without a planned source.
 	expectedAt time.Duration
 	role       chunkRole
-	isHedged   bool
+	hedgeCount uint8
 	verified   commitment.VerifiedChunk
 	// hasArrived is set while a copy awaits verification, and once it is verified.
 	hasArrived bool

@@ -34,8 +34,10 @@ const (
 	backoffHops  = 0.25
 	backoffDecay = 0.75
 	tailShare    = 0.1
-	// maxSourceCount sources are asked for a chunk before it is pulled.
-	maxSourceCount = 3
+	// A chunk is hedged maxHedgeCount times before it is pulled. Declined reservations do not count.
+	maxHedgeCount = 2
+	// A publisher that needs over slowSeedTime for one copy of a round is its bottleneck.
+	slowSeedTime = time.Second
 )
 
 // lateness estimates how long after their expected times chunks arrive, as TCP estimates a round trip.
@@ -60,7 +62,7 @@ func (l *lateness) addSample(sample, maxOutlier time.Duration) {
 func (c *Confirmer) recordLateness(state *roundState, chunk *chunkState, sender *core.Peer) {
 	switch {
 	case chunk.expectedAt == 0 || sender != chunk.fetch.tried[0]:
-	case chunk.isHedged:
+	case chunk.hedgeCount > 0:
 		c.hedgeBackoff[chunk.role] = min(c.hedgeBackoff[chunk.role]+state.getHopTime(backoffHops), state.expectedDuration/2)
 	default:
 		state.lateness.addSample(c.context.Now-chunk.expectedAt, state.hopTime)
@@ -69,7 +71,7 @@ func (c *Confirmer) recordLateness(state *roundState, chunk *chunkState, sender 
 
 // getSourcePenalty rates the sender of a chunk that arrives now, so that later rounds avoid a busy peer.
 func (c *Confirmer) getSourcePenalty(state *roundState, chunk *chunkState) time.Duration {
-	if chunk.expectedAt == 0 || chunk.isHedged || len(chunk.fetch.watched) > 0 {
+	if chunk.expectedAt == 0 || chunk.hedgeCount > 0 || len(chunk.fetch.watched) > 0 {
 		return 0
 	}
 	return deviationFactor * (c.context.Now - chunk.expectedAt - state.lateness.mean)
@@ -121,24 +123,24 @@ func (c *Confirmer) getUploadExcess(state *roundState) time.Duration {
 
 func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState) {
 	fetch := &chunk.fetch
-	if fetch.source == nil || len(fetch.watched) > 0 || len(fetch.tried) >= maxSourceCount {
+	if fetch.source == nil || len(fetch.watched) > 0 || chunk.hedgeCount >= maxHedgeCount {
 		return
 	}
-	if fetch.source.IsSuspect && fetch.kind == sourceReservation {
-		c.reserveSample(state, chunk)
+	if fetch.source.IsSuspect && fetch.kind == sourceReservation && c.reserveSample(state, chunk) {
 		return
 	}
 	if source := c.chooseSubstitute(state, chunk); source != nil && c.requestFrom(state, chunk, source) {
-		chunk.isHedged, chunk.expectedAt = true, c.context.Now+source.RoundTrip
+		chunk.hedgeCount, chunk.expectedAt = chunk.hedgeCount+1, c.context.Now+source.RoundTrip
 		if chunk.role == roleRelay {
 			chunk.expectedAt += state.getHopTime(2) // The hub asks the publisher.
 		}
 	}
 }
 
-// chooseSubstitute returns a responsive peer that was not asked for a chunk, and does not await it from this node, or nil.
+// chooseSubstitute returns a responsive peer that neither owes a chunk nor awaits it from this
+// node, or nil. A peer that declined a reservation still accepts a request.
 func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState) *core.Peer {
-	isExcluded := func(peer *core.Peer) bool { return slices.Contains(chunk.fetch.tried, peer) || chunk.isOwedTo(peer) }
+	isExcluded := func(peer *core.Peer) bool { return slices.Contains(chunk.fetch.pending, peer) || chunk.isOwedTo(peer) }
 	var candidates []*core.Peer
 	if chunk.role != roleRelay {
 		candidates = slices.DeleteFunc(c.listHolders(chunk.column), isExcluded)
@@ -148,6 +150,9 @@ func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState) *core
 		for hub := range state.plan.IterateHubs(assignment.GetTree(chunk.column, chunk.stripe)) {
 			peer := c.context.Peers.Get(hub.NodeID)
 			if slices.Contains(hubs, peer) && !isExcluded(peer) && !c.overlay.IsAvoided(peer.ID) {
+				if c.getUploadExcess(state) > 0 {
+					return peer // Every member has a queue, which its last reply did not show yet.
+				}
 				candidates = append(candidates, peer)
 			}
 			if len(candidates) > 0 {
@@ -167,8 +172,13 @@ func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState) *core
 }
 
 // bypassHub makes a hub request from the publisher a chunk that a member has requested, and
-// that would otherwise come from the hub that has failed that member.
+// that would otherwise come from the hub that has failed that member. While a slow publisher
+// seeds, a responsive hub has not failed: the chunk is late there, and a second copy would delay others.
 func (c *Confirmer) bypassHub(state *roundState, chunk *chunkState) {
+	isSeedingSlowly := state.seedTime > slowSeedTime && c.context.Now < state.startedAt+state.expectedDuration
+	if parent := chunk.fetch.parent; isSeedingSlowly && parent != nil && !parent.IsSuspect {
+		return
+	}
 	publisher := c.overlay.GetPublisher()
 	isBehindHub := state.custody == round.AllColumns() && !chunk.hasArrived && !slices.Contains(chunk.fetch.tried, publisher)
 	if isBehindHub && publisher != nil && !publisher.IsSuspect {

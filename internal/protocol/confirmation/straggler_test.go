@@ -1,6 +1,7 @@
 package confirmation_test
 
 import (
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -68,4 +69,54 @@ func TestPublisherSeedsThePlannedHeadOfATreeWithoutSubscribers(t *testing.T) {
 	require.ElementsMatch(t, expected, seeded)
 	trace, _ := hub.Machine.Confirmation.GetTrace(header.Number)
 	require.Zero(t, trace.RepairedCount)
+}
+
+// reservationDecliner makes a member see a decline for its first two reservations of one chunk,
+// and drops those and the third, so that only a further source can deliver the chunk.
+type reservationDecliner struct {
+	*protocol.Machine
+	chunkIndex                   uint32
+	reservationCount, watchCount int
+}
+
+func (d *reservationDecliner) Step(clock core.Clock, event core.Event) []core.Action {
+	actions := slices.Clone(d.Machine.Step(clock, event))
+	for _, action := range actions {
+		send, _ := action.(core.Send)
+		control, ok := send.Message.(*wire.ChunkControl)
+		if !ok {
+			continue
+		}
+		if d.reservationCount == 0 && len(control.Reserve) > 0 {
+			d.chunkIndex = control.Reserve[len(control.Reserve)-1]
+		}
+		if slices.Contains(control.Watch, d.chunkIndex) {
+			d.watchCount++
+		}
+		position := slices.Index(control.Reserve, d.chunkIndex)
+		if position < 0 {
+			continue
+		}
+		control.Reserve = slices.Delete(control.Reserve, position, position+1)
+		control.ReserveDelays = slices.Delete(control.ReserveDelays, position, position+1)
+		reply := &wire.ChunkControl{Round: control.Round, HashPrefix: control.HashPrefix}
+		if d.reservationCount++; d.reservationCount < 3 {
+			reply.Decline = []uint32{d.chunkIndex}
+		}
+		actions = append(actions, d.Step(clock, core.MessageReceived{Peer: send.Peer, Message: reply})...)
+	}
+	return actions
+}
+
+func TestSampleIsHedgedAfterTwoDeclinedReservations(t *testing.T) {
+	network := newNetwork(t, core.DesignForest, 2)
+	member, decliner := network.Members[0], &reservationDecliner{}
+	member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		decliner.Machine = machine
+		return decliner
+	}
+	network.Run(warmUpTime)
+	requireAccepted(t, releaseRound(t, network, rowCount), []*engine.Node{member})
+	require.Equal(t, 3, decliner.reservationCount)
+	require.Zero(t, decliner.watchCount)
 }

@@ -96,6 +96,17 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest) Capacity {
 	return c
 }
 
+// GetSeedTime returns how long the publisher's advertised uplink needs for one copy of
+// every chunk of a round with rowCount rows, or 0 if no publisher is known.
+func (o *Overlay) GetSeedTime(rowCount int) time.Duration {
+	config, publisher := o.context.Config, o.context.GetPublisher()
+	if publisher == nil {
+		return 0
+	}
+	columnBytes := config.GetChunkBytes(rowCount) + config.CountStripes(rowCount)*upload.ChunkOverheadBytes
+	return upload.GetTransferTime(round.ColumnCount*columnBytes, max(1, publisher.UplinkBitsPerSecond))
+}
+
 // getLiveHubShare returns the share of hubs that respond among those that this node tried.
 func getLiveHubShare(context *core.Context, plan *assignment.Forest) float64 {
 	var liveCount, lostCount float64

@@ -1,0 +1,96 @@
+package confirmation_test
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// observeControls calls onSend with each ChunkControl that node sends from now on.
+func observeControls(node *engine.Node, onSend func(core.Send, *wire.ChunkControl)) {
+	node.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if control, ok := send.Message.(*wire.ChunkControl); ok {
+				onSend(send, control)
+			}
+		}
+	}
+}
+
+func useSingleRowStripes(options *engine.Options) {
+	options.Parameters.MaxRows, options.Parameters.StripeRows = rowCount, 1
+}
+
+func TestHubDoesNotPullWhileASlowPublisherSeeds(t *testing.T) {
+	network := protocoltest.NewCustomNetwork(t, 32, 2, protocoltest.SetPublisherUplink(4e6), useSingleRowStripes)
+	network.Run(warmUpTime)
+	hub, pullCount := network.FullNodes[0], 0
+	observeControls(hub, func(_ core.Send, control *wire.ChunkControl) {
+		pullCount += len(control.Watch) + len(control.Request)
+	})
+	require.Greater(t, hub.Machine.Overlay.GetSeedTime(rowCount), confirmationTime)
+	header, err := network.Release(rowCount)
+	require.NoError(t, err)
+	network.Run(time.Second)
+	member := network.Members[0]
+	hedge := &wire.ChunkControl{Round: header.Number, HashPrefix: binary.LittleEndian.Uint64(header.Hash[:])}
+	for column := range member.Record.Columns.All() {
+		hedge.Request = append(hedge.Request, uint32((rowCount-1)*round.ColumnCount+column))
+	}
+	hub.Inject(core.MessageReceived{Peer: member.ID, Message: hedge})
+	network.Run(2 * time.Second)
+	require.Zero(t, pullCount)
+	network.Run(protocoltest.Interval / 2)
+	requireAccepted(t, header, network.Nodes)
+}
+
+func TestHedgesGoToAHubWhereUplinksAreTheLimit(t *testing.T) {
+	const hubCount, stalledCount = 2, 4
+	network := protocoltest.NewCustomNetwork(t, memberCount, hubCount, func(index int, node *engine.NodeOptions) {
+		if index > hubCount {
+			node.Link.UplinkBitsPerSecond = 3e6
+		} else if !node.IsPublisher {
+			node.Link.UplinkBitsPerSecond = 60e6
+		}
+		if index > hubCount && index <= hubCount+stalledCount {
+			node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+				return behavior.WrapMember(machine, scenario.BehaviorStall)
+			}
+		}
+	}, useSingleRowStripes)
+	network.Run(warmUpTime)
+	var hubRequestCount, memberRequestCount atomic.Int64
+	for _, member := range network.Members {
+		observeControls(member, func(send core.Send, control *wire.ChunkControl) {
+			if network.GetNode(send.Peer).Record.IsFullCustody() {
+				hubRequestCount.Add(int64(len(control.Request)))
+			} else {
+				memberRequestCount.Add(int64(len(control.Request)))
+			}
+		})
+	}
+	requireAccepted(t, releaseRound(t, network, rowCount), network.Members[stalledCount:])
+	require.Greater(t, hubRequestCount.Load(), memberRequestCount.Load())
+}
+
+func TestParentsDoNotAnnounceARoundWithoutRows(t *testing.T) {
+	network := newNetwork(t, core.DesignForest, 2)
+	network.Run(warmUpTime)
+	controlCount := 0
+	observeControls(network.Members[0], func(core.Send, *wire.ChunkControl) { controlCount++ })
+	requireAccepted(t, releaseRound(t, network, 0), network.Nodes)
+	require.Zero(t, controlCount)
+}
