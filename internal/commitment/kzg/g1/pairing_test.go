@@ -3,9 +3,11 @@ package g1
 import (
 	"math/big"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	bls12381 "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -39,6 +41,26 @@ func TestPairingAgreesWithGnark(t *testing.T) {
 				require.Equal(t, expected, actual, "iteration %d", iteration)
 			}
 		}
+	})
+}
+
+// With the fixed points Q and 2Q, the product for aP and bP is 1 exactly if a + 2b is 0.
+func TestConcurrentPairingsOfEqualAndOppositePoints(t *testing.T) {
+	var fixed [2]bls12381.G2Affine
+	fixed[1].Double(fixed[0].ScalarMultiplicationBase(big.NewInt(1)))
+	runBackends(t, func(t *testing.T) {
+		pairing := NewPairing(fixed)
+		var group sync.WaitGroup
+		for a := -2; a <= 2; a++ {
+			group.Go(func() {
+				for b := -2; b <= 2; b++ {
+					product, err := pairing.ComputeProduct([2]Point{multiplyGenerator(a), multiplyGenerator(b)})
+					assert.NoError(t, err)
+					assert.Equal(t, a+2*b == 0, product.IsOne(), "a is %d and b is %d", a, b)
+				}
+			})
+		}
+		group.Wait()
 	})
 }
 
