@@ -38,7 +38,9 @@ func (m *CheckpointStored) Validate() error {
 }
 
 // Validate implements Message.
-func (*CheckpointRequest) Validate() error { return nil }
+func (m *CheckpointRequest) Validate() error {
+	return checkRange("length of known_term", len(m.KnownTerm), 0, round.TermBytes)
+}
 
 // Validate implements Message.
 func (*CheckpointReply) Validate() error { return nil }

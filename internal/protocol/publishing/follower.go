@@ -32,11 +32,9 @@ type follower struct {
 	targetSeenAt time.Duration
 	// scan is nil unless it is running.
 	scan *chainScan
-	// failingSince is target's round at the first failed read of scan, or 0.
-	failingSince round.Number
-	// storedRound is a round up to which this publisher's disk had, at the start, the token
-	// changes and the acknowledgements of its own terms.
-	storedRound round.Number
+	// storedRounds holds the rounds whose acknowledgements and token changes this publisher's
+	// disk had at the start. A disk that was wiped or restored lacks some of its own terms.
+	storedRounds map[round.ID]bool
 }
 
 // isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
@@ -58,6 +56,10 @@ func (f *follower) discardRounds(first round.Number) {
 // readUpTo raises target to committed, which may be nil.
 func (f *follower) readUpTo(committed *checkpoint.Checkpoint) {
 	if committed.IsNewerThan(f.target) {
+		if f.scan != nil && committed.Round.Number > f.target.Round.Number {
+			// The rounds of an outage are committed together, and say nothing about the time before.
+			f.scan.commitTime += min(f.context.Now-f.targetSeenAt, f.context.Config.Interval)
+		}
 		f.target, f.targetSeenAt = committed, f.context.Now
 		f.startScan()
 	}
@@ -68,31 +70,18 @@ func (f *follower) startScan() {
 	if f.scan != nil || !f.target.IsNewerThan(f.applied) {
 		return
 	}
-	f.scan, f.failingSince = &chainScan{
+	f.scan = &chainScan{
 		context: f.context, source: f.source, target: f.target, next: f.target.Round,
-		isLost: f.isLost, onFinished: f.applyScan,
-	}, 0
+		isStored: f.isStored, onFinished: f.applyScan, failingSince: map[round.Number]time.Duration{},
+	}
 	if f.applied != nil {
 		f.scan.base = f.applied.Round
 	}
 	f.scan.advanceScan()
 }
 
-func (f *follower) isLost(header *round.Header) bool {
-	if header != nil && header.Number <= f.storedRound && header.Term.Publisher == round.Hash(f.context.Config.NodeID) {
-		return true
-	}
-	newest := f.target.Round.Number
-	if f.failingSince == 0 || f.failingSince > newest {
-		f.failingSince = newest
-	}
-	countedTime := time.Duration(0)
-	for later := newest; later > f.failingSince && countedTime < LossTimeout; later-- {
-		if f.target.CountsRound(later) {
-			countedTime += f.context.Config.Interval
-		}
-	}
-	return countedTime >= LossTimeout
+func (f *follower) isStored(header *round.Header) bool {
+	return f.storedRounds[header.ID] && header.Term.Publisher == round.Hash(f.context.Config.NodeID)
 }
 
 func (f *follower) applyScan() {

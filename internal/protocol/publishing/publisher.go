@@ -109,10 +109,11 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, opened.OperatorToken)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
+		storedRounds: map[round.ID]bool{},
 	}
 	for _, record := range opened.Acknowledgements {
-		if record.EndsSubmission() {
-			p.follower.storedRound = max(p.follower.storedRound, min(record.Reference.Round.Number, opened.TokensRound))
+		if record.EndsSubmission() && record.Reference.Round.Number <= opened.TokensRound {
+			p.follower.storedRounds[record.Reference.Round] = true
 		}
 	}
 	p.observeHeader(p.context.NewestHeader)

@@ -56,7 +56,13 @@ func (p *producer) signRound() {
 	p.assembleRound(signed, header, source.rows)
 }
 
+// getCertifiedAncestors returns 0 while acknowledgements are overdue, as without seals,
+// so that no chainScan counts that time toward the retry window.
 func (p *producer) getCertifiedAncestors() (bitmap uint64) {
+	const maxCommitDelay = (entryLifetime - RetryWindow) / 2
+	if oldest := p.findUndecidedRound(); oldest != nil && p.context.Now-oldest.releaseAt > maxCommitDelay {
+		return 0
+	}
 	for _, signed := range p.rounds {
 		if signed.isCertified {
 			bitmap |= 1 << (p.tip.Number - signed.id.Number)

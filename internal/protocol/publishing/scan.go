@@ -45,9 +45,8 @@ type chainScan struct {
 	// base is the target round of the earlier scan. It is zero if there was none, and
 	// becomes zero if target does not descend from it.
 	base round.ID
-	// isLost reports whether to give up a round that an attempt has failed to read.
-	// The header is nil if that is what failed.
-	isLost     func(*round.Header) bool
+	// isStored reports whether the publisher's disk has what reading the round would supply.
+	isStored   func(*round.Header) bool
 	onFinished func()
 
 	// next is the newest round that is not in rounds.
@@ -62,6 +61,12 @@ type chainScan struct {
 	isLoadingHeaders bool
 	// hasReachedUnsealed is set at a round from before checkpoints, which has no record.
 	hasReachedUnsealed bool
+	// commitTime is how long new rounds have been committed during the scan. failingSince
+	// holds its value at the first failed read of each round.
+	commitTime   time.Duration
+	failingSince map[round.Number]time.Duration
+	// hasTimedOut is set once a round has exceeded LossTimeout. No other is awaited after that.
+	hasTimedOut bool
 	// lostRound is the newest round that was given up, or 0.
 	lostRound round.Number
 	// lastFailure is the error of the latest failed attempt.
@@ -198,11 +203,16 @@ func (s *chainScan) readSeal(counted *countedRound, onFinished func()) {
 }
 
 // scheduleRetry reports whether it will call retry, or else the round is given up.
+// header is nil if that is what could not be read.
 func (s *chainScan) scheduleRetry(number round.Number, header *round.Header, err error, retry func()) bool {
+	if _, hasFailed := s.failingSince[number]; !hasFailed {
+		s.failingSince[number] = s.commitTime
+	}
+	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
 	switch s.lastFailure = err; {
 	case number < s.source.GetFloorRound():
 		return false
-	case s.isLost(header):
+	case s.hasTimedOut || header != nil && s.isStored(header):
 		s.skipRound(number, err)
 		return false
 	}

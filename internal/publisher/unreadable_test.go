@@ -1,0 +1,95 @@
+package publisher_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// delayCommits commits the rounds that are released within duration at its end, in order.
+func (n *network) delayCommits(duration time.Duration) {
+	endsAt := time.Now().Add(duration)
+	n.getCertificateDelay = func(header *round.Header) time.Duration {
+		return max(0, time.Until(endsAt)) + time.Duration(header.Number)*time.Millisecond
+	}
+}
+
+func TestBacklogOfCommitsDoesNotEndTheLossTimeout(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		h.stop()
+		h.network.unreadable.Store(reference.Round.Number, true)
+		h.network.delayCommits(2 * publishing.LossTimeout)
+		h = h.failOver()
+		time.Sleep(2*publishing.LossTimeout + 2*time.Second)
+		h.network.unreadable.Clear()
+		require.Equal(t, reference, h.publishKeyed("key", 1))
+	})
+}
+
+func TestEachRoundHasItsOwnLossTimeout(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		for index := range byte(40) { // These occupy all concurrent reads.
+			h.network.unreadable.Store(h.publishKeyed("", 2+index).Round.Number, true)
+		}
+		h = h.failOver()
+		time.Sleep(publishing.LossTimeout*2/3 + time.Second/2)
+		h.network.unreadable.Clear()
+		h.network.unreadable.Store(reference.Round.Number, true)
+		time.Sleep(publishing.LossTimeout * 2 / 3)
+		h.network.unreadable.Clear()
+		require.Equal(t, reference, h.publishKeyed("key", 1))
+	})
+}
+
+func TestManyLostRoundsShareOneLossTimeout(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		for index := range byte(70) {
+			h.network.unreadable.Store(h.publishKeyed("", index).Round.Number, true)
+		}
+		h = h.failOver()
+		time.Sleep(publishing.LossTimeout + interval)
+		h.publishKeyed("key", 1)
+	})
+}
+
+func TestRestartedPublisherAwaitsARoundFromBeforeItsDiskWasWiped(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		h = h.failOver()
+		h.publishKeyed("", 2)
+		time.Sleep(time.Second)
+		h.network.unreadable.Store(reference.Round.Number, true)
+		h.startPublisher()
+		time.Sleep(time.Second)
+		h.network.unreadable.Clear()
+		require.Equal(t, reference, h.publishKeyed("key", 1))
+	})
+}
+
+func TestTimeWithCertificatesButNoSealsDoesNotShortenTheRetryWindow(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		const outage = publishing.RetryWindow / 2
+		h.network.delayCommits(outage)
+		h.startPublisher()
+		h.startKeyedSubmission("key", []byte{1})
+		for range outage / interval {
+			time.Sleep(interval)
+			headers := h.network.listHeaders()
+			h.injectEvent(core.RoundCertified{Header: headers[len(headers)-1]})
+		}
+		reference := h.publishKeyed("key", 1)
+		time.Sleep(publishing.RetryWindow - 5*interval)
+		require.Equal(t, reference, h.failOver().publishKeyed("key", 1))
+	})
+}
