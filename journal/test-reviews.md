@@ -302,3 +302,20 @@ All other changes are as strict as before or stricter. The exemptions for the pu
 
 Two limits of the lab remain. The simulator now answers `standby` itself when a publisher has no term, so it never queues a submission there, which is the path of [the revoked token's fault](fifth-promise-check.md#findings).
 And one failed host in a run of real processes disables, for that whole run, the rules that need every node's commits.
+
+## A model's reading of the assumptions, the pairing and the checkpoints
+
+A model that had read only the README and `docs/promises.md` explained the nine assumptions in its own words, and then compared that with the code. No person took part.
+It had each condition and consequence right, but could not tell how long a voter counts as restored, whether a wiped one counts (it does, beside a restored one),
+what to do about `never_started`, which tokens a lost round revokes, or which key is rotated. Those sentences were rewritten.
+
+It found no fault in the vector pairing or in `SumLists`. Products, squares and the final exponentiation agree with gnark-crypto on operands with zero and maximal limbs.
+Reading found none in the rules of seals, votes and elections. These defects each failed a new test before their fix; the first four published a retry twice.
+
+| Defect | Test |
+|---|---|
+| The rounds of an outage, committed together, counted as the whole loss timeout | `TestBacklogOfCommitsDoesNotEndTheLossTimeout` |
+| The timeout started at any round's first failed read, even if that round was read later | `TestEachRoundHasItsOwnLossTimeout` |
+| A publisher took its disk to have the keys of all its earlier terms, even after a wipe | `TestRestartedPublisherAwaitsARoundFromBeforeItsDiskWasWiped` |
+| Time with certificates but without seals counted toward the retry window | `TestTimeWithCertificatesButNoSealsDoesNotShortenTheRetryWindow` |
+| `known_term` could have 1 MiB in each of a client's 1,024 queued requests | `TestCheckpointRequestWithAnOversizedTermIsMalformed` |

@@ -64,9 +64,13 @@ func TestManyLostRoundsShareOneLossTimeout(t *testing.T) {
 
 func TestRestartedPublisherAwaitsARoundFromBeforeItsDiskWasWiped(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
+		require.NoError(t, h.openPublisher())
+		h.startKeyedSubmission("other", []byte{3})
+		h.startKeyedSubmission("key", []byte{1})
+		h.startTerm()
 		reference := h.publishKeyed("key", 1)
 		h = h.failOver()
+		require.Equal(t, reference.Round, h.publishKeyed("other", 3).Round)
 		h.publishKeyed("", 2)
 		time.Sleep(time.Second)
 		h.network.unreadable.Store(reference.Round.Number, true)

@@ -55,6 +55,8 @@ type Acknowledgement struct {
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
 	// IsDelivered is set after Delivered. Only Key then identifies a retry.
 	IsDelivered bool `json:"is_delivered,omitzero"`
+	// IsRetry is set if Reference is that of an earlier submission, which this one repeated.
+	IsRetry bool `json:"is_retry,omitzero"`
 	// PendingRounds is set only in a tentative record. Format version 2 stored one for
 	// each signed submission, before it was known to count.
 	PendingRounds []round.ID `json:"pending_rounds,omitempty"`

@@ -112,7 +112,7 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 		storedRounds: map[round.ID]bool{},
 	}
 	for _, record := range opened.Acknowledgements {
-		if record.EndsSubmission() && record.Reference.Round.Number <= opened.TokensRound {
+		if record.EndsSubmission() && !record.IsRetry && record.Reference.Round.Number <= opened.TokensRound {
 			p.follower.storedRounds[record.Reference.Round] = true
 		}
 	}

@@ -245,7 +245,9 @@ func (q *queue) answerRetries() {
 		case err != nil:
 			q.dropSubmission(queued, err)
 		default:
-			answers = append(answers, queued.newAnswer(original.Reference, original.IsDurabilityReduced))
+			repeated := queued.newAnswer(original.Reference, original.IsDurabilityReduced)
+			repeated.result.IsRetry = true
+			answers = append(answers, repeated)
 		}
 	}
 	q.acknowledgeSubmissions(answers)
