@@ -59,6 +59,7 @@ func TestManyLostRoundsShareOneLossTimeout(t *testing.T) {
 		h = h.failOver()
 		time.Sleep(publishing.LossTimeout + interval)
 		h.publishKeyed("key", 1)
+		require.Len(t, h.network.listCounted(), 71)
 	})
 }
 
