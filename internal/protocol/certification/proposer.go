@@ -127,6 +127,11 @@ func (p *Proposer) addRound(header *round.Header) {
 	if p.committed == nil || header.Term != p.Term || header.Number <= p.getNewestRound() {
 		return
 	}
+	// After an equivocation, the term's parent may be another variant of the committed round.
+	// No voter lets its child count, but a gap in place of the child links the later rounds.
+	if last := p.committed.Round; header.Number == last.Number+1 && header.GetParentID() != last {
+		return
+	}
 	added := &undecidedRound{id: header.ID, releasedAt: p.context.Now, isSealed: !header.Term.IsSealing()}
 	p.undecided = core.AppendBounded(p.undecided, core.MaxUncertifiedRounds, added)
 }

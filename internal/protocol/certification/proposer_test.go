@@ -143,3 +143,18 @@ func TestCheckpointWhoseOnlyProofIsLostIsCommittedAgain(t *testing.T) {
 	require.Equal(t, term.Term, term.Checkpoint.Term)
 	require.True(t, publisher.IsCounted(header))
 }
+
+func TestTermThatContinuesAnotherVariantOfTheCommittedRoundCommitsAgain(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	parent := publisher.ReleaseCommitted()
+	committed := publisher.ReleaseCommitted()
+	publisher.SetTip(parent.ID)
+	variant := publisher.SignRound(2)
+	publisher.Restart(publisher.Store)
+	publisher.WaitForTerm()
+	network.StoreColumns(variant, round.AllColumns(), network.Nodes...)
+	publisher.SetTip(variant.Header.ID)
+	child := publisher.ReleaseCertified()
+	publisher.ReleaseCommitted()
+	require.Equal(t, []checkpoint.Gap{{Previous: committed.ID, Last: child.Number}}, publisher.Checkpoint.Gaps)
+}

@@ -93,6 +93,9 @@ func RestartWithDisk(node *engine.Node, disk *storetest.Memory) {
 	node.Start()
 }
 
+// SetTip makes id the parent of the next round.
+func (s *Signer) SetTip(id round.ID) { s.tip = id }
+
 // SignRound signs the next round of the node's last term.
 func (s *Signer) SignRound(rowCount int) engine.Round {
 	n, config := s.network, s.Machine.Config
