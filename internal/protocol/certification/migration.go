@@ -2,6 +2,7 @@ package certification
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -57,7 +58,8 @@ type migration struct {
 	// rounds is descending.
 	rounds []inheritedRound
 	// searches is set once rounds is complete.
-	searches []*certificateSearch
+	searches       []*certificateSearch
+	outageDeadline time.Duration
 }
 
 // start reads the chain from parent, which is nil in a new network.

@@ -13,6 +13,10 @@ import (
 // maxMigrationSearches keeps the requests to one peer below maxQueuedRequests.
 const maxMigrationSearches = 64
 
+// outageTimeout is how long the searches wait while most sources are silent. A round that
+// they give up is never listed again, but no data is published until they end.
+const outageTimeout = 2 * time.Minute
+
 // certificateSearch asks every node that may have it for the certificate of an inherited round.
 type certificateSearch struct {
 	round     *inheritedRound
@@ -27,6 +31,7 @@ type certificateSearch struct {
 }
 
 func (m *migration) startSearches() {
+	m.outageDeadline = m.context.Now + outageTimeout
 	for index := range m.rounds {
 		if inherited := &m.rounds[index]; inherited.hasRows && !inherited.isCertified {
 			m.searches = append(m.searches, &certificateSearch{
@@ -58,7 +63,7 @@ func (m *migration) advanceSearches() {
 
 // advanceSearch asks the sources that have not replied, and reports whether the search
 // has ended. Silent sources are awaited for requestTimeout, and until most of the
-// connected ones have replied.
+// connected ones, and half of all, have replied.
 func (m *migration) advanceSearch(search *certificateSearch) bool {
 	if search.round.isCertified || search.jobCount > 0 {
 		return search.round.isCertified
@@ -87,6 +92,10 @@ func (m *migration) advanceSearch(search *certificateSearch) bool {
 			context.Send(peer.ID,
 				&wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
 		}
+	}
+	if len(search.hasReplied) < silentCount && context.Now < m.outageDeadline {
+		m.candidate.RecordProgress()
+		return false
 	}
 	return silentCount == 0 ||
 		context.Now-search.askedAt >= requestTimeout && len(search.hasReplied) > connectedSilentCount && m.isConnected()

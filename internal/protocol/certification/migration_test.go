@@ -1,6 +1,7 @@
 package certification_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,22 +15,18 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-// The publisher's disk is empty, and one of five voters is down.
-func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 0, 5)
+type olderRound struct{ vouchesForParent, hasCertificate, isLost bool }
+
+// storeOlderRounds stops all nodes, and gives the certificates to holder. It returns the IDs by round number.
+func storeOlderRounds(
+	t *testing.T, network *protocoltest.Network, holder *engine.Node, rounds []olderRound,
+) (*protocoltest.Signer, []round.ID) {
 	publisher := network.NewSigner(network.Publisher)
 	network.Run(time.Millisecond)
 	protocoltest.KillAll(network.Nodes...)
 	config, committee := publisher.Machine.Config, network.Registry.GetCommittee()
 	ids := []round.ID{{}}
-	for _, stored := range []struct{ vouchesForParent, hasCertificate, isLost bool }{
-		{},
-		{vouchesForParent: true},
-		{hasCertificate: true},
-		{isLost: true},
-		{hasCertificate: true},
-		{},
-	} {
+	for _, stored := range rounds {
 		fields := round.HeaderFields{
 			NetworkID: config.NetworkID, Parent: ids[len(ids)-1], Term: round.Term{Counter: 1, Committee: committee.Hash},
 			ReleasedAt: engine.StartTime, Commitments: [][]byte{make([]byte, publisher.Costs.CommitmentBytes)},
@@ -43,13 +40,29 @@ func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 			network.StoreColumns(network.GetRound(header), round.AllColumns(), network.FullNodes...)
 		}
 		if stored.hasCertificate {
-			formed := certificate.Certificate{Header: header, Committee: committee}
+			formed := certificate.Certificate{
+				Header: header, Committee: committee, Publishers: network.Directory.ListPublishers(),
+			}
 			for _, node := range network.FullNodes {
 				formed.Receipts = append(formed.Receipts, certificate.SignReceipt(node.Key, header, round.AllColumns()))
 			}
-			require.NoError(t, network.FullNodes[0].Store.Commit(store.Batch{Header: header, Certificate: formed.Encode()}))
+			require.NoError(t, holder.Store.Commit(store.Batch{Header: header, Certificate: formed.Encode()}))
 		}
 	}
+	return publisher, ids
+}
+
+// The publisher's disk is empty, and one of five voters is down.
+func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 5)
+	publisher, ids := storeOlderRounds(t, network, network.FullNodes[0], []olderRound{
+		{},
+		{vouchesForParent: true},
+		{hasCertificate: true},
+		{isLost: true},
+		{hasCertificate: true},
+		{},
+	})
 	for _, node := range network.Nodes {
 		node.Start()
 	}
@@ -66,4 +79,24 @@ func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 	}, term.Checkpoint.Contents)
 	publisher.ReleaseCommitted()
 	require.False(t, publisher.Checkpoint.CountsRound(6))
+}
+
+func TestFirstCheckpointWaitsWhileMostHoldersAreDown(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 3)
+	running := slices.Clone(network.Nodes)
+	var holder *engine.Node
+	for range 4 {
+		options := engine.NewNodeOptions(round.ColumnCount)
+		options.IsPublisher = true // It holds certificates, and is no voter.
+		holder = network.AddNode(options)
+		holder.Start()
+	}
+	publisher, ids := storeOlderRounds(t, network, holder, []olderRound{{hasCertificate: true}})
+	for _, node := range running {
+		node.Start()
+	}
+	network.Run(time.Minute)
+	require.False(t, publisher.HasTerm())
+	holder.Start()
+	require.Equal(t, ids[1], publisher.WaitForTerm().Checkpoint.Round)
 }
