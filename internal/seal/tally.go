@@ -77,6 +77,15 @@ func NewTally(directory *membership.Directory, number round.Number) *Tally {
 // RemoveCustodian leaves out a node of the tally's directory that is no signer.
 func (t *Tally) RemoveCustodian(record *membership.Record) { t.countCustodian(record, -1) }
 
+// WithUnknownCustodians returns a copy of t with count further ordinary members, whose records
+// the directory lacks. They may advertise any column, and are no signers.
+func (t *Tally) WithUnknownCustodians(count int) *Tally {
+	extended := *t
+	extended.all.custodians.Add(round.AllColumns(), count)
+	extended.ordinary.custodians.Add(round.AllColumns(), count)
+	return &extended
+}
+
 func (t *Tally) countCustodian(record *membership.Record, delta int) {
 	columns := record.GetColumns(t.number)
 	t.all.custodians.Add(columns, delta)

@@ -79,3 +79,17 @@ func TestSignerCountsOnlyForAttestedColumnsThatItAdvertisesForTheRound(t *testin
 		require.Equal(t, lowered.GetColumns(number).Intersect(round.DataColumns()), tally.GetOutcome().Held)
 	}
 }
+
+func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
+	records := newRecords(0, 250)
+	tally := seal.NewTally(membership.NewDirectory(records), 1)
+	for ; !tally.GetOutcome().CanSeal(); records = records[1:] {
+		tally.AddSigner(records[0], round.AllColumns())
+	}
+	require.False(t, tally.WithUnknownCustodians(1).GetOutcome().CanSeal())
+	require.True(t, tally.GetOutcome().CanSeal())
+	for _, record := range records {
+		tally.AddSigner(record, round.AllColumns())
+	}
+	require.True(t, tally.WithUnknownCustodians(2).GetOutcome().CanSeal())
+}

@@ -4,10 +4,17 @@ import "slices"
 
 // IsDirectoryBehind reports whether Context.Directory lacks more than one in
 // behindRatio of the records that the connected members have, as after a start
-// with an empty or old disk. It takes their median, so a few cannot make it true.
+// with an empty or old disk.
 func (s *Service) IsDirectoryBehind() bool {
+	missingCount, isKnown := s.CountMissingRecords()
+	return !isKnown || missingCount > (len(s.context.Directory.ListRecords())+missingCount)/behindRatio
+}
+
+// CountMissingRecords returns how many more records the connected members have than
+// Context.Directory. It takes their median, so a few cannot raise it.
+func (s *Service) CountMissingRecords() (missingCount int, isKnown bool) {
 	if s.exchange == nil {
-		return false
+		return 0, true
 	}
 	var counts []int
 	for _, remote := range s.exchange.orderedPeers {
@@ -16,9 +23,8 @@ func (s *Service) IsDirectoryBehind() bool {
 		}
 	}
 	if len(counts) == 0 {
-		return true
+		return 0, false
 	}
 	slices.Sort(counts)
-	median := counts[len(counts)/2]
-	return len(s.context.Directory.ListRecords()) < median-median/behindRatio
+	return max(0, counts[len(counts)/2]-len(s.context.Directory.ListRecords())), true
 }

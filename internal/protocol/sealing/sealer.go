@@ -27,12 +27,18 @@ const (
 	minRequestRounds        = 4
 )
 
+// Membership is what the package needs of the discovery component.
+type Membership interface {
+	IsDirectoryBehind() bool
+	CountMissingRecords() (missingCount int, isKnown bool)
+}
+
 // sealer is the part of the Service that only publishers have. It needs no term, so a standby
 // seals as well.
 type sealer struct {
 	*Service
 	candidate  *election.Candidate
-	membership election.Membership
+	membership Membership
 	isLeading  bool
 	// isReconciled is set once this process has compared its directory with a quorum of voters.
 	isReconciled bool
@@ -130,6 +136,10 @@ func (s *sealer) isProgressing(c *collection) bool {
 func (s *sealer) sealIfHeld(c *collection) {
 	outcome := s.getOutcome(c)
 	if !outcome.CanSeal() || !s.canSign() || s.membership.IsDirectoryBehind() {
+		return
+	}
+	missingCount, _ := s.membership.CountMissingRecords()
+	if outcome = c.count.tally.WithUnknownCustodians(missingCount).GetOutcome(); !outcome.CanSeal() {
 		return
 	}
 	// Full-custody nodes attest first. Ordinary members get the time to give the round full durability.

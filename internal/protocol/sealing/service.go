@@ -42,7 +42,7 @@ type Service struct {
 // NewService returns the component. candidate is nil unless the node is a publisher.
 func NewService(
 	context *core.Context, overlay *overlay.Overlay, table *rounds.Table,
-	candidate *election.Candidate, membership election.Membership,
+	candidate *election.Candidate, membership Membership,
 ) *Service {
 	s := &Service{context: context, overlay: overlay, table: table, missing: newMissingSeals()}
 	if candidate != nil {
