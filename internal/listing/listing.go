@@ -79,6 +79,9 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		return err
 	}
 	l.committed = checkpoint.SelectNewest(l.committed, newest)
+	if err := l.checkDescribed(); err != nil {
+		return err
+	}
 	if l.NextRound == 0 {
 		l.NextRound = max(l.committed.FirstRound, l.Source.GetOldestRound(l.committed.Round.Number))
 		l.isAtWindowStart = true
@@ -91,6 +94,16 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		l.segmentEnds = []round.ID{l.committed.Round}
 	}
 	return l.listSegments(ctx)
+}
+
+// checkDescribed fails if the checkpoint has dropped retained rounds that the list would cover.
+func (l *Lister) checkDescribed() error {
+	first, described := max(l.NextRound, l.Source.GetOldestRound(l.committed.Round.Number)), l.committed.FirstRound
+	if first >= described || len(l.committed.Gaps) < checkpoint.MaxGapCount {
+		return nil
+	}
+	return fmt.Errorf("rounds %d to %d are retained but cannot be listed, because publishing was interrupted "+
+		"%d times since; start the list at round %d", first, described-1, checkpoint.MaxGapCount, described)
 }
 
 func (l *Lister) listSegments(ctx context.Context) error {

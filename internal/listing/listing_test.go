@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/listing"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -169,4 +170,17 @@ func TestOnlyAnExplicitFirstRoundExpires(t *testing.T) {
 	n.resetLister(0)
 	n.requireListed(3, 4, 5)
 	require.Empty(t, n.reportedSkipped)
+}
+
+func TestRetainedRoundsBeforeTheOldestGapAreNamed(t *testing.T) {
+	n := newNetwork(t)
+	n.releaseRound(true, "own")
+	for range checkpoint.MaxGapCount + 1 {
+		n.releaseRound(false)
+		n.releaseRound(true)
+	}
+	last := n.releaseRound(true, "own")
+	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "rounds 1 to 2 are retained")
+	n.resetLister(3)
+	n.requireListed(last.Number)
 }
