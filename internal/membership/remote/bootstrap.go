@@ -23,6 +23,8 @@ const (
 	// maxVisitCount bounds the successful visits of VisitBootstrapNodes.
 	maxVisitCount = 3
 	visitTimeout  = 30 * time.Second
+	// extraDialTimeout is the wait for each further node after a successful visit.
+	extraDialTimeout = 500 * time.Millisecond
 )
 
 // ErrUnreachable reports that no bootstrap node accepted a connection.
@@ -30,7 +32,8 @@ var ErrUnreachable = errors.New("no bootstrap node is reachable")
 
 // VisitBootstrapNodes calls visit for one bootstrap node after another, in the
 // order in which they connect, until a call succeeds. It then visits up to two
-// more if they are already connected. It returns nil if any call succeeded.
+// more that connect soon, since one may be stale or cut off from the members.
+// It returns nil if any call succeeded.
 func VisitBootstrapNodes(ctx context.Context, file *network.File, visit func(context.Context, Connection) error) error {
 	return VisitBootstrapNodesFrom(ctx, nil, file, visit)
 }
@@ -47,7 +50,14 @@ func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *net
 	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
 	err = fmt.Errorf("%w (the network file lists %d)", ErrUnreachable, len(file.Bootstrap))
 	for successCount := 0; successCount < maxVisitCount && ctx.Err() == nil; {
-		if len(c.connected) == 0 && (successCount > 0 || !c.waitForConnection(ctx)) {
+		if successCount == 0 {
+			c.waitForConnection(ctx)
+		} else {
+			dialContext, cancel := context.WithTimeout(ctx, extraDialTimeout)
+			c.waitForConnection(dialContext)
+			cancel()
+		}
+		if len(c.connected) == 0 {
 			break
 		}
 		c.current, c.connected = c.connected[0], c.connected[1:]
@@ -75,7 +85,8 @@ type bootstrapConnection struct {
 	current   identity.NodeID
 }
 
-func (c *bootstrapConnection) waitForConnection(ctx context.Context) bool {
+// waitForConnection returns once a node is connected, every dial has failed, or ctx ends.
+func (c *bootstrapConnection) waitForConnection(ctx context.Context) {
 	for dialLimit := initialDialLimit; len(c.connected) == 0; {
 		for ; len(c.undialed) > 0 && c.pendingDialCount < dialLimit; c.undialed = c.undialed[1:] {
 			node := c.undialed[0]
@@ -83,19 +94,18 @@ func (c *bootstrapConnection) waitForConnection(ctx context.Context) bool {
 			c.pendingDialCount++
 		}
 		if c.pendingDialCount == 0 {
-			return false
+			return
 		}
 		batchContext, cancel := context.WithTimeout(ctx, dialBatchDelay)
 		_, err := c.readEvent(batchContext)
 		cancel()
 		if ctx.Err() != nil {
-			return false
+			return
 		}
 		if err != nil && len(c.undialed) > 0 {
 			dialLimit *= 2
 		}
 	}
-	return true
 }
 
 // readEvent waits for an event, which may be nil, and tracks the connections.
