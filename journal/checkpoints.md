@@ -18,7 +18,8 @@ A model also showed that one rolled-back or wiped voter forks the chain, and tha
 
 Dropping the store's change time has a cost. Any number of copied stores used to be recognized, though no rollback in place was. Now both count against the overlap: 1 of 4 to 7 voters, 3 of 20, 26 of 255.
 
-The first checkpoint of an older network is the one decision that still rests on a search. It asks every possible holder of each unvouched round's certificate, and awaits silent ones for 4 s.
+The first checkpoint of an older network is the one decision that still rests on a search. It asks every possible holder of each unvouched round's certificate, and awaits silent ones for 4 s, or for two minutes while they are the majority.
+Counting a round whose holders stay silent was rejected: if it had no certificate, its data was published again, and would be listed twice.
 A header that 60 fetches do not find counts, so that `list` reports the loss and publishing still starts.
 
 ## The model
@@ -55,6 +56,9 @@ Proposing before the certificate is stored would save about 0.08 s. That was not
 
 ## What failed
 
+- A simulated publisher equivocated, restarted, and continued from the variant that the checkpoint did not name. Voters then refused every proposal. The child of that variant now becomes a gap, which links to the committed one.
+  Choosing the other parent would need its header, which the voters do not report.
+- A restarted voter at first voted at once. It now waits for the newest header, and asks three holders for the proof. This is outside the safety argument, since they may be silent.
 - Proofs were first pushed once per connection, as certificates were. One failed write at each receiver then stopped all later commits. Unanswered pushes are now repeated.
 - With each rule removed in turn, its test failed: three fifths, the first committee, the stalled heartbeat, reports of signed checkpoints, the seal, and the voter's check of ancestry.
   The test of the voter's comparison of gaps still passed, because ancestry caught all its cases. It now has a retraction below the committed round.

@@ -21,4 +21,5 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		return
 	}
 	m.AddComponents(voter, certification.NewSigner(m.Context, voter))
+	m.AddComponents(certification.NewVoterCatchUp(m.Context, voter, proofs))
 }

@@ -30,7 +30,7 @@ func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *che
 // handleProposal votes for a checkpoint of the granted term. The publisher repeats a
 // proposal that this node cannot check yet.
 func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
-	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking {
+	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp {
 		return
 	}
 	if v.promised.signed != nil && bytes.Equal(message.Checkpoint, v.promised.signed.Encode()) {

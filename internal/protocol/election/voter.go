@@ -34,6 +34,8 @@ type Voter struct {
 	isChecking bool
 	// hasSeat is set if the committee of the durable claim has this node.
 	hasSeat bool
+	// isCatchingUp is set while the stored vote may be older than what other nodes know.
+	isCatchingUp bool
 	// recoveryNonce is not 0 while the node is recovering.
 	recoveryNonce uint64
 	// hasSeenLiveRound shows that NewestHeader is current, even after a rollback of the volume.
@@ -46,6 +48,12 @@ type Voter struct {
 func NewVoter(context *core.Context, membership Membership) *Voter {
 	return &Voter{context: context, membership: membership}
 }
+
+// HasSeat reports whether this node is in the committee of the last term that it granted.
+func (v *Voter) HasSeat() bool { return v.hasSeat }
+
+// SetCatchingUp suspends or resumes a voter that started with a stored vote. One without it recovers instead.
+func (v *Voter) SetCatchingUp(isCatchingUp bool) { v.isCatchingUp = isCatchingUp }
 
 // GetReceiptTerm returns the last granted term and the publisher that holds it. ok is
 // set if this node may now sign that term's receipts and checkpoints.
@@ -84,7 +92,7 @@ func (v *Voter) HandleEvent(event core.Event) {
 // rounds would be ignored too. Publishers repeat their messages.
 func (v *Voter) canAnswer(peer identity.NodeID) bool {
 	record := v.context.Directory.GetRecord(peer)
-	return v.isLoaded && record != nil && record.IsPublisher
+	return v.isLoaded && !v.isCatchingUp && record != nil && record.IsPublisher
 }
 
 func (v *Voter) loadVote() {
@@ -104,6 +112,7 @@ func (v *Voter) loadVote() {
 		}
 		v.promised, v.isLoaded, v.context.IsVoteIntact = stored, true, isIntact
 		v.setDurable(stored)
+		v.isCatchingUp = v.isCatchingUp && v.hasSeat
 		if !isIntact {
 			v.recoveryNonce = v.context.Random.Uint64() | 1
 		}
