@@ -3,13 +3,13 @@
 An earlier check passed 18 of 18 scenarios while `list` and retries were wrong, because it followed neither through a failover. This one does.
 Its author is a model that wrote none of the product. Its recorder and checker use nothing of `internal/lab`, and verify headers, columns and certificates from `docs/protocol.md` alone.
 
-**It found five faults, three of them wrong answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
-At 00e6577, the last commit checked, the first two are fixed and the other three are open.
+**It found six faults, four of them wrong or incomplete answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
+At 2579179, the last commit checked, the first four are fixed and the last two are open.
 
 ## Method
 
 Each scenario runs the shipped binary as 40 members, 2 full-custody nodes, a publisher and a standby, with `sha256`, 3 s rounds of up to 6 rows, and stores on tmpfs.
-The links are loopback in a network namespace, and partitions are nftables rules. The host's load average was 150 to 400 on 32 cores, so no time here is a benchmark.
+The links are loopback in a network namespace, and partitions are nftables rules. The host's load average was about 100 to 400 on 32 cores, so no time here is a benchmark.
 
 Clients run throughout. They submit with keys, without keys, with early disconnects, across several rounds, through `publish` and through alt-DA, and retry at both publishers.
 Others replay old keys with the same and with other bytes, and use revoked tokens. Readers run `list`, also inside the minority, and one `list --follow` for each namespace. They also read verdicts, custody sets, columns and references from all nodes.
@@ -37,17 +37,19 @@ More members die until about 64 columns and few bootstrap nodes remain, usually 
 
 ## Findings
 
-All six scenarios ran at 059cb4a, a025b36 and b355e68. `pauses` and `upgrade` also ran at b523a70 and 00e6577.
+All six scenarios ran at 059cb4a, a025b36 and b355e68. `pauses` and `upgrade` also ran at b523a70 and 00e6577, and `upgrade` and `rebuild` twice at 2579179.
 
 1. **A revoked token published,** in 3 of 4 runs of `pauses`. Requests sent after the confirmed revocation waited in the paused leader's socket. It resumed, admitted them from its old table, kept them as a standby, and published them in its next term.
    Fixed by 85f4093. One run since then refused all 714 such requests.
-2. **Keys from before the upgrade depended on a disk,** in 4 of 4 runs of `upgrade`. After the publishers were wiped, retries were published twice, and a key was accepted for other bytes. Fixed by 85f4093, and absent from one run since then.
+2. **Keys from before the upgrade depended on a disk,** in 4 of 4 runs of `upgrade`. After the publishers were wiped, retries were published twice, and a key was accepted for other bytes. Fixed by 85f4093, and absent from three runs since then.
 3. **`audit` does not exit when rounds are lost.** It still ran after 90 s in 6 of 14 attempts with default flags, and once after 300 s with a shorter timeout. It waits in `Reader.tryRequest`, which has no timeout, for a request that never reports its end.
 4. **One live bootstrap node of 32 is found slowly.** The other 8 of those audits gave up after 10 s without a directory. `fetch` always succeeded, but took up to 14 s.
 5. **A restarted member stays on a superseded branch,** in 1 of 3 runs of `voters`. It had rounds 16 to 23 of the deposed leader, and was killed after it stored round 24 of the chain, but before that round's parent.
    For the remaining 70 s it answered by number with the superseded headers and `pending`, even for three rounds that it had accepted, and reported no problem. `inspectStoredRound` resumes the search for a parent only if the child's own number has several variants.
+6. **`audit` omits the newest lost rounds,** in 1 of 4 runs at 2579179. With 9 of 40 members up, it named 16 rounds and exited 1, but left out the last two acknowledged ones, which had 61 columns.
+   Probably no survivor had their checkpoint or certificates, and `isRoundLost` takes that silence to mean that a round does not count. This is far outside the condition of promise 5.
 
-Because of 3 and 4, no scenario has passed as a whole, and no audit in them has named a lost round yet.
+Findings 3 and 4 are fixed by 1d3bc5b and e4066dd: all four audits since then ended within 31 s. Before that, they failed the last step of every scenario, so only `rebuild` has passed as a whole so far.
 
 ## What held
 
@@ -64,7 +66,7 @@ These counts are from the six scenarios at b355e68, which took under 10 minutes,
 
 Two of the minorities' rounds were accepted once the majority was back. Apart from the findings, no deadline was missed in any run, despite the load. A takeover took at most 4.2 s, and the rebuild 2.7 s.
 
-In five upgrades, every verdict kept its time and samples, every reference stayed fetchable and listed, and tokens and revocations survived, also the later wipe. In the three that were timed, acknowledgements paused for 3 to 7 s.
+In seven upgrades, every verdict kept its time and samples, every reference stayed fetchable and listed, and tokens and revocations survived, also the later wipe. In the three that were timed, acknowledgements paused for 3 to 7 s.
 The client of 0c6ec55 keeps two faults of its own, so upgrade it promptly. While members restart, its `list` shows an uncertified round and later retracts it. And it fails at such a round if under half of the holders answer, among which it counts the dead publishers.
 
 ## The checker fails the previous release
@@ -81,7 +83,8 @@ These were made after a failure, and nobody else has reviewed them.
 
 - A refused connection to a killed node counted as a missing column, and followers were awaited for a namespace that had none.
 - Publishers were expected to accept an uncertified round of 0c6ec55, which that release never did.
-- The last audit ran with `--timeout 5s`. It now uses the default, with which it still fails.
+- The last audit ran with `--timeout 5s`. It now uses the default, with which it still failed.
+- That audit had to name every acknowledged round, but members also store columns that they do not advertise. It may now omit a round of which the recorder itself verifies 64 columns. Two runs that failed before this change have no such reads, and remain undecided.
 - The two faults of the old client are reported separately, and do not fail a run. It must still show every counted entry in order.
 - Finding 5 first appeared only as a missed deadline. A new rule reports it as a wrong answer, and found no other case in the earlier records.
 
