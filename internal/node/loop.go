@@ -44,7 +44,6 @@ type eventLoop struct {
 	// perform must not block.
 	perform     func(core.Action)
 	observeStep func(time.Duration)
-	newTimer    func(callback func()) timerfd.Timer
 
 	origin      time.Time
 	inbox       chan core.Event
@@ -56,7 +55,7 @@ func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perfor
 	return &eventLoop{
 		stepper: stepper, getWallTime: getWallTime, perform: perform, observeStep: observeStep, origin: time.Now(),
 		inbox: make(chan core.Event, inboxCapacity), completions: make(chan core.JobFinished, completionCapacity),
-		stopped: make(chan struct{}), newTimer: timerfd.New,
+		stopped: make(chan struct{}),
 	}
 }
 
@@ -65,7 +64,7 @@ func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perfor
 func (l *eventLoop) run(ctx context.Context, source eventSource) {
 	defer close(l.stopped)
 	expiries := make(chan struct{}, 1)
-	timer := l.newTimer(func() {
+	timer := timerfd.New(func() {
 		select {
 		case expiries <- struct{}{}:
 		default:

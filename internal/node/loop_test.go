@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 type componentFunc func(core.Event)
@@ -25,9 +24,7 @@ func (idleSource) Flush()                 {}
 func newTestLoop(handleEvent func(*core.Context, core.Event), perform func(core.Action)) *eventLoop {
 	machine := core.NewContext(&core.Config{}, core.InitialState{})
 	machine.AddComponents(componentFunc(func(event core.Event) { handleEvent(machine, event) }))
-	loop := newEventLoop(machine, time.Now, perform, func(time.Duration) {})
-	loop.newTimer = timerfd.NewRuntimeTimer
-	return loop
+	return newEventLoop(machine, time.Now, perform, func(time.Duration) {})
 }
 
 type timerRequested struct {

@@ -18,16 +18,19 @@ type Timer interface {
 	Close()
 }
 
-// New returns a stopped timer. It is a runtime timer if the system provides no timerfd.
+// New returns a stopped timer. It is a runtime timer if the system provides no timerfd,
+// or if the clock is not the kernel's: that of testing/synctest has no monotonic reading.
 func New(callback func()) Timer {
+	if now := time.Now(); now == now.Round(0) { //nolint:staticcheck // Equal ignores the monotonic reading.
+		return newRuntimeTimer(callback)
+	}
 	if timer, err := openKernelTimer(callback); err == nil {
 		return timer
 	}
-	return NewRuntimeTimer(callback)
+	return newRuntimeTimer(callback)
 }
 
-// NewRuntimeTimer returns a stopped timer on the runtime's clock, which testing/synctest can replace.
-func NewRuntimeTimer(callback func()) Timer {
+func newRuntimeTimer(callback func()) Timer {
 	timer := runtimeTimer{time.AfterFunc(time.Hour, callback)}
 	timer.Stop()
 	return timer

@@ -1,7 +1,9 @@
 package timerfd
 
 import (
+	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -9,7 +11,7 @@ import (
 
 func TestTimer(t *testing.T) {
 	const delay = 20 * time.Millisecond
-	for name, newTimer := range map[string]func(func()) Timer{"default": New, "runtime": NewRuntimeTimer} {
+	for name, newTimer := range map[string]func(func()) Timer{"default": New, "runtime": newRuntimeTimer} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			expiries := make(chan time.Time, 8)
@@ -38,4 +40,15 @@ func TestTimer(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestOnlyTheKernelsClockGetsAKernelTimer(t *testing.T) {
+	isRuntimeTimer := func() bool {
+		timer := New(func() {})
+		defer timer.Close()
+		_, isRuntime := timer.(runtimeTimer)
+		return isRuntime
+	}
+	require.Equal(t, runtime.GOOS != "linux", isRuntimeTimer())
+	synctest.Test(t, func(t *testing.T) { require.True(t, isRuntimeTimer()) })
 }
