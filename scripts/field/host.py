@@ -80,7 +80,7 @@ class Host:
     def start_clients(self):
         start_thread(self.clients.read_popular_columns, self.nodes)
         if self.role == "publisher":
-            until = self.args.start_at + self.timeline["end"] - INTERVAL
+            until = self.args.start_at + self.timeline["end"]
             start_thread(self.clients.submit_rounds, self.nodes[0], self.layout["row_count"], until)
         if self.timeline.get("has_readers") and (len(self.addresses) - 1 - self.args.host) % READER_HOST_STRIDE == 0 and self.role == "member":
             start_thread(self.clients.follow_list)
