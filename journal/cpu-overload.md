@@ -1,0 +1,90 @@
+# Overload of the CPU
+
+## The problem
+
+With 64 real members on one busy core, 0c6ec55 did more work the less time it had, and did not recover after a pause of half the members.
+
+## Method
+
+`scripts/cpu-load.py` runs 64 real members at scale 8 with `sha256` and emulated 25/25 links, pinned to one core, of which a real-time process takes a share.
+The publisher and two full-custody nodes run on other cores. Stores are on tmpfs. Loads are nominal: they assume 0.1 core-seconds per member and interval.
+
+**The host was saturated by other work throughout.** A healthy member's real cost varied from 0.06 to 0.14 core-seconds with it, so the real load was 0.6 to 1.4 times the nominal one.
+Each pair below therefore ran at the same time on neighboring cores. Compare within a row, not between rows.
+
+## Results
+
+Rows with * include the later hedging of [stragglers](stragglers.md) and the event loop's cheaper timers. Times are the worst round's p99, in seconds.
+
+| Load | Goodput, 0c6ec55 | New | Bytes per useful byte, 0c6ec55 | New | Time, 0c6ec55 | New | Violations, 0c6ec55 | New |
+|---|---|---|---|---|---|---|---|---|
+| 0.27, on two cores | 1.00 | 1.00 | 1.20 | 1.20 | 1.00 | 0.97 | 0 | 0 |
+| 0.53 | 1.00 | 1.00 | 1.42 | 1.26 | 3.8 | 3.1 | 0 | 0 |
+| 0.7 | 0.19 | 1.00 | 3.94 | 1.25 | never | 4.6 | 203 | 0 |
+| 0.7 | 1.00 | 1.00 | 1.55 | 1.22 | 11.4 | 5.0 | 0 | 0 |
+| 0.7 * | 1.00 | 1.00 | 1.40 | 1.32 | 5.4 | 3.0 | 0 | 0 |
+| 0.7 from the launch * | 1.00 | 1.00 | 1.44 | 1.27 | 8.6 | 5.0 | 0 | 0 |
+| 1 | 0.91 | 1.00 | 1.94 | 1.24 | 18.5 | 12.0 | 1 | 0 |
+| 1 * | 1.00 | 1.00 | 1.48 | 1.33 | 4.7 | 5.7 | 0 | 0 |
+| 2 | 0 | 0 | 0.63 | 0.77 | never | never | 573 | 359 |
+| 4 | 0 | 0 | 0.12 | 0.08 | never | never | 551 | 512 |
+
+Two more runs like those with * at load 0.7 took 1.32 and 1.35 bytes, so the target of 1.3 is narrowly missed. The added bytes are duplicate chunks.
+From load 2 on, the ratio is below 1 because most of the data never arrived.
+
+Recovery, as the p99 of the rounds released after a fault of 30 s. The second round before the fault took 1.7 to 2.8 s, and 4.3 and 6.2 s in the two runs of 0c6ec55 with load 4.
+
+| Fault | Version | Rounds 1 to 5 after it | Violations |
+|---|---|---|---|
+| Load 4 | 0c6ec55 | 54, 43, 24, 15, 4.7, with 1 to 3 of 6 rows | 377 |
+| | New | 8.0, 2.8, 2.8, 2.8, 2.6 | 130 |
+| Load 4 * | 0c6ec55 | never, never, 32, 26, 15, with 1 to 3 rows | 468 |
+| | New | 5.2, 2.4, 2.2, 2.4, 2.2 | 125 |
+| Half pause | 0c6ec55 | 88, 75, 61, 53, 41 | 270 |
+| | New | 34, 16, 5.0, 3.5, 2.7 | 17 |
+| Half pause * | 0c6ec55 | 31, 22, 7.7, 6.1, 3.4 | 17 |
+| | New | 6.8, 1.6, 2.4, 2.6, 2.2 | 0 |
+
+The 130 violations are timeouts of the HTTP API and deadlines of the first round under load 4, when a member's event loop ran a few times per interval.
+During a pause, the new version's other half waits for the seal, and 0c6ec55 accepts without one.
+
+## The loops, and what each change gains
+
+A node takes the lateness of its timers as its lag. Its socket has no measurement of its own: a process that is not scheduled reads neither.
+The lag decays per timer and not with time, so one pause is forgotten within about a second, and starvation is not.
+Counts are per member and interval. Each comparison is one simultaneous run per side, unless it says otherwise.
+
+| Change | Without | With |
+|---|---|---|
+| The budget for optional work, and all else that tests for overload, at load 1 | 2.36 bytes, 0.096 core-s, 120 probe packets, 68 pings | 1.36, 0.069, 3, 10 |
+| Of that, rare probes once rounds overload the node, at load 0.7 | 1.63 bytes | 1.24 |
+| Timeouts that leave out the node's lag, at load 1 | 1.31 bytes, 1 suspected peer | 1.36. No gain in a steady load; a paused node needs it to keep its connections. |
+| Datagram timeouts postponed by four times their lateness, at load 1.4 | 638 timeouts and 5 fallbacks to QUIC in 100 s; p50 of the sixth round 27 s | 245 and 0; 18 s. No gain at load 1. |
+| Temporary custody ends when the custodians are back; consecutive runs | 19 columns and 230 watches three rounds after a pause | 16 and 14, in a smaller round |
+| The newest round first | p99 of 20 s in the first round after a pause | 15 s |
+| Standing watches, in simulated `hostile` with 300 members | 325 `ChunkControl` messages | 233 |
+
+Backfill no longer joins a round that is progressing: only a missing chunk counts as progress, and the stall time grows with the queueing delay.
+In steady loads up to 1, it fetched 0 to 2 chunks per member and interval.
+
+## Cost elsewhere
+
+Simulated with 300 members and one seed, before and after the budget, the lag and the standing watches. No run had a violation.
+
+| Scenario | p99, s | Bytes per useful byte |
+|---|---|---|
+| `reference` | 0.930 to 0.937 | 1.302 to 1.301 |
+| `mass-failure` | 0.944 to 0.956 | 1.308 to 1.307 |
+| `thin-columns` | 1.613 to 1.521 | 1.458 to 1.426 |
+| `hostile` | 1.252 to 1.276 | 2.376 to 2.387 |
+
+On a later tree, switching off the lag, the budget and the early end of temporary custody changed no p99 by more than 8 ms. Simulated nodes rarely lag, so this says little about densely packed real ones.
+
+## What failed
+
+- The first runs kept the stores on the host's busy disk. 0c6ec55 collapsed in nearly all, and the new version still had a goodput of 0.46 at load 0.7 although its chunks arrived in time, probably because of slow fsyncs. Those runs are not in the tables.
+- Refusing probes only while the lag was high made them fill the time between rounds instead. Holding back the first probes too left nodes unmeasured, and lowered the goodput from the launch from 0.99 to 0.93.
+- With one limit for all optional work, pings can take each credit before a dial has enough. Periodic work now leaves half.
+- Free dials up to 48 connections did not shorten the recovery from a pause. Nor did that together with leaving old headers to backfill.
+- Delaying stragglers' hedges by four times the queueing delay saved 0.02 bytes per useful byte, and was slower in most rounds.
+- At load 1.4, goodput stayed 0 even with rounds of one row. In a profile without the postponed timeouts, the Go runtime's monitor thread took 27% and the event loop 7%. Smaller rounds do not lower such costs.
