@@ -144,14 +144,19 @@ func writeRounds(text *bytes.Buffer, result reader.Audit) {
 	case len(result.LostRounds) > 0:
 		fmt.Fprintf(text, "Rounds: LOST. The members that are up cannot recover %d of %d rounds: %s.\n",
 			len(result.LostRounds), result.WindowRoundCount, formatNumbers(result.LostRounds))
+	case len(result.UndecidedRounds) > 0:
 	case result.AreAllRoundsChecked:
 		fmt.Fprintf(text, "Rounds: none of %d is lost, by the members' inventories and a spot check of each.\n", result.WindowRoundCount)
 	default:
 		fmt.Fprintf(text, "Rounds: the members claim enough columns of all %d. --all-rounds checks that claim.\n", result.WindowRoundCount)
 	}
+	if len(result.UndecidedRounds) > 0 {
+		fmt.Fprintf(text, "Rounds after the newest checkpoint found, which cannot be recovered and may have been acknowledged: %s.\n",
+			formatNumbers(result.UndecidedRounds))
+	}
 	unacknowledged := slices.DeleteFunc(slices.Clone(result.UnobtainableRounds), func(number round.Number) bool {
 		_, isLost := slices.BinarySearch(result.LostRounds, number)
-		return isLost
+		return isLost || slices.Contains(result.UndecidedRounds, number)
 	})
 	if len(unacknowledged) > 0 {
 		fmt.Fprintf(text, "Rounds that do not count, and have fewer than %d columns: %s.\n", round.DataColumnCount, formatNumbers(unacknowledged))

@@ -86,3 +86,14 @@ func TestAuditIgnoresTheLossOfARoundThatWasGivenUp(t *testing.T) {
 	n.Mocks[0].Proof.Store(n.SignProof(withheld, next.ID))
 	requireExit(t, 1, "rounds that cannot be recovered: 1", arguments...)
 }
+
+func TestAuditNamesAnUnrecoverableRoundAfterTheNewestCheckpoint(t *testing.T) {
+	n := startMockNetwork(t)
+	committed := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	n.ReleaseInTerm(committed.ID, n.GetFirstTerm(), []byte("data")...)
+	n.Withhold(round.AllColumns())
+	n.Mocks[0].Proof.Store(n.SignProof(committed.ID))
+	_, stdout, _ := runWithInput("", "audit", "--all-rounds", "--network", n.File.Path)
+	require.Contains(t, stdout, "may have been acknowledged: 2.")
+	require.NotContains(t, stdout, "do not count")
+}

@@ -46,6 +46,9 @@ type Audit struct {
 	AreAllRoundsChecked bool `json:"all_rounds_checked"`
 	// LostRounds count, and cannot be recovered from the members that answered.
 	LostRounds []round.Number `json:"lost_rounds"`
+	// UndecidedRounds cannot be recovered either, and follow the newest checkpoint that was
+	// found. One that only silent members have may count them.
+	UndecidedRounds []round.Number `json:"undecided_rounds"`
 	// UnobtainableRounds adds the other rounds that were found with fewer than 64
 	// columns. They count against no member.
 	UnobtainableRounds []round.Number `json:"unobtainable_rounds"`
@@ -109,13 +112,13 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 		return context.Cause(r.lifetime)
 	})
 	if err == nil {
-		result.LostRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
+		result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	}
 	if err != nil {
 		return Audit{}, err
 	}
 	getFinding := func(id identity.NodeID) coverage.Finding { return findings[id] }
-	result.UnobtainableRounds = a.listUnobtainableRounds(result.LostRounds)
+	result.UnobtainableRounds = a.listUnobtainableRounds(slices.Concat(result.LostRounds, result.UndecidedRounds))
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
 	if a.newestRound > 0 && !committees.IsSealing {

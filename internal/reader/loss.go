@@ -25,20 +25,32 @@ const (
 	pageWorkerCount, roundWorkerCount = 8, 32
 )
 
+// roundState is what a lossSearch has found of a round.
+type roundState uint8
+
+const (
+	stateNotLost roundState = iota
+	stateLost
+	// stateUndecided is that of an unrecoverable round of which no node says whether it counts.
+	stateUndecided
+)
+
 // lossSearch finds the rounds of an audit's inventory that count and cannot be recovered.
 type lossSearch struct {
 	*auditRun
 	deficientCount, thinCount int
 	// suspects failed a member's spot check. They are ascending.
 	suspects  []round.Number
-	isLost    []bool
+	states    []roundState
 	lostCount atomic.Int64
 }
 
-// findLostRounds returns the lost rounds in ascending order. The inventory must be complete.
-func (a *auditRun) findLostRounds(ctx context.Context, suspects []round.Number) (lost []round.Number, _ error) {
+// findLostRounds returns the lost and the undecided rounds in ascending order. The inventory must be complete.
+func (a *auditRun) findLostRounds(
+	ctx context.Context, suspects []round.Number,
+) (lost, undecided []round.Number, _ error) {
 	rounds := a.inventory.rounds
-	search := &lossSearch{auditRun: a, suspects: suspects, isLost: make([]bool, len(rounds))}
+	search := &lossSearch{auditRun: a, suspects: suspects, states: make([]roundState, len(rounds))}
 	for index := range rounds {
 		if rounds[index].isDeficient() {
 			search.deficientCount++
@@ -48,25 +60,30 @@ func (a *auditRun) findLostRounds(ctx context.Context, suspects []round.Number) 
 	}
 	pageCount := (len(rounds) + wire.MaxRoundsPerRequest - 1) / wire.MaxRoundsPerRequest
 	err := a.RunConcurrently(ctx, pageCount, pageWorkerCount, search.checkPage)
-	for index, isLost := range search.isLost {
-		if isLost {
-			lost = append(lost, a.inventory.first+uint64(index))
-		}
-	}
-	if err != nil || len(lost) == 0 {
-		return []round.Number{}, err
+	if err != nil || !slices.Contains(search.states, stateLost) && !slices.Contains(search.states, stateUndecided) {
+		return []round.Number{}, []round.Number{}, err
 	}
 	newest, err := a.ReadNewestHeader(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	oldest, _ := a.getAuditableRange(newest)
-	return slices.DeleteFunc(lost, func(number round.Number) bool { return number < oldest }), nil
+	return search.listRounds(stateLost, oldest), search.listRounds(stateUndecided, oldest), nil
+}
+
+func (s *lossSearch) listRounds(selected roundState, oldest round.Number) []round.Number {
+	numbers := []round.Number{}
+	for index, state := range s.states {
+		if number := s.inventory.first + uint64(index); state == selected && number >= oldest {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }
 
 func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 	var numbers []round.Number
-	for index := page * wire.MaxRoundsPerRequest; index < min(len(s.isLost), (page+1)*wire.MaxRoundsPerRequest); index++ {
+	for index := page * wire.MaxRoundsPerRequest; index < min(len(s.states), (page+1)*wire.MaxRoundsPerRequest); index++ {
 		number := s.inventory.first + uint64(index)
 		_, isSuspect := slices.BinarySearch(s.suspects, number)
 		if !s.isGivenUp(number) && (s.options.ChecksAllRounds || isSuspect || s.inventory.rounds[index].isDeficient()) {
@@ -82,8 +99,8 @@ func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 	}
 	return s.RunConcurrently(ctx, len(numbers), roundWorkerCount, func(ctx context.Context, index int) error {
 		number := numbers[index]
-		if header := s.selectHeader(ctx, number, variants); header == nil || s.isRoundLost(ctx, header) {
-			s.isLost[number-s.inventory.first] = true
+		state := s.checkRound(ctx, s.selectHeader(ctx, number, variants))
+		if s.states[number-s.inventory.first] = state; state == stateLost {
 			s.lostCount.Add(1)
 		}
 		return errors.Join(context.Cause(ctx), context.Cause(s.lifetime))
@@ -104,16 +121,25 @@ func (s *lossSearch) selectHeader(ctx context.Context, number round.Number, vari
 	return header
 }
 
-func (s *lossSearch) isRoundLost(ctx context.Context, header *round.Header) bool {
+// checkRound returns the state of a round. header is nil if no node supplied it.
+func (s *lossSearch) checkRound(ctx context.Context, header *round.Header) roundState {
+	if header == nil {
+		return stateLost
+	}
 	if header.RowCount() == 0 || s.isRecoverable(ctx, header) {
-		return false
+		return stateNotLost
 	}
 	if header.Term.IsZero() || s.committed != nil && s.committed.CountsRound(header.Number) {
-		return true
+		return stateLost
 	}
 	// Before the first checkpoint, a certificate was enough for an acknowledgement.
-	_, err := s.askForCertificate(ctx, header.ID)
-	return err == nil
+	if _, err := s.askForCertificate(ctx, header.ID); err == nil {
+		return stateLost
+	}
+	if s.committed == nil || header.Number > s.committed.Round.Number {
+		return stateUndecided
+	}
+	return stateNotLost
 }
 
 func (s *lossSearch) isRecoverable(ctx context.Context, header *round.Header) bool {
@@ -121,7 +147,7 @@ func (s *lossSearch) isRecoverable(ctx context.Context, header *round.Header) bo
 	if claims.isDeficient() {
 		return s.deficientCount <= maxConfirmedCount && s.isObtainable(ctx, header)
 	}
-	sharingCount := len(s.isLost)
+	sharingCount := len(s.states)
 	if claims.isThin() {
 		sharingCount = s.thinCount
 	}

@@ -99,11 +99,17 @@ func (n *Network) Release(parent round.ID, payload []byte) *round.Header {
 	return n.addRound(commitmenttest.BuildRound(n.t, n.codec, n.PublisherKey, n.File.NetworkID, parent, payload))
 }
 
-// ReleaseInTerm is Release for a round of term that has no rows.
-func (n *Network) ReleaseInTerm(parent round.ID, term round.Term) *round.Header {
-	header, err := round.HeaderFields{NetworkID: n.File.NetworkID, Parent: parent, Term: term}.Sign(n.PublisherKey)
+// ReleaseInTerm is Release for a round of term.
+func (n *Network) ReleaseInTerm(parent round.ID, term round.Term, payload ...byte) *round.Header {
+	rows, err := n.codec.EncodeRows(round.PackRows(payload))
 	require.NoError(n.t, err)
-	return n.addRound(commitmenttest.Round{Header: header})
+	header, err := round.HeaderFields{
+		NetworkID: n.File.NetworkID, Parent: parent, Term: term, Commitments: commitment.ListCommitments(rows),
+	}.Sign(n.PublisherKey)
+	require.NoError(n.t, err)
+	columns, err := n.codec.AssembleColumns(header, rows)
+	require.NoError(n.t, err)
+	return n.addRound(commitmenttest.Round{Header: header, Columns: columns})
 }
 
 func (n *Network) addRound(built commitmenttest.Round) *round.Header {
