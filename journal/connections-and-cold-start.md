@@ -43,7 +43,15 @@ The bootstrap node's own polls were not the cause either. Counting the bytes sen
 
 `go.mod` has no batch verifier for Ed25519, so records are still verified one by one.
 
+## The publisher's peers after the loss of hubs
+
+When 36 of 40 hubs died among 1,500 members (configured rates), the publisher went from 292 to 422 peers, nine seconds later. Two guesses changed nothing: roots that dial further hubs, and hubs that always admit roots.
+A dead hub had stopped counting as lost between the end of its connection and the first failed dial. The survivors then planned for 40 hubs again and rejected their children, whose roots went to the publisher.
+A hub now stays lost until it reconnects. The publisher has at most 353 peers. The round of the fault went from 1.72 to 1.79 s and the next from 1.04 to 1.08 s, with other commits in between.
+
 ## Periodic work
+
+Parents no longer announce a round without rows, since pings already show that they are alive. One member of 96 had sent 27 such messages in that round.
 
 Overlay maintenance runs twice an interval once it finds nothing to do, instead of 17 times. The auditor's reports visit every record, so their lifetime now grows with the directory.
 The gain of each was not measured by itself.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -47,12 +48,14 @@ type Capacity struct {
 	// maxChildCount bounds this node's children in all trees together.
 	maxChildCount int
 	roundTime     time.Duration
+	lostHubs      []identity.NodeID
 }
 
-func estimateCapacity(context *core.Context, plan *assignment.Forest) Capacity {
+func estimateCapacity(context *core.Context, plan *assignment.Forest, previous Capacity) Capacity {
 	config := context.Config
 	columnBits := 8 * upload.WireOverhead * float64(config.GetChunkBytes(max(1, config.MaxRows)))
-	memberCount, liveShare := float64(plan.MemberCount), getLiveHubShare(context, plan)
+	memberCount := float64(plan.MemberCount)
+	liveShare, lostHubs := assessHubs(context, plan, previous.lostHubs)
 	demand := memberCount * (plan.MeanColumnCount + sampling.SampleCount)
 	if len(plan.Hubs) > fullTarget {
 		// Members also sample at hubs that must first get the chunk from another.
@@ -60,6 +63,7 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest) Capacity {
 	}
 	uploadSeconds := demand * columnBits / (memberCount*plan.MeanUplink + liveShare*plan.HubRate*(1+hubHeadStart))
 	c := Capacity{UploadTime: time.Duration(min(uploadSeconds, config.Interval.Seconds()) * float64(time.Second)), HasLostFullCustody: liveShare < 0.5}
+	c.lostHubs = lostHubs
 
 	downloadSeconds := (plan.MeanColumnCount + sampling.SampleCount) * columnBits / float64(plan.MedianDownlink)
 	c.roundTime = time.Duration(min(max(uploadSeconds, downloadSeconds), time.Hour.Seconds()) * float64(time.Second))
@@ -107,20 +111,25 @@ func (o *Overlay) GetSeedTime(rowCount int) time.Duration {
 	return upload.GetTransferTime(round.ColumnCount*columnBytes, max(1, publisher.UplinkBitsPerSecond))
 }
 
-// getLiveHubShare returns the share of hubs that respond among those that this node tried.
-func getLiveHubShare(context *core.Context, plan *assignment.Forest) float64 {
-	var liveCount, lostCount float64
+// assessHubs returns the share of hubs that respond among those that this node tried, and the others.
+// A hub in previouslyLost stays lost until it is connected again, also before its first redial fails.
+func assessHubs(
+	context *core.Context, plan *assignment.Forest, previouslyLost []identity.NodeID,
+) (liveShare float64, lost []identity.NodeID) {
+	liveCount := 0
 	for _, hub := range plan.Hubs {
-		if id := hub.Record.NodeID; isLost(context.Peers, id) {
-			lostCount++
-		} else if context.Peers.Get(id) != nil || id == context.Config.NodeID {
+		id := hub.Record.NodeID
+		isConnected := context.Peers.Get(id) != nil || id == context.Config.NodeID
+		if isLost(context.Peers, id) || !isConnected && slices.Contains(previouslyLost, id) {
+			lost = append(lost, id)
+		} else if isConnected {
 			liveCount++
 		}
 	}
-	if lostCount == 0 {
-		return 1
+	if len(lost) == 0 {
+		return 1, nil
 	}
-	return liveCount / (liveCount + lostCount)
+	return float64(liveCount) / float64(liveCount+len(lost)), lost
 }
 
 // countLanes returns the number of a column's trees that can carry a stripe.

@@ -63,6 +63,24 @@ func TestTreesAreRepairedAfterMembersAndHubsDie(t *testing.T) {
 	requireRootedTrees(t, network)
 }
 
+func TestDeadHubsStayLostAfterTheirConnectionsClose(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 8)
+	network.Run(settleTime)
+	survivor, deadHubs := network.FullNodes[0].Machine.Overlay, network.FullNodes[1:]
+	areHubsLost := func() bool { return survivor.GetCapacity().HasLostFullCustody }
+	protocoltest.KillAll(deadHubs...)
+	require.True(t, network.RunUntil(time.Minute, areHubsLost))
+	for range 200 {
+		network.Run(100 * time.Millisecond)
+		require.True(t, areHubsLost())
+	}
+	for _, hub := range deadHubs {
+		hub.Start()
+	}
+	network.Run(settleTime)
+	require.False(t, areHubsLost())
+}
+
 func TestEveryColumnHasThreeConnectedCustodians(t *testing.T) {
 	network := startNetwork(t, core.DesignForest, 2)
 	for _, node := range network.Members {

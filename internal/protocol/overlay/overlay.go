@@ -125,7 +125,7 @@ func (o *Overlay) maintain() {
 	maps.DeleteFunc(o.avoidedUntil, func(_ identity.NodeID, until time.Duration) bool { return until <= o.context.Now })
 	o.columns = o.context.GetCustodyColumns(o.context.NewestRound + 1)
 	o.updatePlan()
-	o.capacity = estimateCapacity(o.context, o.plan)
+	o.capacity = estimateCapacity(o.context, o.plan, o.capacity)
 	o.context.FullRoundTime = o.capacity.roundTime
 	if o.isUnsettled = o.isDirectoryFilling(); o.isUnsettled {
 		return
