@@ -66,6 +66,20 @@ At full size, 0.8 hops overflowed queues in the first round (0.81 against 0.74),
 - **Waiting longer before every pull** when much of a round is missing broke `TestRepeatedChunksDoNotPostponeRepair`. It now applies only while most hubs are lost.
 - Letting a quarter, half or all of the relays watch the surviving hubs made no difference (1.71 to 1.75).
 
+## Declined reservations, and restarts
+
+With 6,000 real members, distant members ask last and have about ten reservations declined. Two declines used up a chunk's three sources, so it was never hedged. Hedges are now counted by themselves.
+
+The figures are of the undisturbed members among 600, in a round before which a tenth restarts (`--trace-round`); seeds 1 and 2. Each change was measured by itself, after the one above.
+
+| Change | Their p99 | The p99 with the restarted members |
+|---|---|---|
+| None | 0.866; 0.857 | 0.97; 0.99 |
+| **A restarted member with 12 peers stops dialing 0.5 s before the expected release** | 0.843; 0.827 | 1.07; 1.03 |
+| An upload budget of 1.2 shares instead of 1.08 | 0.855; 0.839 | 0.99; 0.98 |
+
+The larger budget was rejected, because with 400 members and 20 hubs it cost the undisturbed members 0.01 s. Counting hedges apart left the simulated p99 of four rounds at 0.83, and took the maximum from 0.96 to 0.93.
+
 ## What remains
 
 A source that dies after it has accepted a reservation for one of the last slots costs the margin and one round trip. With a tenth of the sources dead, some member in a hundred meets that twice, which is the 1.04 s.

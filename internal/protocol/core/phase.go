@@ -48,7 +48,19 @@ func (c *Context) GetIdleDelay(duration time.Duration) time.Duration {
 // costs little, so only an overloaded node waits for a round for over a third of the interval.
 func (c *Context) IsBetweenRounds() bool {
 	isRoundLate := c.IsRoundInProgress() && c.Now > c.phase.beganAt+c.Config.Interval/3
-	return c.GetIdleDelay(time.Second) == 0 || isRoundLate && !c.Load.IsOverloaded()
+	return c.GetIdleDelay(time.Second) == 0 && !c.isFirstRoundDue() || isRoundLate && !c.Load.IsOverloaded()
+}
+
+// isFirstRoundDue reports whether a restarted node with its essential peers expects its first round within
+// 1/24 of an interval, by the newest header's time. Its handshakes would delay that round at their targets.
+// A wrong clock only moves the pause.
+func (c *Context) isFirstRoundDue() bool {
+	if c.phase.busyUntil > 0 || c.NewestHeader == nil || len(c.Peers.List()) < essentialPeerCount {
+		return false
+	}
+	interval := c.Config.Interval
+	age := c.Wall.Sub(c.NewestHeader.ReleasedAt) + interval/24
+	return age >= interval && age%interval < interval/8
 }
 
 // ResetNewestRoundAge sets NewestRoundSeenAt, so that silence is measured from now until a header arrives.
