@@ -27,6 +27,8 @@ The seal is free only while samples outlast custody by two hops. At their defaul
 | `hostile`; `home-publisher`; `asymmetric` | 1.26, 1.31; 5.62, 5.61; 6.87, 7.32 |
 | 60% of 256 members down for 34 s | 1.39, 36.0. That wait is the purpose. |
 
+In `fast-links`, no schedule can bring custody forward: a chunk waits 7 ms on average at its last sender, and the rest is the publisher's 0.11 s and three hops.
+
 The two programs of this table were some commits apart, so small differences say little.
 
 ## Attesting part of the custody

@@ -78,6 +78,8 @@ type Context struct {
 	// Equivocated holds the round numbers known to have several headers of one
 	// term. Only the headers component writes it.
 	Equivocated map[round.Number]bool
+	// OnControlSent, if not nil, is called by Send. The first upload scheduler sets it.
+	OnControlSent func(wire.Control)
 
 	phase        roundPhase
 	highestTerm  round.Term
@@ -164,6 +166,9 @@ func (c *Context) Emit(action Action) { c.actions = append(c.actions, action) }
 // Send sends a control message at once. Bulk data goes through the upload scheduler.
 func (c *Context) Send(peer identity.NodeID, message wire.Control) {
 	c.Emit(Send{Peer: peer, Message: message})
+	if c.OnControlSent != nil {
+		c.OnControlSent(message)
+	}
 }
 
 // Notify raises a notice. Components see it after the current handler returns.

@@ -204,3 +204,16 @@ func TestVerdictOfARoundWithoutRowsDoesNotWaitForColumns(t *testing.T) {
 	n := startNetwork(t, 24, 1)
 	n.waitForAcceptance(time.Second, n.publisher.Release(0), n.Nodes...)
 }
+
+func TestSlowPublisherRequestsNoAttestationsWhileItSeeds(t *testing.T) {
+	network := protocoltest.NewCustomNetwork(t, 24, 1, protocoltest.SetPublisherUplink(4e6), func(options *engine.Options) {
+		options.Parameters.MaxRows, options.Parameters.StripeRows = 6, 1
+	})
+	n := testNetwork{Network: network, t: t}
+	n.publisher = n.NewSigner(n.Publisher)
+	n.publisher.WaitForTerm()
+	n.Run(protocoltest.Interval)
+	requests := collectSent[*wire.AttestationRequest](n.Publisher)
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(6), n.Nodes...)
+	require.Empty(t, *requests)
+}

@@ -133,6 +133,17 @@ func (s *sealer) isProgressing(c *collection) bool {
 	return c != nil && s.context.Now-c.count.changedAt < progressTimeout
 }
 
+// isSeeding reports whether the publisher may still be sending the first copy of round id.
+// Few nodes could answer a request, and its copies would overflow the publisher's full uplink.
+func (s *sealer) isSeeding(id round.ID) bool {
+	header, c := s.context.NewestHeader, s.findCollection(id)
+	if header == nil || header.ID != id || c == nil || !c.isOwn {
+		return false
+	}
+	seedTime := min(s.overlay.GetSeedTime(header.RowCount()), s.context.Config.Interval/2)
+	return s.context.Now-c.startedAt < seedTime+requestDelay
+}
+
 func (s *sealer) sealIfHeld(c *collection) {
 	outcome := s.getOutcome(c)
 	if !outcome.CanSeal() || !s.canSign() || s.membership.IsDirectoryBehind() {
@@ -181,7 +192,7 @@ func (s *sealer) requestAttestations() {
 		delay = context.Config.GetVerdictTimeout() / 3 // A standby does not see the leader's progress.
 	}
 	overdue := slices.DeleteFunc(s.listOverdue(delay), func(entry *missingSeal) bool {
-		return s.isProgressing(s.findCollection(entry.id))
+		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id)
 	})
 	if len(overdue) == 0 {
 		return

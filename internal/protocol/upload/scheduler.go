@@ -105,11 +105,17 @@ type Scheduler struct {
 	guaranteed [2]Class
 	// backlogBytes counts the queued chunks of the classes above ClassRebuild.
 	backlogBytes int
+	// controlTime is the link time charged for control messages since the last item or idle period.
+	controlTime time.Duration
 }
 
 // NewScheduler returns an empty scheduler.
 func NewScheduler(context *core.Context) *Scheduler {
-	return &Scheduler{context: context, peers: map[identity.NodeID]*peerQueue{}, guaranteed: [2]Class{ClassClient, ClassBulk}}
+	s := &Scheduler{context: context, peers: map[identity.NodeID]*peerQueue{}, guaranteed: [2]Class{ClassClient, ClassBulk}}
+	if context.Config.IsPublisher && context.OnControlSent == nil {
+		context.OnControlSent = s.chargeControl
+	}
+	return s
 }
 
 // GetTransferTime returns how long messageBytes occupy a link of the given rate.
@@ -277,7 +283,7 @@ func (s *Scheduler) waitForSpareShare() {
 // reserveLink charges a sent item against the uplink.
 func (s *Scheduler) reserveLink(item *Item) {
 	now, link := s.context.Now, s.context.Link
-	s.SentBytes += item.messageBytes
+	s.SentBytes, s.controlTime = s.SentBytes+item.messageBytes, 0
 	if item.RequestID != 0 {
 		s.ReplySentAt = now
 	}
