@@ -90,9 +90,13 @@ class Clients:
                 self.read_column(node, choose_popular(numbers))
             time.sleep(random.expovariate(len(nodes) / INTERVAL))
 
-    def audit_references(self):
+    def list_references(self):
         result = subprocess.run(self.get_command("list", "--namespace", "default", "--json"), capture_output=True, text=True)
         self.recorder.write("list", references=[json.loads(line)["reference"] for line in result.stdout.splitlines()],
                             error=result.stderr if result.returncode else "")
-        with ThreadPoolExecutor(6) as pool:
+
+    def audit_references(self):
+        with ThreadPoolExecutor(17) as pool:
+            listing = pool.submit(self.list_references)
             list(pool.map(lambda reference: self.fetch_reference(reference, is_final=True), self.acknowledged))
+            listing.result()
