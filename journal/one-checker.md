@@ -72,6 +72,10 @@ Each late node had hundreds of queries queued for old or withheld rounds, many o
 The first change alone passed two seeds by chance. The cause showed only in a dump of the fetch engine's queues.
 `thin-columns` and `thin-columns-rebuild` have the same p99 with and without the last change: 1.472 s and 2.742 s (simulated, 256 members, scale 8, one seed).
 
+Seed 54509, the only failure among the next 768, had the same cause one level down. Members asked a joiner for stripes of a lost round without end, and its own backfill starved.
+Gathering for a round that is more than two rounds old now shares the background priority. The joiner's backfill then ended after 26 s instead of 78 s.
+`holdout/thin-columns-churn` has a p99 of 9.001 s before and after.
+
 ## Cost
 
 A seed took 25 core-seconds on a host with ten times more runnable threads than cores; four seeds of the previous release took 10 each while it was less busy, so these do not compare.

@@ -129,14 +129,18 @@ func (s *Server) startGathering(current *stripe, header *round.Header) {
 	s.engine.Start(current.gathering)
 }
 
-// getPriority makes an earlier round, such as a withheld one, leave the downlink to the newest.
-// That one may be withheld too, so after a third of the verdict timeout the node's own custody goes first.
+// getPriority falls with the round's age. A withheld or lost round is gathered again and again,
+// and must leave the downlink first to the newest round, and then to the node's own backfill.
 func (s *Server) getPriority(current *stripe) fetch.Priority {
-	isEarly := s.context.Now-s.context.NewestRoundSeenAt < s.context.Config.GetVerdictTimeout()/3
-	if isEarly && current.id.Number >= s.context.GetChainHeight() && s.context.IsBetweenRounds() {
+	age, timeout := s.context.Now-s.context.NewestRoundSeenAt, s.context.Config.GetVerdictTimeout()
+	switch height := s.context.GetChainHeight(); {
+	case current.id.Number >= height && age < timeout/3 && s.context.IsBetweenRounds():
 		return fetch.PriorityUrgent
+	case current.id.Number+1 >= height && age < 2*timeout:
+		return fetch.PriorityRepair
+	default:
+		return fetch.PriorityBackground
 	}
-	return fetch.PriorityRepair
 }
 
 func (s *Server) resumeGathering(current *stripe) {

@@ -20,4 +20,8 @@ func TestGatheringForALateRoundYieldsToOwnCustody(t *testing.T) {
 	require.Equal(t, fetch.PriorityUrgent, server.getPriority(newest))
 	context.Now = 5 * time.Second
 	require.Greater(t, server.getPriority(newest), fetch.PriorityRecent)
+	context.NewestRound = 3
+	require.Equal(t, fetch.PriorityBackground, server.getPriority(newest))
+	context.NewestRound, context.Now = 1, 25*time.Second
+	require.Equal(t, fetch.PriorityBackground, server.getPriority(newest))
 }
