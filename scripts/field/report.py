@@ -40,7 +40,7 @@ def list_releases(hosts):
 
 
 def print_rounds(hosts, releases):
-    acknowledged = {record["round"]: record["time"] for record in sorted(list_records(hosts, "acknowledgement"), key=lambda record: -record["time"])}
+    acknowledged = dict(sorted(((record["round"], record["time"] - host.offset) for host in hosts for record in host["acknowledgement"]), reverse=True))
     members, healthy = [host for host in hosts if host.role == "member"], []
     first_fault_at = min((fault["time"] for fault in list_records(hosts, "fault")), default=math.inf)
     print("Waits in seconds of the members that no fault hit. p99* leaves out hosts that were over 85% busy. Stages are p50/p99.\n"
@@ -127,6 +127,8 @@ def check_references(hosts):
             if not is_excused if fetch["error"] else fetch["digest"] != digests.get(fetch["reference"], fetch["digest"]):
                 yield f"promise 5: host {host.index}: {fetch}"
     for final in list_records(hosts, "list"):
+        fetched = {fetch["reference"] for fetch in list_records(hosts, "fetch") if fetch["is_final"]}
+        yield from (f"the audit did not fetch {reference}" for reference in set(digests) - fetched)
         order = final["references"]
         data_digests = {reference[-72:-8] for reference in order}
         if final["error"] or set(digests) - set(order) or len(data_digests) != len(order):
