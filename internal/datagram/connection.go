@@ -68,6 +68,7 @@ type Connection struct {
 	deadline                time.Duration
 	heapIndex               int
 	sendMarks, receiveMarks peerMarks
+	controlMarks            peerMarks
 	chargedBytes            int
 }
 

@@ -32,6 +32,7 @@ type Endpoint struct {
 	deadlines          deadlineHeap
 	window             uplinkWindow
 	downlink           downlinkSampler
+	controlLoss        controlLoss
 	speculation        speculation
 	queueDelay         queueDelayEstimator
 	// flightBytes is the sum of the connections' chargedBytes.

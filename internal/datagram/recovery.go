@@ -114,6 +114,8 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 func (c *Connection) resolveAcked(now time.Duration, acked *sentPacket) {
 	if acked.hasData(LaneBulk) {
 		c.recordOutcome(now, acked, false)
+	} else {
+		c.recordControlOutcome(now, false)
 	}
 	c.sizer.recordAcked(acked)
 	c.endpoint.speculation.recordOutcome(acked, false)
@@ -159,6 +161,8 @@ func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
 		}
 		if !isProbe && sent.hasData(LaneBulk) {
 			c.recordOutcome(now, sent, true)
+		} else if !isProbe {
+			c.recordControlOutcome(now, true)
 		}
 		c.reordering.recordLost(sent.number)
 		c.requeueSpans(sent)
@@ -263,7 +267,8 @@ func (c *Connection) handleTimeout(now time.Duration) {
 	c.endpoint.Counters.TimeoutCount++
 	c.timeoutCount++
 	c.timerStartedAt = now
-	if c.isStalled() {
+	// A saturated uplink explains the stall, and QUIC's retransmissions of a probe would add to its load.
+	if c.isStalled() && now >= c.endpoint.controlLoss.saturatedUntil {
 		c.answeredProbeCount++
 		if !c.driver.ProbeStream() {
 			c.answeredProbeCount = 0

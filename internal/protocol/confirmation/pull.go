@@ -12,6 +12,8 @@ import (
 const (
 	// watchPeriod is the time between two checks that enough holders are watched.
 	watchPeriod = 300 * time.Millisecond
+	// Behind a saturated uplink, one more member is watched after each saturatedWatchPeriod.
+	saturatedWatchPeriod = 4 * time.Second
 	// expansionPeriod is the time between two rounds of dials for one column.
 	expansionPeriod = 500 * time.Millisecond
 	// maxExpansionCount bounds those rounds of dials in one round.
@@ -91,6 +93,10 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 	memberCount := watchMemberCount
 	if chunk.role == roleRelay || isRepeat && (len(fullCustody) == 0 && c.isOverdue(state) || c.overlay.GetThinColumns().Has(chunk.column)) {
 		memberCount = maxThinSourceCount // Few of them may get the chunk.
+	}
+	if c.context.Peers.IsUplinkSaturated() && !c.areMostHubsLost(fullCustody) && len(fullCustody) > 0 {
+		// The watches of all chunks share a few messages to full-custody nodes.
+		memberCount = min(memberCount, int((now-fetch.watchedAt)/saturatedWatchPeriod))
 	}
 	c.addWatches(state, chunk, members, memberCount)
 	if publisher := c.overlay.GetPublisher(); publisher != nil && (isKept || holderCount == 0 || isRepeat && len(fullCustody) == 0) {

@@ -15,8 +15,12 @@ const (
 	// handshakeBurst is how far dials may run ahead of that share. Their first
 	// flights then fill about half of a router's queue of 100 ms.
 	handshakeBurst = 200 * time.Millisecond
-	// maxHandshakeBacklog bounds how long inbound connections can delay dials.
+	// Inbound connections delay dials by up to maxHandshakeBacklog or, on a slow
+	// link, the time of maxBacklogCount handshakes.
 	maxHandshakeBacklog = time.Second
+	maxBacklogCount     = 8
+	// saturationBackoff postpones dials while the uplink loses most packets. Each handshake would be sent many times.
+	saturationBackoff = 3 * time.Second
 	// Until the uplink is known, finished handshakes pace the dials: at most dialWindow
 	// are pending. One stops counting after dialWindowTimeout, since its peer may be down.
 	dialWindow        = 8
@@ -69,6 +73,18 @@ func GetHandshakeTime(bitsPerSecond int64) time.Duration {
 	return HandshakeBytes * 8 * time.Second * 100 / handshakePercent / time.Duration(bitsPerSecond)
 }
 
+// IsUplinkSaturated reports whether the uplink lost most of its small packets within the last interval.
+// Each further message then delays the others, so optional ones are omitted.
+func (t *PeerTable) IsUplinkSaturated() bool { return t.context.Now < t.saturatedUntil }
+
+func (t *PeerTable) recordSaturation() {
+	now := t.context.Now
+	t.saturatedUntil = now + t.context.Config.Interval
+	if len(t.byID) >= essentialPeerCount {
+		t.handshakesEndAt = max(t.handshakesEndAt, now+saturationBackoff)
+	}
+}
+
 // chargeHandshake accounts for one outbound or inbound handshake.
 func (t *PeerTable) chargeHandshake() {
 	link, now := t.context.Link, t.context.Now
@@ -76,7 +92,8 @@ func (t *PeerTable) chargeHandshake() {
 		t.firstHandshakeAt = now
 	}
 	duration := GetHandshakeTime(min(link.GetUplink(), link.GetDownlink()))
-	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxHandshakeBacklog)
+	maxBacklog := max(maxHandshakeBacklog, maxBacklogCount*duration)
+	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxBacklog)
 }
 
 // GetDialJitter returns this node's offset in the time that the link of id

@@ -74,3 +74,21 @@ func TestDialsWaitForTheFirstMeasurement(t *testing.T) {
 	context.Step(Clock{Now: measurementTimeout}, TimerExpired{})
 	require.True(t, context.Peers.HasDialCapacity(), "after measurementTimeout")
 }
+
+func TestInboundHandshakesAndSaturationPostponeDials(t *testing.T) {
+	directory := newDirectory(64, 125e3)
+	context := NewContext(&Config{UplinkBitsPerSecond: 125e3}, InitialState{Directory: directory})
+	for _, record := range directory.ListRecords()[1 : 1+essentialPeerCount] {
+		context.Step(Clock{}, PeerConnected{Peer: record.NodeID})
+	}
+	context.Step(Clock{Now: 4 * time.Second}, TimerExpired{})
+	require.False(t, context.Peers.HasDialCapacity(), "while the inbound handshakes use the uplink")
+	context.Step(Clock{Now: time.Minute}, TimerExpired{})
+	require.True(t, context.Peers.HasDialCapacity())
+	var sample LinkSampled
+	sample.IsSaturated = true
+	context.Step(Clock{Now: time.Minute}, sample)
+	require.False(t, context.Peers.HasDialCapacity(), "with a saturated uplink")
+	context.Step(Clock{Now: time.Minute + saturationBackoff}, TimerExpired{})
+	require.True(t, context.Peers.HasDialCapacity())
+}

@@ -140,3 +140,8 @@ func selectRate(measured, limit int64) int64 {
 func scaleRate(rate int64, factor float64, limit int64) int64 {
 	return min(1+int64(factor*float64(rate)), cmp.Or(limit, math.MaxInt64))
 }
+
+// GetRequiredDownlink returns the rate that gets columnCount full columns within a quarter of the verdict's timeout.
+func (c *Config) GetRequiredDownlink(columnCount int) int64 {
+	return int64(4 * 8 * float64(columnCount*c.GetChunkBytes(c.MaxRows)) / c.GetVerdictTimeout().Seconds())
+}

@@ -69,6 +69,9 @@ func (p *Peer) AddRoundTripSample(sample time.Duration) {
 // components see an event. Idle connections are closed elsewhere, so a
 // component that dials need not disconnect.
 type PeerTable struct {
+	// saturatedUntil is when the last sample of a saturated uplink expires.
+	saturatedUntil time.Duration
+
 	context         *Context
 	byID            map[identity.NodeID]*Peer
 	ordered         []*Peer
@@ -182,6 +185,10 @@ func (t *PeerTable) handleEvent(event Event) bool {
 			// The backoff stops a dial loop against a peer that closes at once, as after a ban.
 			backoff := min(initialDialBackoff/4<<min(max(1, peer.refusalCount), maxRefusalShift), maxDialBackoff)
 			t.dials[event.Peer] = &dialState{retryAt: now + backoff + t.GetDialJitter(event.Peer), refusalCount: peer.refusalCount}
+		}
+	case LinkSampled:
+		if event.IsSaturated {
+			t.recordSaturation()
 		}
 	case PeerPinned:
 		if peer := t.byID[event.Peer]; peer != nil {

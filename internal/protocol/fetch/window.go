@@ -4,7 +4,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -81,10 +83,20 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 	return delay
 }
 
+// getPacingRate returns the spare downlink. Repairs have a deadline, so they yield only down to the rate that it needs.
+func (w *window) getPacingRate(priority Priority) int64 {
+	link := w.context.Link
+	if priority == PriorityBackground {
+		return link.GetSpareDownlink()
+	}
+	requiredRate := w.context.Config.GetRequiredDownlink(custody.MinGroupCount + sampling.SampleCount)
+	return max(link.GetSpareDownlink(), min(requiredRate, link.GetDownlink()*3/4))
+}
+
 // charge accounts for a reply that takes duration on idle links, and returns its load.
 func (w *window) charge(priority Priority, replyBytes int, duration time.Duration) float64 {
 	if priority.isPaced() {
-		w.linkFreeAt = max(w.linkFreeAt, w.context.Now) + upload.GetTransferTime(replyBytes, w.context.Link.GetSpareDownlink())
+		w.linkFreeAt = max(w.linkFreeAt, w.context.Now) + upload.GetTransferTime(replyBytes, w.getPacingRate(priority))
 	}
 	load := math.Ceil(float64(max(1, replyBytes)) / (duration + targetQueueDelay).Seconds())
 	w.loads[priority] += load
@@ -103,6 +115,6 @@ func (w *window) release(priority Priority, load float64) { w.loads[priority] -=
 // refund returns the link time of the bytes that a finished reply did not have.
 func (w *window) refund(priority Priority, unusedBytes int) {
 	if priority.isPaced() && unusedBytes > 0 {
-		w.linkFreeAt -= upload.GetTransferTime(unusedBytes, w.context.Link.GetSpareDownlink())
+		w.linkFreeAt -= upload.GetTransferTime(unusedBytes, w.getPacingRate(priority))
 	}
 }

@@ -19,6 +19,8 @@ const (
 	replyTimeout = 1500 * time.Millisecond
 	// deadTimeout is how long a ping may stay unanswered on a silent connection.
 	deadTimeout = 6 * time.Second
+	// On a slow link it is handshakeTimeRatio times the time of a handshake.
+	handshakeTimeRatio = 48
 	// queueingDelayRatio times the queueing delay of replies is added to it.
 	queueingDelayRatio = 8
 	clientIdleTimeout  = time.Minute
@@ -117,13 +119,23 @@ func (m *Monitor) getIdleTimeout(peer *core.Peer) time.Duration {
 	return 2*probeAge + m.context.Config.Interval
 }
 
+// getDeadTimeout grows with the cost of reconnecting, whose handshakes would keep a slow uplink congested.
+func (m *Monitor) getDeadTimeout(peer *core.Peer) time.Duration {
+	uplink := m.context.Link.GetUplink()
+	if peer.Record != nil {
+		uplink = min(uplink, m.context.Directory.GetUplink(peer.Record))
+	}
+	reconnectTime := min(handshakeTimeRatio*core.GetHandshakeTime(uplink), 3*deadTimeout)
+	return max(deadTimeout, reconnectTime) + queueingDelayRatio*m.context.Peers.GetQueueingDelay()
+}
+
 func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	now := m.context.Now
 	isKeptAlive := m.isKeptAlive(peer)
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
 		silence := m.context.Load.GetRunningTime() - probe.runningSince
-		if silence > deadTimeout+queueingDelayRatio*m.context.Peers.GetQueueingDelay() {
+		if silence > m.getDeadTimeout(peer) {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
 	case !isKeptAlive && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):

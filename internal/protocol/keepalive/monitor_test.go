@@ -119,3 +119,12 @@ func TestPublisherClosesOnlyUnusedConnectionsBeyondItsLimit(t *testing.T) {
 		require.Equal(t, index < keptAliveCount || index >= keptAliveCount+surplusCount, context.Peers.IsOpen(peer))
 	}
 }
+
+func TestDeadTimeoutGrowsOnlyForASlowUplink(t *testing.T) {
+	for uplink, expected := range map[int64]time.Duration{3e6: deadTimeout, 125e3: 3 * deadTimeout} {
+		record := &membership.Record{NodeID: identity.NodeID{1}, UplinkBitsPerSecond: uplink}
+		directory := membership.NewDirectory([]*membership.Record{record})
+		monitor := NewMonitor(core.NewContext(&core.Config{}, core.InitialState{Directory: directory}))
+		require.Equal(t, expected, monitor.getDeadTimeout(&core.Peer{Record: record}))
+	}
+}

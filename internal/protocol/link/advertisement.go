@@ -53,10 +53,21 @@ func (a *advertisement) reviewRates(isSettled, isUplinkBounded bool) {
 	case (isSettled || isUrgent) && (!link.IsAdvertisementKnown() || a.context.Load.TrySpend(core.CostRecord)):
 		a.holdTimer.Stop()
 		a.advertiseRates()
-		a.context.StartJob(writeJob{a.context.Link.GetMeasuredRates()}, func() {})
+		a.context.StartJob(writeJob{a.getDurableRates()}, func() {})
 	case !a.holdTimer.IsPending():
 		a.holdTimer = a.context.After(unconfirmedHoldTime, func() { a.reviewRates(true, true) })
 	}
+}
+
+// getDurableRates includes an uplink that is only known to be slow. With core.InitialLinkRate,
+// the next start would congest it again.
+func (a *advertisement) getDurableRates() core.LinkRates {
+	link := a.context.Link
+	rates := link.GetMeasuredRates()
+	if !link.IsUplinkKnown() && link.GetUplink() <= slowUplink {
+		rates.Uplink = link.GetUplink()
+	}
+	return rates
 }
 
 func (a *advertisement) advertiseRates() {

@@ -29,8 +29,10 @@ const (
 	firstResultTimeout = 20 * time.Second
 	// probeSpread bounds the random delay of a probe whose cause many nodes see.
 	probeSpread = 2 * time.Second
-	// An uplink that passes no ping is at least blockedRatio times slower than assumed.
-	blockedRatio = 8
+	// An uplink that passes no ping is at least blockedRatio times slower than assumed,
+	// or slowBlockedRatio times once no more than slowUplink is assumed.
+	blockedRatio, slowBlockedRatio = 8, 2
+	slowUplink                     = 1e6
 	// Few uplinks are faster than their downlinks by more than these ratios.
 	maxUplinkRatio, maxHubUplinkRatio = 8, 2
 	// overloadedProbePeriod separates the probes of a node that is overloaded in every round.
@@ -167,15 +169,32 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	}
 	// The samples of one round are combined.
 	window := m.context.Config.Interval / 2
-	if sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate {
+	switch {
+	case sample.IsSaturated:
+		if m.context.Link.GetUplink() > slowUplink { // A round's requests can saturate a slower one at any estimate.
+			m.lowerAssumedUplink()
+		}
+	case sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate:
 		if !sample.IsUplink {
-			rate = max(rate, m.getRequiredDownlink())
+			// Yielding further to unresponsive traffic would only miss the deadline.
+			rate = max(rate, m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount))
 		}
 		d.addOverflow(m.context.Now, rate, window)
-	} else {
+	default:
 		d.addDelivery(m.context.Now, rate, window)
 	}
 	m.updateRates()
+}
+
+// lowerAssumedUplink handles an uplink that is too congested for its first measurement.
+func (m *Meter) lowerAssumedUplink() {
+	assumed, ratio := m.context.Link.GetUplink(), int64(blockedRatio)
+	if assumed <= slowUplink {
+		ratio = slowBlockedRatio
+	}
+	if up := &m.directions[uplink]; !up.isMeasured() {
+		up.addOverflow(m.context.Now, assumed/ratio, 0)
+	}
 }
 
 // areStreamsIdle reports whether datagrams, which are all that a sample counts, are most of the node's traffic.
@@ -185,14 +204,6 @@ func (m *Meter) areStreamsIdle(isUplink bool) bool {
 		replyAt = m.scheduler.ReplySentAt
 	}
 	return (m.context.IsRoundInProgress() || len(m.context.ActiveRounds) > 0) && m.context.Now-replyAt > probeTimeout
-}
-
-// getRequiredDownlink returns the rate that gets a member's columns within a quarter of the interval.
-// An overflow lowers no further, because yielding to unresponsive traffic would only miss the deadline.
-func (m *Meter) getRequiredDownlink() int64 {
-	config := m.context.Config
-	roundBytes := (custody.MinGroupCount + sampling.SampleCount) * config.GetChunkBytes(config.MaxRows)
-	return int64(4 * 8 * float64(roundBytes) / config.GetVerdictTimeout().Seconds())
 }
 
 // updateRates passes the estimates to core.Link and the record, and schedules the next probe.
@@ -274,7 +285,8 @@ func (m *Meter) scheduleProbe() {
 // forever, so it is paused after a few attempts.
 func (m *Meter) startProbe(measured direction) {
 	d := &m.directions[measured]
-	isUplinkFree := m.scheduler.IsIdle() || m.busyCount >= maxBusyCount || !m.context.Link.IsUplinkKnown()
+	isUplinkFree := m.scheduler.IsIdle() || m.busyCount >= maxBusyCount ||
+		!m.context.Link.IsUplinkKnown() && !m.isSlowUplinkInUse()
 	if !isUplinkFree || m.context.GetIdleDelay(probeTimeout/2) > 0 || !m.trySpendProbe(d) {
 		m.busyCount++
 		d.dueAt = m.context.Now + m.drawDelay(min(2*seriesSpacing, m.context.Config.Interval/4))
@@ -295,6 +307,11 @@ func (m *Meter) startProbe(measured direction) {
 	if started.lacksPeers {
 		m.exhaustedPeerCount = len(m.context.Peers.List())
 	}
+}
+
+// isSlowUplinkInUse reports whether replies are leaving on an uplink on which a probe would pause them for seconds.
+func (m *Meter) isSlowUplinkInUse() bool {
+	return m.context.Link.GetUplink() <= slowUplink && m.context.Now-m.scheduler.ReplySentAt < probeTimeout
 }
 
 // trySpendProbe reports whether the node has the CPU time for a probe. If rounds overload it, most
@@ -319,8 +336,8 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	if result.arrivedBytes > 0 && !m.context.IsRoundInProgress() {
 		outcome = d.addProbe(now, result)
 	}
-	if up := &m.directions[uplink]; finished.isUplinkBlocked && !up.isMeasured() {
-		up.addOverflow(now, m.context.Link.GetUplink()/blockedRatio, 0)
+	if finished.isUplinkBlocked {
+		m.lowerAssumedUplink()
 	}
 	if result.arrivedBytes == 0 || outcome == outcomeTooSmall {
 		cost = pingCost

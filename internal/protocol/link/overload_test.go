@@ -78,3 +78,21 @@ func TestLinkWithAShallowQueueIsMeasured(t *testing.T) {
 	network.Run(time.Minute)
 	assertMeasuredRates(t, member, homeRates)
 }
+
+func TestSaturationLowersAnUnmeasuredUplinkDurably(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[0]
+	protocoltest.KillAll(network.Nodes...)
+	member.IsLinkUncapped = true
+	member.Start()
+	for range 4 {
+		network.Run(time.Second)
+		member.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{IsUplink: true, IsSaturated: true}})
+	}
+	network.Run(20 * time.Second)
+	require.InEpsilon(t, 400e3, member.Machine.Link.GetAdvertisedUplink(), 0.3)
+	member.Kill()
+	member.Start()
+	network.Run(time.Second)
+	require.InEpsilon(t, 400e3, member.Machine.Link.GetUplink(), 0.3, "after a restart")
+}

@@ -17,6 +17,8 @@ const (
 	coverageDialCount = 6
 	// coverageChoiceCount is the number of custodians compared before a dial.
 	coverageChoiceCount = 12
+	// A member below both limits is dialed for coverage only if a column has few sources.
+	minCoverageUplink, minCoverageWeight = 500e3, 0.25
 )
 
 // sourceTarget is the number of custodians of each column that a node keeps connected.
@@ -191,8 +193,11 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 		return nil
 	}
 	var best *membership.Record
-	bestShare := 0.0
+	bestShare, hasSources := 0.0, len(o.getSources().custodians[column]) >= sourceTarget/2
 	o.dialer.dialRandom(o.context.Directory.ListCustodians(column), coverageChoiceCount, func(record *membership.Record) {
+		if hasSources && o.isTooSlowToDial(record) {
+			return
+		}
 		// A slow member serves few samples. Preferring the fastest would exhaust their connections.
 		share := min(1, o.plan.GetWeight(o.plan.GetUplink(record))) * float64(record.Columns.Intersect(deficient).Len()) / float64(record.Columns.Len())
 		if share > bestShare {
@@ -200,6 +205,12 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 		}
 	})
 	return best
+}
+
+// isTooSlowToDial reports whether the handshakes of all who lack a source would saturate a member's uplink.
+func (o *Overlay) isTooSlowToDial(record *membership.Record) bool {
+	uplink := o.context.Directory.GetUplink(record)
+	return uplink < minCoverageUplink && o.plan.GetWeight(uplink) < minCoverageWeight
 }
 
 // maintainFullCustody connects a member to a few full-custody nodes, and a

@@ -51,6 +51,8 @@ const (
 	// During a round, clients get 1/roundClientRatio of the spare rate. The gaps between its
 	// chunks are what drains the router's queue.
 	roundClientRatio = 3
+	// Clients yield only until a full column takes maxColumnTime, because their reads have a timeout.
+	maxColumnTime = 500 * time.Millisecond
 	// A chunk that occupies a link for over maxUnpacedTime is paced, at no less than minPacingRate.
 	maxUnpacedTime = 15 * time.Millisecond
 	minPacingRate  = 100e3
@@ -302,9 +304,18 @@ func (s *Scheduler) reserveLink(item *Item) {
 		if item.Class == ClassClient && s.context.IsRoundInProgress() {
 			spareTime = max(spareTime, roundClientRatio*linkTime)
 		}
+		if item.Class == ClassClient {
+			spareTime = min(spareTime, max(linkTime+linkTime/retransmissionDivisor, s.getMaxClientTime(item)))
+		}
 		s.spareFreeAt = max(s.spareFreeAt, now) + spareTime
 	}
 	s.linkFreeAt = max(s.linkFreeAt, now) + linkTime
+}
+
+// getMaxClientTime returns an item's part of maxColumnTime.
+func (s *Scheduler) getMaxClientTime(item *Item) time.Duration {
+	config := s.context.Config
+	return maxColumnTime * time.Duration(item.messageBytes) / time.Duration(max(1, config.GetChunkBytes(config.MaxRows)))
 }
 
 // countMessage charges a message and reports whether it adds to unsentCount.
