@@ -45,9 +45,12 @@ The bootstrap node's own polls were not the cause either. Counting the bytes sen
 
 ## The publisher's peers after the loss of hubs
 
-When 36 of 40 hubs died among 1,500 members (configured rates), the publisher went from 292 to 422 peers, nine seconds later. Two guesses changed nothing: roots that dial further hubs, and hubs that always admit roots.
+When 36 of 40 hubs died among 1,500 members (configured rates), the publisher went from 292 to 422 peers, nine seconds later. At that size, two changes gained nothing: roots that dial further hubs, and hubs that always admit roots.
 A dead hub had stopped counting as lost between the end of its connection and the first failed dial. The survivors then planned for 40 hubs again and rejected their children, whose roots went to the publisher.
 A hub now stays lost until it reconnects. The publisher has at most 353 peers. The round of the fault went from 1.72 to 1.79 s and the next from 1.04 to 1.08 s, with other commits in between.
+
+That was too small a test: with 6,000 members the survivors' budgets really are full, and the publisher had 785 peers. So both changes for roots were added after all.
+With 3,000 members, they together take the most peers from 586 to 395, and the next round's p99 from 1.16 to 1.17 s. They were not measured apart at that size.
 
 ## Periodic work
 

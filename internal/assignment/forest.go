@@ -175,6 +175,14 @@ func (f *Forest) IsRelay(record *membership.Record, tree Tree) bool {
 	return f.GetRank(record, tree) <= f.maxRelayRanks[tree]
 }
 
+// IsRoot reports whether no custodian of a tree's column has a lower rank than record.
+func (f *Forest) IsRoot(record *membership.Record, tree Tree) bool {
+	rank := f.GetRank(record, tree)
+	return !slices.ContainsFunc(f.directory.ListCustodians(tree.GetColumn()), func(other *membership.Record) bool {
+		return f.GetRank(other, tree) < rank
+	})
+}
+
 func (f *Forest) findMaxRelayRank(tree Tree) float64 {
 	custodians := f.directory.ListCustodians(tree.GetColumn())
 	meanCount := f.RelayShare * float64(len(custodians))

@@ -98,7 +98,7 @@ func (o *Overlay) isAdmissible(tree assignment.Tree, child Child) bool {
 		responsive := slices.DeleteFunc(slices.Clone(o.downstream.children[tree]), func(other Child) bool { return other.Peer.IsSuspect || other.isFullCustody })
 		return len(responsive) < maxPublisherFanout && fanout <= 2*maxPublisherFanout
 	case o.isFullCustody():
-		return o.downstream.leafCount+o.downstream.relayCount < budget || o.isPlannedRelay(tree, record)
+		return o.downstream.leafCount+o.downstream.relayCount < budget || o.isEssentialChild(tree, record)
 	case child.IsRelay:
 		return fanout < o.getMaxLeafFanout(tree)+relayFanout && o.downstream.relayCount < max(budget, relayFanout)
 	default:
@@ -106,10 +106,14 @@ func (o *Overlay) isAdmissible(tree assignment.Tree, child Child) bool {
 	}
 }
 
-// isPlannedRelay reports whether the plan makes record, which may be nil, this hub's child.
-func (o *Overlay) isPlannedRelay(tree assignment.Tree, record *membership.Record) bool {
-	hub := o.plan.GetHub(tree)
-	return o.plan.AreHubsSufficient && hub.NodeID == o.context.Config.NodeID && record != nil && o.plan.IsRelay(record, tree)
+// isEssentialChild reports whether this hub serves record, which may be nil, beyond its budget: as a
+// planned relay, or as the root of a tree that lost its hub, which would otherwise connect to the publisher.
+func (o *Overlay) isEssentialChild(tree assignment.Tree, record *membership.Record) bool {
+	if !o.plan.AreHubsSufficient || record == nil || !o.plan.IsRelay(record, tree) {
+		return false
+	}
+	isHead := o.plan.GetHub(tree).NodeID == o.context.Config.NodeID
+	return isHead || o.capacity.HasLostFullCustody && o.plan.IsRoot(record, tree)
 }
 
 // getMaxLeafFanout keeps the relays of a tree about equally busy.
@@ -139,7 +143,7 @@ func (o *Overlay) shedChildren() {
 		subscriber.trees = slices.DeleteFunc(subscriber.trees, func(tree assignment.Tree) bool {
 			child := d.children[tree][d.findChild(tree, subscriber.Peer)]
 			isTreeFull := !o.isFullCustody() && d.countLeaves(tree) > o.getMaxLeafFanout(tree)
-			if excessCount <= 0 && !isTreeFull || child.isFullCustody || child.IsRelay && (!o.isFullCustody() || o.isPlannedRelay(tree, child.Peer.Record)) {
+			if excessCount <= 0 && !isTreeFull || child.isFullCustody || child.IsRelay && (!o.isFullCustody() || o.isEssentialChild(tree, child.Peer.Record)) {
 				return false
 			}
 			excessCount--

@@ -225,10 +225,26 @@ func (f forest) chooseLowerRank(own *membership.Record, tree assignment.Tree, st
 			return record
 		}
 	}
+	f.dialUntriedHubs()
 	if publisher := f.context.GetPublisher(); publisher != nil && f.isEligible(publisher, state) && !f.isHubPending(tree) {
 		return publisher
 	}
 	return nil
+}
+
+// dialUntriedHubs makes the root of a tree search for a surviving hub once it has lost all of its own.
+// Roots are too few to crowd the hubs, but hundreds of them would otherwise connect to the publisher.
+func (f forest) dialUntriedHubs() {
+	if !f.capacity.HasLostFullCustody || len(f.ListFullCustody()) > 0 || !f.hasFailedHub() {
+		return
+	}
+	var untried []*membership.Record
+	for _, hub := range f.plan.Hubs {
+		if !isLost(f.context.Peers, hub.Record.NodeID) {
+			untried = append(untried, hub.Record)
+		}
+	}
+	f.dialer.dialRandom(untried, len(untried), f.dialer.dial)
 }
 
 // isHubPending reports whether the first dial to the hub of tree is in progress.

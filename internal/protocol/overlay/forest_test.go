@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -79,6 +80,23 @@ func TestDeadHubsStayLostAfterTheirConnectionsClose(t *testing.T) {
 	}
 	network.Run(settleTime)
 	require.False(t, areHubsLost())
+}
+
+func TestTreeRootsMoveToASurvivingHubAndNotToThePublisher(t *testing.T) {
+	const hubCount = 20
+	network := protocoltest.NewCustomNetwork(t, 130, hubCount, func(index int, node *engine.NodeOptions) {
+		if index >= 1 && index <= hubCount {
+			node.Link.UplinkBitsPerSecond = 25e6
+		}
+	})
+	network.Run(settleTime)
+	protocoltest.KillAll(network.FullNodes[1:]...)
+	network.Run(3 * settleTime)
+	plan := network.Publisher.Machine.Overlay.GetPlan()
+	for column := range round.ColumnCount {
+		root := network.GetNode(plan.ListByRank(assignment.GetTree(column, 0))[0].NodeID)
+		require.Equal(t, network.FullNodes[0].ID, root.Machine.Overlay.GetParent(column, 0).ID, "column %d", column)
+	}
 }
 
 func TestEveryColumnHasThreeConnectedCustodians(t *testing.T) {
