@@ -51,6 +51,7 @@ A hub now stays lost until it reconnects. The publisher has at most 353 peers. T
 
 That was too small a test: with 6,000 members the survivors' budgets really are full, and the publisher had 785 peers. So both changes for roots were added after all.
 With 3,000 members, they together take the most peers from 586 to 395, and the next round's p99 from 1.16 to 1.17 s. They were not measured apart at that size.
+With 6,000, the publisher has at most 441 peers, and over the target of 400 for about ten seconds. The round after the fault takes 1.32 instead of 1.23 s. In that run the fault was in round 1 instead of 2.
 
 ## Periodic work
 
