@@ -61,6 +61,7 @@ func TestBlockedConsumersDelayNoOtherFetchAndBufferLittle(t *testing.T) {
 	for range blockedCount {
 		markBlocked := sync.OnceFunc(blocked.Done)
 		finished.Go(func() {
+			defer markBlocked() // A fetch that fails before its first write must fail the test, not block it.
 			assert.ErrorIs(t, r.Fetch(t.Context(), reference, writerFunc(func([]byte) (int, error) {
 				markBlocked()
 				<-unblocked
