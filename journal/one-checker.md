@@ -40,7 +40,7 @@ All seeds are simulated, with 48 to 96 members at scale 8.
 | `slow-clock` | With 16 members a round took 1.2 s, and the publisher sealed it with reduced durability after 1 s, when no member had stored a column. It now waits a third of the verdict timeout. | Product |
 | 53124, 53315, 53412 | A custodian stored an accepted round late; see below. | Product |
 | 53122 | After an equivocated round was committed, the next term continued from the other variant, and no later checkpoint got votes. | Product |
-| 53018, 53218, 53391 | The simulated registrar stopped at the first node that asked for a new registry. That was a banned flooder, because honest nodes were busy with a round. | Lab |
+| 53018, 53218, 53391 | The simulated registrar stopped at the first node that asked for a new registry. That was a banned flooder, because honest nodes were busy with a round. It now visits the first three that connect, as the real command does. | Lab |
 | 53216, 53322 | A node that first started under a second before the release counted as a custodian, although it had no record yet. | Lab |
 | 50014, 50051, 50077 | The memory spool deleted submission 0 for another publisher's record, and then supplied zeros. Only the real digest showed that. | Lab |
 | 50103, 51026, 51107, 51546, 51578 | The history has no commit for a publisher's own copy, which counts in a seal of reduced durability. | Lab |

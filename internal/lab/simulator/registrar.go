@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -13,17 +14,24 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// registrarPeriod is how often the registrar repeats an offer that too few nodes have taken.
-const registrarPeriod = time.Second
+const (
+	// registrarPeriod is how often the registrar repeats an offer.
+	registrarPeriod = time.Second
+	// remote.VisitBootstrapNodes visits as many nodes, and waits longer for each.
+	maxVisitCount = 3
+	visitTimeout  = 10 * time.Second
+)
 
-// registrar is the cooperative's client, which offers each new registry to the
-// bootstrap nodes until a quarter of them have it. The first to ask are often banned
-// nodes, which are idle and pass nothing on.
+// registrar is the cooperative's client. It offers each new registry to the first
+// bootstrap nodes that connect, and to others only if none of those takes it.
 type registrar struct {
 	context *core.Context
 	// offered is nil while the network has the newest registry.
-	offered    *membership.Registry
-	recipients map[identity.NodeID]bool
+	offered *membership.Registry
+	// visited are the nodes that got the offer since visitedAt. isTaken is set once one of them has the registry.
+	visited   []identity.NodeID
+	visitedAt time.Duration
+	isTaken   bool
 }
 
 func (s *simulation) addRegistrar() {
@@ -43,7 +51,7 @@ func (r *registrar) HandleEvent(event core.Event) {
 		r.context.Every(registrarPeriod, r.offerToAll)
 	case discovery.RegistryChanged:
 		if event.Registry.GetHead().Version > 1 {
-			r.offered, r.recipients = event.Registry, map[identity.NodeID]bool{}
+			r.offered, r.visited, r.visitedAt, r.isTaken = event.Registry, nil, r.context.Now, false
 			r.offerToAll()
 		}
 	case core.PeerConnected:
@@ -56,7 +64,14 @@ func (r *registrar) HandleEvent(event core.Event) {
 }
 
 func (r *registrar) offerToAll() {
-	for _, node := range r.context.Config.Network.Bootstrap {
+	if r.context.Now-r.visitedAt >= visitTimeout {
+		if r.visited, r.visitedAt = nil, r.context.Now; r.isTaken {
+			r.offered = nil
+		}
+	}
+	nodes := r.context.Config.Network.Bootstrap
+	for _, index := range r.context.Random.Perm(len(nodes)) {
+		node := nodes[index]
 		if id := node.GetNodeID(); r.context.Peers.Get(id) != nil {
 			r.offerTo(id)
 		} else if r.offered != nil {
@@ -70,6 +85,12 @@ func (r *registrar) offerTo(peer identity.NodeID) {
 		r.context.Peers.Disconnect(peer, "registry is delivered")
 		return
 	}
+	if !slices.Contains(r.visited, peer) {
+		if len(r.visited) == maxVisitCount {
+			return
+		}
+		r.visited = append(r.visited, peer)
+	}
 	r.context.Send(peer, &wire.DirectorySummary{RegistryHead: r.offered.GetHead().Encode(), ExpectsReply: true})
 }
 
@@ -81,10 +102,7 @@ func (r *registrar) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 	case *wire.DirectorySummary:
 		if bytes.Equal(message.RegistryHead, r.offered.GetHead().Encode()) {
-			r.recipients[peer] = true
-		}
-		if 4*len(r.recipients) > len(r.context.Config.Network.Bootstrap) {
-			r.offered = nil
+			r.isTaken = true
 		}
 	}
 }
