@@ -37,3 +37,28 @@ func TestLateChunkIsAwaitedAtAFewHolders(t *testing.T) {
 	require.NotEmpty(t, hubWatchCounts)
 	require.Equal(t, 2, slices.Max(slices.Collect(maps.Values(hubWatchCounts))))
 }
+
+func TestSaturatedUplinkFirstWatchesOnlyFullCustodyNodes(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 2)
+	network.Run(10 * time.Second)
+	network.RunRounds(1, 8)
+	member, watchCountByIsHub := network.Members[0], map[bool]int{}
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			sent, _ := action.(core.Send)
+			if control, isControl := sent.Message.(*wire.ChunkControl); isControl {
+				watchCountByIsHub[!slices.Contains(network.Members, network.GetNode(sent.Peer))] += len(control.Watch)
+			}
+		}
+	}
+	var sample core.LinkSampled
+	sample.IsUplink, sample.IsSaturated = true, true
+	member.Inject(sample)
+	push := &wire.HeaderPush{Header: network.AppendRound(8).Header.Encode()}
+	network.FullNodes[0].Inject(core.MessageReceived{Peer: network.Publisher.ID, Message: push})
+	network.Run(3 * time.Second)
+	require.Positive(t, watchCountByIsHub[true])
+	require.Zero(t, watchCountByIsHub[false])
+	network.Run(5 * time.Second)
+	require.Positive(t, watchCountByIsHub[false])
+}

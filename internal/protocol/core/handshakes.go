@@ -19,6 +19,8 @@ const (
 	// link, the time of maxBacklogCount handshakes.
 	maxHandshakeBacklog = time.Second
 	maxBacklogCount     = 8
+	// failedDialCost is the number of further handshakes that a failed dial is charged.
+	failedDialCost = 2
 	// saturationBackoff postpones dials while the uplink loses most packets. Each handshake would be sent many times.
 	saturationBackoff = 3 * time.Second
 	// Until the uplink is known, finished handshakes pace the dials: at most dialWindow
@@ -94,6 +96,15 @@ func (t *PeerTable) chargeHandshake() {
 	duration := GetHandshakeTime(min(link.GetUplink(), link.GetDownlink()))
 	maxBacklog := max(maxHandshakeBacklog, maxBacklogCount*duration)
 	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxBacklog)
+}
+
+// chargeFailedDial accounts for the repeated first flights of a dial, where the uplink is slow enough to notice.
+func (t *PeerTable) chargeFailedDial() {
+	if t.context.Link.GetUplink() < SlowUplink {
+		for range failedDialCost {
+			t.chargeHandshake()
+		}
+	}
 }
 
 // GetDialJitter returns this node's offset in the time that the link of id

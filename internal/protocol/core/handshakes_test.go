@@ -92,3 +92,13 @@ func TestInboundHandshakesAndSaturationPostponeDials(t *testing.T) {
 	context.Step(Clock{Now: time.Minute + saturationBackoff}, TimerExpired{})
 	require.True(t, context.Peers.HasDialCapacity())
 }
+
+func TestFailedDialDelaysTheNextOnlyOnASlowUplink(t *testing.T) {
+	for uplink, hasCapacity := range map[int64]bool{300e3: false, 3e6: true} {
+		directory := newDirectory(2, uplink)
+		context := NewContext(&Config{UplinkBitsPerSecond: uplink}, InitialState{Directory: directory})
+		context.Peers.Connect(directory.ListRecords()[1])
+		context.Step(Clock{Now: 5 * time.Second}, DialFailed{Peer: directory.ListRecords()[1].NodeID})
+		require.Equal(t, hasCapacity, context.Peers.HasDialCapacity())
+	}
+}

@@ -195,6 +195,7 @@ func (t *PeerTable) handleEvent(event Event) bool {
 			peer.IsPinned = true
 		}
 	case DialFailed:
+		t.chargeFailedDial()
 		if dial := t.dials[event.Peer]; dial != nil {
 			dial.backoff = min(max(2*dial.backoff, initialDialBackoff), maxDialBackoff)
 			dial.isPending, dial.retryAt = false, now+dial.backoff+t.GetDialJitter(event.Peer)

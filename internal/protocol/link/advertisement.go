@@ -64,7 +64,7 @@ func (a *advertisement) reviewRates(isSettled, isUplinkBounded bool) {
 func (a *advertisement) getDurableRates() core.LinkRates {
 	link := a.context.Link
 	rates := link.GetMeasuredRates()
-	if !link.IsUplinkKnown() && link.GetUplink() <= slowUplink {
+	if !link.IsUplinkKnown() && link.GetUplink() <= core.SlowUplink {
 		rates.Uplink = link.GetUplink()
 	}
 	return rates

@@ -30,9 +30,8 @@ const (
 	// probeSpread bounds the random delay of a probe whose cause many nodes see.
 	probeSpread = 2 * time.Second
 	// An uplink that passes no ping is at least blockedRatio times slower than assumed,
-	// or slowBlockedRatio times once no more than slowUplink is assumed.
+	// or slowBlockedRatio times once no more than core.SlowUplink is assumed.
 	blockedRatio, slowBlockedRatio = 8, 2
-	slowUplink                     = 1e6
 	// Few uplinks are faster than their downlinks by more than these ratios.
 	maxUplinkRatio, maxHubUplinkRatio = 8, 2
 	// overloadedProbePeriod separates the probes of a node that is overloaded in every round.
@@ -171,7 +170,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	window := m.context.Config.Interval / 2
 	switch {
 	case sample.IsSaturated:
-		if m.context.Link.GetUplink() > slowUplink { // A round's requests can saturate a slower one at any estimate.
+		if m.context.Link.GetUplink() > core.SlowUplink { // A round's requests can saturate a slower one at any estimate.
 			m.lowerAssumedUplink()
 		}
 	case sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate:
@@ -189,7 +188,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 // lowerAssumedUplink handles an uplink that is too congested for its first measurement.
 func (m *Meter) lowerAssumedUplink() {
 	assumed, ratio := m.context.Link.GetUplink(), int64(blockedRatio)
-	if assumed <= slowUplink {
+	if assumed <= core.SlowUplink {
 		ratio = slowBlockedRatio
 	}
 	if up := &m.directions[uplink]; !up.isMeasured() {
@@ -311,7 +310,7 @@ func (m *Meter) startProbe(measured direction) {
 
 // isSlowUplinkInUse reports whether replies are leaving on an uplink on which a probe would pause them for seconds.
 func (m *Meter) isSlowUplinkInUse() bool {
-	return m.context.Link.GetUplink() <= slowUplink && m.context.Now-m.scheduler.ReplySentAt < probeTimeout
+	return m.context.Link.GetUplink() <= core.SlowUplink && m.context.Now-m.scheduler.ReplySentAt < probeTimeout
 }
 
 // trySpendProbe reports whether the node has the CPU time for a probe. If rounds overload it, most
@@ -388,6 +387,10 @@ func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 	switch {
 	case d.isMeasured() && (finished.isDisturbed() || isShared || !isFallPlausible):
 		return maxRate
+	case finished.direction == downlink && m.context.Link.GetUplink() < core.SlowUplink &&
+		(finished.isDisturbed() || !isRegular):
+		// The small burst that a slow uplink suggests is spread by any other download.
+		return max(d.lower.rate, m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount))
 	case m.context.Now-d.lower.at < m.context.Config.Interval:
 		return d.lower.rate
 	default:

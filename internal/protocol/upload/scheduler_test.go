@@ -208,3 +208,15 @@ func TestOnlyChunksForSlowLinksArePaced(t *testing.T) {
 	require.Zero(t, h.scheduler.getPacingRate(&Item{messageBytes: 1000}))
 	require.EqualValues(t, uplinkBitsPerSecond, h.scheduler.getPacingRate(&Item{messageBytes: 16 << 10}))
 }
+
+func TestClientsYieldOnlyUntilAColumnTakesMaxColumnTime(t *testing.T) {
+	const rowCount = 24
+	h := newHarness(t)
+	h.Config.MaxRows, h.Config.ProofBytes = rowCount, len(h.chunk.Chunk().Data)-round.CellBytes
+	h.Link.SetSpareShares(1.0/3, 1)
+	for range rowCount {
+		h.enqueue(1, ClassClient, 1)
+	}
+	h.runUntilIdle()
+	require.InEpsilon(t, maxColumnTime, h.Now, 0.1)
+}

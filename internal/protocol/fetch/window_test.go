@@ -1,0 +1,26 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func TestOnlyBackgroundDownloadsYieldBelowTheRequiredRate(t *testing.T) {
+	getDelay := func(priority Priority) time.Duration {
+		config := &core.Config{
+			Parameters: round.Parameters{Interval: 12 * time.Second, MaxRows: 48}, DownlinkBitsPerSecond: 4.2e6,
+		}
+		w := window{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
+		w.context.Link.SetSpareShares(1, 1.0/3)
+		w.charge(priority, 1.5e6, 0)
+		return w.getDelay(priority)
+	}
+	require.InEpsilon(t, 9*time.Second, getDelay(PriorityBackground), 0.05)
+	require.InEpsilon(t, 4*time.Second, getDelay(PriorityRepair), 0.05)
+}
