@@ -178,7 +178,7 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 // while a responsive one is still to send the chunk.
 func (c *Confirmer) trySpendHedge(fetch *fetchState) bool {
 	isAwaited := slices.ContainsFunc(fetch.pending, func(peer *core.Peer) bool { return !peer.IsSuspect })
-	return !isAwaited || c.context.Load.TrySpend(core.CostHedge)
+	return !isAwaited || !c.context.IsSlowDownlinkFull() && c.context.Load.TrySpend(core.CostHedge)
 }
 
 // requestFrom requests a chunk from source, and reports whether the budget for hedges allowed that.

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -61,4 +62,41 @@ func TestSaturatedUplinkFirstWatchesOnlyFullCustodyNodes(t *testing.T) {
 	require.Zero(t, watchCountByIsHub[false])
 	network.Run(5 * time.Second)
 	require.Positive(t, watchCountByIsHub[false])
+}
+
+func TestFullSlowDownlinkIsNeitherHedgedNorStalled(t *testing.T) {
+	const downlink = 300e3
+	network := protocoltest.NewNetwork(t, 16, 2)
+	member := network.Members[0]
+	member.Kill()
+	member.Link.DownlinkBitsPerSecond = downlink
+	member.Start()
+	network.Run(30 * time.Second)
+	network.RunRounds(1, 1)
+	hedgeCount, isStalled := 0, false
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			sent, _ := action.(core.Send)
+			if control, isControl := sent.Message.(*wire.ChunkControl); isControl {
+				hedgeCount += len(control.Watch) + len(control.Request)
+			}
+			notice, _ := action.(core.Notice)
+			_, isPhaseChange := notice.Event.(rounds.PhaseChanged)
+			_, isTimer := step.Event.(core.TimerExpired)
+			isStalled = isStalled || isPhaseChange && isTimer
+		}
+	}
+	push := &wire.HeaderPush{Header: network.AppendRound(1).Header.Encode()}
+	network.FullNodes[0].Inject(core.MessageReceived{Peer: network.Publisher.ID, Message: push})
+	var sample core.LinkSampled
+	sample.Rate, sample.RemoteRate = downlink, downlink
+	for range 12 {
+		member.Inject(sample)
+		network.Run(time.Second / 2)
+	}
+	require.Zero(t, hedgeCount)
+	require.False(t, isStalled)
+	network.Run(4 * time.Second)
+	require.Positive(t, hedgeCount)
+	require.True(t, isStalled)
 }

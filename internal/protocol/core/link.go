@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"math"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/datagram"
 )
@@ -48,6 +49,7 @@ type Link struct {
 	caps, measured, provisional, advertised LinkRates
 	uplinkShare, downlinkShare              float64
 	isAdvertisementKnown                    bool
+	downlinkFullUntil                       time.Duration
 	isMeasurementOverdue                    bool
 }
 
@@ -117,6 +119,13 @@ func (l *Link) GetSpareDownlink() int64 {
 
 // MarkMeasurementOverdue stops GetSpareDownlink from reserving an unknown downlink for probes.
 func (l *Link) MarkMeasurementOverdue() { l.isMeasurementOverdue = true }
+
+// MarkDownlinkFull makes Context.IsSlowDownlinkFull true until a time.
+func (l *Link) MarkDownlinkFull(until time.Duration) { l.downlinkFullUntil = until }
+
+// IsSlowDownlinkFull reports whether the packets of live chunks fill a slow downlink. Many chunks then
+// share it and none may complete for seconds, and a further source would only delay them.
+func (c *Context) IsSlowDownlinkFull() bool { return c.Now < c.Link.downlinkFullUntil }
 
 // SetSpareShares sets the spare rates, as positive multiples of the capacities.
 func (l *Link) SetSpareShares(uplink, downlink float64) {

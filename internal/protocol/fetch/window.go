@@ -77,6 +77,9 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 	if priority.isPaced() {
 		delay = w.linkFreeAt - w.context.Now - burstDuration
 	}
+	if priority.isPaced() && w.context.IsSlowDownlinkFull() {
+		delay = max(delay, DrainTime)
+	}
 	if priority != PriorityUrgent {
 		delay = max(delay, w.context.GetIdleDelay(DrainTime))
 	}

@@ -32,6 +32,8 @@ const (
 	// An uplink that passes no ping is at least blockedRatio times slower than assumed,
 	// or slowBlockedRatio times once no more than core.SlowUplink is assumed.
 	blockedRatio, slowBlockedRatio = 8, 2
+	// Below slowDownlink, the chunks in flight take longer together than a stall does.
+	slowDownlink = 1e6
 	// Few uplinks are faster than their downlinks by more than these ratios.
 	maxUplinkRatio, maxHubUplinkRatio = 8, 2
 	// overloadedProbePeriod separates the probes of a node that is overloaded in every round.
@@ -165,6 +167,10 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	}
 	if m.isNetworkLocal {
 		rate = sample.Rate
+	}
+	if estimate := m.context.Link.GetDownlink(); !sample.IsUplink && estimate < slowDownlink && 4*rate > 3*estimate &&
+		isAtLeast(estimate, rate) {
+		m.context.Link.MarkDownlinkFull(m.context.Now + probeTimeout)
 	}
 	// The samples of one round are combined.
 	window := m.context.Config.Interval / 2

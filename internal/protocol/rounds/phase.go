@@ -68,6 +68,9 @@ func (r *Round) RecordProgress() { r.activity.progressAt = r.table.context.Now }
 
 func (r *Round) checkProgress() {
 	context := r.table.context
+	if context.IsSlowDownlinkFull() {
+		r.RecordProgress()
+	}
 	stallTime := max(context.Config.Interval/8, minStallTime)
 	stallAt := r.activity.progressAt + stallTime + queueingDelayRatio*context.Peers.GetQueueingDelay()
 	if context.Now < stallAt {
