@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -78,7 +79,12 @@ func TestFullSlowDownlinkIsNeitherHedgedNorStalled(t *testing.T) {
 		for _, action := range step.Actions {
 			sent, _ := action.(core.Send)
 			if control, isControl := sent.Message.(*wire.ChunkControl); isControl {
-				hedgeCount += len(control.Watch) + len(control.Request)
+				// A sample whose reservation was declined has no source, so only custody chunks count.
+				for _, index := range slices.Concat(control.Watch, control.Request) {
+					if member.Record.Columns.Has(int(index % round.ColumnCount)) {
+						hedgeCount++
+					}
+				}
 			}
 			notice, _ := action.(core.Notice)
 			_, isPhaseChange := notice.Event.(rounds.PhaseChanged)

@@ -93,6 +93,9 @@ func (w *window) getPacingRate(priority Priority) int64 {
 		return link.GetSpareDownlink()
 	}
 	requiredRate := w.context.Config.GetRequiredDownlink(custody.MinGroupCount + sampling.SampleCount)
+	if link.GetUplink() < core.SlowUplink {
+		requiredRate = math.MaxInt64 // New rounds pause repairs for most of each interval there.
+	}
 	return max(link.GetSpareDownlink(), min(requiredRate, link.GetDownlink()*3/4))
 }
 

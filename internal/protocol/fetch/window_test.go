@@ -12,15 +12,17 @@ import (
 )
 
 func TestOnlyBackgroundDownloadsYieldBelowTheRequiredRate(t *testing.T) {
-	getDelay := func(priority Priority) time.Duration {
+	getDelay := func(priority Priority, uplink, downlink int64) time.Duration {
 		config := &core.Config{
-			Parameters: round.Parameters{Interval: 12 * time.Second, MaxRows: 48}, DownlinkBitsPerSecond: 4.2e6,
+			Parameters:          round.Parameters{Interval: 12 * time.Second, MaxRows: 48},
+			UplinkBitsPerSecond: uplink, DownlinkBitsPerSecond: downlink,
 		}
 		w := window{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
 		w.context.Link.SetSpareShares(1, 1.0/3)
 		w.charge(priority, 1.5e6, 0)
 		return w.getDelay(priority)
 	}
-	require.InEpsilon(t, 9*time.Second, getDelay(PriorityBackground), 0.05)
-	require.InEpsilon(t, 4*time.Second, getDelay(PriorityRepair), 0.05)
+	require.InEpsilon(t, 9*time.Second, getDelay(PriorityBackground, 4.2e6, 4.2e6), 0.05)
+	require.InEpsilon(t, 4*time.Second, getDelay(PriorityRepair, 4.2e6, 4.2e6), 0.05)
+	require.InEpsilon(t, 2*time.Second, getDelay(PriorityRepair, 500e3, 8.4e6), 0.05)
 }
