@@ -84,6 +84,10 @@ func checkLosses(result reader.Audit) (err error) {
 	if len(result.LostRounds) > 0 {
 		err = fmt.Errorf("rounds that cannot be recovered: %s", formatNumbers(result.LostRounds))
 	}
+	if len(result.UndecidedRounds) > 0 {
+		err = errors.Join(err, fmt.Errorf("rounds that cannot be recovered and may have been acknowledged: %s",
+			formatNumbers(result.UndecidedRounds)))
+	}
 	for _, risk := range result.Risks {
 		if risk.IsLost() {
 			err = errors.Join(err, fmt.Errorf("too few members are up for %s", risk.Kind))

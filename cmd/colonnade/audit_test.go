@@ -93,7 +93,8 @@ func TestAuditNamesAnUnrecoverableRoundAfterTheNewestCheckpoint(t *testing.T) {
 	n.ReleaseInTerm(committed.ID, n.GetFirstTerm(), []byte("data")...)
 	n.Withhold(round.AllColumns())
 	n.Mocks[0].Proof.Store(n.SignProof(committed.ID))
-	_, stdout, _ := runWithInput("", "audit", "--all-rounds", "--network", n.File.Path)
+	status, stdout, _ := runWithInput("", "audit", "--all-rounds", "--min-custodians", "0", "--network", n.File.Path)
+	require.Equal(t, 1, status)
 	require.Contains(t, stdout, "may have been acknowledged: 2.")
 	require.NotContains(t, stdout, "do not count")
 }

@@ -136,7 +136,7 @@ func (s *lossSearch) checkRound(ctx context.Context, header *round.Header) round
 	if _, err := s.askForCertificate(ctx, header.ID); err == nil {
 		return stateLost
 	}
-	if s.committed == nil || header.Number > s.committed.Round.Number {
+	if s.committed == nil && header.Term.IsSealing() || s.committed != nil && header.Number > s.committed.Round.Number {
 		return stateUndecided
 	}
 	return stateNotLost
