@@ -45,6 +45,9 @@ func (n *Node) FindToken(ctx context.Context, secret string) (token tokens.Token
 	if n.publisher == nil {
 		return token, tokens.ErrUnknown
 	}
+	if err := n.publisher.WaitForStart(); err != nil {
+		return token, err
+	}
 	err := n.repeatUntilReady(ctx, func() (isRetryable bool, refusal error) {
 		err := n.Inspect(ctx, func(machine *protocol.Machine) {
 			token, refusal = machine.Publishing.FindToken(secret)
@@ -86,7 +89,7 @@ func (n *Node) CreateToken(ctx context.Context, name string) (secret string, err
 }
 
 // RevokeToken returns once the revocation of a namespace's token is committed. What it
-// queued is still published.
+// queued is published only if packing has begun.
 func (n *Node) RevokeToken(ctx context.Context, name string) error {
 	return n.changeToken(ctx, tokens.Change{Name: name})
 }

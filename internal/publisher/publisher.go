@@ -128,6 +128,16 @@ func (p *Publisher) Run(ctx context.Context) error {
 	return nil
 }
 
+// WaitForStart returns once Run has given the queue and the stored tokens to the machine, or ErrStopped.
+func (p *Publisher) WaitForStart() error {
+	select {
+	case <-p.started:
+		return nil
+	case <-p.stopped:
+		return ErrStopped
+	}
+}
+
 // generatedKeyPattern matches crypto/rand.Text, with which the Go client and the publish
 // command make up a key for each call that has none.
 var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
@@ -161,10 +171,8 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 		described.Key = sha256.Sum256([]byte(request.IdempotencyKey))
 		described.IsKeyGenerated = generatedKeyPattern.MatchString(request.IdempotencyKey)
 	}
-	select {
-	case <-p.started:
-	case <-p.stopped:
-		return publishing.Acknowledgement{}, ErrStopped
+	if err := p.WaitForStart(); err != nil {
+		return publishing.Acknowledgement{}, err
 	}
 	received, err := p.receiveUpload(ctx, described, source)
 	if err != nil {
