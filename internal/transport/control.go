@@ -54,7 +54,9 @@ func (t *Transport) answerCall(stream network.Stream, handleCall func(*session, 
 	if err := stream.SetDeadline(time.Now().Add(controlTimeout)); err != nil {
 		return err
 	}
-	request, err := io.ReadAll(io.LimitReader(stream, maxControlBytes))
+	// The further byte makes it wait for the end of a request of maxControlBytes. Closing
+	// the stream before that would fail the caller's CloseWrite.
+	request, err := io.ReadAll(io.LimitReader(stream, maxControlBytes+1))
 	if err != nil {
 		return err
 	}
