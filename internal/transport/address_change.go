@@ -15,6 +15,9 @@ const (
 	polledObserverCount = 2
 	// minVerificationInterval bounds the traffic that false reports of a new address can cause.
 	minVerificationInterval = 2 * addressCheckInterval
+	// verificationQueryCount is above 1 because a retransmission lacks the acknowledgment frame
+	// of the lost packet, and so can pass a path whose MTU fell by only a few bytes.
+	verificationQueryCount = 3
 	// changeReportPeriod covers the spread of the new record.
 	changeReportPeriod = 30 * time.Second
 )
@@ -111,8 +114,11 @@ func (m *addressManager) verifySessionsIfDue() (hasVerified bool) {
 	var queries sync.WaitGroup
 	for _, s := range m.transport.listSessions() {
 		queries.Go(func() {
-			if _, err := s.queryAddress(maxControlBytes); err != nil {
-				s.close(network.ConnNoError, fmt.Errorf("no reply after a change of address: %w", err))
+			for range verificationQueryCount {
+				if _, err := s.queryAddress(maxControlBytes); err != nil {
+					s.close(network.ConnNoError, fmt.Errorf("no reply after a change of address: %w", err))
+					return
+				}
 			}
 		})
 	}
