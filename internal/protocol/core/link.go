@@ -11,7 +11,7 @@ import (
 const (
 	// InitialLinkRate is assumed, in bits per second, until a direction is measured.
 	InitialLinkRate = 25_000_000
-	// Up to SlowUplink, handshakes and control messages alone can saturate an uplink.
+	// SlowUplink is the rate below which handshakes and control messages alone can saturate an uplink.
 	SlowUplink = 1_000_000
 	// assumedAsymmetry times the uplink bounds an unknown downlink. It is that of ADSL.
 	assumedAsymmetry = 16
