@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -339,17 +338,6 @@ func TestRebuildingRules(t *testing.T) {
 	})
 }
 
-// refuseAfterFlood floods the member's downlink for 5 s of round 2, and adds a refusal at second.
-func refuseAfterFlood(f *fixture, second float64) {
-	idle, flooded := access.Load{BitsPerSecond: 25e6}, access.Load{BitsPerSecond: 25e6, BurstBitsPerSecond: 30e6}
-	f.LinkChanges = []history.LinkChange{
-		{At: convertSecond(26), Node: memberIndex, Conditions: access.Conditions{Uplink: idle, Downlink: flooded}},
-		{At: convertSecond(31), Node: memberIndex, Conditions: access.Conditions{Uplink: idle, Downlink: idle}},
-	}
-	f.moveAcceptance(memberIndex, 45)
-	f.addRefusal(2, outcomeBackfilling, second)
-}
-
 func TestRecoveryRules(t *testing.T) {
 	killCustodians := func(f *fixture, isKilled func(scenario.Node) bool) {
 		for _, node := range f.plan.Nodes {
@@ -382,8 +370,6 @@ func TestRecoveryRules(t *testing.T) {
 			killCustodians(f, func(node scenario.Node) bool { return node.Columns.Has(0) })
 		}},
 		{"column is stored late", "live custodian lacks", func(f *fixture) { f.moveAcceptance(memberIndex, 45); f.addRefusal(2, outcomeBackfilling, 38) }},
-		{"column is late by the flooded time", "", func(f *fixture) { refuseAfterFlood(f, 38) }},
-		{"column is later than that", "live custodian lacks", func(f *fixture) { refuseAfterFlood(f, 43) }},
 		{"column is stored in time", "", func(f *fixture) { f.moveAcceptance(memberIndex, 45); f.addRefusal(2, outcomeBackfilling, 36) }},
 		{"one false acceptance is plausible", "", func(f *fixture) { f.withholdRound(f.getColumns(memberIndex, 63)); f.addAcceptance(memberIndex, 2, 25) }},
 		{"false acceptances exceed the bound", "2 nodes sampled", func(f *fixture) {

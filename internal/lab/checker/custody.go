@@ -100,8 +100,7 @@ func (c *checker) isFailureAllowed(node *nodeModel, read history.Read) bool {
 	}
 	// The simulator knows the state of its connections and checks these outcomes itself.
 	period := span{read.At, read.End}
-	isCutOff := node.partitioned.hasOverlap(period) || node.link.IsMostlyFlooded(read.Request)
-	return c.isSimulated() || node.stopped.hasOverlap(period) || read.Protocol == scenario.ProtocolPeer && isCutOff
+	return c.isSimulated() || node.stopped.hasOverlap(period) || read.Protocol == scenario.ProtocolPeer && node.partitioned.hasOverlap(period)
 }
 
 // checkBackfilling verifies that a refusal, the first of which ended at firstRefusalAt, is truthful and temporary.

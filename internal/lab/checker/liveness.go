@@ -64,7 +64,6 @@ func (m *model) findMissedDeadline(node *nodeModel, released *roundModel, header
 	}
 	for start := period.start; ; start = start.Add(m.roundTime / 8) {
 		window := span{start, start.Add(m.getLivenessLimit() + m.getBacklogTime(node, released, start))}
-		window.end = node.link.ExtendDeadline(window.start, window.end, period.end)
 		if window.end > period.end || !released.isCurrent(window.end) || !m.isRetained(released, window.end) {
 			return 0, false
 		}
@@ -103,7 +102,7 @@ func (m *model) visitLateRefusals(deadlines map[*roundModel]history.Time, visit 
 			if !isUnique || !node.isHonest() || read.Outcome != outcomeBackfilling {
 				continue
 			}
-			deadline := m.extendCommitDeadline(node, deadlines[released], read.At)
+			deadline := deadlines[released]
 			if read.At > deadline && m.isRetained(released, read.End) && m.isLiveCustodian(node, released, read.End) &&
 				m.getPinnedColumns(node, released).Has(read.Column) {
 				visit(node, read, deadline)

@@ -103,7 +103,6 @@ func newModel(recorded *history.History, roundTime time.Duration) *model {
 	// Transfer times use the lowest rates that a link ever had.
 	for _, change := range m.LinkChanges {
 		node := m.nodes[change.Node]
-		node.link = append(node.link, change)
 		node.UplinkBitsPerSecond, node.DownlinkBitsPerSecond = min(node.UplinkBitsPerSecond, change.Uplink.BitsPerSecond), min(node.DownlinkBitsPerSecond, change.Downlink.BitsPerSecond)
 	}
 	m.addRounds()

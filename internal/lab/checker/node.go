@@ -68,7 +68,6 @@ type nodeModel struct {
 	history.Node
 	groups []uint8
 	faults []history.Fault
-	link   history.LinkTimeline
 	// stopped includes pauses.
 	stopped, partitioned, diskFull, diskSlow, unregistered spans
 	requirements                                           []requirement

@@ -31,11 +31,6 @@ func (m *model) getCommitLimit(roundCount int) time.Duration {
 	return time.Duration(roundCount) * m.roundTime
 }
 
-// extendCommitDeadline gives a node whose link is flooded the last round before deadline in full.
-func (m *model) extendCommitDeadline(node *nodeModel, deadline, limit history.Time) history.Time {
-	return node.link.ExtendDeadline(deadline.Add(-m.getCommitLimit(1)), deadline, limit)
-}
-
 // checkCommitDeadline verifies that every live custodian had stored its columns by deadline.
 func (c *checker) checkCommitDeadline(
 	promise int, released *roundModel, hash round.Hash, deadline history.Time, cause string,
@@ -44,10 +39,6 @@ func (c *checker) checkCommitDeadline(
 		return
 	}
 	for _, node := range c.nodes {
-		deadline := c.extendCommitDeadline(node, deadline, c.end)
-		if deadline > c.end || !c.isRetained(released, deadline) {
-			continue
-		}
 		missing := c.getPinnedColumns(node, released).Subtract(node.listCommittedColumns(released, hash, deadline))
 		// As with a rise, a node that has just joined may not have advertised its columns by the release.
 		isAdvertised := node.hasJoined(released.At.Add(-c.Run.Interval / 4))

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"time"
-
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 )
@@ -31,35 +29,4 @@ func ListLinkChanges(node *scenario.Node, origin Time) (changes []LinkChange) {
 		changes = append(changes, LinkChange{At: origin.Add(change.At), Node: node.Index, Conditions: change.Conditions})
 	}
 	return changes
-}
-
-// LinkTimeline is the changes of one node's link, in order.
-type LinkTimeline []LinkChange
-
-// GetFloodedTime returns how long, from start to end, cross traffic left the link no capacity.
-func (l LinkTimeline) GetFloodedTime(start, end Time) (total time.Duration) {
-	for index, change := range l {
-		until := end
-		if index+1 < len(l) {
-			until = min(end, l[index+1].At)
-		}
-		if change.IsFlooded() && until > max(start, change.At) {
-			total += until.Sub(max(start, change.At))
-		}
-	}
-	return total
-}
-
-// ExtendDeadline returns the time by which the link has had capacity for as long as from start to
-// deadline. The result exceeds limit if that does not happen by limit.
-func (l LinkTimeline) ExtendDeadline(start, deadline, limit Time) Time {
-	for start < deadline && deadline <= limit {
-		start, deadline = deadline, deadline.Add(l.GetFloodedTime(start, deadline))
-	}
-	return deadline
-}
-
-// IsMostlyFlooded reports whether the link had no capacity for over half of a request's time.
-func (l LinkTimeline) IsMostlyFlooded(request Request) bool {
-	return 2*l.GetFloodedTime(request.At, request.End) > request.End.Sub(request.At)
 }

@@ -201,9 +201,7 @@ func (c *client) finishRead(read *pendingRead, outcome string) {
 		// A connection beyond the documented limit is closed before it can ask.
 	case outcome == history.OutcomeTimeout, outcome == history.OutcomeUnreachable:
 		// A connection that a fault broke can fail a read until the client gives it up.
-		link := history.LinkTimeline(history.ListLinkChanges(target.planned, convertTime(c.simulation.origin)))
-		isFlooded := link.IsMostlyFlooded(c.reads[len(c.reads)-1].Request)
-		if !isFlooded && target.wasReachableSince(read.startedAt-2*history.RequestTimeout) {
+		if target.wasReachableSince(read.startedAt - 2*history.RequestTimeout) {
 			c.recordViolation(now, target, 3, read.number, "gave no answer for advertised column %d: %s", read.column, outcome)
 		}
 	case read.number >= oldest && c.context.Directory.GetRecord(target.ID).GetColumns(read.number).Has(read.column):

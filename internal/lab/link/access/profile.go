@@ -75,11 +75,6 @@ func (c Conditions) HasCrossTraffic() bool {
 	return c.Uplink.HasTCPFlow || c.Downlink.HasTCPFlow || c.Uplink.BurstBitsPerSecond+c.Downlink.BurstBitsPerSecond > 0
 }
 
-// IsFlooded reports whether unresponsive cross traffic alone fills either direction.
-func (c Conditions) IsFlooded() bool { return c.Uplink.isFlooded() || c.Downlink.isFlooded() }
-
-func (l Load) isFlooded() bool { return l.BitsPerSecond > 0 && l.BurstBitsPerSecond >= l.BitsPerSecond }
-
 // NAT is the kind of address translation in front of a node. Both kinds admit
 // packets only from addresses and ports to which the node has sent.
 type NAT string
