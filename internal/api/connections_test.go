@@ -94,7 +94,10 @@ func TestStalledConnectionsDoNotBlockAnotherClient(t *testing.T) {
 
 func TestRequestThatWaitsForTheServerIsNeitherEvictedNorTimedOut(t *testing.T) {
 	t.Parallel()
-	limits := connectionLimits{maxCount: 1, evictionAge: time.Millisecond, stallTimeout: time.Second, unreadBodyTimeout: time.Millisecond}
+	// The handler outlasts every limit. The write of its response may be evicted, so it must fit evictionAge.
+	limits := connectionLimits{
+		maxCount: 1, evictionAge: 500 * time.Millisecond, stallTimeout: time.Second, unreadBodyTimeout: time.Millisecond,
+	}
 	started := make(chan struct{}, 2)
 	send := startLimitedServer(t, limits, func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
