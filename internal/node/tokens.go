@@ -98,11 +98,16 @@ func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {
 	if n.publisher == nil {
 		return ErrNotPublisher
 	}
-	return n.repeatUntilReady(ctx, func() (bool, error) {
+	err := n.repeatUntilReady(ctx, func() (bool, error) {
 		return true, n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
 			return publishing.TokenChangeRequested{Change: change, OnFinished: onFinished}
 		})
 	})
+	if err != nil {
+		return err
+	}
+	// ListTokens has the change only once the notices of the step that reported it are handled.
+	return n.Inspect(ctx, func(*protocol.Machine) {})
 }
 
 // ListTokens describes every namespace, the operator's included, in order of name.
