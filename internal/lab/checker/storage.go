@@ -94,7 +94,9 @@ func (c *checker) checkMemberCopies(promise int, released *roundModel, at histor
 				covered = covered.Union(node.getColumns(node.GroupCount))
 			}
 		}
-		if !node.isPublisher() {
+		// A seal of reduced durability may rest on a standby's copy.
+		isStandbyCounted := promise == promiseRecovery && released.isDurabilityReduced && node.Index != released.Node
+		if !node.isPublisher() || isStandbyCounted {
 			onAny = onAny.Union(columns)
 		}
 	}
