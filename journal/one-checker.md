@@ -76,6 +76,10 @@ Seed 54509, the only failure among the next 768, had the same cause one level do
 Gathering for a round that is more than two rounds old now shares the background priority. The joiner's backfill then ended after 26 s instead of 78 s.
 `holdout/thin-columns-churn` has a p99 of 9.001 s before and after.
 
+Two of the next 960 seeds failed. In 60261, three rounds were in progress for 10 of the 12 s after a partition healed, and a custodian's paused download ended 0.35 s late.
+Recent rounds now pause for at most a sixth of the interval, and it ends 2.6 s before the deadline. The p99 of `restart-churn` and `links/slow-downlinks` did not change (simulated, 128 members, scale 8, one seed).
+In 60292, a rule from before seals did not count a standby's copy toward a seal of reduced durability.
+
 ## Cost
 
 A seed took 25 core-seconds on a host with ten times more runnable threads than cores; four seeds of the previous release took 10 each while it was less busy, so these do not compare.

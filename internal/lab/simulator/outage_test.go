@@ -7,7 +7,9 @@ import (
 )
 
 func TestCustodyAfterPartitionsKeepsThePromises(t *testing.T) {
-	for _, name := range []string{"wiped-custody-count", "deposed-publisher-side", "unobtainable-round"} {
+	for _, name := range []string{
+		"wiped-custody-count", "deposed-publisher-side", "unobtainable-round", "late-rounds-after-partition",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			result, err := RunText(t.Context(), readScenario(t, name))

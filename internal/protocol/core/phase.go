@@ -47,7 +47,7 @@ func (c *Context) GetIdleDelay(duration time.Duration) time.Duration {
 // IsBetweenRounds reports whether connections may be opened and probed now. That
 // costs little, so only an overloaded node waits for a round for over a third of the interval.
 func (c *Context) IsBetweenRounds() bool {
-	isRoundLate := c.IsRoundInProgress() && c.Now > c.phase.beganAt+c.Config.Interval/3
+	isRoundLate := c.HasRoundLasted(c.Config.Interval / 3)
 	return c.GetIdleDelay(time.Second) == 0 && !c.isFirstRoundDue() || isRoundLate && !c.Load.IsOverloaded()
 }
 
@@ -65,3 +65,8 @@ func (c *Context) isFirstRoundDue() bool {
 
 // ResetNewestRoundAge sets NewestRoundSeenAt, so that silence is measured from now until a header arrives.
 func (c *Context) ResetNewestRoundAge() { c.NewestRoundSeenAt = c.Now }
+
+// HasRoundLasted reports whether a round has been in progress for over duration.
+func (c *Context) HasRoundLasted(duration time.Duration) bool {
+	return c.IsRoundInProgress() && c.Now > c.phase.beganAt+duration
+}

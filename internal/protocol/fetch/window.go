@@ -80,7 +80,10 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 	if priority.isPaced() && w.context.IsSlowDownlinkFull() {
 		delay = max(delay, DrainTime)
 	}
-	if priority != PriorityUrgent {
+	// Late rounds can follow each other for longer than a custodian has to store an earlier one.
+	isPauseOver := priority == PriorityRecent && w.context.HasRoundLasted(w.context.Config.Interval/6) &&
+		!w.context.Load.IsOverloaded()
+	if priority != PriorityUrgent && !isPauseOver {
 		delay = max(delay, w.context.GetIdleDelay(DrainTime))
 	}
 	return delay
