@@ -85,3 +85,16 @@ In 60292, a rule from before seals did not count a standby's copy toward a seal 
 A seed took 25 core-seconds on a host with ten times more runnable threads than cores; four seeds of the previous release took 10 each while it was less busy, so these do not compare.
 In a profile of three seeds, the machines' steps take 58%, and the invariants, checked every 10 to 20 ms, take 3.8%. The checker takes under 1%.
 The largest single item is the overlay's maintenance, at 18%. No change to the lab would make a sweep much cheaper, so it is sharded by seed range instead.
+
+## The last sweeps
+
+Of 200 seeds with slow links (1,100,001 on, be5493c, with the flood exemption that was later reverted), 20 failed. The first violation of each was a read without an answer or a missed deadline.
+
+Of 2,000 ordinary seeds (70,001 on, b4664ca), 4 failed. None is fixed, and no cause has been traced. All four schedules restore the publisher from an old disk.
+
+| Seed | Violation | At be5493c |
+|---|---|---|
+| 70188 | Two members had not sampled a partly withheld round after 37.5 s, around a partition. | Fails |
+| 70509 | One member never sampled round 6, although it was obtainable. The links have bursts, and members leave the registry. | Fails |
+| 70816 | One member stored two columns after promise 5's deadline. | Passes |
+| 71702 | Several members had not sampled round 13 after 87 s, following a partition and faults of both publishers. | Fails |
