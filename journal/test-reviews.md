@@ -319,3 +319,33 @@ Reading found none in the rules of seals, votes and elections. These defects eac
 | A publisher took its disk to have the keys of all its earlier terms, even after a wipe | `TestRestartedPublisherAwaitsARoundFromBeforeItsDiskWasWiped` |
 | Time with certificates but without seals counted toward the retry window | `TestTimeWithCertificatesButNoSealsDoesNotShortenTheRetryWindow` |
 | `known_term` could have 1 MiB in each of a client's 1,024 queued requests | `TestCheckpointRequestWithAnOversizedTermIsMalformed` |
+
+## The corrections of the fifth promise check
+
+The author of this section and the next is a model that wrote neither the product nor that check. It judged [the corrections](fifth-promise-check.md#corrections-to-the-check) by reading the current rules; their first versions were not kept.
+
+| Correction | Verdict |
+|---|---|
+| Refused connections; absent followers | The first version was wrong. A running node must still answer, and every follower that started must see every entry. |
+| A publisher need not accept an uncertified round of 0c6ec55 | Justified: old rounds keep their verdicts. Members, and publishers in sealing terms, have no exemption. |
+| The audit's default timeout | Justified: the promises apply to default settings. |
+| The audit may omit a round with 64 verified columns | The first version was wrong. In nine runs, 17 such rounds had 64 to 76 columns, of which 51 to 62 were advertised. But no rule noticed a recoverable round that was called lost; one does now. |
+| The old client's two faults fail no run | Weaker, and justified: a released binary cannot change. The current client has no exemption. |
+| The rule for finding 5 | Stricter. |
+
+## Tests and rules that changed after 00e6577
+
+| Objection | Why it was weaker | Outcome |
+|---|---|---|
+| The simulated registrar retried until a quarter of the bootstrap nodes had a registry (dd37f8d). | That is up to 9 nodes, and the real client visits 3. | Fixed by ef60b6e. |
+| The test of an undecided round ignored the exit status (0ccc45c). | Such a round did not by itself fail an audit. | Fixed by 19316b7. |
+| The time in which a link was flooded extended three deadlines and excused timeouts (facc7cf). | No promise has that exception, and such a link still passed about 30% of the node's packets. | Reverted by a0e2938. The misses are a known gap. |
+
+| Other change | Verdict |
+|---|---|
+| No commit deadline for a node that first starts within a quarter interval before the release | Stricter than 0c6ec55, but **weaker than the strictest reading of promise 5,** which excuses only a node that joined after the round. In seed 53216 a member started 1.7 s before the release, and stored its columns after 21.8 s instead of 13.2 s. Accepted, because a rise of custody has the same allowance. |
+| No rebuild deadline for a round that was superseded before its 64th column and that nobody accepted | Justified: it is not in the chain, and the other rebuild rule already skipped it. |
+| `TestRequestThatWaitsForTheServerIsNeitherEvictedNorTimedOut` has an `evictionAge` of 500 ms instead of 1 ms | The first version asserted that a write takes under 1 ms. The second fails if `waitingSince` is not cleared at a request's start or after a read, or if the read deadline stays set. |
+| The load tests spend one unit instead of `CostHedge` | As strict for the budget. They no longer fix the cost of a hedge, which changed on purpose. |
+| `FuzzParseRange`, the timer's tests, the first checkpoint's setup, the test of blocked consumers | As strict or stricter. |
+| The field timeline is 30 s shorter, and its audit makes 17 concurrent requests instead of 6 | It has the same faults, but the slow link lasts 20 s instead of 24 s. The report is stricter: a missing host or fetch fails it. |
