@@ -3,8 +3,8 @@
 An earlier check passed 18 of 18 scenarios while `list` and retries were wrong, because it followed neither through a failover. This one does.
 Its author is a model that wrote none of the product. Its recorder and checker use nothing of `internal/lab`, and verify headers, columns and certificates from `docs/protocol.md` alone.
 
-**It found six faults, four of them wrong or incomplete answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
-At 2579179, the last commit checked, the first four are fixed and the last two are open.
+**It found seven faults, five of them wrong or incomplete answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
+At b4664ca, [the last commit checked](#repeated-after-the-last-fixes), the first six are fixed and **the seventh is open.**
 
 ## Method
 
@@ -49,7 +49,7 @@ All six scenarios ran at 059cb4a, a025b36 and b355e68. `pauses` and `upgrade` al
 6. **`audit` omits the newest lost rounds,** in 1 of 4 runs at 2579179. With 9 of 40 members up, it named 16 rounds and exited 1, but left out the last two acknowledged ones, which had 61 columns.
    Probably no survivor had their checkpoint or certificates, and `isRoundLost` takes that silence to mean that a round does not count. This is far outside the condition of promise 5.
 
-Findings 3 and 4 are fixed by 1d3bc5b and e4066dd: all four audits since then ended within 31 s. Before that, they failed the last step of every scenario, so only `rebuild` has passed as a whole so far.
+Findings 3 and 4 are fixed by 1d3bc5b and e4066dd: all four audits since then ended within 31 s. Before that, they failed the last step of every scenario.
 
 ## What held
 
@@ -79,7 +79,7 @@ The client of 0c6ec55 keeps two faults of its own, so upgrade it promptly. While
 
 ## Corrections to the check
 
-These were made after a failure, and nobody else has reviewed them.
+These were made after a failure, and [another model has reviewed them](test-reviews.md#the-corrections-of-the-fifth-promise-check).
 
 - A refused connection to a killed node counted as a missing column, and followers were awaited for a namespace that had none.
 - Publishers were expected to accept an uncertified round of 0c6ec55, which that release never did.
@@ -87,6 +87,40 @@ These were made after a failure, and nobody else has reviewed them.
 - That audit had to name every acknowledged round, but members also store columns that they do not advertise. It may now omit a round of which the recorder itself verifies 64 columns. Two runs that failed before this change have no such reads, and remain undecided.
 - The two faults of the old client are reported separately, and do not fail a run. It must still show every counted entry in order.
 - Finding 5 first appeared only as a missed deadline. A new rule reports it as a wrong answer, and found no other case in the earlier records.
+
+## Repeated after the last fixes
+
+Another model that wrote none of the product made these runs, with the same method. The table has all of them.
+
+| Commit | Scenarios | Passed | Highest host load |
+|---|---|---|---|
+| e394257 | All six, and `voters` three more times | 9 of 9 | 261 |
+| 7e1512d | `rebuild` | 4 of 4 | 73 |
+| 83b67c2 | `voters` | 4 of 4 | 123 |
+| 66d6e00 | All six, and `voters` three more times | 9 of 9 | 182 |
+| b4664ca | All six | **5 of 6** | 114 |
+
+**Finding 5 is fixed** by f67c0fc, and absent from all 13 runs of `voters`.
+**Finding 6 is fixed** by 0ccc45c and 19316b7: `audit` names such rounds in `undecided_rounds`, and exits 1. None of the 23 audits of a loss since then omitted a round.
+One named an acknowledged round as undecided. The tests of both fixes fail when the fix is disabled.
+
+The check was changed for that field, and the lab's author reviewed the change. An undecided round counts as named only if it was acknowledged in the last interval before the final kills.
+A round of which the recorder verifies 64 columns must not be named at all.
+
+**Finding 7: a deposed leader definitively refuses a valid retry,** in 1 of those 13 runs of `voters`. The new leader had acknowledged a key. The old one, still cut off, did not know that, and queued the same key with other bytes.
+Two seconds later it answered a retry of the acknowledged bytes with 422 `idempotency_key_reused`, on the evidence of that uncommitted submission. Nothing was lost or published twice, and the other bytes got 503.
+After the partition the retry got its reference again. The fault needs a client that reuses a key. A conflict with an uncommitted submission should give a retryable error.
+
+| Observation at b4664ca | Count |
+|---|---|
+| Submission requests; terms | 4,226; 39 |
+| References fetched, certified and verified after the final kills | 621 of 621, 34 of them across rounds |
+| Accepted rounds with rows that kept 64 columns | 126 of 126 |
+| Requests with a revoked token that published | 0 of 1,262 |
+| Lists; columns verified; verdicts | 940; 58,184; 23,120 |
+| Verdicts on a minority's rounds during the partition | 256, none accepted |
+
+No deadline was missed in any of the 32 runs. The client of 0c6ec55 showed uncertified entries in all three upgrades, as before.
 
 ## Not covered
 

@@ -345,7 +345,8 @@ The author of this section and the next is a model that wrote neither the produc
 |---|---|
 | No commit deadline for a node that first starts within a quarter interval before the release | Stricter than 0c6ec55, but **weaker than the strictest reading of promise 5,** which excuses only a node that joined after the round. In seed 53216 a member started 1.7 s before the release, and stored its columns after 21.8 s instead of 13.2 s. Accepted, because a rise of custody has the same allowance. |
 | No rebuild deadline for a round that was superseded before its 64th column and that nobody accepted | Justified: it is not in the chain, and the other rebuild rule already skipped it. |
-| `TestRequestThatWaitsForTheServerIsNeitherEvictedNorTimedOut` has an `evictionAge` of 500 ms instead of 1 ms | The first version asserted that a write takes under 1 ms. The second fails if `waitingSince` is not cleared at a request's start or after a read, or if the read deadline stays set. |
+| `TestRequestThatWaitsForTheServerIsNeitherEvictedNorTimedOut` has an `evictionAge` of 500 ms instead of 1 ms | The first version asserted that a write takes under 1 ms. The second fails if `waitingSince` is not cleared at a request's start or after a read. Neither version notices a read deadline that stays set. |
+| A standby's copy counts for an acceptance with reduced durability (f9b6c3b) | Weaker, and justified. It applies only if undisturbed members cover under 64 columns. The seal still needs a majority of all custodians of 64 columns, which shares a node with any surviving half. The rule for certificates is unchanged. |
 | The load tests spend one unit instead of `CostHedge` | As strict for the budget. They no longer fix the cost of a hedge, which changed on purpose. |
 | `FuzzParseRange`, the timer's tests, the first checkpoint's setup, the test of blocked consumers | As strict or stricter. |
 | The field timeline is 30 s shorter, and its audit makes 17 concurrent requests instead of 6 | It has the same faults, but the slow link lasts 20 s instead of 24 s. The report is stricter: a missing host or fetch fails it. |
