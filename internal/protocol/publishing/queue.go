@@ -150,7 +150,11 @@ func (q *queue) findOriginal(retry Submission) (*submission, *retryEntry, error)
 	var sameContent *submission
 	for _, queued := range cmp.Or(q.findNamespace(retry.Namespace), &namespace{}).submissions {
 		if slices.Contains(queued.keys, retry.Key) {
-			return queued, nil, queued.checkContent(retry)
+			if queued.checkContent(retry) != nil {
+				// Only a commit binds a key. A successor may have committed it with the bytes of retry.
+				return queued, nil, fmt.Errorf("%w: other data with this idempotency key is queued", ErrNotCertified)
+			}
+			return queued, nil, nil
 		}
 		if queued.Digest == retry.Digest && retry.isMatchedByContent() {
 			sameContent = queued
