@@ -4,7 +4,7 @@ An earlier check passed 18 of 18 scenarios while `list` and retries were wrong, 
 Its author is a model that wrote none of the product. Its recorder and checker use nothing of `internal/lab`, and verify headers, columns and certificates from `docs/protocol.md` alone.
 
 **It found seven faults, five of them wrong or incomplete answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
-At b4664ca, [the last commit checked](#repeated-after-the-last-fixes), the first six are fixed and **the seventh is open.**
+At 9891f9c, [the last commit checked](#repeated-after-the-last-fixes), all seven are fixed. Five of six scenarios passed there, and **an eighth finding is open:** `audit` called two lost rounds undecided.
 
 ## Method
 
@@ -90,7 +90,7 @@ These were made after a failure, and [another model has reviewed them](test-revi
 
 ## Repeated after the last fixes
 
-Another model that wrote none of the product made these runs, with the same method. The table has all of them.
+Other models that wrote none of the product made these runs, with the same method. The table has all of them.
 
 | Commit | Scenarios | Passed | Highest host load |
 |---|---|---|---|
@@ -99,17 +99,23 @@ Another model that wrote none of the product made these runs, with the same meth
 | 83b67c2 | `voters` | 4 of 4 | 123 |
 | 66d6e00 | All six, and `voters` three more times | 9 of 9 | 182 |
 | b4664ca | All six | **5 of 6** | 114 |
+| 9891f9c | All six, concurrently; all finished | **5 of 6;** `upgrade` failed | 258 |
 
-**Finding 5 is fixed** by f67c0fc, and absent from all 13 runs of `voters`.
-**Finding 6 is fixed** by 0ccc45c and 19316b7: `audit` names such rounds in `undecided_rounds`, and exits 1. None of the 23 audits of a loss since then omitted a round.
+**Finding 5 is fixed** by f67c0fc, and absent from all 14 runs of `voters`.
+**Finding 6 is fixed** by 0ccc45c and 19316b7: `audit` names such rounds in `undecided_rounds`, and exits 1. None of the 23 audits of a loss from then to b4664ca omitted a round.
 One named an acknowledged round as undecided. The tests of both fixes fail when the fix is disabled.
 
 The check was changed for that field, and the lab's author reviewed the change. An undecided round counts as named only if it was acknowledged in the last interval before the final kills.
 A round of which the recorder verifies 64 columns must not be named at all.
 
-**Finding 7: a deposed leader definitively refuses a valid retry,** in 1 of those 13 runs of `voters`. The new leader had acknowledged a key. The old one, still cut off, did not know that, and queued the same key with other bytes.
+**Finding 7: a deposed leader definitively refuses a valid retry,** in 1 of the 13 runs of `voters` up to b4664ca. The new leader had acknowledged a key. The old one, still cut off, did not know that, and queued the same key with other bytes.
 Two seconds later it answered a retry of the acknowledged bytes with 422 `idempotency_key_reused`, on the evidence of that uncommitted submission. Nothing was lost or published twice, and the other bytes got 503.
-After the partition the retry got its reference again. The fault needs a client that reuses a key. A conflict with an uncommitted submission should give a retryable error.
+After the partition the retry got its reference again. The fault needs a client that reuses a key.
+**Fixed by 9891f9c:** a conflict with an uncommitted submission gets 503. `voters` passed once since then, which proves little at that rate; [the unit test fails without the fix](test-reviews.md#a-reused-key-before-its-commit).
+
+**Finding 8, open: `audit` calls older acknowledged rounds undecided,** in `upgrade` at 9891f9c. With 9 of 40 members up, it exited 1 and named 16 rounds as lost, and rounds 24 to 26 as undecided.
+Rounds 24 and 25 were acknowledged more than one interval before the final kills, so the check requires them in `lost_rounds`. The audit found neither their checkpoint nor their certificates; whether a survivor had them is unknown.
+It omitted no round, and this is far outside the condition of promise 5. The scenario was not repeated, and the rule is unchanged.
 
 | Observation at b4664ca | Count |
 |---|---|
@@ -120,7 +126,7 @@ After the partition the retry got its reference again. The fault needs a client 
 | Lists; columns verified; verdicts | 940; 58,184; 23,120 |
 | Verdicts on a minority's rounds during the partition | 256, none accepted |
 
-No deadline was missed in any of the 32 runs. The client of 0c6ec55 showed uncertified entries in all three upgrades, as before.
+No deadline was missed in any of the 38 runs. The client of 0c6ec55 showed uncertified entries in all four upgrades, as before.
 
 ## Not covered
 

@@ -350,3 +350,10 @@ The author of this section and the next is a model that wrote neither the produc
 | The load tests spend one unit instead of `CostHedge` | As strict for the budget. They no longer fix the cost of a hedge, which changed on purpose. |
 | `FuzzParseRange`, the timer's tests, the first checkpoint's setup, the test of blocked consumers | As strict or stricter. |
 | The field timeline is 30 s shorter, and its audit makes 17 concurrent requests instead of 6 | It has the same faults, but the slow link lasts 20 s instead of 24 s. The report is stricter: a missing host or fetch fails it. |
+
+## A reused key before its commit
+
+A model that did not write 9891f9c reviewed it. **The fix is right:** a conflict with a queued submission is now retryable and queues nothing, and `ErrKeyReused` comes only from the table of committed submissions.
+
+**`TestIdempotencyKeyBelongsToItsBytesAndNamespaceUntilItExpires` is stricter.** Its old expectation was the fault itself. It now requires `ErrNotCertified` before the commit and `ErrKeyReused` after it, with the same totals, and fails when the fix is reverted.
+It has no deposed leader, so it tests the rule and not the whole failover. The comment on `ErrNotCertified` omits the new case, in which the submission is not queued.
