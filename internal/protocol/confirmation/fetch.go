@@ -163,15 +163,15 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 		state.reviewTimer = c.context.After(c.context.Load.GetLag(), func() { c.reviewFetches(state) })
 		return
 	}
-	isOverdue := c.isOverdue(state)
-	if isOverdue && state.lateShare == 0 {
+	status := c.getReviewStatus(state)
+	if status.isOverdue && state.lateShare == 0 {
 		state.lateShare = state.getMissingShare()
 	}
-	c.hedgeStragglers(state)
+	c.hedgeStragglers(state, status)
 	window := c.getRequestWindow(state)
 	for chunk := range state.listChunks {
-		if !chunk.hasArrived && c.needsPull(state, chunk, isOverdue) {
-			c.watchChunk(state, chunk)
+		if !chunk.hasArrived && c.needsPull(state, chunk, status.isOverdue) {
+			c.watchChunk(state, chunk, status)
 			if window > 0 && c.requestChunk(state, chunk) {
 				window--
 			}
@@ -184,16 +184,29 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	state.reviewTimer = c.context.After(period+c.context.Peers.GetQueueingDelay()/2, func() { c.reviewFetches(state) })
 }
 
-// isOverdue reports whether hedging can help: the round is late, and the
-// downlink is idle.
-func (c *Confirmer) isOverdue(state *roundState) bool {
+// reviewStatus holds for all chunks during one review.
+type reviewStatus struct {
+	// hubs holds the responsive hubs.
+	hubs []*core.Peer
+	// While areMostHubsLost, the others are asked only for what members do not offer.
+	areMostHubsLost bool
+	// isOverdue is set if pulls can help: the round is late, and the downlink is idle.
+	isOverdue bool
+}
+
+func (c *Confirmer) getReviewStatus(state *roundState) reviewStatus {
+	status := reviewStatus{hubs: c.overlay.ListFullCustody()}
+	status.areMostHubsLost = c.overlay.GetCapacity().HasLostFullCustody ||
+		2*len(status.hubs) < c.overlay.CountFullCustody()
 	now, queueingDelay := c.context.Now, c.context.Peers.GetQueueingDelay()
 	share := overdueShare
-	if c.areMostHubsLost(c.overlay.ListFullCustody()) {
+	if status.areMostHubsLost {
 		share += missingShareWeight * state.getMissingShare()
 	}
-	return float64(now-state.startedAt-pathDelayFactor*queueingDelay) > share*float64(state.expectedDuration) &&
-		now-state.lastArrivalAt > max(idleThreshold, c.getDownloadTime(state, idleChunkCount))+queueingDelay
+	isLate := float64(now-state.startedAt-pathDelayFactor*queueingDelay) > share*float64(state.expectedDuration)
+	isIdle := now-state.lastArrivalAt > max(idleThreshold, c.getDownloadTime(state, idleChunkCount))+queueingDelay
+	status.isOverdue = isLate && isIdle
+	return status
 }
 
 // getMissingShare returns the share of the verdict's chunks that have not arrived.

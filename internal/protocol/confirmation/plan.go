@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -55,8 +56,9 @@ func (c *Confirmer) planFetches(state *roundState) {
 	state.seedTime = c.overlay.GetSeedTime(state.header.RowCount())
 	state.expectedDuration = c.estimateDuration(state, downloadTime)
 	state.lastArrivalAt = c.context.Now
+	own := c.context.Directory.GetRecord(c.context.Config.NodeID)
 	for column := range state.custody.All() {
-		c.planCustodyColumn(state, column)
+		c.planCustodyColumn(state, column, own)
 	}
 	sampleChunks := state.sortByRelease(state.samples.Subtract(state.temporary))
 	lastSlotAt := state.releasedAt + state.getHopTime(firstChunkHops) + time.Duration(slotStretch*float64(downloadTime))
@@ -96,7 +98,8 @@ func (c *Confirmer) estimateDuration(state *roundState, downloadTime time.Durati
 	return min(duration, max(downloadTime, c.context.Config.Interval/3+minExpectedDuration))
 }
 
-func (c *Confirmer) planCustodyColumn(state *roundState, column int) {
+// planCustodyColumn awaits a column from its parents or announcers. own is this node's record, or nil.
+func (c *Confirmer) planCustodyColumn(state *roundState, column int, own *membership.Record) {
 	announcers := slices.Clip(c.overlay.ListAnnouncers(column))
 	for stripe := range state.stripeCount {
 		fetch := &state.columns[column][stripe].fetch
@@ -104,7 +107,9 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int) {
 			fetch.parent = parent
 			state.getPeer(parent).plannedCount++
 			state.addSource(fetch, parent, sourceParent)
-			c.expectFromParent(state, &state.columns[column][stripe], parent)
+			if own != nil && !own.IsFullCustody() {
+				state.expectFromParent(&state.columns[column][stripe], own)
+			}
 			if parent.HeardAt < c.context.Now-parentLeadTime {
 				c.context.Peers.ExpectReply(parent, parent.RoundTrip/2+headerSpread)
 			}
@@ -115,14 +120,10 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int) {
 }
 
 // expectFromParent sets the role and the expected time of a member's custody chunk.
-func (c *Confirmer) expectFromParent(state *roundState, chunk *chunkState, parent *core.Peer) {
-	own := c.context.Directory.GetRecord(c.context.Config.NodeID)
-	if own == nil || own.IsFullCustody() {
-		return
-	}
-	chunk.role, chunk.expectedAt = roleRelay, state.releasedAt+state.getRelayDelay(chunk)+state.hopTime/2
-	if !state.plan.IsHub(parent.ID) || !state.plan.IsRelay(own, assignment.GetTree(chunk.column, chunk.stripe)) {
-		chunk.role, chunk.expectedAt = roleLeaf, max(chunk.expectedAt+state.hopTime, state.releasedAt+state.getLeafDelay(own, chunk))
+func (s *roundState) expectFromParent(chunk *chunkState, own *membership.Record) {
+	chunk.role, chunk.expectedAt = roleRelay, s.releasedAt+s.getRelayDelay(chunk)+s.hopTime/2
+	if !s.plan.IsHub(chunk.fetch.parent.ID) || !s.plan.IsRelay(own, assignment.GetTree(chunk.column, chunk.stripe)) {
+		chunk.role, chunk.expectedAt = roleLeaf, max(chunk.expectedAt+s.hopTime, s.releasedAt+s.getLeafDelay(own, chunk))
 	}
 }
 

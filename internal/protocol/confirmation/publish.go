@@ -53,7 +53,7 @@ func (c *Confirmer) publishRound(header *round.Header, columns []commitment.Veri
 // half of those copies before the second.
 func (c *Confirmer) seedChunks(state *roundState) {
 	order := state.sortByRelease(round.AllColumns())
-	halfTime := upload.GetTransferTime(round.DataColumnCount*state.stripeCount*state.chunkBytes, c.context.Link.GetUplink())
+	halfTime := overlay.GetSeedTimeAt(c.context.Config, state.header.RowCount(), c.context.Link.GetUplink()) / 2
 	seedSecondHalf := func() {
 		c.seedHalf(state, order, 1, nil)
 		c.context.After(halfTime, func() { c.announceGradually(state, 1) })

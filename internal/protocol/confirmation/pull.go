@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
@@ -66,9 +67,12 @@ func (c *Confirmer) getRequestWindow(state *roundState) int {
 	return window
 }
 
+// watchLimits are how many peers of each kind owe the announcement of a chunk.
+type watchLimits struct{ memberCount, hubCount, publisherCount int }
+
 // watchChunk asks more holders to announce a chunk, unless an announcer that has
 // not been tried is known. It dials holders if too few respond.
-func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
+func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState, status reviewStatus) {
 	fetch, now := &chunk.fetch, c.context.Now
 	if now < fetch.nextWatchAt || c.chooseAnnouncer(state, fetch) != nil {
 		return
@@ -80,42 +84,50 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState) {
 		}
 		fetch.watchedAt = now
 	}
+	members := c.overlay.ListCustodians(chunk.column)
+	limits := c.chooseWatchLimits(state, chunk, len(members), status)
+	c.addWatches(state, chunk, status.hubs, limits.hubCount)
+	c.addWatches(state, chunk, members, limits.memberCount)
+	if publisher := c.overlay.GetPublisher(); publisher != nil {
+		c.addWatches(state, chunk, []*core.Peer{publisher}, limits.publisherCount)
+	}
 	queueingDelay := c.context.Peers.GetQueueingDelay()
 	fetch.nextWatchAt = now + watchPeriod + pathDelayFactor*queueingDelay
-	members, fullCustody := c.overlay.ListCustodians(chunk.column), c.overlay.ListFullCustody()
-	isKept, holderCount := state.getKeptColumns().Has(chunk.column), len(members)+len(fullCustody)
-	if state.custody.Len() == len(state.columns) {
-		// Any one full-custody node may be the only one that has rebuilt the chunk.
-		c.addWatches(state, chunk, fullCustody, len(fullCustody))
-	} else if chunk.role == roleRelay || isRepeat && c.isOverdue(state) || len(members) < minSourceCount || !c.areMostHubsLost(fullCustody) {
-		c.addWatches(state, chunk, fullCustody, watchFullCount)
-	}
-	memberCount := watchMemberCount
-	if chunk.role == roleRelay || isRepeat && (len(fullCustody) == 0 && c.isOverdue(state) || c.overlay.GetThinColumns().Has(chunk.column)) {
-		memberCount = maxThinSourceCount // Few of them may get the chunk.
-	}
-	if c.context.Peers.IsUplinkSaturated() && !c.areMostHubsLost(fullCustody) && len(fullCustody) > 0 {
-		// The watches of all chunks share a few messages to full-custody nodes.
-		memberCount = min(memberCount, int((now-fetch.watchedAt)/saturatedWatchPeriod))
-	}
-	c.addWatches(state, chunk, members, memberCount)
-	if publisher := c.overlay.GetPublisher(); publisher != nil && (isKept || holderCount == 0 || isRepeat && len(fullCustody) == 0) {
-		c.addWatches(state, chunk, []*core.Peer{publisher}, 1)
-	}
 	// On a busy downlink, replies time out although their senders are alive.
-	isCutOff := holderCount < minSourceCount && c.getDownlinkLoad() < requestWindow/2
+	isCutOff := len(members)+len(status.hubs) < minSourceCount && c.getDownlinkLoad() < requestWindow/2
 	// The temporary custodians of a thin column may all be waiting for each other.
-	isThin := len(members) < 2*minSourceCount || len(members) < maxThinSourceCount && c.overlay.GetThinColumns().Has(chunk.column)
-	if isCutOff || isRepeat && isThin && len(fullCustody) == 0 && c.isOverdue(state) {
+	isThin := len(members) < 2*minSourceCount ||
+		len(members) < maxThinSourceCount && c.overlay.GetThinColumns().Has(chunk.column)
+	if isCutOff || isRepeat && isThin && len(status.hubs) == 0 && status.isOverdue {
 		fetch.nextWatchAt = now + slowReviewPeriod + queueingDelay
-		c.expandSources(state, chunk.column, isKept)
+		c.expandSources(state, chunk.column, state.getKeptColumns().Has(chunk.column))
 	}
 }
 
-// areMostHubsLost reports whether most full-custody nodes are gone, so that
-// the others are asked only for what members do not offer.
-func (c *Confirmer) areMostHubsLost(responsive []*core.Peer) bool {
-	return c.overlay.GetCapacity().HasLostFullCustody || 2*len(responsive) < c.overlay.CountFullCustody()
+// chooseWatchLimits returns the limits for the next watches of a chunk that memberCount responsive members hold.
+func (c *Confirmer) chooseWatchLimits(
+	state *roundState, chunk *chunkState, memberCount int, status reviewStatus,
+) (limits watchLimits) {
+	hubCount, isRelay, isRepeat := len(status.hubs), chunk.role == roleRelay, len(chunk.fetch.watched) > 0
+	isStuck := isRepeat && status.isOverdue
+	switch {
+	case state.custody == round.AllColumns():
+		limits.hubCount = hubCount // Any one of them may be the only one that has rebuilt the chunk.
+	case isRelay || isStuck || memberCount < minSourceCount || !status.areMostHubsLost:
+		limits.hubCount = watchFullCount
+	}
+	limits.memberCount = watchMemberCount
+	if isRelay || isStuck && hubCount == 0 || isRepeat && c.overlay.GetThinColumns().Has(chunk.column) {
+		limits.memberCount = maxThinSourceCount // Few of them may get the chunk.
+	}
+	if c.context.Peers.IsUplinkSaturated() && !status.areMostHubsLost && hubCount > 0 {
+		// The watches of all chunks share a few messages to hubs.
+		limits.memberCount = min(limits.memberCount, int((c.context.Now-chunk.fetch.watchedAt)/saturatedWatchPeriod))
+	}
+	if state.getKeptColumns().Has(chunk.column) || hubCount == 0 && (memberCount == 0 || isRepeat) {
+		limits.publisherCount = 1
+	}
+	return limits
 }
 
 // addWatches makes limit of candidates owe an announcement of a chunk. A watch stands until
@@ -175,7 +187,8 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 }
 
 // trySpendHedge reports whether a further source may be sought. That is optional work
-// while a responsive one is still to send the chunk.
+// while a responsive one is still to send the chunk. A pull pays for its watches and again for its
+// request, because the messages to and from six holders cost about as much as the duplicate.
 func (c *Confirmer) trySpendHedge(fetch *fetchState) bool {
 	isAwaited := slices.ContainsFunc(fetch.pending, func(peer *core.Peer) bool { return !peer.IsSuspect })
 	return !isAwaited || !c.context.IsSlowDownlinkFull() && c.context.Load.TrySpend(core.CostHedge)

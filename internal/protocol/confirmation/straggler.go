@@ -86,7 +86,7 @@ func (c *Confirmer) decayHedgeBackoff() {
 // hedgeStragglers asks a further source for each planned chunk whose source is silent or
 // late. The request stands until that source has the chunk, so no announcement is awaited
 // and this node's children keep their parent.
-func (c *Confirmer) hedgeStragglers(state *roundState) {
+func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 	cutoff := c.context.Now - c.context.Peers.GetQueueingDelay() - state.lateness.mean -
 		max(state.getHopTime(stragglerHops), deviationFactor*state.lateness.deviation, c.getDownloadTime(state, stragglerChunkCount))
 	isInTail, uploadMargin := state.getMissingShare() <= tailShare, c.getUploadExcess(state)/2
@@ -95,7 +95,7 @@ func (c *Confirmer) hedgeStragglers(state *roundState) {
 		switch source := chunk.fetch.source; {
 		case chunk.hasArrived || chunk.expectedAt == 0:
 		case source != nil && source.IsSuspect && (chunk.role != roleLeaf || c.context.Now > chunk.expectedAt):
-			c.hedgeChunk(state, chunk)
+			c.hedgeChunk(state, chunk, status)
 		case isInTail && chunk.expectedAt < cutoff, chunk.expectedAt < cutoff-uploadMargin-c.hedgeBackoff[chunk.role]:
 			stragglers = append(stragglers, chunk)
 		}
@@ -109,7 +109,7 @@ func (c *Confirmer) hedgeStragglers(state *roundState) {
 	}
 	for _, chunk := range stragglers {
 		if isUrgent[chunk.role] {
-			c.hedgeChunk(state, chunk)
+			c.hedgeChunk(state, chunk, status)
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (c *Confirmer) getUploadExcess(state *roundState) time.Duration {
 	return max(0, c.getUploadTime(state)-upload.GetTransferTime(chunkCount*state.chunkBytes, state.plan.MedianDownlink))
 }
 
-func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState) {
+func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status reviewStatus) {
 	fetch := &chunk.fetch
 	if fetch.source == nil || len(fetch.watched) > 0 || chunk.hedgeCount >= maxHedgeCount {
 		return
@@ -129,7 +129,7 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState) {
 	if fetch.source.IsSuspect && fetch.kind == sourceReservation && c.reserveSample(state, chunk) {
 		return
 	}
-	if source := c.chooseSubstitute(state, chunk); source != nil && c.requestFrom(state, chunk, source) {
+	if source := c.chooseSubstitute(state, chunk, status); source != nil && c.requestFrom(state, chunk, source) {
 		chunk.hedgeCount, chunk.expectedAt = chunk.hedgeCount+1, c.context.Now+source.RoundTrip
 		if chunk.role == roleRelay {
 			chunk.expectedAt += state.getHopTime(2) // The hub asks the publisher.
@@ -139,17 +139,17 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState) {
 
 // chooseSubstitute returns a responsive peer that neither owes a chunk nor awaits it from this
 // node, or nil. A peer that declined a reservation still accepts a request.
-func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState) *core.Peer {
+func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState, status reviewStatus) *core.Peer {
 	isExcluded := func(peer *core.Peer) bool { return slices.Contains(chunk.fetch.pending, peer) || chunk.isOwedTo(peer) }
 	var candidates []*core.Peer
 	if chunk.role != roleRelay {
 		candidates = slices.DeleteFunc(c.listHolders(chunk.column), isExcluded)
 	}
-	if hubs := c.overlay.ListFullCustody(); !c.areMostHubsLost(hubs) {
+	if !status.areMostHubsLost {
 		// All relays prefer the same hubs, so the publisher sends few copies. Only the head competes with members.
 		for hub := range state.plan.IterateHubs(assignment.GetTree(chunk.column, chunk.stripe)) {
 			peer := c.context.Peers.Get(hub.NodeID)
-			if slices.Contains(hubs, peer) && !isExcluded(peer) && !c.overlay.IsAvoided(peer.ID) {
+			if slices.Contains(status.hubs, peer) && !isExcluded(peer) && !c.overlay.IsAvoided(peer.ID) {
 				if c.getUploadExcess(state) > 0 {
 					return peer // Every member has a queue, which its last reply did not show yet.
 				}

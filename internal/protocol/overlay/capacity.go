@@ -100,15 +100,19 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest, previous C
 	return c
 }
 
-// GetSeedTime returns how long the publisher's advertised uplink needs for one copy of
-// every chunk of a round with rowCount rows, or 0 if no publisher is known.
+// GetSeedTime returns GetSeedTimeAt the publisher's advertised uplink, or 0 if no publisher is known.
 func (o *Overlay) GetSeedTime(rowCount int) time.Duration {
-	config, publisher := o.context.Config, o.context.GetPublisher()
+	publisher := o.context.GetPublisher()
 	if publisher == nil {
 		return 0
 	}
+	return GetSeedTimeAt(o.context.Config, rowCount, max(1, publisher.UplinkBitsPerSecond))
+}
+
+// GetSeedTimeAt returns how long an uplink needs for one copy of every chunk of a round with rowCount rows.
+func GetSeedTimeAt(config *core.Config, rowCount int, bitsPerSecond int64) time.Duration {
 	columnBytes := config.GetChunkBytes(rowCount) + config.CountStripes(rowCount)*upload.ChunkOverheadBytes
-	return upload.GetTransferTime(round.ColumnCount*columnBytes, max(1, publisher.UplinkBitsPerSecond))
+	return upload.GetTransferTime(round.ColumnCount*columnBytes, bitsPerSecond)
 }
 
 // assessHubs returns the share of hubs that respond among those that this node tried, and the others.
