@@ -67,7 +67,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	case core.Started:
 		b.scanAllRounds()
 		b.context.Every(b.context.Config.Interval, b.dropExpiredRounds)
-	case core.CustodyChanged, rounds.JoinedRoundDecided:
+	case core.CustodyChanged, rounds.JoinedRoundChanged:
 		b.scanAllRounds()
 	case retention.RoundsPruned:
 		b.dropExpiredRounds()

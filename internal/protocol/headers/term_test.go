@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -37,6 +38,12 @@ func TestMemberOfAnOlderTermLearnsTheNewestHeaderFromTheReplyToItsHead(t *testin
 }
 
 func TestNewTermsRoundsBelowTheJoinedRoundAreAccepted(t *testing.T) {
+	t.Run("running", func(t *testing.T) { checkRewindBelowJoinedRound(t, false) })
+	t.Run("restarted with the new term's header", func(t *testing.T) { checkRewindBelowJoinedRound(t, true) })
+}
+
+func checkRewindBelowJoinedRound(t *testing.T, isRestarted bool) {
+	t.Helper()
 	network := protocoltest.NewNetwork(t, 7, 2)
 	publisher := network.NewSigner(network.Publisher)
 	publisher.ReleaseCertified()
@@ -54,6 +61,11 @@ func TestNewTermsRoundsBelowTheJoinedRoundAreAccepted(t *testing.T) {
 	publisher.Restart(backup)
 	parent, child := publisher.ReleaseCertified(), publisher.ReleaseCertified()
 	require.Greater(t, joiner.Machine.Rounds.GetJoinedRound(), child.Number)
+	if isRestarted {
+		joiner.Kill()
+		require.NoError(t, joiner.Store.Commit(store.Batch{Header: child}))
+		joiner.Start()
+	}
 	protocoltest.SetPartition(0, network.Nodes...)
 	require.True(t, network.RunUntil(2*time.Minute, func() bool { return joiner.HasAccepted(parent.ID) && joiner.HasAccepted(child.ID) }))
 }

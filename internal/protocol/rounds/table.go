@@ -49,7 +49,7 @@ func NewTable(context *core.Context, syncer *headers.Syncer) *Table {
 func (t *Table) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		t.readJoinedRound()
+		t.loadJoinState()
 	case headers.CaughtUp:
 		t.decideJoinedRound()
 	case core.CustodyChanged:
@@ -57,13 +57,8 @@ func (t *Table) HandleEvent(event core.Event) {
 			t.applyRecoveredCustody()
 		}
 	case core.HeaderVerified:
-		if rewind := t.joined.firstRewind; rewind != nil && event.Header.Term.Compare(rewind.Term) >= 0 {
-			t.RequestVerdict(event.Header.Number)
-		}
+		t.includeLaterTerm(event.Header)
 	case core.ChainRewound:
-		if t.joined.firstRewind == nil && t.GetJoinedRound() > 0 {
-			t.joined.firstRewind = event.Header
-		}
 		maps.DeleteFunc(t.deadlines, func(number round.Number, deadline *core.Timer) bool {
 			return number >= event.Header.Number && !deadline.IsPending()
 		})
