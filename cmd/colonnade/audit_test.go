@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 )
 
 func releaseEmptyRounds(n *readertest.Network, roundCount int) {
@@ -97,4 +98,22 @@ func TestAuditNamesAnUnrecoverableRoundAfterTheNewestCheckpoint(t *testing.T) {
 	require.Equal(t, 1, status)
 	require.Contains(t, stdout, "may have been acknowledged: 2.")
 	require.NotContains(t, stdout, "do not count")
+}
+
+func TestAuditCallsASealedRoundLostWithoutItsCheckpoint(t *testing.T) {
+	n := startMockNetwork(t)
+	committed := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	sealed := n.ReleaseInTerm(committed.ID, n.GetFirstTerm(), []byte("data")...)
+	n.Withhold(round.AllColumns())
+	n.Mocks[0].Proof.Store(n.SignProof(committed.ID))
+	for roundSeal, expected := range map[seal.Seal]string{
+		seal.Sign(n.File.Parameters, n.PublisherKey, sealed.ID, false):    "cannot recover 1 of 2 rounds: 2.",
+		seal.Sign(n.File.Parameters, n.PublisherKey, committed.ID, false): "may have been acknowledged: 2.",
+		seal.Sign(n.File.Parameters, n.RegistryKey, sealed.ID, false):     "may have been acknowledged: 2.",
+	} {
+		n.Mocks[0].Seal.Store(&roundSeal)
+		status, stdout, _ := runWithInput("", "audit", "--all-rounds", "--min-custodians", "0", "--network", n.File.Path)
+		require.Equal(t, 1, status)
+		require.Contains(t, stdout, expected)
+	}
 }

@@ -44,10 +44,11 @@ type Audit struct {
 	WindowRoundCount int `json:"window_round_count"`
 	// AreAllRoundsChecked is AuditOptions.ChecksAllRounds.
 	AreAllRoundsChecked bool `json:"all_rounds_checked"`
-	// LostRounds count, and cannot be recovered from the members that answered.
+	// LostRounds cannot be recovered from the members that answered. Each counts, or is
+	// sealed or certified and not given up.
 	LostRounds []round.Number `json:"lost_rounds"`
 	// UndecidedRounds cannot be recovered either, and follow the newest checkpoint that was
-	// found. One that only silent members have may count them.
+	// found. Only silent members can have their seals, and a checkpoint that counts them.
 	UndecidedRounds []round.Number `json:"undecided_rounds"`
 	// UnobtainableRounds adds the other rounds that were found with fewer than 64
 	// columns. They count against no member.
@@ -69,6 +70,8 @@ type auditRun struct {
 	// headers are those that the members' cells are drawn from, in ascending order.
 	headers   []*round.Header
 	inventory inventory
+	// liveMembers are the members that answered, in the order in which their checks ended.
+	liveMembers []*membership.Record
 	// rowReads maps a round number to its *rowRead.
 	rowReads sync.Map
 }
@@ -109,6 +112,9 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 		defer mutex.Unlock()
 		findings[record.NodeID] = finding
 		result.CheckCount += checkCount
+		if finding.IsLive {
+			a.liveMembers = append(a.liveMembers, record)
+		}
 		return context.Cause(r.lifetime)
 	})
 	if err == nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -71,16 +72,50 @@ func (r *Reader) askForCertificate(ctx context.Context, id round.ID) (*certifica
 	}
 }
 
+// isSealedOrCertified reports whether any of sources supplies the seal or the certificate of a round.
+func (r *Reader) isSealedOrCertified(ctx context.Context, sources []*membership.Record, id round.ID) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isFound atomic.Bool
+	r.runHedged(ctx, len(sources), func(index int) bool {
+		reply, _ := r.requestCertificate(ctx, sources[index], id) // A failure counts as an empty reply.
+		if _, err := r.verifyCertificate(reply, id); err == nil || r.isSealOf(reply.GetSeal(), id) {
+			isFound.Store(true)
+		}
+		return isFound.Load()
+	})
+	return isFound.Load()
+}
+
+func (r *Reader) isSealOf(encoded []byte, id round.ID) bool {
+	if len(encoded) != seal.Bytes {
+		return false
+	}
+	decoded := seal.Seal(encoded)
+	return decoded.GetRound() == id && decoded.Verify(r.GetNetwork().Parameters) == nil
+}
+
 func (r *Reader) readCertificateFrom(ctx context.Context, source *membership.Record, id round.ID) (*certificate.Certificate, error) {
+	reply, err := r.requestCertificate(ctx, source, id)
+	if err != nil {
+		return nil, err
+	}
+	return r.verifyCertificate(reply, id)
+}
+
+func (r *Reader) requestCertificate(
+	ctx context.Context, source *membership.Record, id round.ID,
+) (*wire.CertificateReply, error) {
 	ctx, cancel := r.withTimeoutCause(ctx, certificateTimeout, context.DeadlineExceeded)
 	defer cancel()
 	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
 		return &wire.CertificateRequest{RequestId: requestID, Round: id.Number, HeaderHash: id.Hash[:]}
 	})
-	if err != nil {
-		return nil, err
-	}
 	reply, _ := message.(*wire.CertificateReply) // Another type counts as an empty reply.
+	return reply, err
+}
+
+func (r *Reader) verifyCertificate(reply *wire.CertificateReply, id round.ID) (*certificate.Certificate, error) {
 	if len(reply.GetCertificate()) == 0 {
 		return nil, certificate.ErrNotCertified
 	}

@@ -21,6 +21,8 @@ const (
 	maxConfirmedCount = 256
 	// maxLostCount ends the search for lost rounds, unless AuditOptions.ChecksAllRounds is set.
 	maxLostCount = 2048
+	// sealSourceCount live members are asked for the seal of a round that no checkpoint decides.
+	sealSourceCount = 32
 	// pageWorkerCount pages are checked at a time, and roundWorkerCount rounds of each.
 	pageWorkerCount, roundWorkerCount = 8, 32
 )
@@ -31,11 +33,11 @@ type roundState uint8
 const (
 	stateNotLost roundState = iota
 	stateLost
-	// stateUndecided is that of an unrecoverable round of which no node says whether it counts.
+	// stateUndecided is that of an unrecoverable round for which no node has a checkpoint or a seal.
 	stateUndecided
 )
 
-// lossSearch finds the rounds of an audit's inventory that count and cannot be recovered.
+// lossSearch finds the rounds of an audit's inventory that were promised and cannot be recovered.
 type lossSearch struct {
 	*auditRun
 	deficientCount, thinCount int
@@ -136,10 +138,15 @@ func (s *lossSearch) checkRound(ctx context.Context, header *round.Header) round
 	if _, err := s.askForCertificate(ctx, header.ID); err == nil {
 		return stateLost
 	}
-	if s.committed == nil && header.Term.IsSealing() || s.committed != nil && header.Number > s.committed.Round.Number {
+	switch {
+	case s.committed == nil && !header.Term.IsSealing(), s.committed != nil && header.Number <= s.committed.Round.Number:
+		return stateNotLost
+	// Only a round's few holders store its proof, but every member stores its seal.
+	case s.isSealedOrCertified(ctx, s.liveMembers[:min(len(s.liveMembers), sealSourceCount)], header.ID):
+		return stateLost
+	default:
 		return stateUndecided
 	}
-	return stateNotLost
 }
 
 func (s *lossSearch) isRecoverable(ctx context.Context, header *round.Header) bool {

@@ -697,7 +697,9 @@ type CertificateReply struct {
 	// Empty if the sender has none.
 	Certificate []byte `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// Set if the sender has none, and is no longer expecting to obtain it soon.
-	IsAbsent      bool `protobuf:"varint,3,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	IsAbsent bool `protobuf:"varint,3,opt,name=is_absent,json=isAbsent,proto3" json:"is_absent,omitempty"`
+	// The round's seal, if the sender has that but no certificate.
+	Seal          []byte `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +753,13 @@ func (x *CertificateReply) GetIsAbsent() bool {
 		return x.IsAbsent
 	}
 	return false
+}
+
+func (x *CertificateReply) GetSeal() []byte {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
 }
 
 var File_terms_proto protoreflect.FileDescriptor
@@ -809,12 +818,13 @@ const file_terms_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x03 \x01(\fR\n" +
-	"headerHash\"p\n" +
+	"headerHash\"\x84\x01\n" +
 	"\x10CertificateReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1b\n" +
-	"\tis_absent\x18\x03 \x01(\bR\bisAbsentB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\tis_absent\x18\x03 \x01(\bR\bisAbsent\x12\x12\n" +
+	"\x04seal\x18\x04 \x01(\fR\x04sealB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_terms_proto_rawDescOnce sync.Once

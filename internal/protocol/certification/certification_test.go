@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -169,6 +170,20 @@ func TestServerAnswersEveryRequestOfABurst(t *testing.T) {
 		require.Equal(t, reply.RequestId%2 == 0, len(reply.Certificate) > 0)
 		require.False(t, reply.IsAbsent, "a node without the header knows nothing about its certificate")
 	}
+}
+
+func TestMemberWithoutTheCertificateSuppliesTheSeal(t *testing.T) {
+	network, publisher := newNetwork(t, 32, 1)
+	header := publisher.ReleaseCertified()
+	network.Run(time.Second)
+	index := slices.IndexFunc(network.Members, func(member *engine.Node) bool {
+		return !hasCertificate(network, member, header.ID)
+	})
+	client := network.ConnectClients(network.Members[index], 1)[0]
+	client.Send(&wire.CertificateRequest{RequestId: 1, Round: header.Number, HeaderHash: header.Hash[:]})
+	network.Run(protocoltest.Interval)
+	require.Len(t, client.CertificateReplies[0].Seal, seal.Bytes)
+	require.Equal(t, header.ID, (*seal.Seal)(client.CertificateReplies[0].Seal).GetRound())
 }
 
 func TestFullDiskAtThePublisherDoesNotDelayACertificate(t *testing.T) {

@@ -95,6 +95,7 @@ func (s *Server) sendCertificate(peer *core.Peer, request *wire.CertificateReque
 		reply.Certificate, err = resources.Store.ReadCertificate(id)
 		if err != nil {
 			_, headerErr = resources.Store.ReadHeader(id)
+			reply.Seal, _ = resources.Store.ReadSeal(id) // The field is optional.
 		}
 	}, func() {
 		if errors.Is(err, store.ErrDamaged) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/transport"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -48,6 +49,8 @@ type Node struct {
 	Certificates sync.Map
 	// Proof is the proof that the node has, or nil.
 	Proof atomic.Pointer[checkpoint.Proof]
+	// Seal, if set, is part of every CertificateReply.
+	Seal atomic.Pointer[seal.Seal]
 
 	network   *Network
 	transport *transport.Transport
@@ -116,7 +119,11 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	case *wire.CertificateRequest:
 		stored, _ := n.Certificates.Load(round.Hash(request.HeaderHash))
 		encoded, _ := stored.([]byte)
-		replies = append(replies, &wire.CertificateReply{RequestId: request.RequestId, Certificate: encoded})
+		reply := &wire.CertificateReply{RequestId: request.RequestId, Certificate: encoded}
+		if roundSeal := n.Seal.Load(); roundSeal != nil {
+			reply.Seal = roundSeal[:]
+		}
+		replies = append(replies, reply)
 	case *wire.CheckpointRequest:
 		reply := &wire.CheckpointReply{RequestId: request.RequestId}
 		if proof := n.Proof.Load(); proof != nil {
