@@ -321,6 +321,34 @@ func TestJoinEndsAlthoughEverySourceDeclinesWhenItMay(t *testing.T) {
 	require.Less(t, duration, 10*time.Second)
 }
 
+func TestJoinerReplacesASilentSourceWithALiveOne(t *testing.T) {
+	const memberCount = 300
+	c := newPreloadedCluster(t, memberCount)
+	startNodes(c.nodes[:3]...)
+	c.runFor(time.Minute)
+	joiner := c.nodes[3]
+	var silent *testNode
+	joiner.checkStep = func(actions []core.Action) {
+		for _, action := range actions {
+			send, _ := action.(core.Send)
+			if _, isRequest := send.Message.(*wire.RecordsRequest); isRequest && silent == nil {
+				silent = c.byID[send.Peer]
+			}
+		}
+	}
+	c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+		if sender == silent {
+			return nil
+		}
+		return message
+	}
+	startNodes(joiner)
+	c.waitUntil("the first request for records", func() bool { return silent != nil })
+	duration := c.waitUntil("the whole directory", func() bool { return joiner.service.GetStatus().RecordCount == memberCount })
+	require.Less(t, duration, 12*time.Second, "virtual time")
+	t.Log(duration)
+}
+
 func TestColdStartOnSlowLinksAvoidsBusySources(t *testing.T) {
 	c := newCluster(t, 250, 4)
 	for _, n := range c.nodes {

@@ -137,11 +137,21 @@ func (p *puller) needsNewSummary(source *peerState) bool {
 
 func (p *puller) awaitMessage() {
 	p.active.timer.Stop()
-	timeout := stallTimeout
-	if p.active.isSeed {
-		timeout = seedStallTimeout
-	}
-	p.active.timer = p.context.After(max(0, min(timeout, p.active.deadline-p.context.Now)), p.abortPull)
+	p.checkStallLater(p.context.Now)
+}
+
+// checkStallLater aborts the pull, which has awaited a message since awaitedAt, after stallTimeout.
+// A seed waits longer, unless that would ignore a live source in favor of a silent one.
+func (p *puller) checkStallLater(awaitedAt time.Duration) {
+	active := p.active
+	active.timer = p.context.After(max(0, min(stallTimeout, active.deadline-p.context.Now)), func() {
+		isExpired := p.context.Now >= min(active.deadline, awaitedAt+seedStallTimeout)
+		if !active.isSeed || isExpired || p.isSilent(active.source) && p.hasLiveSource() {
+			p.abortPull()
+		} else {
+			p.checkStallLater(awaitedAt)
+		}
+	})
 }
 
 func (p *puller) abortPull() { p.skipSource(sourceBackoff) }

@@ -88,31 +88,49 @@ func needsSeed(recordCount, sourceRecordCount int) bool {
 	return recordCount < seedRecordCount && sourceRecordCount > 4*seedRecordCount
 }
 
-// selectSource returns a random peer among those with the most urgent difference.
+func (p *puller) isSilent(remote *peerState) bool {
+	return p.context.Now-p.context.Peers.Get(remote.peer).HeardAt >= stallTimeout
+}
+
+func (p *puller) hasLiveSource() bool {
+	return slices.ContainsFunc(p.orderedPeers, func(remote *peerState) bool {
+		return p.isTrusted(remote.peer) && !p.isSilent(remote) && p.getRank(remote) > 0
+	})
+}
+
+// getRank returns how urgent a pull from remote is, or 0 if none is due.
+func (p *puller) getRank(remote *peerState) int {
+	switch {
+	case remote.skippedUntil > p.context.Now:
+	case p.hasNewerRegistry(remote) && p.isTrusted(remote.peer):
+		return 6
+	case p.hasNewerRegistry(remote):
+		return 5
+	case p.replica.registry == nil:
+	case len(remote.missing) == 0 && !p.needsComparison(remote):
+	case p.context.Peers.Get(remote.peer).BusyUntil > p.context.Now && !p.dialer.isBootstrapNode():
+		if p.replica.recordCount < seedRecordCount || !p.isGrowing() {
+			return 1
+		}
+	case p.hasManyUnlisted(remote) && p.needsComparison(remote):
+		return 4
+	case len(remote.missing) > 0:
+		return 3
+	default:
+		return 2
+	}
+	return 0
+}
+
+// selectSource returns a random peer among those with the most urgent difference. Suspect peers are last.
 func (p *puller) selectSource() *peerState {
 	var selected *peerState
 	bestRank, tieCount := 1, 0
 	for _, remote := range p.orderedPeers {
 		remote.missing = slices.DeleteFunc(remote.missing, p.replica.hasChange)
-		rank := 0
-		switch {
-		case remote.skippedUntil > p.context.Now:
-		case p.hasNewerRegistry(remote) && p.isTrusted(remote.peer):
-			rank = 6
-		case p.hasNewerRegistry(remote):
-			rank = 5
-		case p.replica.registry == nil:
-		case len(remote.missing) == 0 && !p.needsComparison(remote):
-		case p.context.Peers.Get(remote.peer).BusyUntil > p.context.Now && !p.dialer.isBootstrapNode():
-			if p.replica.recordCount < seedRecordCount || !p.isGrowing() {
-				rank = 1
-			}
-		case p.hasManyUnlisted(remote) && p.needsComparison(remote):
-			rank = 4
-		case len(remote.missing) > 0:
-			rank = 3
-		default:
-			rank = 2
+		rank := p.getRank(remote)
+		if rank > 1 && !p.context.Peers.IsReachable(remote.peer) {
+			rank = 1
 		}
 		if rank > bestRank {
 			bestRank, tieCount = rank, 0
