@@ -54,6 +54,7 @@ var errorMappings = []struct {
 	{node.ErrUnknownRound, http.StatusNotFound, "unknown_round"},
 	{node.ErrExpired, http.StatusGone, "expired"},
 	{discovery.ErrInsufficientSpace, http.StatusInsufficientStorage, "insufficient_disk"},
+	{node.ErrOfferPending, http.StatusServiceUnavailable, "not_ready"},
 	{node.ErrNotPublisher, http.StatusForbidden, "not_publisher"},
 	{node.ErrStandby, http.StatusServiceUnavailable, "standby"},
 	{certificate.ErrNotCertified, http.StatusServiceUnavailable, "not_certified"},

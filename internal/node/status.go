@@ -3,6 +3,8 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/health"
@@ -144,10 +146,17 @@ func (n *Node) getRole() Role {
 	}
 }
 
+const offerTimeout = 10 * time.Second
+
+// ErrOfferPending reports a custody offer that is still queued after offerTimeout.
+var ErrOfferPending = errors.New("the offer is queued until a member has answered and the disk has stored it")
+
 // OfferGroupCount sets the custody count that the operator offers, and returns
 // once that is durable. A rise that the disk cannot hold gives
 // discovery.ErrInsufficientSpace.
 func (n *Node) OfferGroupCount(ctx context.Context, groupCount int) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, offerTimeout, ErrOfferPending)
+	defer cancel()
 	return n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
 		return discovery.CustodyOffered{GroupCount: groupCount, OnFinished: onFinished}
 	})

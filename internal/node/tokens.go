@@ -146,6 +146,6 @@ func (n *Node) injectAndWait(ctx context.Context, newEvent func(onFinished func(
 	case <-n.loop.stopped:
 		return ErrStopped
 	case <-ctx.Done():
-		return ctx.Err()
+		return context.Cause(ctx)
 	}
 }

@@ -209,7 +209,7 @@ func (a *advertiser) updateAdvertisement() {
 	stakeCount := getStakeGroupCount(config, a.registry)
 	job := &advertisementJob{config: config, newestRound: a.context.NewestRound}
 	var current offer
-	hasOffer := len(a.offers) > 0
+	hasOffer := len(a.offers) > 0 && !a.isDeferred(a.offers[0])
 	if hasOffer {
 		current, a.offers = a.offers[0], a.offers[1:]
 		next.OfferedCount = current.GroupCount
@@ -227,6 +227,12 @@ func (a *advertiser) updateAdvertisement() {
 	job.next, job.isRise = next, next.Schedule.History.GetCurrentCount() > a.context.Custody.GetCurrentCount()
 	a.isWriting = true
 	a.context.StartJob(job, func() { a.finishWrite(job, current) })
+}
+
+// isDeferred reports whether o is a rise that waits until the node can sign a record.
+// Only the disk would have it until then, so a disk loss would shrink the advertisement.
+func (a *advertiser) isDeferred(o offer) bool {
+	return a.stage == stageProvisional && !o.isConfigured && o.GroupCount > a.context.Custody.GetCurrentCount()
 }
 
 // advanceHolds applies a fall locally before it is written, the reverse of a
@@ -296,7 +302,7 @@ func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 			a.offers = append(a.offers, current)
 		}
 		current.reportResult(job.writeError)
-		if !slices.ContainsFunc(a.offers, func(o offer) bool { return !o.isConfigured }) {
+		if !slices.ContainsFunc(a.offers, func(o offer) bool { return !o.isConfigured }) || a.isDeferred(a.offers[0]) {
 			return
 		}
 	default:

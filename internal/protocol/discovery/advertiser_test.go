@@ -136,6 +136,25 @@ func TestRecoveryWaitsForAPeer(t *testing.T) {
 	require.Zero(t, c.nodes[0].service.GetStatus().RecordSequence)
 }
 
+func TestRiseWaitsUntilARecordCanCarryIt(t *testing.T) {
+	c := newCluster(t, 3, 1)
+	n := c.nodes[2]
+	startNodes(n)
+	var results []error
+	n.step(discovery.CustodyOffered{GroupCount: 24, OnFinished: func(err error) { results = append(results, err) }})
+	c.runFor(time.Minute)
+	require.Empty(t, results)
+	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
+
+	startNodes(c.nodes[:2]...)
+	c.waitForConvergence()
+	require.Equal(t, []error{nil}, results)
+	n.store = storetest.NewMemory()
+	n.restart()
+	c.waitForConvergence()
+	require.Equal(t, 24, n.context.Custody.GetCurrentCount())
+}
+
 func TestOnlyMemberNeedsNoPeer(t *testing.T) { startCluster(t, 1, 1) }
 
 func TestRecordSignedAmongEmptyPeersDoesNotEraseTheAdvertisement(t *testing.T) {

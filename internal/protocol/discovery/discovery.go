@@ -31,6 +31,7 @@ type CustodyOffered struct {
 	GroupCount int
 	// OnFinished, if not nil, is called on the event loop: with nil once the offer
 	// is durable and a rise is advertised, or with the reason for the refusal.
+	// A rise waits while the node has reached no member since its start.
 	OnFinished func(error)
 }
 
