@@ -64,6 +64,10 @@ func TestRunRules(t *testing.T) {
 			f.History = &history.History{Run: f.Run, Nodes: f.Nodes, Releases: f.Releases[:1]}
 			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 12)
 		}},
+		{"most custodians are lost before any acceptance", "", func(f *fixture) { f.killMembersAtFirstRelease(28) }},
+		{"few custodians are lost, and nothing is accepted", "no live round", func(f *fixture) {
+			f.killMembersAtFirstRelease(2)
+		}},
 		{"publisher never releases, and is lost late", "no live round", func(f *fixture) {
 			f.History = &history.History{Run: f.Run, Nodes: f.Nodes}
 			f.Run.FirstReleaseAt = convertSecond(12)
@@ -246,6 +250,16 @@ func TestCustodyRules(t *testing.T) {
 		{"backfilling before acceptance", "", func(f *fixture) { f.addRefusal(2, outcomeBackfilling, 24.5) }},
 		{"backfilling for a stored column", "intact disk", func(f *fixture) {
 			f.restartMember(26, scenario.ActionPowerLoss)
+			f.addRefusal(2, outcomeBackfilling, 28)
+		}},
+		{"reply is in flight at a disk loss", "", func(f *fixture) {
+			f.addRead(2, 0, 25.9).End = convertSecond(26.2)
+			f.restartMember(26, scenario.ActionKill, scenario.ActionWipeDisk)
+			f.addRefusal(2, outcomeBackfilling, 28)
+		}},
+		{"backfilling for a column served since a disk loss", "intact disk", func(f *fixture) {
+			f.restartMember(26, scenario.ActionKill, scenario.ActionWipeDisk)
+			f.addRead(2, 0, 27.5)
 			f.addRefusal(2, outcomeBackfilling, 28)
 		}},
 		{"backfilling after a bit flip", "", func(f *fixture) {

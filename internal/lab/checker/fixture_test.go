@@ -181,6 +181,14 @@ func (f *fixture) restartMember(second float64, actions ...scenario.Action) {
 	f.addFault(memberIndex, scenario.ActionStart, second+1)
 }
 
+// killMembersAtFirstRelease reduces the history to that release, and kills count members then.
+func (f *fixture) killMembersAtFirstRelease(count int) {
+	f.History = &history.History{Run: f.Run, Nodes: f.Nodes, Releases: f.Releases[:1]}
+	for index := range count {
+		f.addFault(memberIndex+index, scenario.ActionKill, 12)
+	}
+}
+
 // withholdRound releases only columns of round 2. With fewer than 64, nobody accepts it.
 func (f *fixture) withholdRound(columns round.ColumnSet) {
 	f.Releases[1].Behavior, f.Releases[1].Columns = scenario.ReleaseWithhold, columns.List()

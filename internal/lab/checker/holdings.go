@@ -23,16 +23,17 @@ func (m *model) addHoldings() {
 			released, _ := m.findRound(verdict.Round, verdict.HeaderHash, verdict.End)
 			if released != nil && verdict.Status == statusAccepted {
 				columns, _ := parseColumns(verdict.CustodyColumns) // checkAcceptance reports an invalid list.
-				node.addHolding(released, holding{verdict.End, columns, verdict.HeaderHash, stageAccepted})
+				node.addHolding(released, holding{span{verdict.At, verdict.End}, columns, verdict.HeaderHash, stageAccepted})
 			} else if released != nil && verdict.SampledAt != 0 {
 				columns := m.getPinnedColumns(node, released)
-				node.addHolding(released, holding{verdict.End, columns, verdict.HeaderHash, stageSampled})
+				node.addHolding(released, holding{span{verdict.At, verdict.End}, columns, verdict.HeaderHash, stageSampled})
 			}
 		}
 		for _, read := range node.reads {
 			released, isUnique := m.findRound(read.Round, read.HeaderHash, read.End)
 			if isUnique && read.Outcome == history.OutcomeOK {
-				node.addHolding(released, holding{read.End, round.NewColumnSet(read.Column), read.HeaderHash, stageServed})
+				columns := round.NewColumnSet(read.Column)
+				node.addHolding(released, holding{span{read.At, read.End}, columns, read.HeaderHash, stageServed})
 			}
 		}
 	}
@@ -46,21 +47,21 @@ func (m *model) addTransition(transition history.Transition, reached stage, colu
 		if reached >= stageSampled {
 			columns = m.getPinnedColumns(node, released)
 		}
-		node.addHolding(released, holding{transition.At, columns, transition.HeaderHash, reached})
+		node.addHolding(released, holding{span{transition.At, transition.At}, columns, transition.HeaderHash, reached})
 	}
 }
 
 func (n *nodeModel) addHolding(released *roundModel, held holding) {
 	n.holdings[released] = append(n.holdings[released], held)
 	if held.stage >= stageSampled {
-		n.sampledAt[released] = min(held.at, n.getSamplingTime(released))
+		n.sampledAt[released] = min(held.end, n.getSamplingTime(released))
 	}
 	if held.stage < stageAccepted {
 		return
 	}
-	n.acceptedAt[released] = min(held.at, n.getAcceptanceTime(released))
+	n.acceptedAt[released] = min(held.end, n.getAcceptanceTime(released))
 	if n.isHonest() {
-		released.firstAcceptedAt = min(released.firstAcceptedAt, held.at)
+		released.firstAcceptedAt = min(released.firstAcceptedAt, held.end)
 		cmp.Or(released.findVariant(held.headerHash), released.variants[0]).isAccepted = true
 	}
 }
@@ -94,8 +95,8 @@ func (n *nodeModel) getStoredColumns(
 	for _, held := range n.holdings[released] {
 		isSameVariant := len(released.variants) == 1 || held.headerHash == headerHash ||
 			headerHash == round.Hash{} && held.stage == stageAccepted
-		isDurable := held.stage > stageServed || powerLostAt < held.at
-		if isSameVariant && isDurable && lostAt < held.at && held.at <= period.start {
+		isDurable := held.stage > stageServed || powerLostAt < held.start
+		if isSameVariant && isDurable && lostAt < held.start && held.end <= period.start {
 			columns, reached = columns.Union(held.columns), max(reached, held.stage)
 		}
 	}

@@ -54,9 +54,10 @@ const (
 	stageAccepted
 )
 
-// holding is evidence that a node had stored columns of a round at a time.
+// holding is evidence that a node had stored columns of a round.
 type holding struct {
-	at      history.Time
+	// span contains the time at which it had them. A reply may arrive after its sender's disk is lost.
+	span
 	columns round.ColumnSet
 	// headerHash is zero if the evidence names no variant.
 	headerHash round.Hash

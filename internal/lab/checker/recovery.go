@@ -31,7 +31,10 @@ func (c *checker) checkRecovery() {
 		deadlines[released] = c.getStorageDeadline(released)
 		c.checkCommitDeadline(promiseRecovery, released, released.HeaderHash, deadlines[released], "the first acceptance")
 		c.checkSealEvidence(released)
-		c.checkMemberCopies(promiseRecovery, released, c.nodes[released.Node].getAcceptanceTime(released), "accepted")
+		// A seal of reduced durability may rest on the other nodes' copies, as far as checkSealEvidence allows.
+		if !released.isDurabilityReduced {
+			c.checkMemberCopies(promiseRecovery, released, c.nodes[released.Node].getAcceptanceTime(released), "accepted")
+		}
 		c.checkFalseSamplings(released)
 	}
 	c.visitLateRefusals(deadlines, func(node *nodeModel, read history.Read, deadline history.Time) {
@@ -84,10 +87,15 @@ func (m *model) isRecoveryPromised(recovery history.Recovery) bool {
 // throughout period meet the condition of promise 5.
 func (m *model) hasHalfOfCustodians(released *roundModel, period span) bool {
 	var counts custodianCounts
+	isRevealed := released.RevealAt != 0 && released.RevealAt <= period.start
 	for _, node := range m.nodes {
 		var available round.ColumnSet
 		if node.isHonest() && node.isReachable(period) {
 			available = round.AllColumns()
+		}
+		// A seal of reduced durability may depend on a publisher, which is down for the columns that it withholds.
+		if node.isPublisher() && released.isDurabilityReduced && !isRevealed {
+			available = available.Intersect(released.getObtainableColumns(period.start))
 		}
 		if node.hasJoined(period.start) {
 			counts.addNode(node, m.getAdvertisedColumns(node, released, period.start), available)

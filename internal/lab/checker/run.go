@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // checkRun reports what invalidates a run without violating a numbered promise.
@@ -44,7 +45,7 @@ func (c *checker) checkAnswered(node *nodeModel, request history.Request, route 
 func (c *checker) checkTraffic() {
 	firstLiveIndex := slices.IndexFunc(c.roundList, func(released *roundModel) bool { return !released.isPreloaded })
 	if firstLiveIndex < 0 || len(c.Acceptances) == 0 {
-		if !c.hasLostPublishersAtOnce(firstLiveIndex) {
+		if !c.isAcceptanceImpossible(firstLiveIndex) {
 			c.addViolation(promiseNone, nil, 0, c.end, "insufficient traffic: no live round was released and accepted")
 		}
 		return
@@ -70,16 +71,28 @@ func (c *checker) checkTraffic() {
 	}
 }
 
-// hasLostPublishersAtOnce reports whether faults stopped every publisher for good before the first
-// live round, at firstLiveIndex or -1, had to be accepted. No node need then accept anything.
-func (m *model) hasLostPublishersAtOnce(firstLiveIndex int) bool {
+// isAcceptanceImpossible reports whether faults stopped every publisher, or too many honest custodians
+// for a seal, for good before the first live round, at firstLiveIndex or -1, had to be accepted.
+func (m *model) isAcceptanceImpossible(firstLiveIndex int) bool {
 	deadline := m.Run.FirstReleaseAt.Add(m.getLivenessLimit())
 	if firstLiveIndex >= 0 {
 		deadline = m.roundList[firstLiveIndex].At.Add(m.getLivenessLimit())
 	}
-	return !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool {
-		return node.isPublisher() && !slices.ContainsFunc(node.stopped, func(stopped span) bool {
+	var counts custodianCounts
+	hasPublisher := false
+	for _, node := range m.nodes {
+		isLost := slices.ContainsFunc(node.stopped, func(stopped span) bool {
 			return stopped.start < deadline && stopped.end == maxTime
 		})
-	})
+		hasPublisher = hasPublisher || node.isPublisher() && !isLost
+		var attestable round.ColumnSet
+		if node.isHonest() && !isLost {
+			attestable = round.AllColumns()
+		}
+		if node.hasJoined(m.end) && node.isRegistered(span{m.end, m.end}) {
+			counts.addNode(node, node.getColumns(node.GroupCount), attestable)
+		}
+	}
+	return !hasPublisher ||
+		firstLiveIndex >= 0 && counts.countSealableColumns(counts.hasUncoveredColumn()) < round.DataColumnCount
 }

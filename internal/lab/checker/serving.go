@@ -43,7 +43,7 @@ func (c *checker) checkServedColumn(node *nodeModel, read history.Read) {
 	if expected == (round.Hash{}) && node.findLastDamage(read.End) < released.At {
 		// The default variant is the accepted one.
 		for _, held := range node.holdings[released] {
-			if held.stage == stageAccepted && held.at < read.At && held.headerHash != (round.Hash{}) {
+			if held.stage == stageAccepted && held.end < read.At && held.headerHash != (round.Hash{}) {
 				expected = held.headerHash
 			}
 		}

@@ -16,7 +16,7 @@ import (
 func (n *nodeModel) listCommittedColumns(released *roundModel, hash round.Hash, until history.Time) round.ColumnSet {
 	var columns round.ColumnSet
 	for _, held := range n.holdings[released] {
-		if held.stage == stageStored && held.at <= until && (held.headerHash == hash || hash == round.Hash{}) {
+		if held.stage == stageStored && held.end <= until && (held.headerHash == hash || hash == round.Hash{}) {
 			columns = columns.Union(held.columns)
 		}
 	}
@@ -94,9 +94,7 @@ func (c *checker) checkMemberCopies(promise int, released *roundModel, at histor
 				covered = covered.Union(node.getColumns(node.GroupCount))
 			}
 		}
-		// A seal of reduced durability may rest on a standby's copy.
-		isStandbyCounted := promise == promiseRecovery && released.isDurabilityReduced && node.Index != released.Node
-		if !node.isPublisher() || isStandbyCounted {
+		if !node.isPublisher() {
 			onAny = onAny.Union(columns)
 		}
 	}
