@@ -4,7 +4,7 @@ An earlier check passed 18 of 18 scenarios while `list` and retries were wrong, 
 Its author is a model that wrote none of the product. Its recorder and checker use nothing of `internal/lab`, and verify headers, columns and certificates from `docs/protocol.md` alone.
 
 **It found seven faults, five of them wrong or incomplete answers.** No acknowledged or accepted data was lost, no wrong byte was served, and no list of the current client changed its past.
-At 9891f9c, [the last commit checked](#repeated-after-the-last-fixes), all seven are fixed. Five of six scenarios passed there, and **an eighth finding is open:** `audit` called two lost rounds undecided.
+At 9891f9c, [the last commit checked](#repeated-after-the-last-fixes), all seven are fixed. Five of six scenarios passed there, and **an eighth finding was open:** `audit` called two lost rounds undecided.
 
 ## Method
 
@@ -113,7 +113,7 @@ Two seconds later it answered a retry of the acknowledged bytes with 422 `idempo
 After the partition the retry got its reference again. The fault needs a client that reuses a key.
 **Fixed by 9891f9c:** a conflict with an uncommitted submission gets 503. `voters` passed once since then, which proves little at that rate; [the unit test fails without the fix](test-reviews.md#a-reused-key-before-its-commit).
 
-**Finding 8, open: `audit` calls older acknowledged rounds undecided,** in `upgrade` at 9891f9c. With 9 of 40 members up, it exited 1 and named 16 rounds as lost, and rounds 24 to 26 as undecided.
+**Finding 8, [since fixed](sweep-findings-safety.md#rounds-that-audit-called-undecided): `audit` calls older acknowledged rounds undecided,** in `upgrade` at 9891f9c. With 9 of 40 members up, it exited 1 and named 16 rounds as lost, and rounds 24 to 26 as undecided.
 Rounds 24 and 25 were acknowledged more than one interval before the final kills, so the check requires them in `lost_rounds`. The audit found neither their checkpoint nor their certificates; whether a survivor had them is unknown.
 It omitted no round, and this is far outside the condition of promise 5. The scenario was not repeated, and the rule is unchanged.
 

@@ -99,7 +99,7 @@ Of 2,000 ordinary seeds (70,001 on, b4664ca), 4 failed. None is fixed, and no ca
 | 70816 | One member stored two columns after promise 5's deadline. | Passes |
 | 71702 | Several members had not sampled round 13 after 87 s, following a partition and faults of both publishers. | Fails |
 
-After the last fix (9891f9c), 2 of 800 seeds (80,001 on) failed. Neither is resolved.
+After the last fix (9891f9c), 2 of 800 seeds (80,001 on) failed. [Both were traced later](sweep-findings-safety.md).
 
 - **80477** reports an acknowledged submission of round 18 as lost, also at be5493c. That number has a superseded variant, and all 93 members accepted the other one, which seems to hold the submission. So it may be a checker error.
 - **80191:** a member that raised its count to 24 advertises 8 columns again, and answers `not_custodied`. The schedule wipes members and the publisher inside a partition soon after such a rise.

@@ -24,6 +24,37 @@ func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {
 	return newest - min(newest, s.plan.RetentionRounds) + 1, newest
 }
 
+// runEnding records the inventories and the final reads. A failover may acknowledge
+// further rounds during those reads, so it repeats both until they cover every reference.
+func (s *simulation) runEnding(advance func(time.Duration) error) error {
+	for {
+		if err := s.waitForLastRound(advance); err != nil {
+			return err
+		}
+		if err := s.waitForStores(advance); err != nil {
+			return err
+		}
+		coveredCount := s.countAcknowledgedReferences()
+		if err := s.runFinalReads(advance); err != nil {
+			return err
+		}
+		if s.countAcknowledgedReferences() == coveredCount {
+			return nil
+		}
+	}
+}
+
+func (s *simulation) countAcknowledgedReferences() int {
+	s.collectRecords()
+	isAcknowledged := map[round.Reference]bool{}
+	for _, submission := range s.history.Submissions {
+		if submission.Outcome == history.OutcomeOK {
+			isAcknowledged[submission.Reference] = true
+		}
+	}
+	return len(isAcknowledged)
+}
+
 // waitForLastRound runs on until the last round, which faults may have postponed,
 // is an interval old, or until releases have stalled.
 func (s *simulation) waitForLastRound(advance func(time.Duration) error) error {

@@ -1,6 +1,7 @@
 package simulator
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/checker"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -55,7 +57,10 @@ func requireViolation(t *testing.T, violations []history.Violation, promise int,
 }
 
 func TestScenariosOfPastFaultsKeepThePromises(t *testing.T) {
-	for _, name := range []string{"publisher-acceptance", "first-acceptance", "slow-clock", "stale-custodians", "stalling-full-custody"} {
+	for _, name := range []string{
+		"publisher-acceptance", "first-acceptance", "slow-clock", "stale-custodians", "stalling-full-custody",
+		"withheld-reduced-seal",
+	} {
 		t.Run(name, func(t *testing.T) { simulateWithoutViolation(t, readScenario(t, name)) })
 	}
 }
@@ -203,4 +208,31 @@ func TestSubmissionWithAnotherLengthIsNotARetry(t *testing.T) {
 		}
 	}
 	require.ElementsMatch(t, []int64{1000, 2000}, lengths)
+}
+
+func TestEndingCoversAnAcknowledgementDuringTheFinalReads(t *testing.T) {
+	t.Parallel()
+	s, err := newSimulation(resolvePlan(t, readScenario(t, "late-acknowledgement")), Options{WorkerCount: 1})
+	require.NoError(t, err)
+	member, isResumed := s.nodes[len(s.nodes)-1], false
+	resume := scenario.Fault{Action: scenario.ActionResume, Nodes: []int{scenario.PublisherIndex}}
+	addDefect(member, func(*protocol.Machine, core.Event) {
+		if len(s.history.Inventories) > 0 && !isResumed {
+			isResumed = true
+			member.deferCall(func() {
+				s.applyFault(resume)
+				// This reader makes the final reads outlast the acknowledgement.
+				s.startReader(func(ctx context.Context, client traffic.Reader, _ func(history.Record)) {
+					_ = client.Sleep(ctx, s.plan.Interval/2)
+				})
+			})
+		}
+	})
+	result, err := s.run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+	recorded := result.History
+	last := recorded.Checkpoints[len(recorded.Checkpoints)-1]
+	require.Less(t, recorded.Recoveries[0].At, last.At)
+	require.Less(t, last.At, recorded.Inventories[0].At)
 }

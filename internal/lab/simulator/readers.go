@@ -134,7 +134,6 @@ func (s *simulation) runFinalReads(advance func(time.Duration) error) error {
 			return err
 		}
 	}
-	s.stopReaders(true)
 	return nil
 }
 

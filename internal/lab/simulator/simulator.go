@@ -130,15 +130,10 @@ func (s *simulation) run(ctx context.Context) (*Result, error) {
 		}
 		next.run()
 	}
-	if err := s.waitForLastRound(advance); err != nil {
+	if err := s.runEnding(advance); err != nil {
 		return nil, err
 	}
-	if err := s.waitForStores(advance); err != nil {
-		return nil, err
-	}
-	if err := s.runFinalReads(advance); err != nil {
-		return nil, err
-	}
+	s.stopReaders(true)
 	for _, node := range s.nodes {
 		if node.IsPublisher {
 			node.publisher.endProcess(history.OutcomeTimeout)

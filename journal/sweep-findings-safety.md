@@ -1,0 +1,53 @@
+# The last wrong answers of the sweep
+
+## The problem
+
+At 875f754, about one ordinary schedule in 400 failed. Six failures among 5,792 seeds read as lost data or as wrong answers, and the [fifth promise check](fifth-promise-check.md) had left one finding open.
+Each seed was traced on that commit, in simulation, with 48 to 96 members at scale 8. **One was a product fault, and five were errors of the lab.** No data was lost in any.
+
+| Seed | Report | Cause | Kind |
+|---|---|---|---|
+| 80191 | An advertisement shrank from 24 to 8. | A joiner confirmed a rise before it could sign a record. | Product |
+| 80477 | Acknowledged data is lost. | The round was released 0.13 s after the final inventories. | Lab |
+| 100008, 103842 | `backfilling` for a served column | The reply was in flight, for 7 and 20 ms, when its sender's disk was replaced. | Lab |
+| 103435 | An accepted round is lost. | A withholding publisher was the only custodian of a column, and counted as up. | Lab |
+| 103175 | No round was accepted. | 40% of the members were killed for good and 15% were hostile, so no seal was possible. | Lab |
+
+## A rise that only the disk knew
+
+The first guess was that the wiped nodes of the partition had confirmed each other's empty records. But no node ever had a record of this member.
+It had dialed three bootstrap nodes, and two of them were cut off a second later. It asked one of those for the registry, with the 15 s timeout that a busy bootstrap node needs,
+while the third sent it a summary several times a second. It was still provisional when its operator raised the count, and when its disk was wiped 12 s later.
+
+- **A joiner leaves a source that is silent for 3 s if another one is alive.** In the test, with 300 records and 35 ms links, the join takes 3.3 s of virtual time instead of over 15 s.
+  The long timeout stays when all sources are silent, since that is what an overloaded start looks like.
+- **A rise waits until the node can sign a record.** The first change alone would pass the seed, but a joiner that reaches nobody would still confirm a rise.
+
+The lab already excuses a rise of which no copy remains, and could have excused this one too. That was rejected, because a node knows that it is provisional and can avoid the fault.
+Confirming a rise only after other members have stored the record would also cover a rise inside a partition. It needs an acknowledgement for records, and was not built.
+
+## Rounds that `audit` called undecided
+
+Only the holders of a round store its certificate and its proof. With 9 of 40 members up, all holders of the newest rounds can be down.
+
+| Option | Result |
+|---|---|
+| Send every proof to every member | 25 KB more for each member and round at 255 seats, computed. Not built. |
+| Ask the voters for the checkpoints that they signed | At 6,000 members only 4% are voters, and a signed checkpoint may never commit. Not built. |
+| Ask live members for the round's seal | Chosen. Every member already stores it, and every acknowledged round has one. |
+
+A seal is also the right criterion, because promise 5 starts with acceptance. A member adds the seal to a reply without a certificate, so no new message is needed.
+A round stays undecided only if none of 32 live members has its seal.
+
+## The errors of the lab
+
+**Inventories.** The suspected cause of 80477, a mix-up of two variants, was wrong. A standby took over just after the inventories, and acknowledged a round during the final reads.
+Skipping such acknowledgements would have left them unchecked. The simulation instead repeats its ending until it covers every reference.
+With only that change, the same run has the round in the inventories, and a new client fetches the submission.
+
+**Replies in flight.** A reply shows that a node had a column at some time between the request and the reply. The checker took the later time, and so credited the new disk with it.
+
+**Reduced durability.** A rule from before seals required 64 columns on ordinary members whenever a publisher accepts. A seal of reduced durability is defined by having fewer,
+and the liveness rule demands that seal. The rule that counts each column's custodians at the first acceptance still covers these rounds.
+
+**No acceptance.** The guard against vacuous runs now also knows that no round can be accepted once most custodians are gone for good, as promise 1 says.
