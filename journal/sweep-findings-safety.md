@@ -44,6 +44,7 @@ A round stays undecided only if none of 32 live members has its seal.
 **Inventories.** The suspected cause of 80477, a mix-up of two variants, was wrong. A standby took over just after the inventories, and acknowledged a round during the final reads.
 Skipping such acknowledgements would have left them unchecked. The simulation instead repeats its ending until it covers every reference.
 With only that change, the same run has the round in the inventories, and a new client fetches the submission.
+Seed 1,100,699, with slow links, had the same cause for a superseded round that was first accepted then, so acceptances repeat the ending too.
 
 **Replies in flight.** A reply shows that a node had a column at some time between the request and the reply. The checker took the later time, and so credited the new disk with it.
 
@@ -51,3 +52,6 @@ With only that change, the same run has the round in the inventories, and a new 
 and the liveness rule demands that seal. The rule that counts each column's custodians at the first acceptance still covers these rounds.
 
 **No acceptance.** The guard against vacuous runs now also knows that no round can be accepted once most custodians are gone for good, as promise 1 says.
+
+**A first process of 10 ms.** In seed 100706, a joiner lost power before its first fsync, and was expected to sample a round from before its next start.
+An empty disk cannot say that, so such an end now counts as a wipe.

@@ -187,7 +187,7 @@ func (c *checker) checkSamplingDeadline(node *nodeModel, released *roundModel) {
 	period := span{released.At, min(node.getSamplingTime(released), c.end)}
 	for _, fault := range node.faults {
 		// A node with an empty disk joins again.
-		if fault.Action == scenario.ActionWipeDisk && node.findLastFault(released.At, scenario.ActionStart) < fault.At {
+		if node.findLastFault(released.At, scenario.ActionStart) < fault.At && c.isDiskEmptyAfter(node, fault) {
 			period.end = min(period.end, fault.At)
 		}
 	}
@@ -195,6 +195,25 @@ func (c *checker) checkSamplingDeadline(node *nodeModel, released *roundModel) {
 		c.addViolation(promiseAcceptance, node, released.Round, deadline,
 			"not sampled %v after the release, although the node was healthy and the round fetchable", deadline.Sub(released.At))
 	}
+}
+
+// isDiskEmptyAfter reports whether fault is a wipe, or ends a process before it could write anything to an empty disk.
+func (m *model) isDiskEmptyAfter(node *nodeModel, fault history.Fault) bool {
+	switch fault.Action {
+	case scenario.ActionKill, scenario.ActionPowerLoss, scenario.ActionStop:
+	default:
+		return fault.Action == scenario.ActionWipeDisk
+	}
+	wipedAt, writeTime := node.findLastFault(fault.At, scenario.ActionWipeDisk), storageTime
+	if m.isSimulated() {
+		writeTime = simulatedWriteTime
+	}
+	startedAt := node.findLastFault(fault.At, scenario.ActionStart)
+	hasStartedEmpty := (node.IsAbsent || wipedAt != minTime) && startedAt > wipedAt
+	return hasStartedEmpty && !slices.ContainsFunc(node.faults, func(earlier history.Fault) bool {
+		write := span{earlier.End + 1, earlier.End.Add(writeTime)}
+		return wipedAt <= earlier.End && write.end < fault.At && node.canStore(write)
+	})
 }
 
 // checkDrawIndependence detects a draw that does not depend on the node's secret.

@@ -135,6 +135,8 @@ func TestAcceptanceRules(t *testing.T) {
 			f.addOpenVerdict("pending", 28)
 			f.addOpenVerdict("pending", 70)
 		}},
+		{"first process ends before its first write", "", func(f *fixture) { endFirstProcess(f, 23.2) }},
+		{"first process forgets its join", "not sampled", func(f *fixture) { endFirstProcess(f, 26) }},
 		{"first request for an old verdict", "", func(f *fixture) {
 			f.restartMember(26, scenario.ActionKill, scenario.ActionWipeDisk)
 			f.addOpenVerdict("pending", 110)
@@ -291,6 +293,13 @@ func TestCustodyRules(t *testing.T) {
 func configureRise(f *fixture) {
 	f.restartMember(28, scenario.ActionStop)
 	f.addFault(memberIndex, scenario.ActionConfigureGroups, 28.5).GroupCount = 16
+}
+
+// endFirstProcess ends the process that started on an empty disk at second 23. The member never samples round 2.
+func endFirstProcess(f *fixture, second float64) {
+	f.restartMember(22, scenario.ActionKill, scenario.ActionWipeDisk)
+	f.restartMember(second, scenario.ActionPowerLoss)
+	f.removeAcceptance(memberIndex)
 }
 
 // wipeAfterIsolatedRise raises the member's count in a partition that heals at second 30.

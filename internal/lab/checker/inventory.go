@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -36,7 +37,13 @@ func (m *model) addInventories() {
 		}
 		for _, stored := range inventory.Rounds {
 			if _, variant := m.findVariant(round.ID{Number: stored.Round, Hash: stored.HeaderHash}); variant != nil {
-				variant.stores = append(variant.stores, storedRound{stored, node, stored.Round >= inventory.FirstVerdictRound})
+				hasJoinedLater := slices.ContainsFunc(node.faults, func(fault history.Fault) bool {
+					// FirstVerdictRound accounts for wipes.
+					return fault.Action != scenario.ActionWipeDisk && m.isDiskEmptyAfter(node, fault) &&
+						node.findLastFault(variant.At, scenario.ActionStart) < fault.At
+				})
+				isVerdictRequired := stored.Round >= inventory.FirstVerdictRound && !hasJoinedLater
+				variant.stores = append(variant.stores, storedRound{stored, node, isVerdictRequired})
 			}
 		}
 	}

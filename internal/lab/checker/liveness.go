@@ -15,6 +15,9 @@ const backlogFactor = 2
 // storageTime bounds the time between a release and the publisher's own write of the round.
 const storageTime = time.Second
 
+// simulatedWriteTime bounds the time between a simulated start and its first durable write.
+const simulatedWriteTime = 100 * time.Millisecond
+
 // isFetchable reports whether honest nodes that were reachable throughout period
 // offered enough columns to rebuild a variant of the round.
 func (m *model) isFetchable(released *roundModel, headerHash round.Hash, period span) bool {

@@ -24,8 +24,8 @@ func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {
 	return newest - min(newest, s.plan.RetentionRounds) + 1, newest
 }
 
-// runEnding records the inventories and the final reads. A failover may acknowledge
-// further rounds during those reads, so it repeats both until they cover every reference.
+// runEnding records the inventories and the final reads. A late round may be accepted or
+// acknowledged during those reads, so it repeats both until they cover everything promised.
 func (s *simulation) runEnding(advance func(time.Duration) error) error {
 	for {
 		if err := s.waitForLastRound(advance); err != nil {
@@ -34,17 +34,18 @@ func (s *simulation) runEnding(advance func(time.Duration) error) error {
 		if err := s.waitForStores(advance); err != nil {
 			return err
 		}
-		coveredCount := s.countAcknowledgedReferences()
+		coveredCount := s.countPromisedItems()
 		if err := s.runFinalReads(advance); err != nil {
 			return err
 		}
-		if s.countAcknowledgedReferences() == coveredCount {
+		if s.countPromisedItems() == coveredCount {
 			return nil
 		}
 	}
 }
 
-func (s *simulation) countAcknowledgedReferences() int {
+// countPromisedItems returns the number of acknowledged references and accepted headers.
+func (s *simulation) countPromisedItems() int {
 	s.collectRecords()
 	isAcknowledged := map[round.Reference]bool{}
 	for _, submission := range s.history.Submissions {
@@ -52,7 +53,11 @@ func (s *simulation) countAcknowledgedReferences() int {
 			isAcknowledged[submission.Reference] = true
 		}
 	}
-	return len(isAcknowledged)
+	isAccepted := map[round.Hash]bool{}
+	for _, acceptance := range s.history.Acceptances {
+		isAccepted[acceptance.HeaderHash] = true
+	}
+	return len(isAcknowledged) + len(isAccepted)
 }
 
 // waitForLastRound runs on until the last round, which faults may have postponed,
