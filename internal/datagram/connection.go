@@ -57,6 +57,8 @@ type Connection struct {
 	endpoint *Endpoint
 	driver   Driver
 	state    connectionState
+	// reportsFlood is set if the peer knows Packet.IsFlooded.
+	reportsFlood bool
 
 	sender
 	recovery
@@ -64,12 +66,12 @@ type Connection struct {
 	reassembly reassembly
 
 	// The endpoint's view of this connection.
-	isUnflushed, isBlocked  bool
-	deadline                time.Duration
-	heapIndex               int
-	sendMarks, receiveMarks peerMarks
-	controlMarks            peerMarks
-	chargedBytes            int
+	isUnflushed, isBlocked   bool
+	deadline                 time.Duration
+	heapIndex                int
+	sendMarks, receiveMarks  peerMarks
+	controlMarks, floodMarks peerMarks
+	chargedBytes             int
 }
 
 // Connect returns a new connection. roundTrip is an estimate, or 0 if there is none.
@@ -99,6 +101,9 @@ func (c *Connection) ReceivePacket(receivedAt time.Duration, packet *Packet, unh
 		c.fail(fmt.Errorf("%w: packet %d is acknowledged, but the last one sent is %d", ErrViolation, packet.Ack.Largest, c.lastNumber))
 		return false
 	}
+	if packet.Number > c.received.ack.Largest {
+		c.loss.recordFloodReport(receivedAt, packet.IsFlooded)
+	}
 	if packet.Ack.Largest != 0 {
 		c.receiveAck(receivedAt, packet.Ack)
 	}
@@ -108,7 +113,7 @@ func (c *Connection) ReceivePacket(receivedAt time.Duration, packet *Packet, unh
 	}
 	if isAccepted {
 		if c.received.isAckFull(packet.Number) {
-			c.writeAck()
+			c.writeAck(receivedAt)
 		}
 		c.sampleDownlink(receivedAt, packet)
 		c.received.recordPacket(receivedAt, packet)

@@ -32,6 +32,7 @@ type Endpoint struct {
 	deadlines          deadlineHeap
 	window             uplinkWindow
 	downlink           downlinkSampler
+	flood              floodDetector
 	controlLoss        controlLoss
 	speculation        speculation
 	queueDelay         queueDelayEstimator
@@ -91,7 +92,7 @@ func (c *Connection) updateEndpoint() {
 	wasScheduled := c.deadline != never
 	c.deadline = never
 	if c.state != stateClosed {
-		c.deadline = min(c.received.tailDeadline, c.getRecoveryDeadline())
+		c.deadline = min(c.received.tailDeadline, c.getRecoveryDeadline(), c.getRepeatTime())
 		if c.isPacingWait {
 			c.deadline = min(c.deadline, c.pacedUntil)
 		}

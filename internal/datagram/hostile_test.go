@@ -36,6 +36,18 @@ func TestFalseLossReportsCauseBoundedRetransmissions(t *testing.T) {
 	}
 }
 
+func TestFalseFloodReportsCauseBoundedRetransmissions(t *testing.T) {
+	network, sender, _ := newTestPair(t)
+	sender.dropPackets(dropAll)
+	sender.sendMessages(LaneBulk, 1, chunkBytes)
+	for number := range uint32(1000) {
+		network.runFor(10 * time.Millisecond)
+		ack := Ack{Largest: sender.lastNumber, Missing: math.MaxUint64}
+		sender.ReceivePacket(network.now, &Packet{Number: number + 1, Ack: ack, IsFlooded: true}, 0)
+	}
+	require.Less(t, len(slices.Concat(sender.written...)), 35*chunkBytes)
+}
+
 func TestRepeatedTailReportsDoNotGrowTheFlight(t *testing.T) {
 	network, sender, _ := newProbedPair(t)
 	ack := Ack{Largest: sender.lastNumber, IsTailMissing: true}

@@ -59,12 +59,12 @@ func (s *packetSizer) recordAcked(acked *sentPacket) {
 }
 
 // recordLost reports whether lost was a probe, whose loss is no sign of congestion.
-func (s *packetSizer) recordLost(now time.Duration, lost *sentPacket) (isProbe bool) {
+func (s *packetSizer) recordLost(now time.Duration, lost *sentPacket, isFlooded bool) (isProbe bool) {
 	if lost.number == s.probeNumber {
 		s.probeNumber, s.failedCount, s.failedAt = 0, s.failedCount+1, now
 		return true
 	}
-	if lost.bytes > MinPacketBytes && lost.sentAt >= s.largeLossAt {
+	if lost.bytes > MinPacketBytes && lost.sentAt >= s.largeLossAt && !isFlooded {
 		s.largeLossCount, s.largeLossAt = s.largeLossCount+1, now
 		if s.largeLossCount > maxLargeLossCount {
 			s.bytes, s.failedCount, s.largeLossCount = MinPacketBytes, 0, 0

@@ -23,6 +23,7 @@ const (
 	flagRequestsAck = 1 << iota
 	flagHasAck
 	flagTailMissing
+	flagFlooded
 	knownFlags = 1<<iota - 1
 )
 
@@ -78,8 +79,10 @@ type Packet struct {
 	Number uint32
 	// RequestsAck is set on the last packet of a burst.
 	RequestsAck bool
-	Ack         Ack
-	Fragments   []Fragment
+	// IsFlooded is set while other traffic overflows the downlink of the packet's sender.
+	IsFlooded bool
+	Ack       Ack
+	Fragments []Fragment
 }
 
 func (f *Fragment) getHeaderFields() [4]uint64 {
@@ -113,6 +116,9 @@ func (p *Packet) appendPayload(buffer []byte) []byte {
 	if p.RequestsAck {
 		buffer[flagsIndex] |= flagRequestsAck
 	}
+	if p.IsFlooded {
+		buffer[flagsIndex] |= flagFlooded
+	}
 	if p.Ack.Largest != 0 {
 		buffer[flagsIndex] |= flagHasAck
 		if p.Ack.IsTailMissing {
@@ -134,6 +140,7 @@ func (p *Packet) parsePayload(payload []byte) error {
 	reader := fieldReader{rest: payload}
 	flags := reader.readVarint(0, knownFlags)
 	p.RequestsAck, p.Ack, p.Fragments = flags&flagRequestsAck != 0, Ack{}, p.Fragments[:0]
+	p.IsFlooded = flags&flagFlooded != 0
 	if flags&flagHasAck != 0 {
 		p.Ack.Largest = uint32(reader.readVarint(1, math.MaxUint32))
 		p.Ack.Missing = reader.readVarint(0, math.MaxUint64)

@@ -24,8 +24,12 @@ const (
 
 // sentPacket is a packet that awaits an acknowledgment.
 type sentPacket struct {
-	number      uint32
-	requestsAck bool
+	number uint32
+	// copyNumber is the packet that has repeated this one and taken over its spans, or 0.
+	copyNumber uint32
+	// plannedCopyCount copies are to follow it, unless it is resolved first.
+	plannedCopyCount uint8
+	requestsAck      bool
 	// isResolved is set once the packet is acknowledged or lost.
 	isResolved bool
 	// isOverdue is set if speculation learns from the outcome of this packet.
@@ -46,6 +50,7 @@ type recovery struct {
 	roundTrip   roundTripEstimator
 	window      window
 	reordering  reordering
+	loss        heavyLoss
 	// lossyAt is when a flight last lost more than a radio link does, or 0.
 	lossyAt time.Duration
 	// At lossAt, the oldest unresolved packet below largestAcked is lost.
@@ -97,6 +102,7 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 	}
 	if newest.number != 0 {
 		c.state, c.timeoutCount, c.answeredProbeCount = stateOpen, 0, 0
+		c.loss.retryCount, c.loss.isRetrying = 0, false
 	}
 	if newest.number == ack.Largest && newest.requestsAck {
 		c.roundTrip.addSample(now - newest.sentAt)
@@ -112,6 +118,8 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 }
 
 func (c *Connection) resolveAcked(now time.Duration, acked *sentPacket) {
+	c.resolveCopies(acked)
+	c.loss.recordAcked()
 	if acked.hasData(LaneBulk) {
 		c.recordOutcome(now, acked, false)
 	} else {
@@ -154,10 +162,11 @@ func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
 			break
 		}
 		sent.countReportedLoss()
+		c.loss.recordLost(now, sent.sentAt)
 		c.endpoint.speculation.recordOutcome(sent, true)
-		isProbe := c.sizer.recordLost(now, sent)
+		isProbe := c.sizer.recordLost(now, sent, c.loss.isFlooded(now))
 		if !isProbe && len(sent.spans) > 0 {
-			c.window.recordLoss(now, sent.sentAt, sent.bytes, priorFlightBytes)
+			c.window.recordLoss(now, sent.sentAt, sent.bytes, priorFlightBytes, c.loss.isFlooded(now))
 		}
 		if !isProbe && sent.hasData(LaneBulk) {
 			c.recordOutcome(now, sent, true)
@@ -244,6 +253,9 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 		return c.lossAt
 	}
 	timeout := c.roundTrip.getTimeout(c.endpoint.queueDelay.median)
+	if c.loss.isRetrying {
+		return c.timerStartedAt + addJitter(max(minWindowRoundTrip, timeout/retriesPerTimeout), c.lastNumber)
+	}
 	return c.timerStartedAt + max(timeout, min(timeout<<min(c.timeoutCount, 8), maxBackoffTimeout))
 }
 
@@ -255,7 +267,9 @@ func (c *Connection) handleDeadline(now time.Duration) {
 		c.received.reportMissingTail()
 	case c.lossAt <= now:
 		c.resolveLosses(now, c.countFlightBytes())
-	default:
+	case c.getRepeatTime() <= now:
+		c.repeatPacket(now, c.findRepeatable(1))
+	case c.getRecoveryDeadline() <= now:
 		c.handleTimeout(now)
 	}
 	c.requestFlush()
@@ -265,17 +279,27 @@ func (c *Connection) handleDeadline(now time.Duration) {
 // proof of its loss, because most timeouts are caused by queues.
 func (c *Connection) handleTimeout(now time.Duration) {
 	c.endpoint.Counters.TimeoutCount++
-	c.timeoutCount++
 	c.timerStartedAt = now
+	if !c.loss.tryRetry(now, c.queueBytes > 0) {
+		c.timeoutCount++
+	}
 	// A saturated uplink explains the stall, and QUIC's retransmissions of a probe would add to its load.
-	if c.isStalled() && now >= c.endpoint.controlLoss.saturatedUntil {
+	if c.isStalled() && !c.loss.isRetrying && now >= c.endpoint.controlLoss.saturatedUntil {
 		c.answeredProbeCount++
 		if !c.driver.ProbeStream() {
 			c.answeredProbeCount = 0
 		}
+		if c.answeredProbeCount == fallbackProbeCount-1 && c.state == stateOpen {
+			// Under heavy loss, the stream is far slower than datagrams. A series of pings rules that out.
+			c.loss.retryCount, c.loss.isRetrying = 0, true
+		}
 	}
 	if c.state == stateDiverting || c.answeredProbeCount >= fallbackProbeCount {
 		c.divertMessages()
+		return
+	}
+	if oldest := c.findRepeatable(0); oldest != nil && c.loss.isRetrying {
+		c.repeatPacket(now, oldest)
 		return
 	}
 	c.isPingDue = true

@@ -77,6 +77,7 @@ func (c *Connection) sampleDownlink(now time.Duration, packet *Packet) {
 	// A reordered packet was counted as missing.
 	missingCount := int(min(max(int64(packet.Number)-int64(c.received.ack.Largest)-1, -1), 2*MaxBurstPackets))
 	period.missingCount += missingCount
+	c.endpoint.flood.addPacket(now, c, packet.CountBytes(), missingCount)
 	if isBulk || missingCount > 0 {
 		period.peers.countPeer(period.startedAt, &c.receiveMarks, missingCount > 0)
 	}

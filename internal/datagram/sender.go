@@ -28,6 +28,7 @@ type outgoingMessage struct {
 	unackedBytes int
 	// reportedLostBytes sums the losses that the peer has reported.
 	reportedLostBytes int
+	repeatCount       int
 }
 
 // getRetainedCharge returns what counts toward maxQueueBytes from the message's first transmission
@@ -44,6 +45,14 @@ func (m *outgoingMessage) getRetainedCharge() int {
 type span struct {
 	message *outgoingMessage
 	byteRange
+}
+
+func (s span) getFragment() Fragment {
+	fragment := Fragment{Message: s.message.Message, Start: s.start, End: s.end}
+	if fragment.Data != nil {
+		fragment.Data = fragment.Data[s.start:s.end]
+	}
+	return fragment
 }
 
 type sendQueue struct {
@@ -106,7 +115,7 @@ func (c *Connection) writePackets(now time.Duration) {
 		c.updateEndpoint()
 	}
 	if c.received.isAckDue {
-		c.writeAck()
+		c.writeAck(now)
 	}
 }
 
@@ -125,6 +134,8 @@ func (c *Connection) getFlightLimits(now time.Duration) (limits [LaneCount]int) 
 	case c.isLossy() && !c.endpoint.hasCapacity(now):
 		c.isBlocked = true
 		c.endpoint.blocked = append(c.endpoint.blocked, c)
+	case c.loss.isHeavy(now):
+		limits[LaneBulk] = min(limits[LaneControl], c.flightBytes[LaneBulk]+1)
 	case (*c.queues[LaneBulk].getNextSpans())[0].message.PacingRate > 0:
 		limits[LaneBulk] = min(limits[LaneControl], c.flightBytes[LaneBulk]+pacedBurstBytes)
 	default:
@@ -146,7 +157,7 @@ func (c *Connection) findSendableQueue(limits [LaneCount]int) *sendQueue {
 func (c *Connection) writeBurst(now time.Duration, limits [LaneCount]int) {
 	c.isPingDue = false
 	for packetCount, isLast := 1, false; !isLast; packetCount++ {
-		packet, limitBytes := c.startPacket(), c.sizer.getLimit(now)
+		packet, limitBytes := c.startPacket(now, c.received.takeAck()), c.sizer.getLimit(now)
 		if c.timeoutCount > 0 {
 			limitBytes = MinPacketBytes // The cause may be a lower MTU.
 		}
@@ -171,16 +182,15 @@ func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQu
 	message := next.message
 	fragment := Fragment{Message: message.Message, Start: next.start, End: min(next.end, next.start+freeBytes)}
 	fragment.End = min(fragment.End, fragment.Start+freeBytes-fragment.countHeaderBytes())
-	if fragment.Data != nil {
-		fragment.Data = fragment.Data[fragment.Start:fragment.End]
+	added := span{message, byteRange{fragment.Start, fragment.End}}
+	if spans == &queue.lost && c.loss.isFlooded(sent.sentAt) {
+		sent.plannedCopyCount = floodCopyCount
 	}
-	packet.Fragments = append(packet.Fragments, fragment)
-	sent.spans = append(sent.spans, span{message, byteRange{fragment.Start, fragment.End}})
+	packet.Fragments, sent.spans = append(packet.Fragments, added.getFragment()), append(sent.spans, added)
 	sent.bytes += fragment.countHeaderBytes() + fragment.End - fragment.Start
 	c.flightBytes[message.Lane] += fragment.End - fragment.Start
-	if message.PacingRate > 0 {
-		packetTime := time.Duration(8 * int64(sent.bytes+ipHeaderBytes) * int64(time.Second) / message.PacingRate)
-		c.pacedUntil = max(c.pacedUntil, sent.sentAt) + packetTime
+	if message.Lane == LaneBulk {
+		c.pacedUntil = max(c.pacedUntil, sent.sentAt) + c.getSpacing(sent.sentAt, message, sent.bytes)
 	}
 
 	next.start = fragment.End
@@ -197,17 +207,20 @@ func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQu
 	}
 }
 
-// startPacket returns the endpoint's packet, with the next number and any pending acknowledgment.
-func (c *Connection) startPacket() *Packet {
+// startPacket returns the endpoint's packet, with the next number.
+func (c *Connection) startPacket(now time.Duration, ack Ack) *Packet {
 	c.lastNumber++
 	c.endpoint.Counters.SentPacketCount++
 	packet := &c.endpoint.packet
 	clear(packet.Fragments)
-	*packet = Packet{Number: c.lastNumber, Ack: c.received.takeAck(), Fragments: packet.Fragments[:0]}
+	*packet = Packet{Number: c.lastNumber, Ack: ack, Fragments: packet.Fragments[:0]}
+	packet.IsFlooded = c.reportsFlood && now < c.endpoint.flood.floodedUntil
 	return packet
 }
 
-func (c *Connection) writeAck() { c.driver.WritePacket(c.startPacket()) }
+func (c *Connection) writeAck(now time.Duration) {
+	c.driver.WritePacket(c.startPacket(now, c.received.takeAck()))
+}
 
 // dropFront removes the first count elements. It frees an empty queue, because most
 // of a node's connections are idle.

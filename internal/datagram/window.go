@@ -51,11 +51,15 @@ func (w *window) getBytes(now time.Duration) int {
 }
 
 // recordLoss counts a packet that was sent at sentAt. A congested flight limits
-// the window to the part of it that the path delivered.
-func (w *window) recordLoss(now, sentAt time.Duration, lostBytes, flightBytes int) {
+// the window to the part of it that the path delivered. If the peer is flooded,
+// a lower rate cures no loss, so the flight keeps its size.
+func (w *window) recordLoss(now, sentAt time.Duration, lostBytes, flightBytes int, isFlooded bool) {
 	if sentAt >= w.flightEndedAt {
 		minBytes := minWindowBytes * min(max(1, int((now-sentAt)/minWindowRoundTrip)), MaxBurstPackets/2)
 		w.floorBytes = max(minBytes, min(smallWindowBytes, w.getBytes(now))/2)
+		if isFlooded {
+			w.floorBytes = max(w.floorBytes, flightBytes)
+		}
 		w.flightEndedAt, w.flightBytes, w.lostBytes, w.prior = now, flightBytes, 0, w.reduction
 	}
 	w.lostBytes += lostBytes

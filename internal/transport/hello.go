@@ -51,7 +51,7 @@ func (s *session) newHello() hello {
 		own.capabilities |= wire.CapabilityRelay
 	}
 	if s.datagrams != nil {
-		own.capabilities |= wire.CapabilityDatagrams
+		own.capabilities |= wire.CapabilityDatagrams | wire.CapabilityFloodReports
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

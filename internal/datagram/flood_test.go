@@ -1,0 +1,96 @@
+package datagram
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// newIncast connects senderCount endpoints to one, whose downlink is getDelays.
+func newIncast(network *testNetwork, senderCount int, getDelays func(*Packet) []time.Duration) (senders []*testPeer) {
+	endpoint := network.addEndpoint()
+	for range senderCount {
+		receiver, sender := network.connectPeer(endpoint)
+		receiver.EnableFloodReports()
+		sender.getDelays, sender.isStreamAlive = getDelays, true
+		senders = append(senders, sender)
+	}
+	return senders
+}
+
+// newFloodedQueue returns a full queue of 500 ms. It admits a third of the packets, and never two at once.
+func newFloodedQueue(network *testNetwork, seed uint64) func(*Packet) []time.Duration {
+	random, offeredAt := rand.New(rand.NewPCG(seed, 0)), time.Duration(0)
+	return func(*Packet) []time.Duration {
+		isAdmitted := network.now > offeredAt && random.IntN(3) == 0
+		if offeredAt = network.now; !isAdmitted {
+			return nil
+		}
+		return []time.Duration{500*time.Millisecond + oneWayDelay}
+	}
+}
+
+// countFloodReports counts the packets with IsFlooded that senders get from now on.
+func countFloodReports(senders []*testPeer) *int {
+	reportCount := new(0)
+	for _, sender := range senders {
+		sender.remote.dropPackets(func(packet *Packet) bool {
+			if packet.IsFlooded {
+				*reportCount++
+			}
+			return false
+		})
+	}
+	return reportCount
+}
+
+func sendStaggeredChunks(senders []*testPeer) {
+	for _, sender := range senders {
+		sender.sendMessages(LaneBulk, 3, chunkBytes)
+		sender.network.runFor(31 * time.Millisecond)
+	}
+}
+
+func TestCustodyCrossesAFloodWithinAnInterval(t *testing.T) {
+	for seed := range uint64(5) {
+		network := &testNetwork{t: t, now: time.Second}
+		senders := newIncast(network, 16, newFloodedQueue(network, seed))
+		sendStaggeredChunks(senders)
+		network.runFor(11500 * time.Millisecond)
+		for _, sender := range senders {
+			require.Equal(t, 3, len(sender.remote.delivered), "seed %d", seed)
+			require.Zero(t, sender.endpoint.Counters.FallbackCount, "seed %d", seed)
+		}
+		network.runFor(time.Minute)
+		for _, sender := range senders {
+			sender.checkDelivery()
+		}
+	}
+}
+
+func TestFloodIsReportedOnlyToPeersThatKnowTheFlag(t *testing.T) {
+	network := &testNetwork{t: t, now: time.Second}
+	senders := newIncast(network, 16, newFloodedQueue(network, 0))
+	senders[0].remote.reportsFlood = false
+	oldPeerCount, otherCount := countFloodReports(senders[:1]), countFloodReports(senders[1:])
+	sendStaggeredChunks(senders)
+	network.runFor(10 * time.Second)
+	require.Zero(t, *oldPeerCount)
+	require.Positive(t, *otherCount)
+}
+
+func TestOwnOverflowIsNoFlood(t *testing.T) {
+	network := &testNetwork{t: t, now: time.Second}
+	downlink := &bottleneck{network: network, bitsPerSecond: 1e6}
+	senders := newIncast(network, 16, downlink.getDelays)
+	reportCount := countFloodReports(senders)
+	sendStaggeredChunks(senders)
+	network.runFor(10 * time.Second)
+	require.Greater(t, downlink.dropCount, downlink.passedCount)
+	require.Zero(t, *reportCount)
+	for _, sender := range senders {
+		sender.checkDelivery()
+	}
+}
