@@ -219,10 +219,23 @@ func (t *PeerTable) handleEvent(event Event) bool {
 	return true
 }
 
+// shortenDialBackoffs halves the remaining backoff of every failed dial. Peers that return
+// together, as after a partition, thus end the backoff of the others.
+func (t *PeerTable) shortenDialBackoffs() {
+	for id, dial := range t.dials {
+		if earliest := t.context.Now + t.GetDialJitter(id); dial.backoff > 0 && dial.retryAt > earliest {
+			dial.retryAt -= (dial.retryAt - earliest) / 2
+		}
+	}
+}
+
 func (t *PeerTable) addPeer(event PeerConnected) bool {
 	refusalCount := 1
 	if dial := t.dials[event.Peer]; dial != nil {
 		refusalCount += dial.refusalCount
+	}
+	if t.HasFailedDial(event.Peer) {
+		t.shortenDialBackoffs()
 	}
 	if !t.IsDialing(event.Peer) {
 		t.chargeHandshake()

@@ -42,3 +42,23 @@ func TestOnlyConnectUsesARelay(t *testing.T) {
 	context.Step(Clock{Now: punchRetryDelay}, TimerExpired{})
 	require.False(t, context.Peers.NeedsRelay(first.NodeID))
 }
+
+func TestPeersThatReturnTogetherEndTheBackoffOfTheOthers(t *testing.T) {
+	context := NewContext(&Config{}, InitialState{Directory: membership.NewDirectory(nil)})
+	var clock Clock
+	context.Step(clock, PeerConnected{Peer: identity.NodeID{2}})
+	for range 7 {
+		clock.Now += maxDialBackoff
+		for index := range byte(8) {
+			context.Clock = clock
+			context.Peers.Connect(&membership.Record{NodeID: identity.NodeID{1, index}})
+			context.Step(clock, DialFailed{Peer: identity.NodeID{1, index}})
+		}
+	}
+	for index := range byte(7) {
+		require.False(t, context.Peers.IsReachable(identity.NodeID{1, 7}))
+		context.Step(clock, PeerConnected{Peer: identity.NodeID{1, index}})
+	}
+	context.Step(Clock{Now: clock.Now + time.Second}, TimerExpired{})
+	require.True(t, context.Peers.IsReachable(identity.NodeID{1, 7}))
+}
