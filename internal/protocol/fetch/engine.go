@@ -26,7 +26,7 @@ type Priority int
 const (
 	// PriorityUrgent is for the round in progress and for small reads.
 	PriorityUrgent Priority = iota
-	// PriorityRecent is for a node's own columns of the last few rounds. It is paced like PriorityRepair.
+	// PriorityRecent is for the custody columns of the last few rounds. It is paced to most of the downlink.
 	PriorityRecent
 	// PriorityRepair is for rounds with a deadline. It is paced to the spare downlink.
 	PriorityRepair
@@ -40,6 +40,8 @@ const (
 const (
 	// pollPeriod is how often a query without a source looks for one.
 	pollPeriod = 100 * time.Millisecond
+	// silenceTimeout is twice the time in which each of a full window's sources delivers a chunk.
+	silenceTimeout = 2 * time.Second
 	// maxBlockedCount bounds the queries without a source that one pass skips.
 	maxBlockedCount = 512
 	// maxOverloadedAttempts leaves the CPU time of an overloaded node to the newest round.
@@ -190,15 +192,30 @@ func (e *Engine) canSendRequest(priority Priority) bool {
 }
 
 // canAddSource reports whether the downlink has room for the packets of one more source.
-// Stalled sources may be dead, so they do not hold back the few urgent queries.
+// Stalled sources may be dead, so they do not hold back the few urgent queries. They hold
+// back no query once they have been silent for silenceTimeout while other peers were heard.
 func (e *Engine) canAddSource(priority Priority) bool {
 	count, limit := e.window.sourceCount, e.window.getSourceLimit()
-	if count > limit && priority == PriorityUrgent {
-		for _, known := range e.sources {
-			if len(known.attempts) > 0 && known.hasStalled {
-				count--
-			}
+	if count <= limit {
+		return true
+	}
+	var heardAt time.Duration
+	for _, peer := range e.context.Peers.List() {
+		heardAt = max(heardAt, peer.HeardAt)
+	}
+	silentSince := heardAt - silenceTimeout - stallRatio*max(e.queueingDelay, e.context.Peers.GetQueueingDelay())
+	hasStalledSource := false
+	for _, known := range e.sources {
+		switch {
+		case len(known.attempts) == 0 || !known.hasStalled:
+		case priority == PriorityUrgent || max(known.peer.HeardAt, known.attempts[0].sentAt) < silentSince:
+			count--
+		default:
+			hasStalledSource = true
 		}
+	}
+	if count > limit && hasStalledSource {
+		e.schedulePass(pollPeriod)
 	}
 	return count <= limit
 }

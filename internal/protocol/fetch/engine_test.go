@@ -199,3 +199,31 @@ func TestSourceCannotClaimALongTimeoutWithItsRecord(t *testing.T) {
 	s.wait(2 * time.Second)
 	require.Len(t, s.sent, 2)
 }
+
+func TestSourcesThatAreSilentWhileAnotherPeerIsHeardHoldBackNoRequest(t *testing.T) {
+	s := newScript(t, 40)
+	s.context.Link.SetMeasuredRates(core.LinkRates{Uplink: 1e6, Downlink: 1e6})
+	s.startRequest(fetch.Request{Columns: round.AllColumns(), Priority: fetch.PriorityRepair})
+	s.wait(5 * time.Second)
+	sentCount := len(s.sent)
+	s.step(core.PeerConnected{Peer: identity.NodeID{1}})
+	s.wait(time.Second)
+	require.Greater(t, len(s.sent), sentCount)
+}
+
+func TestCustodyOfAllRecentRoundsPrecedesTheirSamples(t *testing.T) {
+	s := newScript(t, 1)
+	s.step(fetch.Call{Function: func(engine *fetch.Engine) {
+		for _, sample := range []int{0, 2} {
+			engine.Start(&fetch.Request{
+				Header: s.round.Header, Priority: fetch.PriorityRecent,
+				Columns: round.NewColumnSet(sample, sample+1), Samples: round.NewColumnSet(sample),
+			})
+		}
+	}})
+	var columns []int
+	for _, sent := range s.sent {
+		columns = append(columns, sent.column)
+	}
+	require.Equal(t, []int{1, 3, 0, 2}, columns)
+}

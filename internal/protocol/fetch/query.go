@@ -107,6 +107,9 @@ func (q *Query) RejectReply() {
 
 func (q *Query) setPriority(priority Priority) {
 	e, previous := q.engine, q.Priority
+	if priority == previous {
+		return
+	}
 	q.Priority = priority
 	for _, open := range q.attempts {
 		e.window.loads[previous] -= open.load

@@ -47,8 +47,10 @@ type Request struct {
 	// Rows is every row if it is zero.
 	Rows     round.RowRange
 	Priority Priority
-	Flow     *Flow
-	Mode     Mode
+	// Samples are those of Columns that get PriorityRepair instead of PriorityRecent.
+	Samples round.ColumnSet
+	Flow    *Flow
+	Mode    Mode
 	// IsRead is set if the data is not for this node's custody or verdicts.
 	IsRead bool
 	// ListSources returns the planned sources of a column. The default is holders:
@@ -118,9 +120,16 @@ func (r *Request) SetPriority(priority Priority) {
 	if r != nil && r.Priority != priority {
 		r.Priority = priority
 		for column := range r.running.All() {
-			r.queries[column].setPriority(priority)
+			r.queries[column].setPriority(r.getPriority(column))
 		}
 	}
+}
+
+func (r *Request) getPriority(column int) Priority {
+	if r.Priority == PriorityRecent && r.Samples.Has(column) {
+		return PriorityRepair
+	}
+	return r.Priority
 }
 
 // Withdraw removes columns that the caller no longer needs. If that leaves nothing
@@ -161,7 +170,7 @@ func (r *Request) stopQueries(columns round.ColumnSet) {
 func (r *Request) startQuery(column int) {
 	e := r.engine
 	query := &Query{
-		Priority: r.Priority, ReplyBytes: e.context.Config.GetChunkBytes(r.Rows.Count), WorkTime: r.WorkTime,
+		Priority: r.getPriority(column), ReplyBytes: e.context.Config.GetChunkBytes(r.Rows.Count), WorkTime: r.WorkTime,
 		Sources:       e.listHolders(r.Header.Number, column, r.mayDialPublisher),
 		BuildMessage:  func(requestID uint64) wire.Control { return r.buildMessage(requestID, column) },
 		OnUnsourced:   func() { r.markUnsourced(column) },

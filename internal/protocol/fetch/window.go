@@ -96,8 +96,10 @@ func (w *window) getPacingRate(priority Priority) int64 {
 		return link.GetSpareDownlink()
 	}
 	requiredRate := w.context.Config.GetRequiredDownlink(custody.MinGroupCount + sampling.SampleCount)
-	if link.GetUplink() < core.SlowUplink {
-		requiredRate = math.MaxInt64 // New rounds pause repairs for most of each interval there.
+	// After an outage, several recent rounds are due within one interval. Behind a slow
+	// uplink, new rounds pause repairs for most of each interval.
+	if priority == PriorityRecent && link.IsDownlinkKnown() || link.GetUplink() < core.SlowUplink {
+		requiredRate = math.MaxInt64
 	}
 	return max(link.GetSpareDownlink(), min(requiredRate, link.GetDownlink()*3/4))
 }
