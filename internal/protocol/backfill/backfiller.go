@@ -53,6 +53,7 @@ type Backfiller struct {
 	tasks     []*task
 	suppliers []*supplier
 	search    search
+	surveys   []*survey
 	progress  progress
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -12,9 +13,15 @@ import (
 // overloadWaitRatio times the queueing delay of replies must pass before members are asked to rebuild.
 const overloadWaitRatio = 8
 
+// maxGatheringDoublings bounds the backoff between one round's downloads of 64 columns.
+const maxGatheringDoublings = 12
+
 // startRebuild rebuilds from the store as soon as that holds 64 columns and a
 // download fails. Otherwise members rebuild by stripe, if no full-custody node does.
 func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bool) {
+	if s := b.findSurvey(t.round.Header.Number); s != nil && b.isGatheringDue(s, t) {
+		b.startGathering(s, t)
+	}
 	if t.rebuild.IsRunning() || !t.mayRebuild || !t.hasFailed && t.download.Unsourced.Intersect(missing).IsEmpty() {
 		return
 	}
@@ -29,20 +36,42 @@ func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bo
 	switch advertised := b.table.GetAdvertisedColumns(request.Header.Number); {
 	case t.round.GetStoredColumns().Len() >= round.DataColumnCount:
 		b.rebuilder.RebuildRound(request)
-	case !isFailing || t.supplier != nil || advertised == round.AllColumns() || !b.mayRequestStripes(elapsed):
+	case !isFailing || !t.isSearching || advertised == round.AllColumns() || !b.mayRequestStripes(elapsed):
 		return
 	case !missing.Intersect(advertised).IsEmpty():
 		request.Columns = b.rebuilder.SelectColumns(request.Header, missing.Intersect(advertised), request.Attempt)
 		b.rebuilder.RequestStripes(request)
-	case !t.hasGathered && !b.hasCustodian(request.Header.Number, missing):
+	case t.gathering == nil && !b.hasCustodian(request.Header.Number, missing):
 		// Nobody else will rebuild these samples. A withheld round almost never gets this far.
-		t.hasGathered = true
+		t.gathering = request
 		b.rebuilder.RebuildRound(request)
 	default:
 		return
 	}
 	t.rebuild, t.mayRebuild = request, false
 	t.rebuildCount++
+}
+
+// isGatheringDue reports whether a round has long been recoverable, and no supplier has a column that
+// its sampling needs. Its rebuilders or custodians are then slow, faulty, or cut off unnoticed.
+func (b *Backfiller) isGatheringDue(s *survey, t *task) bool {
+	return s.retryTimer.IsPending() && b.context.Now >= s.gatheringAt && !t.gathering.IsRunning() &&
+		t.round.NeedsSampling() && t.round.GetStoredColumns().Len() < round.DataColumnCount &&
+		!s.getClaimedColumns().Contains(t.round.GetMissingColumns()) && !b.context.Load.IsOverloaded()
+}
+
+// startGathering replaces the requests for stripes by a download of 64 columns from their claimants.
+func (b *Backfiller) startGathering(s *survey, t *task) {
+	s.gatheringAt = b.context.Now + b.context.Config.GetVerdictTimeout()/2<<min(s.gatheringCount, maxGatheringDoublings)
+	s.gatheringCount++
+	t.rebuild.Cancel()
+	t.rebuild = &rebuild.Request{
+		Header: t.round.Header, Columns: t.round.GetMissingColumns(), Priority: t.getPriority(),
+		ListSources: func(column int, _ fetch.Sources) fetch.Sources { return b.listClaimants(s, column) },
+		OnColumn:    t.download.OnColumn, OnFinished: t.download.OnFinished,
+	}
+	t.gathering = t.rebuild
+	b.rebuilder.RebuildRound(t.rebuild)
 }
 
 // mayRequestStripes is false if this node is cut off, if the columns are probably only

@@ -88,7 +88,8 @@ func (b *Backfiller) expediteRound(number round.Number) {
 }
 
 func (b *Backfiller) scheduleTasks() {
-	isIdle := len(b.suppliers)+len(b.schedule.expedited) == 0 && b.inventory.countRounds(stateComplete) == len(b.inventory.pages)*pageRounds
+	isIdle := len(b.suppliers)+len(b.surveys)+len(b.schedule.expedited) == 0 &&
+		b.inventory.countRounds(stateComplete) == len(b.inventory.pages)*pageRounds
 	if isIdle {
 		b.progress.resetRate()
 	} else if !b.schedule.timer.IsPending() {
@@ -122,6 +123,7 @@ func (b *Backfiller) loadTasks() {
 		return
 	}
 	b.updateSuppliers()
+	b.updateSurveys()
 	b.fetchHeaders()
 	var loads []*load
 	budgets := b.getBudgets()

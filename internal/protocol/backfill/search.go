@@ -42,9 +42,9 @@ func (b *Backfiller) awaitColumns(number round.Number, columns round.ColumnSet) 
 
 func (b *Backfiller) scheduleSearch() {
 	if s := &b.search; !s.timer.IsPending() {
-		limit := 2 * b.context.Config.Interval
+		limit := b.context.Config.Interval
 		if b.table.GetAdvertisedColumns(b.context.NewestRound) == round.AllColumns() {
-			limit /= 8 // It must gather within one round.
+			limit /= 4 // It must gather within one round.
 		}
 		s.backoff = max(minBackoff, min(s.backoff*4/3, limit))
 		s.timer = b.context.After(s.backoff+time.Duration(b.context.Random.Int64N(int64(s.backoff))), b.searchNextRound)
@@ -63,13 +63,19 @@ func (b *Backfiller) searchNextRound() {
 	}
 	s.cursor = number - 1
 	b.dialHolders(number, b.inventory.getEntry(number).queried)
+	b.retryRound(number)
+	b.scheduleSearch()
+}
+
+// retryRound asks the holders of a waiting round again, and then its rebuilders.
+func (b *Backfiller) retryRound(number round.Number) {
 	b.expediteRound(number)
 	for _, t := range b.listTasks(number) {
 		if t.download != nil && !t.retryTimer.IsPending() {
+			t.isSearching, t.mayRebuild = true, true
 			t.download.Retry(t.download.Columns)
 		}
 	}
-	b.scheduleSearch()
 }
 
 // dialHolders dials further holders of one of columns, unless a new round needs the link.

@@ -24,7 +24,10 @@ type supplier struct {
 	// unqueried holds the first rounds of the pages to ask about, one query at a time.
 	unqueried  []round.Number
 	isQuerying bool
-	announced  []*announcedPage
+	// survey is the cause of the running query, or nil.
+	survey    *survey
+	announced []*announcedPage
+	isRemoved bool
 	// isTrusted is set if the last task that the member caused obtained a column.
 	// Otherwise it gets one task at a time.
 	isTrusted bool
@@ -52,7 +55,8 @@ func (b *Backfiller) updateSuppliers() {
 	b.suppliers = slices.DeleteFunc(b.suppliers, func(member *supplier) bool {
 		peer := member.peer
 		known[peer] = b.context.Peers.IsOpen(peer) && peer.Record != nil && peer.Record.Columns == member.record.Columns
-		return !known[peer]
+		member.isRemoved = !known[peer]
+		return member.isRemoved
 	})
 	for _, peer := range b.context.Peers.List() {
 		if peer.Record != nil && !known[peer] {
@@ -97,6 +101,7 @@ func (b *Backfiller) handleAnnouncement(peer *core.Peer, message *wire.ColumnsAv
 	}
 	member, columns := b.suppliers[index], round.DecodeColumnSet(message.Columns)
 	member.isQuerying = member.isQuerying && !message.IsReply
+	b.recordClaim(member, message)
 	for number := range message.IterateRounds() {
 		if deficit := b.inventory.getEntry(number); deficit.state != stateWaiting || deficit.queried.Intersect(columns).IsEmpty() {
 			continue

@@ -27,18 +27,20 @@ type task struct {
 	round     *rounds.Round
 	priority  fetch.Priority
 	startedAt time.Duration
-	// supplier, if not nil, caused the task, and then only announcers are asked.
+	// supplier, if not nil, caused the task.
 	supplier *supplier
 	offers   []offer
+	// isSearching is false while only announcers are asked, and nobody is asked to rebuild.
+	isSearching bool
 
 	download *fetch.Request
 	rebuild  *rebuild.Request
 	// rebuildCount counts the requests to rebuild, and mayRebuild allows another.
 	rebuildCount int
 	mayRebuild   bool
-	// hasGathered is set once the task has tried to download 64 columns for a sample.
-	hasGathered bool
-	retryTimer  *core.Timer
+	// gathering is the last rebuild for which the task downloaded 64 columns, or nil.
+	gathering  *rebuild.Request
+	retryTimer *core.Timer
 	// hasFailed is set once no missing column had a responsive source.
 	hasFailed, hasObtained bool
 }
@@ -68,7 +70,8 @@ func (b *Backfiller) startTasks(loaded *load) {
 		if !hasTask && !b.table.IsLive(header.ID) {
 			started = append(started, &task{
 				round:    b.table.Load(header, loaded.stored, loaded.stored.Variants[index]),
-				priority: loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier, mayRebuild: true,
+				priority: loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
+				isSearching: loaded.supplier == nil, mayRebuild: true,
 			})
 		}
 	}
@@ -163,11 +166,12 @@ func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 	t.download.Cancel()
 	t.download = &fetch.Request{
 		Header: t.round.Header, Columns: missing, Priority: b.getDownloadPriority(t),
+		Samples:     missing.Subtract(b.table.GetAdvertisedColumns(t.round.Header.Number)),
 		OnUnsourced: advance, OnFinished: advance,
 		OnColumn: func(chunks []commitment.VerifiedChunk) { b.addColumn(t, chunks) },
 		ListSources: func(column int, holders fetch.Sources) fetch.Sources {
 			return func(yield func([]*membership.Record, int) bool) {
-				if yield(t.listAnnouncers(column), maxTaskCount) && t.supplier == nil {
+				if yield(t.listAnnouncers(column), maxTaskCount) && t.isSearching {
 					holders(yield)
 				}
 			}

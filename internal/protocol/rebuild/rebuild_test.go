@@ -134,9 +134,11 @@ func TestStripeRequestFromANonMemberIsIgnored(t *testing.T) {
 	network, built := newNetworkWithOldRound(t, 16, 0)
 	network.StoreColumns(built, round.AllColumns(), network.Members...)
 	member := network.Members[0]
+	network.Run(2 * protocoltest.Interval) // It samples the round.
+	sampledBytes := member.Machine.Backfill.GetStatus().ReceivedBytes
 	client := network.ConnectClients(member, 1)[0]
 	client.Send(&wire.StripeRequest{RequestId: 1, Round: 2, HeaderHash: slices.Clone(built.Header.Hash[:]), Columns: round.NewColumnSet(1).Encode()})
 	network.Run(10 * time.Second)
 	require.Empty(t, client.Results)
-	require.Zero(t, member.Machine.Backfill.GetStatus().ReceivedBytes)
+	require.Equal(t, sampledBytes, member.Machine.Backfill.GetStatus().ReceivedBytes)
 }

@@ -34,9 +34,10 @@ type Request struct {
 	Priority fetch.Priority
 	// Attempt counts the earlier requests for this round.
 	Attempt int
-	// OnColumn and OnFinished are as in fetch.Request.
-	OnColumn   func([]commitment.VerifiedChunk)
-	OnFinished func()
+	// ListSources, which only RebuildRound uses, OnColumn and OnFinished are as in fetch.Request.
+	ListSources func(column int, holders fetch.Sources) fetch.Sources
+	OnColumn    func([]commitment.VerifiedChunk)
+	OnFinished  func()
 
 	rebuilder *Rebuilder
 	// parts has one entry for the whole round, or one per stripe.
@@ -101,7 +102,7 @@ func (r *Rebuilder) RebuildRound(request *Request) {
 	request.rebuilder, request.isRunning = r, true
 	request.parts = []*fetch.Request{{
 		Header: request.Header, Columns: request.Columns, Priority: request.Priority, Mode: fetch.ModeRebuild,
-		OnColumn: request.OnColumn, OnFinished: request.finish,
+		ListSources: request.ListSources, OnColumn: request.OnColumn, OnFinished: request.finish,
 	}}
 	index := len(r.queue)
 	for index > 1 && r.queue[index-1].Header.Number < request.Header.Number {

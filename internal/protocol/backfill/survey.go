@@ -1,0 +1,132 @@
+package backfill
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxSurveyCount waiting rounds, the newest, are surveyed at a time.
+const maxSurveyCount = 8
+
+// survey asks each supplier once for all its columns of a round that has waited long. The holder
+// of the 64th column makes a rebuild possible, but would announce only what this node needs for itself.
+type survey struct {
+	number round.Number
+	// claims holds the columns that each queried supplier has announced.
+	claims map[*supplier]round.ColumnSet
+	// startTimer is pending until the queries may begin.
+	startTimer *core.Timer
+	// retryTimer is pending while the claims make the round recoverable, which they have since recoverableAt.
+	retryTimer    *core.Timer
+	recoverableAt time.Duration
+	// gatheringAt is the earliest time at which this node downloads 64 columns itself.
+	gatheringAt    time.Duration
+	gatheringCount int
+}
+
+func (b *Backfiller) findSurvey(number round.Number) *survey {
+	if index := slices.IndexFunc(b.surveys, func(s *survey) bool { return s.number == number }); index >= 0 {
+		return b.surveys[index]
+	}
+	return nil
+}
+
+// updateSurveys makes the surveys follow the waiting rounds and the suppliers.
+func (b *Backfiller) updateSurveys() {
+	var current []*survey
+	for number := range b.inventory.iterateRounds(stateWaiting, b.context.NewestRound) {
+		s := b.findSurvey(number)
+		if s == nil {
+			s = &survey{number: number, claims: map[*supplier]round.ColumnSet{}}
+			s.startTimer = b.context.After(b.context.Config.GetVerdictTimeout()*2/3, b.scheduleTasks)
+		}
+		b.advanceSurvey(s)
+		if current = append(current, s); len(current) == maxSurveyCount {
+			break
+		}
+	}
+	for _, s := range b.surveys {
+		if !slices.Contains(current, s) {
+			s.startTimer.Stop()
+			s.retryTimer.Stop()
+		}
+	}
+	b.surveys = current
+}
+
+func (b *Backfiller) advanceSurvey(s *survey) {
+	if s.startTimer.IsPending() {
+		return
+	}
+	maps.DeleteFunc(s.claims, func(member *supplier, _ round.ColumnSet) bool { return member.isRemoved })
+	for _, member := range b.suppliers {
+		// A publisher may withhold what it stores.
+		if _, isQueried := s.claims[member]; !isQueried && !member.isQuerying && !member.record.IsPublisher {
+			b.sendSurveyQuery(s, member)
+		}
+	}
+	stored := b.table.GetAdvertisedColumns(s.number).Subtract(b.inventory.getEntry(s.number).queried)
+	if s.getClaimedColumns().Union(stored).Len() < round.DataColumnCount {
+		s.retryTimer.Stop()
+	} else if !s.retryTimer.IsPending() {
+		s.recoverableAt = b.context.Now
+		s.gatheringAt = max(s.gatheringAt, b.context.Now+b.context.Config.GetVerdictTimeout()/3)
+		b.retryRecoverableRound(s)
+	}
+}
+
+func (b *Backfiller) sendSurveyQuery(s *survey, member *supplier) {
+	if !b.context.IsBetweenRounds() || b.context.Peers.IsUplinkSaturated() {
+		s.startTimer.Stop()
+		s.startTimer = b.context.After(b.context.Config.Interval/retriesPerInterval, b.scheduleTasks)
+		return
+	}
+	s.claims[member], member.isQuerying, member.survey = round.ColumnSet{}, true, s
+	columns := round.AllColumns()
+	b.context.Send(member.peer.ID, wire.NewColumnsQuery(s.number, []round.ColumnSet{columns}, columns))
+}
+
+// recordClaim adds the reply to a survey's query, or a later announcement, to the survey.
+// Other replies do not say which round has which columns.
+func (b *Backfiller) recordClaim(member *supplier, message *wire.ColumnsAvailable) {
+	if s := b.findSurvey(message.Round); s != nil && (!message.IsReply || member.survey == s) {
+		if claimed, isQueried := s.claims[member]; isQueried {
+			s.claims[member] = claimed.Union(round.DecodeColumnSet(message.Columns))
+		}
+	}
+	if message.IsReply {
+		member.survey = nil
+	}
+}
+
+func (s *survey) getClaimedColumns() (columns round.ColumnSet) {
+	for _, claimed := range s.claims {
+		columns = columns.Union(claimed)
+	}
+	return columns
+}
+
+// retryRecoverableRound tries the round at growing distances, since the claims may be false or about another variant.
+func (b *Backfiller) retryRecoverableRound(s *survey) {
+	delay := max(minBackoff, b.context.Config.Interval/retriesPerInterval, (b.context.Now-s.recoverableAt)/2)
+	s.retryTimer = b.context.After(delay, func() { b.retryRecoverableRound(s) })
+	b.retryRound(s.number)
+}
+
+// listClaimants returns the suppliers that have announced a column to the survey.
+func (b *Backfiller) listClaimants(s *survey, column int) fetch.Sources {
+	var records []*membership.Record
+	for _, member := range b.suppliers {
+		if s.claims[member].Has(column) {
+			records = append(records, member.record)
+		}
+	}
+	return fetch.NewSources(records...)
+}

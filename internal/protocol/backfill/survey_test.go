@@ -1,0 +1,93 @@
+package backfill_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// storeFirstColumns returns a network of only ordinary members, and a round of which they store
+// 63 columns. Its last result is a further column that has a custodian.
+func storeFirstColumns(t *testing.T) (*protocoltest.Network, engine.Round, round.ColumnSet) {
+	t.Helper()
+	network := protocoltest.NewNetwork(t, 24, 0)
+	network.Publisher.Kill()
+	var covered round.ColumnSet
+	for _, member := range network.Members {
+		covered = covered.Union(custody.GetColumns(member.ID, member.GroupCount))
+	}
+	built := network.AppendRound(2)
+	network.StoreColumns(built, round.NewColumnSet(covered.List()[:63]...), network.Members...)
+	return network, built, round.NewColumnSet(covered.List()[63])
+}
+
+func waitForSampling(t *testing.T, network *protocoltest.Network, id round.ID, timeout time.Duration) {
+	t.Helper()
+	isUnsampled := func(member *engine.Node) bool { return !protocoltest.IsAwaitingSeal(member, id) }
+	startedAt := network.Now()
+	require.True(t, network.RunUntil(timeout, func() bool { return !slices.ContainsFunc(network.Members, isUnsampled) }))
+	t.Log("sampled after", network.Now()-startedAt)
+}
+
+func TestReturnOfThe64thColumnEndsTheBackoff(t *testing.T) {
+	network, built, last := storeFirstColumns(t)
+	network.Run(5 * time.Minute)
+	holder := network.GetNode(network.Directory.ListCustodians(last.List()[0])[0].NodeID)
+	holder.Kill()
+	network.StoreColumns(built, last, holder)
+	holder.Start()
+	waitForSampling(t, network, built.Header.ID, protocoltest.Interval)
+}
+
+// silentRebuilder ignores requests for stripes.
+type silentRebuilder struct{ *protocol.Machine }
+
+func (m silentRebuilder) Step(clock core.Clock, event core.Event) []core.Action {
+	received, _ := event.(core.MessageReceived)
+	if _, isRequest := received.Message.(*wire.StripeRequest); isRequest {
+		event = core.TimerExpired{}
+	}
+	return m.Machine.Step(clock, event)
+}
+
+func TestMembersRebuildForThemselvesIfNoRebuilderAnswers(t *testing.T) {
+	network, built, last := storeFirstColumns(t)
+	network.StoreColumns(built, last, network.Members...)
+	for _, member := range network.Members {
+		member.Kill()
+		member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return silentRebuilder{machine} }
+		member.Start()
+	}
+	waitForSampling(t, network, built.Header.ID, 2*protocoltest.Interval)
+}
+
+func TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound(t *testing.T) {
+	network, built, last := storeFirstColumns(t)
+	member, liar := network.Members[0], network.Members[1]
+	member.Kill()
+	member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return silentRebuilder{machine} }
+	member.Start()
+	countColumns := func() int {
+		return int(member.Machine.Backfill.GetStatus().ReceivedBytes) / member.Machine.Config.GetChunkBytes(2)
+	}
+	network.Run(time.Minute)
+	require.LessOrEqual(t, countColumns(), 8)
+	claim := &wire.ColumnsAvailable{Round: built.Header.Number}
+	claim.AddRound(built.Header.Number, last)
+	for range 300 {
+		member.Inject(core.MessageReceived{Peer: liar.ID, Message: claim})
+		network.Run(time.Second)
+	}
+	require.Greater(t, countColumns(), round.DataColumnCount)
+	require.Less(t, countColumns(), 7*round.DataColumnCount)
+}
