@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
@@ -166,9 +167,18 @@ func (c *Confirmer) addRound(header *round.Header) *roundState {
 		deadlineAt:  c.context.Now + config.GetVerdictTimeout(),
 		stripeCount: config.CountStripes(header.RowCount()),
 		peers:       map[*core.Peer]*peerState{},
+		exactSlots:  map[*membership.Record]map[uint32]time.Duration{},
 	}
 	state.chunkBytes = config.GetChunkBytes(header.RowCount())/max(1, state.stripeCount) + upload.ChunkOverheadBytes
 	state.stripes = make([]stripeState, state.stripeCount)
+	for stripe := range state.stripes {
+		rowCount := config.GetStripeRows(stripe, header.RowCount()).Count
+		state.stripes[stripe].chunkBytes = config.GetChunkBytes(rowCount) + upload.ChunkOverheadBytes
+	}
+	state.queuedRoundTrip = c.overlay.GetQueuedRoundTrip()
+	if state.isBehindQueue() {
+		state.hopTime = min(state.hopTime, typicalHopTime)
+	}
 	state.record = c.table.Activate(header)
 	state.custody, state.samples = state.record.Custody, state.record.Samples
 	for column := range state.getRequiredColumns().All() {

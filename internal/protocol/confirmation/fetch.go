@@ -204,9 +204,18 @@ func (c *Confirmer) getReviewStatus(state *roundState) reviewStatus {
 		share += missingShareWeight * state.getMissingShare()
 	}
 	isLate := float64(now-state.startedAt-pathDelayFactor*queueingDelay) > share*float64(state.expectedDuration)
-	isIdle := now-state.lastArrivalAt > max(idleThreshold, c.getDownloadTime(state, idleChunkCount))+queueingDelay
+	isIdle := now-state.lastArrivalAt > c.getIdleTime(state)+queueingDelay
 	status.isOverdue = isLate && isIdle
 	return status
+}
+
+// getIdleTime returns the time without a chunk that shows the downlink to be idle.
+func (c *Confirmer) getIdleTime(state *roundState) time.Duration {
+	return max(idleThreshold, c.getDownloadTime(state, idleChunkCount))
+}
+
+func (c *Confirmer) isDownlinkSlow(state *roundState) bool {
+	return c.getDownloadTime(state, 1) > slowChunkTime
 }
 
 // getMissingShare returns the share of the verdict's chunks that have not arrived.
@@ -217,7 +226,9 @@ func (s *roundState) getMissingShare() float64 {
 // needsPull reports whether a missing chunk needs another source than its current one.
 func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bool) bool {
 	fetch := &chunk.fetch
-	if fetch.source != nil && fetch.source.IsSuspect {
+	// A slow downlink loses replies, and a source need not send anything else before the chunk's slot.
+	isBeforeSlot := c.isDownlinkSlow(state) && c.context.Now < chunk.expectedAt+c.getIdleTime(state)
+	if fetch.source != nil && fetch.source.IsSuspect && !(isBeforeSlot && c.context.Peers.IsOpen(fetch.source)) {
 		fetch.source, fetch.kind = nil, sourceNone
 	}
 	switch fetch.kind {

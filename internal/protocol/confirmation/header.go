@@ -82,7 +82,12 @@ func (c *Confirmer) activateRound(header *round.Header, sender *core.Peer, age t
 	if sender != nil {
 		state.getPeer(sender).hasHeader = true
 	}
-	c.relayHeader(state)
+	if state.isBehindQueue() {
+		// The queue's last free bytes are for the reservations, and subscribers have faster sources.
+		c.context.After(state.queuedRoundTrip/2, func() { c.relayHeader(state) })
+	} else {
+		c.relayHeader(state)
+	}
 	c.planDeliveries(state)
 	c.planFetches(state)
 	c.replayEarlyMessages(header.Number)

@@ -36,6 +36,8 @@ const (
 	// slotStretch spaces slots by a little more than a chunk's time, so that the queue
 	// that late chunks cause drains again in a long round.
 	slotStretch = 1.04
+	// typicalHopTime stands for the hops between other nodes where a queue inflates this node's round trips.
+	typicalHopTime = 60 * time.Millisecond
 	// pathHops is what the last chunk takes beyond the time of the uplinks.
 	pathHops = 3.5
 	// delayPerLoad is the predicted delay that ranks a source as one more pending chunk does.
@@ -61,11 +63,17 @@ func (c *Confirmer) planFetches(state *roundState) {
 		c.planCustodyColumn(state, column, own)
 	}
 	sampleChunks := state.sortByRelease(state.samples.Subtract(state.temporary))
-	lastSlotAt := state.releasedAt + state.getHopTime(firstChunkHops) + time.Duration(slotStretch*float64(downloadTime))
+	slotAt := state.releasedAt + state.getHopTime(firstChunkHops) + time.Duration(slotStretch*float64(downloadTime))
+	if state.isBehindQueue() {
+		sampleTime := state.queuedRoundTrip + c.getDownloadTime(state, len(sampleChunks))
+		slotAt = c.context.Now + max(downloadTime, sampleTime)
+		state.expectedDuration = max(state.expectedDuration, sampleTime+state.queuedRoundTrip/2)
+	}
 	state.fullCustodyCredit = -c.context.Random.Float64()
 	// The last slots get the best sources, because nothing can hide their delay.
-	for position, chunk := range slices.Backward(sampleChunks) {
-		chunk.fetch.slotAt = lastSlotAt - time.Duration(slotStretch*float64(c.getDownloadTime(state, len(sampleChunks)-position)))
+	for _, chunk := range slices.Backward(sampleChunks) {
+		slotAt -= state.getSlotTime(chunk, c.context.Link.GetDownlink())
+		chunk.fetch.slotAt = slotAt
 		c.reserveSample(state, chunk)
 	}
 	c.requestReview(state)
@@ -121,10 +129,12 @@ func (c *Confirmer) planCustodyColumn(state *roundState, column int, own *member
 
 // expectFromParent sets the role and the expected time of a member's custody chunk.
 func (s *roundState) expectFromParent(chunk *chunkState, own *membership.Record) {
-	chunk.role, chunk.expectedAt = roleRelay, s.releasedAt+s.getRelayDelay(chunk)+s.hopTime/2
-	if !s.plan.IsHub(chunk.fetch.parent.ID) || !s.plan.IsRelay(own, assignment.GetTree(chunk.column, chunk.stripe)) {
-		chunk.role, chunk.expectedAt = roleLeaf, max(chunk.expectedAt+s.hopTime, s.releasedAt+s.getLeafDelay(own, chunk))
+	chunk.role = roleRelay
+	delay := s.getRelayDelay(chunk) + s.hopTime/2
+	if !s.plan.IsHub(chunk.fetch.parent.ID) || !s.isRelay(own, chunk) {
+		chunk.role, delay = roleLeaf, delay+s.hopTime
 	}
+	chunk.expectedAt = s.releasedAt + max(delay, s.getSlotDelay(own, chunk, chunk.role == roleRelay))
 }
 
 // getRelayDelay returns the time from the release until the relays have a chunk.
@@ -145,26 +155,31 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 		return false
 	}
 	state.addSource(fetch, source, sourceReservation)
-	chunk.expectedAt = max(fetch.slotAt+c.predictDelay(state, chunk, source), c.context.Now+source.RoundTrip)
+	chunk.expectedAt = max(fetch.slotAt+c.predictDelay(state, chunk, source), c.context.Now+state.getRoundTrip(source))
 	control := c.editControl(state, source)
-	if len(fetch.tried) == maxReservationCount {
+	if len(fetch.tried) == maxReservationCount || state.isBehindQueue() {
 		// A pull would wait for room on the downlink, and make this chunk the round's last.
 		control.IsLastAttempt = true
 	}
 	control.Reserve = append(control.Reserve, chunk.getIndex())
-	control.ReserveDelays = append(control.ReserveDelays, uint32(max(0, fetch.slotAt-c.context.Now-source.RoundTrip).Milliseconds()))
+	control.ReserveDelays = append(control.ReserveDelays, uint32(max(0, fetch.slotAt-c.context.Now-state.getRoundTrip(source)).Milliseconds()))
 	return true
 }
 
-// listHolders returns the members that can be asked for column without an announcement. Every
-// member finds the last custodians of a thin column, so its temporary custodians are preferred.
+// listHolders returns the members that can be asked for column without an announcement. A request makes
+// a temporary custodian download the column, so they are left out while the hubs respond. Otherwise they are
+// preferred, because every member finds the last custodians of a thin column.
 func (c *Confirmer) listHolders(column int) []*core.Peer {
 	holders := c.overlay.ListCustodians(column)
-	if c.overlay.GetThinColumns().Has(column) {
-		temporary := slices.DeleteFunc(slices.Clone(holders), func(peer *core.Peer) bool { return peer.Record.Columns.Has(column) })
-		if len(temporary) >= minSourceCount {
-			return temporary
-		}
+	if !c.overlay.GetThinColumns().Has(column) {
+		return holders
+	}
+	isCustodian := func(peer *core.Peer) bool { return peer.Record.Columns.Has(column) }
+	if c.overlay.CanRelyOnHubs() {
+		return slices.DeleteFunc(holders, func(peer *core.Peer) bool { return !isCustodian(peer) })
+	}
+	if temporary := slices.DeleteFunc(slices.Clone(holders), isCustodian); len(temporary) >= minSourceCount {
+		return temporary
 	}
 	return holders
 }
@@ -176,7 +191,9 @@ func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState) *co
 	state.fullCustodyCredit += c.overlay.GetCapacity().FullSampleShare
 	hub, isHead := c.chooseHub(state, chunk)
 	isCreditExceeded := state.fullCustodyCredit > maxHubCredit && c.overlay.GetCapacity().AreHubCopiesAwaited
-	if hub != nil && (source == nil || isHead && state.fullCustodyCredit > 0 || isCreditExceeded) {
+	// Behind a queue, a second attempt doubles the wait. Hubs need the fewest packets, and are rarely late.
+	prefersHub := source == nil || state.isBehindQueue() && c.overlay.CanRelyOnHubs()
+	if hub != nil && (prefersHub || isHead && state.fullCustodyCredit > 0 || isCreditExceeded) {
 		source = hub
 		state.fullCustodyCredit--
 	}
@@ -224,9 +241,10 @@ func (c *Confirmer) chooseReservation(state *roundState, chunk *chunkState, cand
 
 // predictDelay returns how long after its slot a member can deliver a sample chunk.
 func (c *Confirmer) predictDelay(state *roundState, chunk *chunkState, member *core.Peer) time.Duration {
-	readyAfter := state.getRelayDelay(chunk)
-	if !member.Record.IsFullCustody() && !c.overlay.GetPlan().IsRelay(member.Record, assignment.GetTree(chunk.column, chunk.stripe)) {
-		readyAfter = max(readyAfter, state.getLeafDelay(member.Record, chunk)) + state.getHopTime(2)
+	isRelay := member.Record.IsFullCustody() || state.isRelay(member.Record, chunk)
+	readyAfter := max(state.getRelayDelay(chunk), state.getSlotDelay(member.Record, chunk, isRelay))
+	if !isRelay {
+		readyAfter += state.getHopTime(2)
 	}
 	sendTime := upload.GetTransferTime(state.chunkBytes, state.plan.GetUplink(member.Record))
 	return max(0, state.releasedAt+readyAfter+sendTime+member.RoundTrip/2-max(chunk.fetch.slotAt, c.context.Now))

@@ -20,6 +20,8 @@ const (
 
 // stripeState is the progress of one stripe.
 type stripeState struct {
+	// chunkBytes includes upload.ChunkOverheadBytes.
+	chunkBytes    int
 	verifiedCount int
 	// lastProgressAt is when a chunk last arrived or was verified.
 	lastProgressAt time.Duration

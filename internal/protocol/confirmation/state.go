@@ -1,6 +1,7 @@
 package confirmation
 
 import (
+	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
@@ -37,6 +39,10 @@ type roundState struct {
 	// releasedAt is estimated without clocks, and hopTime is Capacity.HopTime.
 	releasedAt, hopTime time.Duration
 	plan                *assignment.Forest
+	// queuedRoundTrip is Overlay.GetQueuedRoundTrip at the start.
+	queuedRoundTrip time.Duration
+	// exactSlots caches assignExactSlots for this node and its peers.
+	exactSlots map[*membership.Record]map[uint32]time.Duration
 	// chunkBytes is the mean size of a chunk, with upload.ChunkOverheadBytes.
 	chunkBytes int
 	record     *rounds.Round
@@ -226,10 +232,22 @@ func (s *roundState) sortByRelease(columns round.ColumnSet) []*chunkState {
 			chunks = append(chunks, &s.columns[column][stripe])
 		}
 	}
-	slices.SortFunc(chunks, func(a, b *chunkState) int { return s.getReleaseIndex(a) - s.getReleaseIndex(b) })
+	slices.SortFunc(chunks, s.compareRelease)
 	return chunks
+}
+
+func (s *roundState) compareRelease(a, b *chunkState) int {
+	return s.getReleaseIndex(a) - s.getReleaseIndex(b)
 }
 
 func (s *roundState) getHopTime(hopCount float64) time.Duration {
 	return time.Duration(hopCount * float64(s.hopTime))
+}
+
+// isBehindQueue reports whether every request of this round takes about as long as its download.
+func (s *roundState) isBehindQueue() bool { return s.queuedRoundTrip > 0 }
+
+// getRoundTrip returns the round trip to peer in this round. Peer.RoundTrip follows a queue only slowly.
+func (s *roundState) getRoundTrip(peer *core.Peer) time.Duration {
+	return cmp.Or(s.queuedRoundTrip, peer.RoundTrip)
 }

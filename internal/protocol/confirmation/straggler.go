@@ -87,6 +87,9 @@ func (c *Confirmer) decayHedgeBackoff() {
 // late. The request stands until that source has the chunk, so no announcement is awaited
 // and this node's children keep their parent.
 func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
+	if c.isDownlinkSlow(state) && c.context.Now-state.lastArrivalAt < c.getIdleTime(state) {
+		return // The late chunks are being retransmitted, and a duplicate would take the slot of another.
+	}
 	cutoff := c.context.Now - c.context.Peers.GetQueueingDelay() - state.lateness.mean -
 		max(state.getHopTime(stragglerHops), deviationFactor*state.lateness.deviation, c.getDownloadTime(state, stragglerChunkCount))
 	isInTail, uploadMargin := state.getMissingShare() <= tailShare, c.getUploadExcess(state)/2
@@ -130,7 +133,7 @@ func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status revi
 		return
 	}
 	if source := c.chooseSubstitute(state, chunk, status); source != nil && c.requestFrom(state, chunk, source) {
-		chunk.hedgeCount, chunk.expectedAt = chunk.hedgeCount+1, c.context.Now+source.RoundTrip
+		chunk.hedgeCount, chunk.expectedAt = chunk.hedgeCount+1, c.context.Now+state.getRoundTrip(source)
 		if chunk.role == roleRelay {
 			chunk.expectedAt += state.getHopTime(2) // The hub asks the publisher.
 		}
@@ -150,8 +153,9 @@ func (c *Confirmer) chooseSubstitute(state *roundState, chunk *chunkState, statu
 		for hub := range state.plan.IterateHubs(assignment.GetTree(chunk.column, chunk.stripe)) {
 			peer := c.context.Peers.Get(hub.NodeID)
 			if slices.Contains(status.hubs, peer) && !isExcluded(peer) && !c.overlay.IsAvoided(peer.ID) {
-				if c.getUploadExcess(state) > 0 {
-					return peer // Every member has a queue, which its last reply did not show yet.
+				// Where uplinks are the limit, every member has a queue, which its last reply did not show yet.
+				if c.getUploadExcess(state) > 0 || state.isBehindQueue() {
+					return peer
 				}
 				candidates = append(candidates, peer)
 			}

@@ -55,30 +55,20 @@ func (c *Confirmer) planDeliveries(state *roundState) {
 
 func (s *roundState) planDelivery(chunk *chunkState, child overlay.Child, areHubCopiesAwaited bool) *delivery {
 	planned := &delivery{item: upload.Item{Peer: child.Peer.ID, Class: upload.ClassRelay}}
-	if record := child.Peer.Record; !child.IsRelay && record != nil {
+	record := child.Peer.Record
+	if record == nil {
+		return planned
+	}
+	planned.slotAt = min(s.releasedAt+s.getSlotDelay(record, chunk, child.IsRelay), s.deadlineAt) - child.Peer.RoundTrip/2
+	planned.notBefore = planned.slotAt
+	switch {
+	case child.IsRelay:
+	case record.IsFullCustody() && !areHubCopiesAwaited:
+		planned.item.Class = upload.ClassRebuild
+	default:
 		planned.item.Class = upload.ClassLeaf
-		planned.notBefore = min(s.releasedAt+s.getLeafDelay(record, chunk), s.deadlineAt) - child.Peer.RoundTrip/2
-		planned.slotAt = planned.notBefore
-		if record.IsFullCustody() && !areHubCopiesAwaited {
-			planned.item.Class = upload.ClassRebuild
-		}
 	}
 	return planned
-}
-
-// getLeafDelay returns the time from the release until a leaf's downlink is free for
-// a chunk. All its parents use the release order, and so together send at its rate.
-func (s *roundState) getLeafDelay(leaf *membership.Record, chunk *chunkState) time.Duration {
-	columnBytes := s.stripeCount * s.chunkBytes
-	custodyTime := float64(upload.GetTransferTime(leaf.Columns.Len()*columnBytes, s.plan.GetDownlink(leaf)))
-	// A slower member than most is still busy with the chunks that it relays.
-	busyTime := 0.0
-	if !leaf.IsFullCustody() {
-		usualTime := s.plan.MeanColumnCount * float64(upload.GetTransferTime(columnBytes, s.plan.MedianDownlink))
-		busyTime = s.plan.RelayShare * max(0, custodyTime-usualTime) * s.plan.MeanColumnCount / float64(leaf.Columns.Len())
-	}
-	startTime := busyTime + min(float64(s.hopTime)*1.5, busyTime)
-	return s.getHopTime(firstLeafHops) + time.Duration(startTime+slotStretch*s.getReleaseShare(chunk)*(custodyTime-busyTime))
 }
 
 func (c *Confirmer) planAnnouncements(state *roundState) {
@@ -183,7 +173,7 @@ func (c *Confirmer) findOfferedChunk(state *roundState, peer *core.Peer, index u
 // canReserve reports whether this node expects a chunk in time, and has the uplink for a further copy.
 func (c *Confirmer) canReserve(state *roundState, chunk *chunkState) bool {
 	isOrphaned := c.context.Config.Design == core.DesignForest && state.custody.Has(chunk.column) && !chunk.hasArrived && chunk.fetch.source == nil
-	return !state.isOwn && !isOrphaned &&
+	return !state.isOwn && !isOrphaned && !state.isBehindQueue() &&
 		float64(state.deliveryCount) < c.overlay.GetCapacity().UploadBudget*float64(state.stripeCount)
 }
 
@@ -216,7 +206,7 @@ func (c *Confirmer) isForwarder(state *roundState, chunk *chunkState, member *me
 	if !member.Columns.Has(chunk.column) {
 		return assignment.IsTemporaryCustodian(c.context.Directory, member, chunk.column)
 	}
-	return !member.IsFullCustody() && state.plan.IsRelay(member, assignment.GetTree(chunk.column, chunk.stripe))
+	return !member.IsFullCustody() && state.isRelay(member, chunk)
 }
 
 func (c *Confirmer) cancelDelivery(state *roundState, chunk *chunkState, peer *core.Peer) {

@@ -115,6 +115,12 @@ func GetSeedTimeAt(config *core.Config, rowCount int, bitsPerSecond int64) time.
 	return upload.GetTransferTime(round.ColumnCount*columnBytes, bitsPerSecond)
 }
 
+// CanRelyOnHubs reports whether the hubs respond, and have the uplinks to replace some members.
+func (o *Overlay) CanRelyOnHubs() bool {
+	return o.plan.AreHubsSufficient && !o.capacity.HasLostFullCustody &&
+		slices.ContainsFunc(o.getSources().full, func(hub *core.Peer) bool { return !hub.IsSuspect })
+}
+
 // assessHubs returns the share of hubs that respond among those that this node tried, and the others.
 // A hub in previouslyLost stays lost until it is connected again, also before its first redial fails.
 func assessHubs(

@@ -102,7 +102,7 @@ func (o *Overlay) isAdmissible(tree assignment.Tree, child Child) bool {
 	case child.IsRelay:
 		return fanout < o.getMaxLeafFanout(tree)+relayFanout && o.downstream.relayCount < max(budget, relayFanout)
 	default:
-		return fanout < o.getMaxLeafFanout(tree) && o.downstream.leafCount < budget
+		return fanout < o.getMaxLeafFanout(tree) && o.downstream.leafCount < budget && !o.isRefusingLeaves()
 	}
 }
 
@@ -134,6 +134,9 @@ func (o *Overlay) shedChildren() {
 	}
 	if 8*excessCount <= o.capacity.maxChildCount {
 		excessCount = 0
+	}
+	if o.isRefusingLeaves() {
+		excessCount = d.leafCount
 	}
 	if excessCount == 0 && (o.isFullCustody() || !o.hasOverfullTree()) {
 		return

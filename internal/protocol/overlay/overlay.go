@@ -54,6 +54,7 @@ type Overlay struct {
 	upstream      upstream
 	downstream    downstream
 	thin          thinColumnState
+	probe         queueProbe
 	avoidedUntil  map[identity.NodeID]time.Duration
 	reactionTimer *core.Timer
 	// The last two runs of maintain called KeepAlive at these times.
@@ -71,6 +72,7 @@ func NewOverlay(context *core.Context) *Overlay {
 	config := context.Config
 	o := &Overlay{
 		context:          context,
+		probe:            queueProbe{context: context},
 		dialer:           dialer{context: context, directory: context.Directory, earlierDirectory: context.Directory},
 		upstream:         upstream{hubAvoidRounds: map[identity.NodeID]int{}, subscriptions: map[*core.Peer]*subscription{}, parents: map[assignment.Tree]*parentState{}},
 		downstream:       downstream{children: map[assignment.Tree][]Child{}, subscriberByID: map[identity.NodeID]*Subscriber{}},
@@ -95,6 +97,7 @@ func (o *Overlay) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		o.maintain()
+		o.probe.scheduleProbe()
 		o.context.Every(min(maintenancePeriod, o.context.Config.Interval/3), o.maintainIfDue)
 	case core.PeerConnected, core.DirectoryChanged, core.CustodyChanged:
 		o.sources.isStale = true
@@ -107,6 +110,8 @@ func (o *Overlay) HandleEvent(event core.Event) {
 		switch message := event.Message.(type) {
 		case *wire.Subscribe:
 			o.handleSubscribe(o.context.Peers.Get(event.Peer), message)
+		case *wire.Pong:
+			o.probe.handlePong(o.context.Peers.Get(event.Peer), message)
 		case *wire.SubscribeReply:
 			o.handleSubscribeReply(o.context.Peers.Get(event.Peer), message)
 		}
