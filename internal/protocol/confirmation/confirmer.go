@@ -140,11 +140,12 @@ func (c *Confirmer) listVariants(number round.Number) []*roundState {
 
 // canActivate reports whether a further header with this number would be
 // activated. A node that may have forgotten its custody leaves rounds to backfill.
+// So does one that knows a later round, since peers may evict this one at any time.
 func (c *Confirmer) canActivate(number round.Number) bool {
 	if variantCount := len(c.listVariants(number)); variantCount > 0 {
 		return variantCount < store.MaxVariants
 	}
-	return !c.context.IsCustodyProvisional && number > c.lastArchivedRound && number+1 >= c.context.GetChainHeight()
+	return !c.context.IsCustodyProvisional && number > c.lastArchivedRound && number >= c.context.GetChainHeight()
 }
 
 // markArchived ignores a superseded round, whose number a later round will reuse.

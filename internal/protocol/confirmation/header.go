@@ -73,7 +73,9 @@ func (c *Confirmer) pushHeader(state *roundState, peer *core.Peer) {
 // activateRound starts to confirm a verified header, unless it is old or
 // already active. sender may be nil, and age is the time since the release.
 func (c *Confirmer) activateRound(header *round.Header, sender *core.Peer, age time.Duration) {
-	if c.findRound(header.ID) != nil || !c.canActivate(header.Number) {
+	newest := c.context.NewestHeader
+	isTermOver := newest != nil && header.Term.Compare(newest.Term) < 0
+	if isTermOver || c.findRound(header.ID) != nil || !c.canActivate(header.Number) {
 		return
 	}
 	state := c.addRound(header)
