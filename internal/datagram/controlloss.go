@@ -26,9 +26,12 @@ func (c *Connection) recordControlOutcome(now time.Duration, isLost bool) {
 	case elapsed > maxControlPeriod || l.startedAt == 0:
 		*l = controlLoss{startedAt: now}
 	case elapsed >= minControlPeriod && l.packetCount >= minPeriodPacketCount:
-		if saturationDivisor*l.lostCount >= l.packetCount && l.peers.isLossShared() {
+		isSaturated := saturationDivisor*l.lostCount >= l.packetCount && l.peers.isLossShared()
+		if isSaturated {
 			l.saturatedUntil = now + maxControlPeriod
-			c.driver.ReportLink(LinkSample{IsUplink: true, IsSaturated: true})
+		}
+		if overflowDivisor*l.lostCount >= l.packetCount && l.peers.lossyCount >= minLossyPeerCount {
+			c.driver.ReportLink(LinkSample{IsUplink: true, IsLossy: true, IsSaturated: isSaturated})
 		}
 		*l = controlLoss{startedAt: now, saturatedUntil: l.saturatedUntil}
 	}

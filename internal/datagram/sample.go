@@ -22,8 +22,9 @@ type LinkSample struct {
 	Rate, RemoteRate int64
 	// IsOverflow is set if the link could carry no more than that. Otherwise it carried at least that.
 	IsOverflow bool
-	// IsSaturated is set, and no rate, if the uplink lost most of its small packets.
-	IsSaturated bool
+	// IsLossy is set, and no rate, if the uplink lost small packets to several peers.
+	// IsSaturated is set too if it lost most of them.
+	IsLossy, IsSaturated bool
 }
 
 // linkBytes counts delivered packets with their headers.

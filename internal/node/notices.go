@@ -107,6 +107,8 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.Logger.Info("custody changed", "group_count", n.machine.Custody.GetCurrentCount())
 	case core.CapacityChanged:
 		n.Transport.SetUplinkRate(n.machine.Link.GetAdvertisedUplink())
+	case core.ShapingChanged:
+		n.Transport.SetShapingRate(notice.BitsPerSecond)
 	case core.ClientLoadChanged:
 		n.Transport.SetClientLoad(notice.IsHigh)
 	case core.DirectoryChanged:

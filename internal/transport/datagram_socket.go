@@ -11,17 +11,18 @@ import (
 
 // shareSocket returns the socket as QUIC sees it: its reads pass the datagram path's
 // packets to path, on QUIC's reading goroutine, and return the others. quic-go's
-// ReadNonQUICPacket would add a hand-off for each packet, through a queue of 32.
-func shareSocket(socket net.PacketConn, path *datagramPath) net.PacketConn {
+// ReadNonQUICPacket would add a hand-off for each packet, through a queue of 32. Its writes pass through shaper.
+func shareSocket(socket net.PacketConn, path *datagramPath, shaper *socketShaper) net.PacketConn {
+	plain := &sharedSocket{PacketConn: socket, path: path, shaper: shaper}
 	capable, isCapable := socket.(capableSocket)
 	reader, isBatchReader := socket.(batchReader)
 	if udpConn, isUDPConn := socket.(*net.UDPConn); isUDPConn {
 		reader, isBatchReader = ipv4.NewPacketConn(udpConn), true
 	}
 	if isCapable && isBatchReader {
-		return &sharedBatchSocket{capableSocket: capable, reader: reader, path: path}
+		return &sharedBatchSocket{capableSocket: capable, reader: reader, plain: plain}
 	}
-	return &sharedSocket{PacketConn: socket, path: path}
+	return plain
 }
 
 // capableSocket has all the optional methods by which quic-go configures and writes a socket.
@@ -36,7 +37,8 @@ type batchReader interface {
 
 type sharedSocket struct {
 	net.PacketConn
-	path *datagramPath
+	path   *datagramPath
+	shaper *socketShaper
 }
 
 // ReadFrom implements net.PacketConn.
@@ -53,12 +55,12 @@ func (s *sharedSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 type sharedBatchSocket struct {
 	capableSocket
 	reader batchReader
-	path   *datagramPath
+	plain  *sharedSocket
 }
 
 // ReadFrom implements net.PacketConn, for systems on which quic-go reads no batches.
 func (s *sharedBatchSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
-	return (&sharedSocket{s.capableSocket, s.path}).ReadFrom(payload)
+	return s.plain.ReadFrom(payload)
 }
 
 // ReadBatch returns at least one QUIC packet.
@@ -68,7 +70,7 @@ func (s *sharedBatchSocket) ReadBatch(messages []ipv4.Message, flags int) (keptC
 		if err != nil {
 			return 0, err
 		}
-		s.path.receivePackets(messages[:messageCount])
+		s.plain.path.receivePackets(messages[:messageCount])
 		for _, message := range messages[:messageCount] {
 			if payload := message.Buffers[0][:message.N]; !isDatagram(payload) {
 				// quic-go ties each buffer to its index, so the contents move.

@@ -41,6 +41,7 @@ type endpoint struct {
 	manager      *quicreuse.ConnManager
 	datagrams    *datagramPath
 	admission    *admission
+	shaper       socketShaper
 	// relayed has the connections through relays, on relaySocket.
 	relayed         *quic.Transport
 	relaySocket     *relaySocket
@@ -81,8 +82,9 @@ func (t *Transport) openEndpoint() (*endpoint, error) {
 		datagrams: newDatagramPath(socket, options.IsFlushExplicit), localAddress: toAddrPort(socket.LocalAddr()),
 		admission: t.admission, isOwnRelay: t.isOwnRelay, findRelaySource: t.findRelaySource,
 	}
+	e.shaper.origin = time.Now()
 	e.relaySocket = newRelaySocket(e)
-	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e.datagrams)), e.newQUICTransport(e.relaySocket)
+	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e.datagrams, &e.shaper)), e.newQUICTransport(e.relaySocket)
 	// With a key that survives restarts, the first packet of an old connection gets a stateless
 	// reset, and the peer need not wait for a timeout. Each transport has its own: with a shared
 	// key, one would give out the reset token of the other's connection (RFC 9000, section 21.11).
@@ -117,6 +119,7 @@ func (e *endpoint) admitHandshake(ctx context.Context, client *quic.ClientInfo) 
 	state := &connectionState{isInbound: true}
 	state.handshake, state.finishHandshake = context.WithCancel(ctx)
 	context.AfterFunc(state.handshake, release)
+	e.shaper.addInbound(ctx, toAddrPort(client.RemoteAddr), state)
 	return context.WithValue(ctx, connectionStateKey{}, state), nil
 }
 

@@ -143,6 +143,7 @@ func (t *Transport) Close() error {
 		}
 		t.mutex.Unlock()
 		if t.host != nil {
+			t.SetShapingRate(0) // The packets that close the connections cannot wait.
 			t.closeError = t.host.Close()
 		}
 		t.goroutines.Wait()

@@ -70,7 +70,8 @@ func (t *PeerTable) Connect(record *membership.Record) {
 // ConnectDirectly is Connect for a caller that can use another peer instead.
 // It uses no NAT relay, and is subject to the budget for optional work.
 func (t *PeerTable) ConnectDirectly(record *membership.Record) {
-	if !t.NeedsRelay(record.NodeID) && t.canDial(record.NodeID) && t.TrySpendDial() {
+	if !t.NeedsRelay(record.NodeID) && t.canDial(record.NodeID) &&
+		(t.hasDialSlot() || t.IsFirstFullSource(record)) && t.TrySpendDial() {
 		t.startDial(record, true)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 )
 
 const (
@@ -32,6 +33,9 @@ const (
 	// fastBurstRate ends the wait, since all handshakes then take a few seconds.
 	measurementTimeout = 7 * time.Second
 	fastBurstRate      = 2e6
+	// A slow uplink has one pending dial for each uplinkPerDialSlot, and at least minDialSlotCount.
+	uplinkPerDialSlot, minDialSlotCount = 50_000, 3
+	essentialFullSourceCount            = 2
 	// typicalPeerCount is the number of a member's connections in a large network.
 	typicalPeerCount = 150
 	// redialSpread allows for the redials that a round postpones, which then start together.
@@ -47,17 +51,43 @@ func (t *PeerTable) HasDialCapacity() bool {
 	return t.handshakesEndAt-t.context.Now <= handshakeBurst && (t.context.Link.IsUplinkKnown() || t.isDialWindowOpen())
 }
 
+// IsFirstFullSource reports whether a dial to record would give a node on a slow uplink its first sources of every
+// column. That replaces many other dials, so it does not wait for the budget that they have used.
+func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {
+	if t.context.Link.GetUplink() >= SlowUplink || !record.IsFullCustody() {
+		return false
+	}
+	count := 0
+	for _, full := range t.context.Directory.ListFullCustody() {
+		if peer := t.byID[full.NodeID]; peer != nil && !peer.IsSuspect || t.IsDialing(full.NodeID) {
+			count++
+		}
+	}
+	return count < essentialFullSourceCount
+}
+
+// hasDialSlot reports whether the first flights of one more dial fit the uplink. A dial without an
+// answer sends nine packets, so even the dials that no budget delays must wait for each other.
+func (t *PeerTable) hasDialSlot() bool {
+	uplink := t.context.Link.GetUplink()
+	return uplink >= SlowUplink || t.countRecentDials() < max(minDialSlotCount, int(uplink/uplinkPerDialSlot))
+}
+
+func (t *PeerTable) countRecentDials() (count int) {
+	for _, dial := range t.dials {
+		if dial.isPending && t.context.Now < dial.startedAt+dialWindowTimeout {
+			count++
+		}
+	}
+	return count
+}
+
 func (t *PeerTable) isDialWindowOpen() bool {
-	now, pendingCount := t.context.Now, 0
+	now := t.context.Now
 	if len(t.byID) >= dialWindow && now < t.firstHandshakeAt+measurementTimeout && t.context.Link.provisional.Uplink < fastBurstRate {
 		return false
 	}
-	for _, dial := range t.dials {
-		if dial.isPending && now < dial.startedAt+dialWindowTimeout {
-			pendingCount++
-		}
-	}
-	return pendingCount < dialWindow
+	return t.countRecentDials() < dialWindow
 }
 
 // HasSpareDialCapacity is HasDialCapacity for downloads of stored rounds. It

@@ -37,6 +37,12 @@ type ClientLoadChanged struct {
 	IsHigh bool
 }
 
+// ShapingChanged is a notice that the driver must pace all QUIC packets together, unless BitsPerSecond is 0.
+type ShapingChanged struct {
+	EventMarker
+	BitsPerSecond int64
+}
+
 // LinkSampled carries what the transport's packets showed about the link.
 type LinkSampled struct {
 	EventMarker
@@ -50,7 +56,7 @@ type Link struct {
 	uplinkShare, downlinkShare              float64
 	isAdvertisementKnown                    bool
 	downlinkFullUntil                       time.Duration
-	isMeasurementOverdue                    bool
+	isMeasurementOverdue, isUplinkCongested bool
 }
 
 func newLink(config *Config) *Link {
@@ -119,6 +125,12 @@ func (l *Link) GetSpareDownlink() int64 {
 
 // MarkMeasurementOverdue stops GetSpareDownlink from reserving an unknown downlink for probes.
 func (l *Link) MarkMeasurementOverdue() { l.isMeasurementOverdue = true }
+
+// IsUplinkCongested reports whether the uplink is below SlowUplink, and has recently lost small packets.
+func (l *Link) IsUplinkCongested() bool { return l.isUplinkCongested }
+
+// SetUplinkCongested sets the result of IsUplinkCongested.
+func (l *Link) SetUplinkCongested(isCongested bool) { l.isUplinkCongested = isCongested }
 
 // MarkDownlinkFull makes Context.IsSlowDownlinkFull true until a time.
 func (l *Link) MarkDownlinkFull(until time.Duration) { l.downlinkFullUntil = until }

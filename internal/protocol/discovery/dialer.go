@@ -86,6 +86,11 @@ func (d *dialer) isSharedBootstrap(peer identity.NodeID) bool {
 	return d.isBootstrap[peer] && d.context.MemberCount > minMembersPerBootstrap*len(d.bootstrap)
 }
 
+// isConstrained reports whether peer exchanges changes only with the neighbors that it chooses.
+func (d *dialer) isConstrained(peer identity.NodeID) bool {
+	return d.context.IsConstrained(d.context.Directory.GetRecord(peer))
+}
+
 func (d *dialer) isNeighbor(peer identity.NodeID) bool {
 	return slices.ContainsFunc(d.neighbors, func(n neighbor) bool { return n.peer == peer })
 }
@@ -212,11 +217,13 @@ func (d *dialer) selectNeighbors() {
 	records := d.context.Directory.ListRecords()
 	d.neighbors = slices.DeleteFunc(d.neighbors, func(n neighbor) bool {
 		return n.expiresAt <= d.context.Now || len(records) > 8*n.directorySize || d.replica.getRecord(n.peer) == nil ||
-			!d.isConnectedOrDialing(n.peer) || !d.context.Peers.IsReachable(n.peer)
+			!d.isConnectedOrDialing(n.peer) || !d.context.Peers.IsReachable(n.peer) || d.isConstrained(n.peer)
 	})
 	// A joiner's first records are those of bootstrap nodes, which are the busiest.
 	for len(d.neighbors) < neighborCount {
-		record := d.drawRecord(records, func(peer identity.NodeID) bool { return d.isNeighbor(peer) || d.isSharedBootstrap(peer) })
+		record := d.drawRecord(records, func(peer identity.NodeID) bool {
+			return d.isNeighbor(peer) || d.isSharedBootstrap(peer) || d.isConstrained(peer)
+		})
 		if record == nil {
 			return
 		}

@@ -105,6 +105,7 @@ func (e *Engine) DialHolders(number round.Number, column int) {
 				connectedCount++
 			}
 		}
+		e.removeConstrained(&found)
 		if found.lost != nil {
 			found.dialable = append(found.dialable, found.lost)
 		}

@@ -109,7 +109,16 @@ func (e *Engine) sortCandidates(query *Query, records []*membership.Record) (fou
 			}
 		}
 	}
+	e.removeConstrained(&found)
 	return found
+}
+
+// removeConstrained leaves constrained members to be dialed last.
+func (e *Engine) removeConstrained(found *candidates) {
+	others := slices.DeleteFunc(slices.Clone(found.dialable), e.context.IsConstrained)
+	if len(others)+len(found.dialing)+len(found.busy) > 0 {
+		found.dialable = others
+	}
 }
 
 func (e *Engine) addUnconnected(found *candidates, record *membership.Record) {

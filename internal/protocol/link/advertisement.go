@@ -15,8 +15,8 @@ const (
 	changeHalfLife = 10 * time.Minute
 	// unconfirmedHoldTime is how long a rate must differ from the record if no probe confirms it.
 	unconfirmedHoldTime = 15 * time.Second
-	// A record that overstates the uplink by urgentRatio attracts so many peers that no probe succeeds.
-	urgentRatio = 64
+	// A record that overstates a congested uplink by urgentRatio attracts so many peers that no probe succeeds.
+	urgentRatio = 4
 )
 
 // advertisement decides when the node's record follows its estimates. Every node
@@ -46,7 +46,7 @@ func (a *advertisement) isOutdated() bool {
 // isUplinkBounded is set if more than a first probe shows that the uplink is no faster than its estimate.
 func (a *advertisement) reviewRates(isSettled, isUplinkBounded bool) {
 	link := a.context.Link
-	isUrgent := isUplinkBounded && link.GetAdvertisedUplink() > urgentRatio*link.GetUplink()
+	isUrgent := isUplinkBounded && link.IsUplinkCongested() && link.GetAdvertisedUplink() > urgentRatio*link.GetUplink()
 	switch {
 	case !a.isOutdated():
 		a.holdTimer.Stop()

@@ -38,6 +38,8 @@ const (
 	maxUplinkRatio, maxHubUplinkRatio = 8, 2
 	// overloadedProbePeriod separates the probes of a node that is overloaded in every round.
 	overloadedProbePeriod = 2 * time.Minute
+	// The probes of each direction take 1/congestedProbeRatio of a congested uplink.
+	congestedProbeRatio = 16
 	// storedHoldTime is how long a stored rate counts as having held.
 	storedHoldTime = time.Minute
 )
@@ -58,6 +60,7 @@ type Meter struct {
 	scheduler     *upload.Scheduler
 	responder     responder
 	advertisement advertisement
+	congestion    congestion
 	directions    [2]directionState
 	// isStarted is set once the stored rates are read.
 	isStarted bool
@@ -82,7 +85,7 @@ func NewMeter(context *core.Context, scheduler *upload.Scheduler) *Meter {
 	return &Meter{
 		context: context, scheduler: scheduler, advertisement: advertisement{context: context},
 		responder:  responder{context: context, bursts: map[identity.NodeID]*incomingBurst{}},
-		directions: [2]directionState{unknown, unknown},
+		directions: [2]directionState{unknown, unknown}, congestion: congestion{context: context},
 	}
 }
 
@@ -91,6 +94,7 @@ func (m *Meter) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		m.context.After(firstResultTimeout, m.context.Link.MarkMeasurementOverdue)
+		m.assumeRecordedUplink()
 		job := &readJob{}
 		m.context.StartJob(job, func() { m.start(job.rates) })
 	case core.OwnRecordRecovered:
@@ -118,8 +122,19 @@ func (m *Meter) HandleEvent(event core.Event) {
 	}
 }
 
+// assumeRecordedUplink bounds the dials that start before the stored rates are read.
+func (m *Meter) assumeRecordedUplink() {
+	own := m.context.Directory.GetRecord(m.context.Config.NodeID)
+	if own != nil && own.UplinkBitsPerSecond < core.SlowUplink {
+		m.context.Link.SetProvisionalRates(core.LinkRates{Uplink: own.UplinkBitsPerSecond})
+	}
+}
+
 func (m *Meter) start(stored core.LinkRates) {
 	m.isStarted, m.isNetworkLocal = true, stored == core.LinkRates{}
+	if stored.Uplink > 0 && stored.Uplink < core.SlowUplink {
+		m.congestion.recordLoss() // The handshakes of a restart come before any evidence.
+	}
 	for index, rate := range [...]int64{uplink: stored.Uplink, downlink: stored.Downlink} {
 		d := &m.directions[index]
 		d.schedule = newSchedule(m.context.Now)
@@ -175,8 +190,10 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	// The samples of one round are combined.
 	window := m.context.Config.Interval / 2
 	switch {
-	case sample.IsSaturated:
-		if m.context.Link.GetUplink() > core.SlowUplink { // A round's requests can saturate a slower one at any estimate.
+	case sample.IsLossy || sample.IsSaturated:
+		m.congestion.recordLoss()
+		// A round's requests can saturate a slower uplink at any estimate.
+		if sample.IsSaturated && m.context.Link.GetUplink() > core.SlowUplink {
 			m.lowerAssumedUplink()
 		}
 	case sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate:
@@ -230,6 +247,7 @@ func (m *Meter) updateRates() {
 	m.context.Link.SetMeasuredRates(core.LinkRates{Uplink: measured[uplink], Downlink: measured[downlink]})
 	m.context.Link.SetProvisionalRates(core.LinkRates{Uplink: provisional[uplink], Downlink: provisional[downlink]})
 	up, down := &m.directions[uplink], &m.directions[downlink]
+	m.congestion.updateShaping()
 	m.advertisement.reviewRates(up.isConfirmed && down.isConfirmed, up.isMeasured() || up.upper.rate > 0)
 	m.scheduleProbe()
 }
@@ -270,7 +288,16 @@ func (m *Meter) answerProbe(peer identity.NodeID, message wire.Message) {
 }
 
 func (m *Meter) getDueTime(measured direction) time.Duration {
-	return m.directions[measured].getDueTime(m.directions[measured].probeBytes)
+	d := &m.directions[measured]
+	dueAt := d.getDueTime(d.probeBytes)
+	if link := m.context.Link; link.IsUplinkCongested() {
+		sentBytes := probeOverheadBytes
+		if measured == uplink {
+			sentBytes += d.probeBytes
+		}
+		dueAt = max(dueAt, d.probedAt+congestedProbeRatio*upload.GetTransferTime(sentBytes, link.GetUplink()))
+	}
+	return dueAt
 }
 
 func (m *Meter) scheduleProbe() {
@@ -342,6 +369,7 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 		outcome = d.addProbe(now, result)
 	}
 	if finished.isUplinkBlocked {
+		m.congestion.recordLoss()
 		m.lowerAssumedUplink()
 	}
 	if result.arrivedBytes == 0 || outcome == outcomeTooSmall {

@@ -188,9 +188,14 @@ func isNetworkLocal(context *core.Context) bool {
 }
 
 func listMembers(context *core.Context) []*core.Peer {
-	return slices.DeleteFunc(slices.Clone(context.Peers.List()), func(peer *core.Peer) bool {
+	members := slices.DeleteFunc(slices.Clone(context.Peers.List()), func(peer *core.Peer) bool {
 		return peer.Record == nil || peer.IsSuspect || peer.IsRelayed || peer.BusyUntil > context.Now
 	})
+	isConstrained := func(peer *core.Peer) bool { return context.IsConstrained(peer.Record) }
+	if others := slices.DeleteFunc(slices.Clone(members), isConstrained); len(others) > 0 {
+		return others
+	}
+	return members
 }
 
 func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {

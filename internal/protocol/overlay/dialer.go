@@ -74,7 +74,8 @@ func (d *dialer) isDialable(record *membership.Record) bool {
 func (d *dialer) dial(record *membership.Record) {
 	limit := max(1, maxDialCount-int(d.context.Peers.GetQueueingDelay()/queueingDelayPerDial)) - len(d.slow)/slowDialWeight
 	d.wasRequested = d.wasRequested || d.isDialable(record)
-	if len(d.pending) >= limit || !d.context.Peers.HasDialCapacity() || !d.isDialable(record) {
+	hasCapacity := len(d.pending) < limit && d.context.Peers.HasDialCapacity()
+	if !hasCapacity && !d.context.Peers.IsFirstFullSource(record) || !d.isDialable(record) {
 		return
 	}
 	if d.context.Peers.HasFailedDial(record.NodeID) {

@@ -60,6 +60,8 @@ type Overlay struct {
 	// The last two runs of maintain called KeepAlive at these times.
 	maintainedAt, previousMaintenanceAt time.Duration
 	maintainedInputs                    inputs
+	// hasFullSource is set while a node with every column is connected and alive.
+	hasFullSource bool
 	// isUnsettled is set by an event that needs maintenance, and by maintenance that changes or lacks something.
 	isUnsettled bool
 	// The directory last grew by directoryGrowthRatio to grownRecordCount.
@@ -136,6 +138,7 @@ func (o *Overlay) maintain() {
 		return
 	}
 	o.dialer.removeFinished()
+	o.updateFullSource()
 	o.dropFailedSubscriptions()
 	o.shedChildren()
 	o.design.maintain()

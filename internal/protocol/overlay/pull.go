@@ -37,6 +37,8 @@ func (p pull) maintain() {
 	if p.isFullCustody() {
 		// Full-custody nodes get chunks from each other first, to spare members' uplinks.
 		memberTarget, fullTarget = pullFullCount, len(p.getSources().full)
+	} else if p.reliesOnFullSource() {
+		memberTarget = constrainedNeighborTarget
 	}
 	for column := range p.columns.All() {
 		p.addAnnouncers(column, p.getSources().custodians[column], memberTarget-memberCounts[column])
@@ -50,7 +52,7 @@ func (p pull) addAnnouncers(column int, peers []*core.Peer, count int) {
 	}
 	candidates := slices.DeleteFunc(listResponsive(peers), func(peer *core.Peer) bool {
 		entry := p.upstream.subscriptions[peer]
-		return entry != nil && entry.announcedColumns.Has(column)
+		return entry != nil && entry.announcedColumns.Has(column) || p.isSpared(peer.Record)
 	})
 	for _, index := range p.context.Random.Perm(len(candidates))[:min(count, len(candidates))] {
 		p.editSubscription(candidates[index]).announcedColumns.Add(column)

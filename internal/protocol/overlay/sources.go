@@ -17,8 +17,6 @@ const (
 	coverageDialCount = 6
 	// coverageChoiceCount is the number of custodians compared before a dial.
 	coverageChoiceCount = 12
-	// A member below both limits is dialed for coverage only if a column has few sources.
-	minCoverageUplink, minCoverageWeight = 500e3, 0.25
 )
 
 // sourceTarget is the number of custodians of each column that a node keeps connected.
@@ -59,17 +57,21 @@ func listResponsive(peers []*core.Peer) []*core.Peer {
 	return slices.DeleteFunc(slices.Clone(peers), func(peer *core.Peer) bool { return peer.IsSuspect })
 }
 
+func (o *Overlay) isUsable(peer *core.Peer) bool {
+	return !peer.IsSuspect && !o.isSpared(peer.Record)
+}
+
 // listSources returns the responsive peers that are kept alive, and further ones up to a total of
 // minCount. Requests to any others would keep their connections from becoming idle.
 func (o *Overlay) listSources(peers []*core.Peer, minCount int) []*core.Peer {
 	sources := make([]*core.Peer, 0, len(peers))
 	for _, peer := range peers {
-		if !peer.IsSuspect && peer.KeptAliveAt >= o.maintainedAt {
+		if peer.KeptAliveAt >= o.maintainedAt && o.isUsable(peer) {
 			sources = append(sources, peer)
 		}
 	}
 	for _, peer := range peers {
-		if len(sources) < minCount && !peer.IsSuspect && peer.KeptAliveAt < o.maintainedAt {
+		if len(sources) < minCount && peer.KeptAliveAt < o.maintainedAt && o.isUsable(peer) {
 			sources = append(sources, peer)
 		}
 	}
@@ -130,11 +132,9 @@ func (o *Overlay) maintainCoverage() {
 	o.maintainFullCustody()
 	var deficient round.ColumnSet
 	lostCounts := o.countLostCustodians()
+	reliesOnFullSource := o.reliesOnFullSource()
 	for column, custodians := range o.getSources().custodians {
-		target := sourceTarget
-		if o.columns.Has(column) {
-			target = o.design.getNeighborTarget()
-		}
+		target := o.getSourceTarget(column, reliesOnFullSource)
 		liveCount := o.keepPeersAlive(custodians, target)
 		o.updateThinColumn(column, liveCount, lostCounts[column])
 		if liveCount+o.countPendingDials(column) < target {
@@ -163,12 +163,12 @@ func (o *Overlay) maintainCoverage() {
 func (o *Overlay) keepPeersAlive(peers []*core.Peer, target int) int {
 	keptAliveCount := 0
 	for _, peer := range peers {
-		if !peer.IsSuspect && peer.KeptAliveAt > o.previousMaintenanceAt {
+		if peer.KeptAliveAt > o.previousMaintenanceAt && o.isUsable(peer) {
 			keptAliveCount++
 		}
 	}
 	for _, peer := range peers {
-		if keptAliveCount < target && !peer.IsSuspect && peer.KeptAliveAt <= o.previousMaintenanceAt {
+		if keptAliveCount < target && peer.KeptAliveAt <= o.previousMaintenanceAt && o.isUsable(peer) {
 			o.context.Peers.KeepAlive(peer)
 			keptAliveCount++
 		}
@@ -195,7 +195,7 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 	var best *membership.Record
 	bestShare, hasSources := 0.0, len(o.getSources().custodians[column]) >= sourceTarget/2
 	o.dialer.dialRandom(o.context.Directory.ListCustodians(column), coverageChoiceCount, func(record *membership.Record) {
-		if hasSources && o.isTooSlowToDial(record) {
+		if (hasSources || o.hasFullSource) && o.context.IsConstrained(record) {
 			return
 		}
 		// A slow member serves few samples. Preferring the fastest would exhaust their connections.
@@ -205,12 +205,6 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 		}
 	})
 	return best
-}
-
-// isTooSlowToDial reports whether the handshakes of all who lack a source would saturate a member's uplink.
-func (o *Overlay) isTooSlowToDial(record *membership.Record) bool {
-	uplink := o.context.Directory.GetUplink(record)
-	return uplink < minCoverageUplink && o.plan.GetWeight(uplink) < minCoverageWeight
 }
 
 // maintainFullCustody connects a member to a few full-custody nodes, and a

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
@@ -90,8 +91,13 @@ func (o *Overlay) updateThinColumn(column, liveCount, lostCount int) {
 		return
 	}
 	o.thin.columns.Add(column)
-	if o.keepPeersAlive(o.ListCustodians(column), sourceTarget) < sourceTarget &&
-		len(o.dialer.pending) < coverageDialCount {
+	sources := o.ListCustodians(column)
+	if o.keepPeersAlive(sources, sourceTarget) < sourceTarget {
+		for _, peer := range sources { // A thin column needs its constrained members too.
+			o.context.Peers.KeepAlive(peer)
+		}
+	}
+	if len(sources) < sourceTarget && len(o.dialer.pending) < coverageDialCount {
 		o.dialTemporaryCustodian(column)
 	}
 }
@@ -104,6 +110,9 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 		return
 	}
 	temporaryCustodians := o.plan.ListTemporaryCustodians(column)
+	if others := slices.DeleteFunc(slices.Clone(temporaryCustodians), o.context.IsConstrained); len(others) >= sourceTarget {
+		temporaryCustodians = others
+	}
 	if len(temporaryCustodians) == 0 {
 		return
 	}
@@ -122,9 +131,12 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 // connected ones do not respond. isRelay is set if other nodes get the column
 // from this one, which justifies load on full-custody nodes and the publisher.
 func (o *Overlay) ExpandSources(column int, isRelay bool) {
+	if o.updateFullSource(); o.reliesOnFullSource() {
+		return
+	}
 	directory := o.context.Directory
 	connect := func(record *membership.Record) {
-		if o.context.Peers.HasDialCapacity() {
+		if o.context.Peers.HasDialCapacity() && !o.isSpared(record) {
 			o.context.Peers.ConnectDirectly(record)
 		}
 	}

@@ -76,8 +76,11 @@ func (p *process) performAction(action core.Action) {
 	case core.RunJob:
 		p.queueJob(action)
 	case core.Notice:
-		if changed, ok := action.Event.(core.ClientLoadChanged); ok {
-			p.node.Host.SetClientLimit(p.node.getLimits().GetClientLimit(changed.IsHigh))
+		switch notice := action.Event.(type) {
+		case core.ClientLoadChanged:
+			p.node.Host.SetClientLimit(p.node.getLimits().GetClientLimit(notice.IsHigh))
+		case core.ShapingChanged:
+			p.node.Host.SetShapingRate(notice.BitsPerSecond)
 		}
 	}
 }

@@ -113,6 +113,9 @@ func (e *endpoint) queueFlight(flight handshakeFlight) {
 }
 
 func (e *endpoint) receiveFlight(flight handshakeFlight, readyAt time.Duration) {
+	if flight == 1 || flight == 2 {
+		e.discardSentData()
+	}
 	if int(flight)+1 < len(handshakeFlights) {
 		e.queueFlight(flight + 1)
 	}
@@ -137,6 +140,7 @@ func (e *endpoint) receivePacket(received *packet, readyAt time.Duration) {
 		if received.number != 0 {
 			e.sendClose()
 		}
+	case e.isDuplicate(received.number):
 	default:
 		e.heardAt, e.isStreamHeard = e.host.now, true
 		if received.ack.largest != 0 {

@@ -137,6 +137,7 @@ type process struct {
 	coalescer  udp.Coalescer
 	burst      burst
 	datagrams  datagramPath
+	shaper     streamShaper
 	// onlyThread is used if IsSingleThreaded.
 	onlyThread thread
 	inbox      eventFIFO[notification]

@@ -49,6 +49,10 @@ type receiver struct {
 	ackAt time.Duration
 }
 
+func (e *endpoint) isDuplicate(number uint32) bool {
+	return number != 0 && number <= e.received.largest && e.received.bitmap>>(e.received.largest-number)&1 != 0
+}
+
 func (e *endpoint) recordPacketNumber(number uint32) {
 	distance := number - e.received.largest
 	if number < e.received.largest {

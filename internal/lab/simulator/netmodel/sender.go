@@ -67,7 +67,7 @@ func (e *endpoint) sendPackets() {
 		e.sendAckEliciting(e.takeData())
 	}
 	if e.ackAt <= now {
-		e.host.enterUplink(e, packet{ack: e.takeAck(), bytes: packetOverheadBytes + ackFrameBytes})
+		e.writeQUICPacket(packet{ack: e.takeAck(), bytes: packetOverheadBytes + ackFrameBytes})
 	}
 	e.armTimer(pacerAt)
 }
@@ -98,7 +98,7 @@ func (e *endpoint) sendAckEliciting(data byteRange) {
 		bytes += ackFrameBytes
 	}
 	e.inFlight = append(e.inFlight, sentPacket{data: data, sentAt: e.host.now, bytes: bytes})
-	e.host.enterUplink(e, packet{number: e.recordSent(e.host.now, bytes), data: data, ack: ack, bytes: uint16(bytes)})
+	e.writeQUICPacket(packet{number: e.recordSent(e.host.now, bytes), data: data, ack: ack, bytes: uint16(bytes)})
 }
 
 func (e *endpoint) getFirstInFlight() uint32 { return e.largestSent + 1 - uint32(len(e.inFlight)) }
@@ -156,6 +156,12 @@ func (e *endpoint) queueRetransmission(sent *sentPacket) {
 		e.host.Counters.RetransmissionCount++
 		e.retransmissions = append(e.retransmissions, sent.data)
 	}
+}
+
+// discardSentData ends the recovery of all that was sent, and its backoff, as when
+// QUIC discards the keys of a flight that the peer has answered (RFC 9002, section 6.4).
+func (e *endpoint) discardSentData() {
+	e.inFlight, e.retransmissions, e.inFlightBytes, e.timeoutCount, e.lossAt = nil, nil, 0, 0, never
 }
 
 // getRecoveryDeadline returns when the loss timer or the probe timeout expires.

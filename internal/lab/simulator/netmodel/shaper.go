@@ -1,0 +1,56 @@
+package netmodel
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/shaper"
+)
+
+// streamShaper is a process's part of the product's shaper.
+type streamShaper struct {
+	shaper.Shaper[*Host, shapedPacket]
+	// timerAt is when sendShapedPackets next runs, or 0 if it is not scheduled.
+	timerAt time.Duration
+}
+
+type shapedPacket struct {
+	packet
+	sender *endpoint
+}
+
+// SetShapingRate paces the process's QUIC packets, unless bitsPerSecond is 0.
+func (h *Host) SetShapingRate(bitsPerSecond int64) { h.shaper.SetRate(bitsPerSecond) }
+
+// writeQUICPacket passes a packet to the uplink, through the shaper if that is active.
+func (e *endpoint) writeQUICPacket(sent packet) {
+	h, class := e.host, shaper.ClassMember
+	if !h.shaper.IsActive() || e.isRelayed {
+		h.enterUplink(e, sent)
+		return
+	}
+	switch {
+	case !e.isInbound:
+	case e.state == stateHandshake:
+		class = shaper.ClassHandshake
+	case e.peer.host.PeerClass == ClassClient:
+		class = shaper.ClassClient
+	}
+	h.shaper.Enqueue(h.now, e.peer.host, class, shapedPacket{sent, e}, int(sent.bytes))
+	h.sendShapedPackets()
+}
+
+func (h *Host) sendShapedPackets() {
+	s := &h.shaper
+	for next, ok := s.Dequeue(h.now); ok; next, ok = s.Dequeue(h.now) {
+		h.enterUplink(next.sender, next.packet)
+	}
+	if deadline, ok := s.GetDeadline(); ok && (s.timerAt == 0 || deadline < s.timerAt) {
+		s.timerAt = deadline
+		h.After(deadline-h.now, func() {
+			if s.timerAt == deadline {
+				s.timerAt = 0
+				h.sendShapedPackets()
+			}
+		})
+	}
+}

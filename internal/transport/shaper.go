@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/shaper"
+)
+
+// quicHeaderBits of a packet's first byte are 0 only if it is not QUIC.
+const quicHeaderBits = 0xc0
+
+// socketShaper drives a shaper.Shaper with QUIC's writes to the socket.
+type socketShaper struct {
+	origin time.Time
+	// inbound maps the netip.AddrPort of each inbound connection to its *connectionState.
+	inbound sync.Map
+	// isActive spares the writes of an uncongested node the mutex, which guards the rest.
+	isActive atomic.Bool
+	mutex    sync.Mutex
+	// queue holds a function that writes each packet.
+	queue shaper.Shaper[netip.AddrPort, func()]
+	timer *time.Timer
+}
+
+// SetShapingRate paces the packets of all direct QUIC connections together, unless bitsPerSecond is 0.
+func (t *Transport) SetShapingRate(bitsPerSecond int64) {
+	s := &t.endpoint.shaper
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue.SetRate(bitsPerSecond)
+	s.isActive.Store(s.queue.IsActive())
+}
+
+// addInbound classifies the packets to address by state, until ctx ends.
+func (s *socketShaper) addInbound(ctx context.Context, address netip.AddrPort, state *connectionState) {
+	s.inbound.Store(address, state)
+	context.AfterFunc(ctx, func() { s.inbound.CompareAndDelete(address, state) })
+}
+
+func (s *socketShaper) getClass(address netip.AddrPort) shaper.Class {
+	value, _ := s.inbound.Load(address)
+	switch state, isInbound := value.(*connectionState); {
+	case !isInbound || state.isTrusted.Load():
+		return shaper.ClassMember
+	case state.handshake.Err() == nil:
+		return shaper.ClassHandshake
+	default:
+		return shaper.ClassClient
+	}
+}
+
+func (s *socketShaper) isShaped(payload []byte) bool {
+	return s.isActive.Load() && len(payload) > 0 && payload[0]&quicHeaderBits != 0
+}
+
+// enqueuePackets splits a write with segmentation offload, and calls write for each packet when it is due.
+func (s *socketShaper) enqueuePackets(payload []byte, to net.Addr, write func(packet []byte)) {
+	address := toAddrPort(to)
+	s.mutex.Lock()
+	for packet := range slices.Chunk(bytes.Clone(payload), minPacketBytes) {
+		s.queue.Enqueue(time.Since(s.origin), address, s.getClass(address), func() { write(packet) }, len(packet))
+	}
+	s.mutex.Unlock()
+	s.writeDuePackets()
+}
+
+func (s *socketShaper) writeDuePackets() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Since(s.origin)
+	for write, ok := s.queue.Dequeue(now); ok; write, ok = s.queue.Dequeue(now) {
+		write()
+	}
+	switch deadline, ok := s.queue.GetDeadline(); {
+	case !ok:
+	case s.timer == nil:
+		s.timer = time.AfterFunc(deadline-now, s.writeDuePackets)
+	default:
+		s.timer.Reset(deadline - now)
+	}
+}
+
+// WriteTo implements net.PacketConn. A delayed write that fails is a lost packet.
+func (s *sharedSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	if !s.shaper.isShaped(payload) {
+		return s.PacketConn.WriteTo(payload, address)
+	}
+	s.shaper.enqueuePackets(payload, address, func(packet []byte) { _, _ = s.PacketConn.WriteTo(packet, address) })
+	return len(payload), nil
+}
+
+// WriteTo implements net.PacketConn, for systems on which quic-go writes no control messages.
+func (s *sharedBatchSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	return s.plain.WriteTo(payload, address)
+}
+
+// WriteMsgUDP implements quic.OOBCapablePacketConn.
+func (s *sharedBatchSocket) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (int, int, error) {
+	if !s.plain.shaper.isShaped(payload) {
+		return s.capableSocket.WriteMsgUDP(payload, control, address)
+	}
+	kept := bytes.Clone(control)
+	s.plain.shaper.enqueuePackets(payload, address, func(packet []byte) {
+		_, _, _ = s.capableSocket.WriteMsgUDP(packet, kept, address)
+	})
+	return len(payload), len(control), nil
+}

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/shaper"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// copyDetector notices that a socket sends the same packet twice.
+type copyDetector struct {
+	net.PacketConn
+	packets  sync.Map
+	copySeen chan struct{}
+}
+
+func (c *copyDetector) WriteTo(packet []byte, address net.Addr) (int, error) {
+	if _, isCopy := c.packets.LoadOrStore(string(packet), true); isCopy {
+		sendSignal(c.copySeen)
+	}
+	return c.PacketConn.WriteTo(packet, address)
+}
+
+func TestShaperRepeatsTheLastPacketsToAClient(t *testing.T) {
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	detector := &copyDetector{PacketConn: socket, copySeen: make(chan struct{}, 1)}
+	client, server := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{PacketConn: detector})
+	server.SetShapingRate(500_000)
+	connectPair(t, client, server)
+	exchangePings(t, client, server)
+	waitUntil(t, "a packet is sent twice", func() bool { return len(detector.copySeen) > 0 })
+}
+
+func TestShapedSocketClassifiesPeersAndDeliversLargeMessages(t *testing.T) {
+	client, member := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
+	server := openTestTransport(t, 3, Options{IsMember: func(id identity.NodeID) bool { return id == member.nodeID }})
+	server.SetShapingRate(900_000)
+	for peer, expected := range map[*Transport]shaper.Class{client: shaper.ClassClient, member: shaper.ClassMember} {
+		connectPair(t, peer, server)
+		require.Equal(t, expected, server.endpoint.shaper.getClass(peer.endpoint.localAddress))
+		server.Perform(core.Send{Peer: peer.nodeID, Message: &wire.Padding{Zeros: make([]byte, 30_000)}})
+		require.Len(t, expectEvent[core.MessageReceived](t, peer).Message.(*wire.Padding).Zeros, 30_000)
+	}
+}
