@@ -20,9 +20,9 @@ type Class int
 const (
 	// ClassMember is a connection to a member, or one that this node dials.
 	ClassMember Class = iota
-	// ClassHandshake is an inbound connection whose peer is not known yet.
+	// ClassHandshake is an inbound handshake whose dialer declares itself a member.
 	ClassHandshake
-	// ClassClient is an inbound connection of a peer that is not a member.
+	// ClassClient is any other inbound connection, from its first packet on.
 	ClassClient
 )
 
@@ -34,14 +34,14 @@ const (
 	ipHeaderBytes = 28
 	// A call of Dequeue that is up to timerSlack late does not lower the rate.
 	timerSlack = 2 * time.Millisecond
-	// A packet that has waited for maxQueueDelay is dropped, and QUIC sends its data again.
+	// A member's packet that has waited for maxQueueDelay is dropped, and QUIC sends its data again.
 	maxQueueDelay = time.Second
 	// maxFlowCount and maxFlowPacketCount bound the queues.
 	maxFlowCount, maxFlowPacketCount = 256, 32
 	// A flow's usage decays by 1/e in usageWindow, and an idle flow is forgotten after flowTimeout.
 	usageWindow = 2 * time.Second
 	flowTimeout = 2 * usageWindow
-	// The last tailBytes of a flow that may be a client's, in at most maxTailCount packets, are
+	// The last tailBytes of a client's flow, in at most maxTailCount packets, are
 	// sent copyCount more times, at least copySpacing apart. QUIC detects their loss only by a
 	// timeout, which doubles each time and so outlasts a read behind a full queue.
 	tailBytes, maxTailCount = 2800, 4
@@ -93,18 +93,19 @@ func (s *Shaper[Key, Packet]) Enqueue(now time.Duration, key Key, class Class, p
 	s.removeExpired(now)
 	if f := s.ensureFlow(key, class); f != nil && len(f.unsent) < maxFlowPacketCount {
 		if f.class != class {
-			f.class, f.tail = class, nil // The handshake's packets have arrived.
+			f.class, f.unsent, f.tail = class, nil, nil // The handshake's packets have arrived.
 		}
 		f.unsent = append(f.unsent, entry[Packet]{packet: packet, bytes: payloadBytes + ipHeaderBytes, queuedAt: now})
 	}
 }
 
-// ensureFlow returns nil if there is no capacity for a new flow. Anyone can start handshakes, so they get half of it.
+// ensureFlow returns nil if there is no capacity for a new flow. Anyone can open the other
+// classes, so half of it is kept for ClassMember.
 func (s *Shaper[Key, Packet]) ensureFlow(key Key, class Class) *flow[Key, Packet] {
 	if index := slices.IndexFunc(s.flows, func(f *flow[Key, Packet]) bool { return f.key == key }); index >= 0 {
 		return s.flows[index]
 	}
-	if len(s.flows) >= maxFlowCount || class == ClassHandshake && len(s.flows) >= maxFlowCount/2 {
+	if len(s.flows) >= maxFlowCount || class != ClassMember && len(s.flows) >= maxFlowCount/2 {
 		return nil
 	}
 	s.flows = append(s.flows, &flow[Key, Packet]{key: key, class: class})
@@ -113,7 +114,9 @@ func (s *Shaper[Key, Packet]) ensureFlow(key Key, class Class) *flow[Key, Packet
 
 func (s *Shaper[Key, Packet]) removeExpired(now time.Duration) {
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow[Key, Packet]) bool {
-		f.unsent = slices.DeleteFunc(f.unsent, func(e entry[Packet]) bool { return now-e.queuedAt > maxQueueDelay })
+		f.unsent = slices.DeleteFunc(f.unsent, func(e entry[Packet]) bool {
+			return now-e.queuedAt > maxQueueDelay && f.class != ClassClient || now-e.queuedAt > flowTimeout
+		})
 		if now-f.sentAt > maxQueueDelay {
 			f.tail = nil
 		}
@@ -171,7 +174,7 @@ func (f *flow[Key, Packet]) takeNextEntry(now time.Duration) entry[Packet] {
 	next := (*queue)[0]
 	*queue = slices.Delete(*queue, 0, 1)
 	f.usage, f.sentAt = f.getUsage(now)+float64(next.bytes), now
-	if next.sentCount++; f.class != ClassMember && next.sentCount <= copyCount {
+	if next.sentCount++; f.class == ClassClient && next.sentCount <= copyCount {
 		f.tail = append(f.tail, next)
 		f.trimTail()
 	}

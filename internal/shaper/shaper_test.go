@@ -74,8 +74,6 @@ func TestOnlyTheTailOfAClientIsSentAgain(t *testing.T) {
 func TestFinishedHandshakeIsNotSentAgain(t *testing.T) {
 	f := newFixture()
 	f.Enqueue(f.now, "peer", ClassHandshake, "flight", fullBytes)
-	_, isDue := f.Dequeue(f.now)
-	require.True(t, isDue)
 	f.Enqueue(f.now, "peer", ClassMember, "hello", fullBytes)
 	require.Equal(t, []string{"hello"}, f.dequeueAll())
 }

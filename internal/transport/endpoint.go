@@ -61,6 +61,8 @@ type connectionState struct {
 	finishHandshake context.CancelFunc
 	// isTrusted is set if the peer is a member, or the machine dialed it.
 	isTrusted atomic.Bool
+	// isDeclaredMember is set once the shaper has seen a packet for which isMemberHandshake is true.
+	isDeclaredMember atomic.Bool
 }
 
 type connectionStateKey struct{}
@@ -85,6 +87,9 @@ func (t *Transport) openEndpoint() (*endpoint, error) {
 	e.shaper.origin = time.Now()
 	e.relaySocket = newRelaySocket(e)
 	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e.datagrams, &e.shaper)), e.newQUICTransport(e.relaySocket)
+	if !options.IsDialOnly {
+		e.ConnectionIDLength = memberConnectionIDBytes
+	}
 	// With a key that survives restarts, the first packet of an old connection gets a stateless
 	// reset, and the peer need not wait for a timeout. Each transport has its own: with a shared
 	// key, one would give out the reset token of the other's connection (RFC 9000, section 21.11).

@@ -13,8 +13,21 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/shaper"
 )
 
-// quicHeaderBits of a packet's first byte are 0 only if it is not QUIC.
-const quicHeaderBits = 0xc0
+const (
+	// quicHeaderBits of a packet's first byte are 0 only if it is not QUIC.
+	quicHeaderBits, longHeaderBit = 0xc0, 0x80
+	// A long header has the length of the receiver's connection ID at this offset (RFC 8999, section 5.1).
+	connectionIDLengthOffset = 5
+	// A node that listens has connection IDs of this length, which quic-go does not use by default.
+	// That lets its handshakes yield to those of clients before TLS has identified it.
+	memberConnectionIDBytes = 5
+)
+
+// isMemberHandshake reports whether packet is part of a handshake with a node that listens.
+func isMemberHandshake(packet []byte) bool {
+	return len(packet) > connectionIDLengthOffset && packet[0]&longHeaderBit != 0 &&
+		packet[connectionIDLengthOffset] == memberConnectionIDBytes
+}
 
 // socketShaper drives a shaper.Shaper with QUIC's writes to the socket.
 type socketShaper struct {
@@ -44,12 +57,13 @@ func (s *socketShaper) addInbound(ctx context.Context, address netip.AddrPort, s
 	context.AfterFunc(ctx, func() { s.inbound.CompareAndDelete(address, state) })
 }
 
-func (s *socketShaper) getClass(address netip.AddrPort) shaper.Class {
+func (s *socketShaper) getClass(address netip.AddrPort, packet []byte) shaper.Class {
 	value, _ := s.inbound.Load(address)
 	switch state, isInbound := value.(*connectionState); {
 	case !isInbound || state.isTrusted.Load():
 		return shaper.ClassMember
-	case state.handshake.Err() == nil:
+	case state.handshake.Err() == nil && (state.isDeclaredMember.Load() || isMemberHandshake(packet)):
+		state.isDeclaredMember.Store(true)
 		return shaper.ClassHandshake
 	default:
 		return shaper.ClassClient
@@ -65,7 +79,7 @@ func (s *socketShaper) enqueuePackets(payload []byte, to net.Addr, write func(pa
 	address := toAddrPort(to)
 	s.mutex.Lock()
 	for packet := range slices.Chunk(bytes.Clone(payload), minPacketBytes) {
-		s.queue.Enqueue(time.Since(s.origin), address, s.getClass(address), func() { write(packet) }, len(packet))
+		s.queue.Enqueue(time.Since(s.origin), address, s.getClass(address, packet), func() { write(packet) }, len(packet))
 	}
 	s.mutex.Unlock()
 	s.writeDuePackets()

@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,13 +17,17 @@ import (
 // copyDetector notices that a socket sends the same packet twice.
 type copyDetector struct {
 	net.PacketConn
-	packets  sync.Map
-	copySeen chan struct{}
+	packets       sync.Map
+	copySeen      chan struct{}
+	hasSeenMember atomic.Bool
 }
 
 func (c *copyDetector) WriteTo(packet []byte, address net.Addr) (int, error) {
 	if _, isCopy := c.packets.LoadOrStore(string(packet), true); isCopy {
 		sendSignal(c.copySeen)
+	}
+	if isMemberHandshake(packet) {
+		c.hasSeenMember.Store(true)
 	}
 	return c.PacketConn.WriteTo(packet, address)
 }
@@ -31,11 +36,15 @@ func TestShaperRepeatsTheLastPacketsToAClient(t *testing.T) {
 	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	require.NoError(t, err)
 	detector := &copyDetector{PacketConn: socket, copySeen: make(chan struct{}, 1)}
-	client, server := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{PacketConn: detector})
+	client := openTestTransport(t, 1, Options{IsDialOnly: true})
+	server := openTestTransport(t, 2, Options{PacketConn: detector})
 	server.SetShapingRate(500_000)
 	connectPair(t, client, server)
 	exchangePings(t, client, server)
 	waitUntil(t, "a packet is sent twice", func() bool { return len(detector.copySeen) > 0 })
+	require.False(t, detector.hasSeenMember.Load())
+	connectPair(t, openTestTransport(t, 3, Options{}), server)
+	require.True(t, detector.hasSeenMember.Load())
 }
 
 func TestShapedSocketClassifiesPeersAndDeliversLargeMessages(t *testing.T) {
@@ -44,7 +53,7 @@ func TestShapedSocketClassifiesPeersAndDeliversLargeMessages(t *testing.T) {
 	server.SetShapingRate(900_000)
 	for peer, expected := range map[*Transport]shaper.Class{client: shaper.ClassClient, member: shaper.ClassMember} {
 		connectPair(t, peer, server)
-		require.Equal(t, expected, server.endpoint.shaper.getClass(peer.endpoint.localAddress))
+		require.Equal(t, expected, server.endpoint.shaper.getClass(peer.endpoint.localAddress, nil))
 		server.Perform(core.Send{Peer: peer.nodeID, Message: &wire.Padding{Zeros: make([]byte, 30_000)}})
 		require.Len(t, expectEvent[core.MessageReceived](t, peer).Message.(*wire.Padding).Zeros, 30_000)
 	}

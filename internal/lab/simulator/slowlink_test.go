@@ -20,3 +20,26 @@ func TestCombinedFaultsOnSlowLinksKeepThePromises(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, result.Report.Violations)
 }
+
+// The household's upload keeps the queue of these 187 kbit/s full, and half of the member's packets are dropped.
+func TestReadsAreAnsweredBehindAFullUplinkQueue(t *testing.T) {
+	t.Parallel()
+	result, err := RunText(t.Context(), `
+scheme = "sha256"
+members = 32
+rounds = 4
+scale = 8
+preloaded_rounds = 2
+full_custody = { count = 1 }
+class = [{ name = "slow", share = 0.15, link = "slow" }]
+clients = [{ protocol = "peer", count = 2, rate = 1 }]
+
+[link.slow]
+uplink_mbit = 1.5
+downlink_mbit = 24
+queue = "100ms"
+cross_traffic = [{ kind = "tcp", direction = "up" }]
+`)
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+}

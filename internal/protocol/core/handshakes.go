@@ -51,6 +51,12 @@ func (t *PeerTable) HasDialCapacity() bool {
 	return t.handshakesEndAt-t.context.Now <= handshakeBurst && (t.context.Link.IsUplinkKnown() || t.isDialWindowOpen())
 }
 
+// HasUrgentDialCapacity reports whether a dial that a deadline depends on may exceed that budget. On a
+// congested uplink, inbound handshakes use it up for seconds, and the shaper puts this node's own first.
+func (t *PeerTable) HasUrgentDialCapacity() bool {
+	return t.context.Link.IsUplinkCongested() && t.hasDialSlot()
+}
+
 // IsFirstFullSource reports whether a dial to record would give a node on a slow uplink its first sources of every
 // column. That replaces many other dials, so it does not wait for the budget that they have used.
 func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {

@@ -334,9 +334,16 @@ func (e *exchange) pushOwnRecord() (delay time.Duration) {
 	return delay
 }
 
+// sendSummaryToAll leaves it to a constrained member's neighbors to spread the change.
 func (e *exchange) sendSummaryToAll() {
+	isLimited := e.context.IsSelfConstrained() && slices.ContainsFunc(e.orderedPeers, e.isExchanging)
 	for _, remote := range e.orderedPeers {
-		e.sendSummary(remote, false)
+		if !isLimited || e.isExchanging(remote) {
+			e.sendSummary(remote, false)
+		}
+	}
+	if isLimited {
+		e.recordPush.requestRun()
 	}
 }
 

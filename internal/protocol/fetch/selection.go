@@ -153,7 +153,8 @@ func (e *Engine) dialCandidates(query *Query, found candidates, dialLimit int) b
 		query.addDial(found.dialing[0])
 	}
 	for len(found.dialable) > 0 && len(query.dials) < dialLimit && 2*len(found.dialing) <= len(query.dials)+query.ExtraDialCount {
-		if !e.trySpendDial() {
+		isUrgent := query.Priority <= PriorityRepair && len(found.busy) == 0 && e.context.Peers.HasUrgentDialCapacity()
+		if !isUrgent && !e.trySpendDial() {
 			return true
 		}
 		index := e.context.Random.IntN(len(found.dialable))

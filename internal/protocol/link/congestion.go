@@ -9,6 +9,10 @@ import (
 const (
 	// lossMemory spans several rounds, because few packets between them can show a loss.
 	lossMemory = 40 * time.Second
+	// Losses in sustainedLossCount periods, at most maxLossSpacing apart, outlast any burst.
+	// A round's requests alone cause some on a slow uplink.
+	sustainedLossCount, slowSustainedLossCount = 3, 5
+	maxLossSpacing                             = 2500 * time.Millisecond
 	// The shaper exceeds the scheduler's rate, so that it has capacity for retransmissions.
 	shapingPercent = 125
 )
@@ -18,12 +22,26 @@ type congestion struct {
 	context *core.Context
 	// lossTimer is pending for lossMemory after a loss.
 	lossTimer   *core.Timer
+	lossAt      time.Duration
+	lossCount   int
 	shapingRate int64
 }
 
 func (c *congestion) recordLoss() {
+	if c.context.Now-c.lossAt > maxLossSpacing {
+		c.lossCount = 0
+	}
+	c.lossAt, c.lossCount = c.context.Now, c.lossCount+1
 	c.lossTimer.Stop()
 	c.lossTimer = c.context.After(lossMemory, c.updateShaping)
+}
+
+// isOverflow reports whether the latest losses show that the estimate is too high.
+func (c *congestion) isOverflow(isSaturated bool) bool {
+	if c.context.Link.GetUplink() <= core.SlowUplink {
+		return c.lossCount%slowSustainedLossCount == 0
+	}
+	return isSaturated || c.lossCount >= sustainedLossCount
 }
 
 func (c *congestion) updateShaping() {

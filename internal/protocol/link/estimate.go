@@ -24,6 +24,8 @@ const (
 	minSegmentCount    = 16
 	minProbeBytes      = 100 * minSegmentCount
 	maxProbeBytes      = wire.MaxProbeSegmentCount * wire.MaxProbeSegmentBytes
+	// Fewer bytes have too few packets to show that their spacing is regular.
+	minTimedBytes = 6 * packetSegmentBytes
 	// Two rates agree if they differ by less than agreementRatio.
 	agreementRatio = 1.15
 	// A rate has changed once it differs by changeRatio.
@@ -62,22 +64,6 @@ func (b *bound) recordRate(now time.Duration, rate int64, window time.Duration) 
 		*b = bound{rate, now}
 	}
 }
-
-// streak is the latest bursts that agree on a rate. Delays spread a burst of any size by the
-// same time, and more peers carry a larger one, so only the link gives all sizes one rate.
-type streak struct {
-	rate                      int64
-	count, minBytes, maxBytes int
-}
-
-func (s *streak) addBurst(rate int64, sentBytes int) {
-	if !isInAgreement(rate, s.rate) {
-		*s = streak{rate: rate, minBytes: sentBytes}
-	}
-	s.count, s.minBytes, s.maxBytes = s.count+1, min(s.minBytes, sentBytes), max(s.maxBytes, sentBytes)
-}
-
-func (s *streak) isProof() bool { return s.count >= resultCount && s.maxBytes >= 2*s.minBytes }
 
 // estimate is the state of one direction. Delivered traffic bounds its rate from
 // below, an overflow bounds it from above, and probes refine it in between.
@@ -184,9 +170,17 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	isShort := duration >= minDispersion/3 && duration < minDispersion
 	isCutShort := isShort && result.isRegular && result.span > 2*minDispersion
 	if (duration >= minDispersion || isCutShort) && !result.hasLagged {
-		e.streak.addBurst(rate, sentBytes)
-		if e.streak.isProof() && 2*rate < e.getRate(now) {
-			e.upper = bound{rate, now}
+		e.streak.addBurst(rate, sentBytes, duration)
+		if e.streak.isProof() && 2*e.streak.rate < cmp.Or(e.getProbedRate(), core.InitialLinkRate) {
+			e.results, e.upper = newEstimate(e.streak.rate).results, bound{}
+		}
+		switch {
+		case e.streak.isProof():
+			e.raiseUpperBound(now, e.streak.rate)
+		case e.streak.outlierCount > 0:
+			result.minRate = maxRate
+		case result.isRegular && result.arrivedBytes >= minTimedBytes:
+			e.raiseUpperBound(now, rate)
 		}
 		if isCutShort && (e.streak.count > 1 || isInAgreement(rate, e.getProbedRate())) {
 			e.probeBytes = getProbeBytes(rate * 2 / 3)

@@ -32,6 +32,8 @@ const (
 	// An uplink that passes no ping is at least blockedRatio times slower than assumed,
 	// or slowBlockedRatio times once no more than core.SlowUplink is assumed.
 	blockedRatio, slowBlockedRatio = 8, 2
+	// Below minAssumedUplink, a round's requests or a TCP flow cause losses at any estimate.
+	minAssumedUplink = 150e3
 	// Below slowDownlink, the chunks in flight take longer together than a stall does.
 	slowDownlink = 1e6
 	// Few uplinks are faster than their downlinks by more than these ratios.
@@ -191,9 +193,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	window := m.context.Config.Interval / 2
 	switch {
 	case sample.IsLossy || sample.IsSaturated:
-		m.congestion.recordLoss()
-		// A round's requests can saturate a slower uplink at any estimate.
-		if sample.IsSaturated && m.context.Link.GetUplink() > core.SlowUplink {
+		if m.congestion.recordLoss(); m.congestion.isOverflow(sample.IsSaturated) {
 			m.lowerAssumedUplink()
 		}
 	case sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate:
@@ -214,7 +214,7 @@ func (m *Meter) lowerAssumedUplink() {
 	if assumed <= core.SlowUplink {
 		ratio = slowBlockedRatio
 	}
-	if up := &m.directions[uplink]; !up.isMeasured() {
+	if up := &m.directions[uplink]; !up.isMeasured() && assumed/ratio >= minAssumedUplink {
 		up.addOverflow(m.context.Now, assumed/ratio, 0)
 	}
 }
@@ -328,7 +328,7 @@ func (m *Meter) startProbe(measured direction) {
 	started := &probe{
 		context: m.context, direction: measured, totalBytes: d.probeBytes, onFinished: m.finishProbe,
 		peerRate:       d.peakRate,
-		usesLocalPeers: m.isNetworkLocal && isNetworkLocal(m.context), yieldsToQueue: d.isConfirmed,
+		usesLocalPeers: m.isNetworkLocal && isNetworkLocal(m.context), yieldsToQueue: d.isConfirmed && !d.isSuspect,
 	}
 	if !started.start() {
 		m.timer = m.context.After(probeTimeout, m.scheduleProbe)
@@ -367,6 +367,10 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	outcome, cost := outcomeUnconfirmed, 1.0
 	if result.arrivedBytes > 0 && !m.context.IsRoundInProgress() {
 		outcome = d.addProbe(now, result)
+	}
+	// Small probes confirm any low rate, and the whole network plans with that of a hub.
+	if 2*d.streak.rate < d.getProbedRate() || m.isHub() && d.streak.rate < core.InitialLinkRate {
+		d.probeBytes = max(d.probeBytes, d.streak.getProofBytes())
 	}
 	if finished.isUplinkBlocked {
 		m.congestion.recordLoss()

@@ -42,6 +42,23 @@ func TestFallBesideATCPDownloadIsFollowedWithinThreeRounds(t *testing.T) {
 	assertMeasuredRates(t, member, core.LinkRates{Uplink: 4e6, Downlink: 4e6})
 }
 
+func TestFallBesideATCPUploadIsFollowedWithinThreeRounds(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 32, 2)
+	members := network.Members[:6]
+	for index, member := range members {
+		member.Host.Link.QueueDelay = []time.Duration{100, 300, 700}[index%3] * time.Millisecond
+		setRates(member, homeRates)
+	}
+	network.Run(5 * time.Minute)
+	for _, member := range members {
+		setConditions(member, access.Load{BitsPerSecond: 4e6, HasTCPFlow: true}, access.Load{BitsPerSecond: 25e6})
+	}
+	network.RunRounds(3, 48)
+	for _, member := range members {
+		assertMeasuredRates(t, member, core.LinkRates{Uplink: 4e6, Downlink: 25e6})
+	}
+}
+
 func TestStableLinkIsAdvertisedOnce(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 16, 1)
 	member := network.Members[0]

@@ -221,7 +221,9 @@ func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
 			frameBytes := wire.GetFrameBytes(&wire.Probe{ProbeId: p.id, Zeros: zeros[:p.segmentBytes]})
 			arrivals := make([]arrival, len(message.AgeMicroseconds))
 			for index, age := range message.AgeMicroseconds {
-				arrivals[index] = arrival{max(p.startedAt, p.context.Now-peer.roundTrip-time.Duration(age)*time.Microsecond), frameBytes, true}
+				// The queue that the ping met may have drained before the burst.
+				arrivedAt := p.context.Now - peer.roundTrip - time.Duration(age)*time.Microsecond
+				arrivals[index] = arrival{max(p.startedAt-peer.queueingDelay, arrivedAt), frameBytes, true}
 			}
 			p.addArrivals(peer, true, arrivals...)
 		}

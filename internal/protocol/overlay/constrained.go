@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// constrainedNeighborTarget is the number of custodians of an own column that a constrained member keeps connected.
+	// constrainedNeighborTarget is the number of custodians of a column that a constrained member
+	// keeps connected. With a full source, it keeps them only for its own columns.
 	constrainedNeighborTarget = 1
 	// A suspect full source counts until it has been silent for this long. A congested uplink makes every peer suspect.
 	fullSourceTimeout = 3 * time.Second
@@ -40,6 +41,8 @@ func (o *Overlay) getSourceTarget(column int, reliesOnFullSource bool) int {
 		return constrainedNeighborTarget
 	case reliesOnFullSource:
 		return 0
+	case o.context.IsSelfConstrained():
+		return constrainedNeighborTarget
 	case isOwn:
 		return o.design.getNeighborTarget()
 	default:

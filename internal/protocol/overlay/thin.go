@@ -136,8 +136,9 @@ func (o *Overlay) ExpandSources(column int, isRelay bool) {
 	}
 	directory := o.context.Directory
 	connect := func(record *membership.Record) {
-		if o.context.Peers.HasDialCapacity() && !o.isSpared(record) {
-			o.context.Peers.ConnectDirectly(record)
+		peers := o.context.Peers
+		if (peers.HasDialCapacity() || isRelay && peers.HasUrgentDialCapacity()) && !o.isSpared(record) {
+			peers.ConnectDirectly(record)
 		}
 	}
 	o.thin.columns.Add(column)

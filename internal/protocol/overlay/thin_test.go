@@ -59,7 +59,7 @@ func checkTemporaryCustodianDials(t *testing.T, uplinkBitsPerSecond int64, maxLi
 	}
 	liveCount, sourceCount := 0, 0
 	for _, member := range network.Members {
-		if member.IsRunning() {
+		if member.IsRunning() && !member.Machine.IsSelfConstrained() {
 			liveCount++
 			sourceCount += len(member.Machine.Overlay.ListCustodians(column))
 		}

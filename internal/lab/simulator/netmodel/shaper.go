@@ -30,10 +30,10 @@ func (e *endpoint) writeQUICPacket(sent packet) {
 	}
 	switch {
 	case !e.isInbound:
-	case e.state == stateHandshake:
-		class = shaper.ClassHandshake
 	case e.peer.host.PeerClass == ClassClient:
 		class = shaper.ClassClient
+	case e.state == stateHandshake:
+		class = shaper.ClassHandshake
 	}
 	h.shaper.Enqueue(h.now, e.peer.host, class, shapedPacket{sent, e}, int(sent.bytes))
 	h.sendShapedPackets()

@@ -1,0 +1,44 @@
+package link
+
+import "time"
+
+const (
+	streakRatio = 1.5
+	// Other traffic can halve the rate of a burst that is timed for less than maxOutlierDuration.
+	maxOutlierDuration = burstTime * 5 / 4
+)
+
+// streak is the latest bursts that are within streakRatio of their highest rate. Delays spread a burst of any
+// size by the same time, and more peers carry a larger one, so only the link gives all sizes one rate.
+type streak struct {
+	rate                      int64
+	count, minBytes, maxBytes int
+	// outlierCount is the number of consecutive short bursts that were slower.
+	outlierCount int
+}
+
+func (s *streak) addBurst(rate int64, sentBytes int, duration time.Duration) {
+	if s.count == 0 || getRatio(rate, s.rate) >= streakRatio {
+		s.outlierCount++
+		if rate < s.rate && duration < maxOutlierDuration && s.outlierCount < min(s.count, resultCount) {
+			return
+		}
+		*s = streak{minBytes: sentBytes}
+	}
+	s.rate, s.count, s.outlierCount = max(s.rate, rate), s.count+1, 0
+	s.minBytes, s.maxBytes = min(s.minBytes, sentBytes), max(s.maxBytes, sentBytes)
+}
+
+func (s *streak) hasDistinctSizes() bool { return s.maxBytes >= 2*s.minBytes }
+
+func (s *streak) isProof() bool {
+	return s.count >= resultCount && s.hasDistinctSizes() && s.outlierCount == 0
+}
+
+// getProofBytes returns the size of a probe that would test the streak's rate, or 0 if none is needed.
+func (s *streak) getProofBytes() int {
+	if s.count < resultCount-1 || s.hasDistinctSizes() {
+		return 0
+	}
+	return clampProbeBytes(3 * s.minBytes)
+}
