@@ -16,7 +16,7 @@ type Daemon struct {
 	*node.Node
 	API *api.Server
 
-	isCollectionScheduled, isProcessorCountAdaptive bool
+	isCollectionScheduled, isProcessorCountAdaptive, isTimerSlackAdaptive bool
 }
 
 // Open opens the node and binds its API. The caller must call Run.
@@ -40,6 +40,9 @@ func (d *Daemon) Run(ctx context.Context) error {
 	group.Go(func() error { return d.API.Serve(ctx) })
 	if d.isProcessorCountAdaptive {
 		go adaptProcessorCount(ctx)
+	}
+	if d.isTimerSlackAdaptive {
+		go d.adaptTimerSlack(ctx)
 	}
 	if d.isCollectionScheduled {
 		go d.collectBetweenRounds(ctx)

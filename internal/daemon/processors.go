@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 const (
@@ -41,19 +43,12 @@ func adaptProcessorCount(ctx context.Context) {
 		return
 	}
 	policy, parallelCount := processorPolicy{cpuTime: cpuTime}, runtime.GOMAXPROCS(1)
-	ticker := time.NewTicker(loadSamplePeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
+	timerfd.RunPeriodically(ctx, loadSamplePeriod, func() {
 		cpuTime, _ = readCPUTime()
 		if policy.addSample(cpuTime) {
 			runtime.GOMAXPROCS(parallelCount)
 		} else {
 			runtime.GOMAXPROCS(1)
 		}
-	}
+	})
 }

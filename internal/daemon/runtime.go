@@ -47,6 +47,7 @@ func (d *Daemon) TuneRuntime() {
 		runtime.GOMAXPROCS(d.CoreCount + spareProcessorCount)
 		d.isProcessorCountAdaptive = d.IsMemberSized
 	}
+	d.isTimerSlackAdaptive = true
 	d.isCollectionScheduled = os.Getenv("GOGC") == ""
 	if d.isCollectionScheduled {
 		if d.IsMemberSized {
@@ -96,6 +97,9 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 			}
 			idle = time.After(d.GetNetwork().Interval / 2)
 		case <-idle:
+			if d.WasRecentlyStarved() {
+				continue // A starved node has no idle time, so the fewest collections are best.
+			}
 			if !d.IsMemberSized {
 				runtime.GC()
 			} else if !forecast.hasCapacityForRound() || readHeapGoal() > prefaultedBytes+prefaultMarginBytes {

@@ -25,6 +25,8 @@ type Counters struct {
 // Endpoint schedules the connections of one node. The zero value is ready.
 type Endpoint struct {
 	Counters Counters
+	// IsStarved is set by a driver that is short of CPU time. Stalled peers are then probed less often.
+	IsStarved bool
 
 	// unflushed lists the connections that may have something to send, and blocked
 	// those that wait for the node's window, in order of arrival.

@@ -13,6 +13,8 @@ const (
 	stallTimeoutCount = 2
 	// Backoff stops at maxBackoffTimeout, so that a peer is reached soon after its pause or outage.
 	maxBackoffTimeout = time.Second
+	// A starved node doubles that up to maxStarvedBackoffShift times.
+	maxStarvedBackoffShift = 3
 	// A stalled connection diverts its messages once the stream has answered
 	// fallbackProbeCount probes in a row.
 	fallbackProbeCount = 3
@@ -255,6 +257,9 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 	timeout := c.roundTrip.getTimeout(c.endpoint.queueDelay.median)
 	if c.loss.isRetrying {
 		return c.timerStartedAt + addJitter(max(minWindowRoundTrip, timeout/retriesPerTimeout), c.lastNumber)
+	}
+	if c.endpoint.IsStarved && c.isStalled() {
+		return c.timerStartedAt + maxBackoffTimeout<<min(c.timeoutCount-stallTimeoutCount, maxStarvedBackoffShift)
 	}
 	return c.timerStartedAt + max(timeout, min(timeout<<min(c.timeoutCount, 8), maxBackoffTimeout))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/transport"
 )
 
@@ -86,23 +87,10 @@ func (n *Node) loadProgress() {
 	}
 }
 
-// runPeriodically calls run after each period until ctx ends.
-func runPeriodically(ctx context.Context, period time.Duration, run func()) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		select {
-		case <-ticker.C:
-			run()
-		case <-ctx.Done():
-		}
-	}
-}
-
 // logProblems logs each problem when it begins and when it ends, until ctx ends.
 func (n *Node) logProblems(ctx context.Context) {
 	var previous Status
-	runPeriodically(ctx, healthCheckInterval, func() {
+	timerfd.RunPeriodically(ctx, healthCheckInterval, func() {
 		if current, err := n.GetStatus(ctx); err == nil { // It fails only on a stopping node.
 			logProblemChanges(ctx, n.Logger, previous, current)
 			previous = current

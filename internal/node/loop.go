@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"runtime"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -35,6 +36,7 @@ type eventSource interface {
 	NextEvent() core.Event
 	// Flush writes what the actions since its last call have queued.
 	Flush()
+	TakeSocketLag() time.Duration
 }
 
 // eventLoop feeds a machine with events and performs its actions.
@@ -76,6 +78,9 @@ func (l *eventLoop) run(ctx context.Context, source eventSource) {
 		if event != nil {
 			l.handleRun(event, source)
 		}
+		if _, isCall := event.(loopCall); isCall {
+			runtime.Gosched() // On one processor, the caller would wait until this goroutine has no work.
+		}
 		if deadline, ok := l.stepper.GetDeadline(); ok && deadline != armedDeadline {
 			armedDeadline = deadline
 			timer.Reset(deadline - time.Since(l.origin))
@@ -103,7 +108,7 @@ func (l *eventLoop) handleRun(event core.Event, source eventSource) {
 	defer source.Flush()
 	now := time.Since(l.origin)
 	for endsAt := now + maxRunDuration; event != nil; event = source.NextEvent() {
-		now = l.handleEvent(now, event)
+		now = l.handleEvent(now, source.TakeSocketLag(), event)
 		if now >= endsAt {
 			return
 		}
@@ -111,12 +116,14 @@ func (l *eventLoop) handleRun(event core.Event, source eventSource) {
 }
 
 // handleEvent returns the time at which it finished.
-func (l *eventLoop) handleEvent(now time.Duration, event core.Event) time.Duration {
+func (l *eventLoop) handleEvent(now, socketLag time.Duration, event core.Event) time.Duration {
 	call, isCall := event.(loopCall)
 	if isCall {
 		event = core.TimerExpired{} // The call must see the current time.
 	}
-	for _, action := range l.stepper.Step(protocol.ReadClock(l.stepper, now, l.getWallTime()), event) {
+	clock := protocol.ReadClock(l.stepper, now, l.getWallTime())
+	clock.SocketLag = socketLag
+	for _, action := range l.stepper.Step(clock, event) {
 		l.perform(action)
 	}
 	if isCall {

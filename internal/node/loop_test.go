@@ -17,9 +17,10 @@ func (f componentFunc) HandleEvent(event core.Event) { f(event) }
 
 type idleSource struct{}
 
-func (idleSource) Ready() <-chan struct{} { return nil }
-func (idleSource) NextEvent() core.Event  { return nil }
-func (idleSource) Flush()                 {}
+func (idleSource) Ready() <-chan struct{}       { return nil }
+func (idleSource) NextEvent() core.Event        { return nil }
+func (idleSource) Flush()                       {}
+func (idleSource) TakeSocketLag() time.Duration { return 0 }
 
 func newTestLoop(handleEvent func(*core.Context, core.Event), perform func(core.Action)) *eventLoop {
 	machine := core.NewContext(&core.Config{}, core.InitialState{})

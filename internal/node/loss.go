@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 const (
@@ -42,7 +43,7 @@ type lossMonitor struct {
 // monitorLoss keeps observations.loss current until ctx ends.
 func (n *Node) monitorLoss(ctx context.Context) {
 	m := lossMonitor{node: n, suspects: map[round.Number]*suspect{}}
-	runPeriodically(ctx, healthCheckInterval, func() {
+	timerfd.RunPeriodically(ctx, healthCheckInterval, func() {
 		var due []round.Number
 		if n.Inspect(ctx, func(machine *protocol.Machine) { due = m.updateSuspects(machine) }) != nil {
 			return // The node is stopping.

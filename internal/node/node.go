@@ -76,6 +76,7 @@ type Node struct {
 	registry    atomic.Pointer[membership.Registry]
 	directory   atomic.Pointer[membership.Directory]
 	feed        noticeFeed
+	load        loadView
 	instruments *instruments
 	// columnReads is a semaphore, so that API clients leave disk capacity for peers.
 	columnReads chan struct{}
@@ -178,7 +179,7 @@ func (n *Node) createMachine() error {
 	if n.WrapMachine != nil {
 		stepper = n.WrapMachine(n.machine)
 	}
-	n.loop = newEventLoop(stepper, n.Now, n.performAction, n.instruments.observeStep)
+	n.loop = newEventLoop(stepper, n.Now, n.performAction, n.observeStep)
 	resources := core.Resources{Store: n.Store, Codec: n.Codec}
 	for queue := range core.QueueCount {
 		n.pools[queue] = &jobPool{workerLimit: queue.CountWorkers(n.CoreCount), run: func(job core.RunJob) {

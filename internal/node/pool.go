@@ -2,6 +2,7 @@ package node
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -13,6 +14,8 @@ import (
 type jobPool struct {
 	workerLimit int
 	run         func(core.RunJob)
+	// runningCount is the number of calls of run in progress.
+	runningCount atomic.Int32
 
 	mutex   sync.Mutex
 	pending []core.RunJob
@@ -48,7 +51,9 @@ func (p *jobPool) runJobs() {
 	wakeUp := make(chan struct{}, 1)
 	for isAwake := true; isAwake; _, isAwake = <-wakeUp {
 		for job, ok := p.takeJob(wakeUp); ok; job, ok = p.takeJob(wakeUp) {
+			p.runningCount.Add(1)
 			p.run(job)
+			p.runningCount.Add(-1)
 		}
 	}
 }

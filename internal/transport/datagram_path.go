@@ -19,6 +19,8 @@ import (
 const (
 	postponementRatio = 4
 	maxPostponement   = 3 * time.Second
+	// They also wait while old packets are unread, which a flood must not prolong forever.
+	maxBacklogPostponement = 8 * time.Second
 )
 
 // IsDatagramPathEnabled reports whether nodes of this process offer the datagram path.
@@ -27,12 +29,19 @@ const (
 // that passes only QUIC, to avoid the delay of each session's fallback.
 func IsDatagramPathEnabled() bool { return os.Getenv("COLONNADE_LIVE_TRANSPORT") != "quic" }
 
+// lagSource is a socket with a udp.LagMeter.
+type lagSource interface {
+	TakeLag() time.Duration
+	IsBacklogged() bool
+}
+
 // datagramPath drives a datagram.Endpoint on the transport's socket. Packets are read
 // on QUIC's goroutine, and written on the one that flushes.
 type datagramPath struct {
 	writer          *udp.BurstWriter
 	origin          time.Time
 	isFlushExplicit bool
+	socketLag       lagSource
 
 	// mutex guards the fields below and every datagramSession. It is locked before Transport.mutex.
 	mutex    sync.Mutex
@@ -54,6 +63,9 @@ type datagramPath struct {
 
 func newDatagramPath(socket net.PacketConn, isFlushExplicit bool) *datagramPath {
 	p := &datagramPath{writer: udp.NewBurstWriter(socket), origin: time.Now(), isFlushExplicit: isFlushExplicit, sessions: map[uint32]*datagramSession{}}
+	if p.socketLag, _ = socket.(lagSource); p.socketLag == nil {
+		p.socketLag = &udp.LagMeter{}
+	}
 	p.timer = timerfd.New(p.handleTimer)
 	return p
 }
@@ -65,6 +77,18 @@ func (t *Transport) Flush() {
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
 	path.flushLocked()
+}
+
+// TakeSocketLag returns the longest time for which a packet has waited in the socket since the previous call.
+func (t *Transport) TakeSocketLag() time.Duration { return t.endpoint.datagrams.socketLag.TakeLag() }
+
+// SetStarved tells whether the node is short of CPU time. It then probes silent peers less often, and for longer.
+func (t *Transport) SetStarved(isStarved bool) {
+	t.isStarved.Store(isStarved)
+	path := t.endpoint.datagrams
+	path.mutex.Lock()
+	defer path.mutex.Unlock()
+	path.endpoint.IsStarved = isStarved
 }
 
 func (p *datagramPath) getCounters() datagram.Counters {
@@ -125,6 +149,11 @@ func (p *datagramPath) handleTimer() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Since(p.origin)
+	if p.socketLag.IsBacklogged() && now-p.timerAt < maxBacklogPostponement {
+		p.isTimerPostponed = true
+		p.timer.Reset(core.OverloadLag)
+		return
+	}
 	// A late timer means that the process was busy, so the awaited packets may be unread.
 	p.isTimerPostponed = !p.isTimerPostponed && now-p.timerAt > udp.MaxReadInterval
 	if p.isTimerPostponed {

@@ -8,14 +8,16 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
 	// One timer checks all sessions, so their keep-alives share a wake-up.
 	livenessCheckPeriod = 5 * time.Second
-	// A keep-alive follows 15 to 20 s of silence, within the 30 s that NAT mappings commonly last.
-	keepAliveCheckCount = 3
+	// A keep-alive follows 25 to 30 s of silence, which is after the protocol's ping. Behind NAT or a
+	// firewall it follows 15 to 20 s, within the 30 s that mappings commonly last.
+	keepAliveCheckCount, filteredKeepAliveCheckCount = 5, 3
 	// A session ends after 40 to 45 s of silence.
 	maxSilentCheckCount = 8
 	// A relayed one ends after 10 to 15 s, because the peer may be reachable through another relay.
@@ -36,16 +38,7 @@ type liveness struct {
 }
 
 func (t *Transport) monitorSessions() {
-	ticker := time.NewTicker(livenessCheckPeriod)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-t.context.Done():
-			return
-		case <-ticker.C:
-			t.checkSessions()
-		}
-	}
+	timerfd.RunPeriodically(t.context, livenessCheckPeriod, t.checkSessions)
 }
 
 func (t *Transport) checkSessions() {
@@ -78,6 +71,11 @@ func (s *session) checkLiveness() {
 	keepAliveCount, maxSilentCount := keepAliveCheckCount, maxSilentCheckCount
 	if s.connection.isRelayed {
 		keepAliveCount, maxSilentCount = relayedKeepAliveCheckCount, maxRelayedSilentCheckCount
+	} else if s.transport.isFiltered.Load() {
+		keepAliveCount = filteredKeepAliveCheckCount
+	}
+	if s.transport.isStarved.Load() {
+		maxSilentCount *= 2
 	}
 	l.silentCheckCount++
 	packetCount := s.countReceivedPackets()

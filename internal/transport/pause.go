@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 const (
@@ -23,16 +25,8 @@ type pauseDetector struct {
 }
 
 func (d *pauseDetector) run(ctx context.Context) {
-	ticker := time.NewTicker(pauseCheckPeriod)
-	defer ticker.Stop()
-	for {
-		d.checkBacklog(time.Now())
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-	}
+	d.checkBacklog(time.Now())
+	timerfd.RunPeriodically(ctx, pauseCheckPeriod, func() { d.checkBacklog(time.Now()) })
 }
 
 // checkBacklog records that the process runs at now, and reports whether a pause

@@ -12,8 +12,9 @@ import (
 
 const (
 	// A session's last message is followed by up to maxProbeCount probes, probePeriod apart.
-	probePeriod   = time.Second
-	maxProbeCount = 8
+	probePeriod    = time.Second
+	maxProbeCount  = 8
+	maxProbePeriod = 4 * time.Second
 	// maxProbeTimeout is the highest QUIC probe timeout that a session relies on.
 	maxProbeTimeout = 2 * time.Second
 )
@@ -44,7 +45,7 @@ func (s *session) scheduleProbes() {
 }
 
 // sendProbe sends a probe if nothing was acknowledged since the last message, or
-// if the round-trip estimate is inflated.
+// if the round-trip estimate is inflated. A peer that was slow to answer gets fewer.
 func (s *session) sendProbe() {
 	p, stats := &s.prober, s.connection.quic.ConnectionStats()
 	p.mutex.Lock()
@@ -55,12 +56,14 @@ func (s *session) sendProbe() {
 	s.enqueueMessage(&wire.Padding{}, false)
 	p.remainingCount--
 	if p.remainingCount > 0 {
-		p.timer.Reset(probePeriod)
+		p.timer.Reset(min(max(probePeriod, 2*stats.LatestRTT), maxProbePeriod))
 	}
 }
 
+// hasInflatedRoundTrip is false while the peer is as slow as estimated, as on an overloaded
+// core. A sample beyond maxProbePeriod includes a pause.
 func hasInflatedRoundTrip(stats quic.ConnectionStats) bool {
-	return stats.SmoothedRTT+4*stats.MeanDeviation > maxProbeTimeout
+	return stats.SmoothedRTT+4*stats.MeanDeviation > max(maxProbeTimeout, 2*min(stats.LatestRTT, maxProbePeriod))
 }
 
 // startHelloProbes sends a probe each probePeriod until stop is called. No message

@@ -47,6 +47,7 @@ type location struct {
 
 func (t *Transport) setLocation(current location) {
 	t.isRelay.Store(current.reachability == ReachabilityPublic)
+	t.isFiltered.Store(current.reachability == ReachabilityRelayed || current.reachability == ReachabilityUnreachable)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !slices.Equal(current.addresses, t.location.addresses) {

@@ -13,6 +13,9 @@ import (
 // BatchLength is the largest number of datagrams that one read returns.
 const BatchLength = 8
 
+// controlBufferBytes holds a timestamp and the control messages that QUIC requests.
+const controlBufferBytes = 192
+
 // messageHeader is struct mmsghdr.
 type messageHeader struct {
 	unix.Msghdr
@@ -21,10 +24,40 @@ type messageHeader struct {
 
 // receiveBatch holds the arguments of recvmmsg.
 type receiveBatch struct {
-	headers [BatchLength]messageHeader
-	vectors [BatchLength]unix.Iovec
-	sources [BatchLength]socketAddress
+	headers  [BatchLength]messageHeader
+	vectors  [BatchLength]unix.Iovec
+	sources  [BatchLength]socketAddress
+	controls [BatchLength]struct {
+		timestamp timestampMessage
+		_         [controlBufferBytes - unsafe.Sizeof(timestampMessage{})]byte
+	}
+	arrivalTimes [BatchLength]time.Time
 }
+
+// timestampMessage is SCM_TIMESTAMP, which precedes the control messages of IP.
+type timestampMessage struct {
+	unix.Cmsghdr
+	unix.Timeval
+}
+
+func (b *receiveBatch) getControlBuffer(index int) []byte {
+	return (*[controlBufferBytes]byte)(unsafe.Pointer(&b.controls[index]))[:]
+}
+
+// takeTimestamp sets the arrival time of a datagram, and returns its other control messages.
+func (b *receiveBatch) takeTimestamp(index int) []byte {
+	control, first := b.getControlBuffer(index)[:b.headers[index].Controllen], &b.controls[index].timestamp
+	if len(control) < int(unsafe.Sizeof(*first)) || first.Level != unix.SOL_SOCKET || first.Type != unix.SCM_TIMESTAMP {
+		b.arrivalTimes[index] = time.Now()
+		return control
+	}
+	b.arrivalTimes[index] = time.Unix(first.Unix())
+	return control[unsafe.Sizeof(*first):]
+}
+
+// GetArrivalTime returns the wall time at which the kernel received message index of the
+// last read. Only the goroutine that reads may call it.
+func (s *Socket) GetArrivalTime(index int) time.Time { return s.batch.arrivalTimes[index] }
 
 // ReadFrom implements net.PacketConn.
 func (s *Socket) ReadFrom(payload []byte) (int, net.Addr, error) {
@@ -48,6 +81,7 @@ func (s *Socket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 	defer s.readMutex.Unlock()
 	for {
 		if s.isDrained {
+			s.RecordLag(0)
 			readAt := s.coalescer.ScheduleRead(time.Now())
 			if err := s.poller.wait(s.fd, readAt, readAt.IsZero()); err != nil {
 				return 0, err
@@ -57,6 +91,9 @@ func (s *Socket) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 		}
 		if messageCount, err := s.receive(messages); messageCount > 0 || err != nil {
 			s.coalescer.CountPackets(messageCount)
+			if messageCount > 0 {
+				s.RecordLag(time.Since(s.GetArrivalTime(0)))
+			}
 			return messageCount, err
 		}
 	}
@@ -81,7 +118,8 @@ func (s *Socket) receive(messages []ipv4.Message) (int, error) {
 	b := &s.batch
 	messages = messages[:min(len(messages), BatchLength)]
 	for index, message := range messages {
-		b.headers[index].Msghdr = newHeader(&b.sources[index], unix.SizeofSockaddrInet6, &b.vectors[index], message.Buffers[0], message.OOB)
+		b.headers[index].Msghdr = newHeader(&b.sources[index], unix.SizeofSockaddrInet6, &b.vectors[index],
+			message.Buffers[0], b.getControlBuffer(index))
 	}
 	messageCount := 0
 	err := s.useDescriptor("recvmmsg", func() error {
@@ -97,7 +135,8 @@ func (s *Socket) receive(messages []ipv4.Message) (int, error) {
 	}
 	for index, header := range b.headers[:messageCount] {
 		message := &messages[index]
-		message.N, message.NN, message.Flags, message.Addr = int(header.payloadBytes), int(header.Controllen), int(header.Flags), b.sources[index].decode()
+		message.N, message.Flags, message.Addr = int(header.payloadBytes), int(header.Flags), b.sources[index].decode()
+		message.NN = copy(message.OOB, b.takeTimestamp(index))
 	}
 	s.isDrained = messageCount < len(messages)
 	return messageCount, nil

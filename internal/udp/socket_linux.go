@@ -16,6 +16,7 @@ import (
 // Socket is a net.PacketConn with the optional methods by which quic-go reads
 // and writes bursts. It is safe for concurrent use.
 type Socket struct {
+	LagMeter
 	file          *os.File
 	rawFile       syscall.RawConn
 	fd            uintptr
@@ -48,6 +49,9 @@ func Listen(address *net.UDPAddr) (*Socket, error) {
 	s := &Socket{file: os.NewFile(uintptr(fd), "udp"), fd: uintptr(fd), localAddress: conn.LocalAddr()}
 	if err == nil {
 		s.rawFile, err = s.file.SyscallConn()
+	}
+	if err == nil {
+		err = s.SetOption(unix.SO_TIMESTAMP, 1)
 	}
 	if err == nil {
 		s.poller, err = openPoller(fd)

@@ -93,7 +93,7 @@ func newMessages() []ipv4.Message {
 func TestControlMessagesPassBothWays(t *testing.T) {
 	const segmentCount = BatchLength + 3
 	server, client := openSocket(t, loopback), openSocket(t, loopback)
-	require.NoError(t, server.SetOption(unix.SO_TIMESTAMP, 1))
+	require.NoError(t, unix.SetsockoptInt(int(server.fd), unix.IPPROTO_IP, unix.IP_PKTINFO, 1))
 	control := make([]byte, unix.CmsgSpace(2))
 	header := (*unix.Cmsghdr)(unsafe.Pointer(&control[0]))
 	header.Level, header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
@@ -109,7 +109,7 @@ func TestControlMessagesPassBothWays(t *testing.T) {
 			controls, err := unix.ParseSocketControlMessage(message.OOB[:message.NN])
 			require.NoError(t, err)
 			require.Len(t, controls, 1)
-			require.EqualValues(t, unix.SCM_TIMESTAMP, controls[0].Header.Type)
+			require.EqualValues(t, unix.IP_PKTINFO, controls[0].Header.Type)
 		}
 		receivedCount += messageCount
 	}
@@ -151,4 +151,18 @@ func TestWriteReportsErrno(t *testing.T) {
 	socket := openSocket(t, loopback)
 	_, err := socket.WriteTo(make([]byte, 1<<16), socket.LocalAddr())
 	require.ErrorIs(t, err, unix.EMSGSIZE)
+}
+
+func TestLagIsTheWaitOfTheOldestPacket(t *testing.T) {
+	const delay = backlogLag + time.Millisecond
+	server, client := openSocket(t, loopback), openSocket(t, loopback)
+	// The kernel starts to take timestamps shortly after the first socket has asked for them.
+	require.Eventually(t, func() bool {
+		sendText(t, client, "old", server.LocalAddr())
+		time.Sleep(delay)
+		sendText(t, client, "new", server.LocalAddr())
+		_, err := server.ReadBatch(newMessages(), 0)
+		return err == nil && server.TakeLag() >= delay && server.IsBacklogged()
+	}, testTimeout, time.Millisecond)
+	require.Zero(t, server.TakeLag())
 }

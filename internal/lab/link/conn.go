@@ -34,6 +34,7 @@ const (
 // Conn is a UDP socket behind an emulated link. It is safe for concurrent use.
 // It implements the optional interfaces by which quic-go writes and reads bursts.
 type Conn struct {
+	udp.LagMeter
 	socket *udp.Socket
 	epoch  time.Time
 	// hasLargeBuffer is set if the socket can stay unread for one propagation delay.
@@ -86,10 +87,8 @@ func (c *Conn) assignAddress(socket netip.AddrPort) {
 	}
 }
 
-// configureSocket enables arrival timestamps, so that a process that is
-// scheduled late does not shift its packets or queue them as one burst.
 func (c *Conn) configureSocket() error {
-	if err := errors.Join(c.socket.SetOption(unix.SO_TIMESTAMP, 1), c.SetReadBuffer(socketBufferBytes), c.SetWriteBuffer(socketBufferBytes)); err != nil {
+	if err := errors.Join(c.SetReadBuffer(socketBufferBytes), c.SetWriteBuffer(socketBufferBytes)); err != nil {
 		return err
 	}
 	bufferBytes, err := c.socket.GetOption(unix.SO_RCVBUF)

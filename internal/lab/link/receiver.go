@@ -2,7 +2,6 @@ package link
 
 import (
 	"container/heap"
-	"encoding/binary"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"time"
 
 	"golang.org/x/net/ipv4"
-	"golang.org/x/sys/unix"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/udp"
@@ -21,9 +19,8 @@ const (
 	// maxPropagatingCount bounds the packets that have not reached the downlink.
 	maxPropagatingCount = 1 << 16
 	// maxDrainCount bounds the datagrams read before due packets are delivered.
-	maxDrainCount      = 1024
-	maxDatagramBytes   = 1 << 16
-	controlBufferBytes = 256
+	maxDrainCount    = 1024
+	maxDatagramBytes = 1 << 16
 )
 
 type packet struct {
@@ -71,7 +68,7 @@ type receiver struct {
 func newDatagramBuffers() []ipv4.Message {
 	datagrams := make([]ipv4.Message, udp.BatchLength)
 	for index := range datagrams {
-		datagrams[index] = ipv4.Message{Buffers: [][]byte{make([]byte, maxDatagramBytes)}, OOB: make([]byte, controlBufferBytes)}
+		datagrams[index] = ipv4.Message{Buffers: [][]byte{make([]byte, maxDatagramBytes)}}
 	}
 	return datagrams
 }
@@ -102,12 +99,14 @@ func (c *Conn) ReadBatch(messages []ipv4.Message, _ int) (int, error) {
 			due, message := r.queued[0], &messages[messageCount]
 			r.queued[0], r.queued = nil, r.queued[1:]
 			message.N, message.NN, message.Addr = copy(message.Buffers[0], due.payload[:due.length]), 0, due.source
+			c.RecordLag(now - due.dueAt)
 			packetPool.Put(due)
 		}
 		if messageCount > 0 {
 			r.coalescer.CountPackets(messageCount)
 			return messageCount, nil
 		}
+		c.RecordLag(0)
 		if err := c.waitForPackets(); err != nil {
 			return 0, err
 		}
@@ -157,25 +156,17 @@ func (c *Conn) drainSocket() (bool, error) {
 	datagrams := c.receiver.datagrams
 	for range maxDrainCount / len(datagrams) {
 		datagramCount, err := c.socket.TryReadBatch(datagrams)
-		for _, datagram := range datagrams[:datagramCount] {
-			c.addDatagram(datagram.Buffers[0][:datagram.N], datagram.Addr.(*net.UDPAddr), c.getReceiveTime(datagram.OOB[:datagram.NN]))
+		now := time.Now()
+		for index, datagram := range datagrams[:datagramCount] {
+			// With the kernel's time, a process that is scheduled late does not queue its packets as one burst.
+			receivedAt := now.Sub(c.epoch) - max(0, now.Sub(c.socket.GetArrivalTime(index)))
+			c.addDatagram(datagram.Buffers[0][:datagram.N], datagram.Addr.(*net.UDPAddr), receivedAt)
 		}
 		if datagramCount < len(datagrams) {
 			return true, err
 		}
 	}
 	return false, nil
-}
-
-// getReceiveTime returns when the kernel received a datagram.
-func (c *Conn) getReceiveTime(control []byte) time.Duration {
-	now := time.Now()
-	var age time.Duration
-	if timeval := findControlMessage(control, unix.SOL_SOCKET, unix.SCM_TIMESTAMP); len(timeval) == 16 {
-		seconds, microseconds := binary.NativeEndian.Uint64(timeval), binary.NativeEndian.Uint32(timeval[8:])
-		age = max(0, now.Sub(time.Unix(int64(seconds), int64(microseconds)*1000)))
-	}
-	return now.Sub(c.epoch) - age
 }
 
 func (c *Conn) addDatagram(datagram []byte, source *net.UDPAddr, receivedAt time.Duration) {

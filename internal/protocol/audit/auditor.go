@@ -119,7 +119,7 @@ func (a *Auditor) addCredit(bytes float64) { a.creditBytes = min(a.creditBytes+b
 
 func (a *Auditor) scheduleTick() {
 	delay := time.Duration((0.5 + a.random.Float64()) * float64(a.context.Config.Interval/ticksPerInterval))
-	a.context.After(delay, func() {
+	a.context.AfterCoarse(delay, func() {
 		a.scheduleTick()
 		a.addCredit(idleBytesPerSecond * delay.Seconds())
 		a.recordSuspects()

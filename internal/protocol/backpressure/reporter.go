@@ -17,6 +17,8 @@ const (
 	reporterCount = 32
 	// maxExtrapolation bounds the factor from the time so far to the estimate.
 	maxExtrapolation = 4
+	// The last chunks of a round and its seal take tailStallCount stalls of starved nodes.
+	tailStallCount = 4
 	// maxMeasurementCount exceeds the rounds that start within minBudget at a usual interval.
 	maxMeasurementCount = 32
 )
@@ -76,7 +78,10 @@ func (r *Reporter) startMeasurement(header *round.Header) {
 		return
 	}
 	started := &measurement{header: header, startedAt: r.context.Now, received: map[int]round.ColumnSet{}}
-	started.timer = r.context.After(getBudget(r.context.Config, reportPercent), func() { r.reportEstimate(started) })
+	// On a starved node, the header has waited and the timer will be late.
+	delay := getBudget(r.context.Config, reportPercent)
+	delay -= min(2*r.context.Load.GetStallTime(), delay/2)
+	started.timer = r.context.After(delay, func() { r.reportEstimate(started) })
 	r.measurements = core.AppendBounded(r.measurements, maxMeasurementCount, started)
 }
 
@@ -110,6 +115,10 @@ func (r *Reporter) reportEstimate(current *measurement) {
 	// A link can be so congested that no chunk is completed. Then the rounds of a whole budget fail.
 	if r.isWaiting(current) && time.Duration(r.unsampledCount-1)*config.Interval <= getBudget(config, 100) {
 		estimate = 0
+	}
+	if stallTime := r.context.Load.GetStallTime(); estimate > 0 && stallTime > 0 {
+		// Earlier rounds that are unfinished need the same core.
+		estimate += tailStallCount*stallTime + time.Duration(max(0, len(r.context.ActiveRounds)-1))*config.Interval
 	}
 	r.sendReport(current, estimate)
 }

@@ -230,7 +230,7 @@ func (c *Collector) retryRounds() {
 			pending.distribution.repeatPushes()
 		}
 	}
-	if len(late) > 0 && now-c.requestedAt >= retryPeriod {
+	if len(late) > 0 && now-max(c.requestedAt, late[0].releasedAt) >= max(retryPeriod, c.context.SamplingTime) {
 		c.requestedAt = now
 		c.requestReceipts(late)
 	}

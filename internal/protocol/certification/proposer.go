@@ -210,7 +210,7 @@ func (p *Proposer) retryProposal() {
 		p.migration.advanceSearches()
 		p.proposeRounds()
 	case current.distribution == nil:
-		if p.context.Now-current.sentAt >= checkPeriod {
+		if p.context.Now-current.sentAt >= max(checkPeriod, p.context.SamplingTime/2) {
 			p.sendProposal()
 		}
 	case !p.finishIfDistributed():

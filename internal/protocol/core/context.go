@@ -25,9 +25,10 @@ type Clock struct {
 	Now time.Duration
 	// Wall is the local clock, which may be wrong and may jump.
 	Wall time.Time
-	// Lag is how long the machine's earliest timer has been due, or 0. Packets wait as long
-	// in the socket of a process that is not scheduled.
+	// Lag is how long the machine's earliest timer has been due, or 0.
 	Lag time.Duration
+	// SocketLag is the longest wait in the socket of the packets read since the previous step.
+	SocketLag time.Duration
 }
 
 // Component is one part of the protocol.
@@ -58,6 +59,9 @@ type Context struct {
 	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
 	// rows, by their records, or 0. The overlay writes it.
 	FullRoundTime time.Duration
+	// SamplingTime is, on a publisher, how long most members have lately needed for a round, up to
+	// one interval, or 0. Retries grow with it, because they would add to an overload.
+	SamplingTime time.Duration
 	// IsVoteIntact is set by the voter while it is not recovering from a lost disk.
 	IsVoteIntact bool
 	// IsPublisherStalled is set by the publishing component while submissions make no
@@ -120,6 +124,9 @@ func (c *Context) Step(clock Clock, event Event) []Action {
 	c.Clock = clock
 	if deadline, ok := c.GetDeadline(); ok && deadline <= c.Now {
 		c.Load.recordLag()
+	}
+	if clock.SocketLag > 0 {
+		c.Load.addSample(clock.SocketLag)
 	}
 	clear(c.actions)
 	c.actions = c.actions[:0]

@@ -14,6 +14,11 @@ const (
 	normalLag = 20 * time.Millisecond
 	// OverloadLag is well above a job's time slice, so it takes a queue for the core.
 	OverloadLag = 100 * time.Millisecond
+	// A node is starved while starvationStallCount separate stalls lie within starvationPeriod, which
+	// spans the idle time between two rounds. A pause of the process is one stall.
+	starvationStallCount   = 4
+	starvationPeriod       = 15 * time.Second
+	recentStarvationPeriod = time.Minute
 )
 
 // WorkCost is the CPU time of a piece of work, in units of the receipt of one chunk.
@@ -43,6 +48,8 @@ const (
 	maxCredit       WorkCost = 16
 )
 
+type stall struct{ duration, endedAt time.Duration }
+
 // Load measures this node's own lag, and holds the one budget for optional work: work that
 // hastens a round on a node with spare CPU time, and delays it on one without.
 type Load struct {
@@ -50,6 +57,10 @@ type Load struct {
 	lag   time.Duration
 	// overloadedAt is when lag last exceeded OverloadLag, or 0.
 	overloadedAt time.Duration
+	// stalls holds the latest lags beyond OverloadLag, oldest first.
+	stalls [starvationStallCount]stall
+	// starvedUntil is the end of the latest starvation, or 0.
+	starvedUntil time.Duration
 	// lostTime is the sum of all lags beyond normalLag.
 	lostTime time.Duration
 	// spent is the used part of maxCredit, as of spentAt.
@@ -59,10 +70,25 @@ type Load struct {
 
 // recordLag takes Clock.Lag in a step in which a timer is due.
 func (l *Load) recordLag() {
-	l.lag = max(min(l.clock.Lag, maxLag), l.lag-l.lag/lagDecayRatio)
+	l.lag -= l.lag / lagDecayRatio
 	l.lostTime += max(0, l.clock.Lag-normalLag)
+	l.addSample(l.clock.Lag)
+}
+
+// addSample takes the time for which a timer or a packet has waited until now.
+func (l *Load) addSample(lag time.Duration) {
+	now := l.clock.Now
+	l.lag = max(l.lag, min(lag, maxLag))
 	if l.IsOverloaded() {
-		l.overloadedAt = l.clock.Now
+		l.overloadedAt = now
+	}
+	if lag <= OverloadLag || now-lag < l.stalls[starvationStallCount-1].endedAt {
+		return
+	}
+	copy(l.stalls[:], l.stalls[1:])
+	l.stalls[starvationStallCount-1] = stall{duration: min(lag, maxLag), endedAt: now}
+	if oldest := l.stalls[0]; oldest.duration > 0 && now-oldest.endedAt < starvationPeriod {
+		l.starvedUntil = oldest.endedAt + starvationPeriod
 	}
 }
 
@@ -76,6 +102,25 @@ func (l *Load) GetLag() time.Duration { return l.lag }
 // IsOverloaded reports whether this node is short of CPU time.
 func (l *Load) IsOverloaded() bool { return l.lag > OverloadLag }
 
+// IsStarved reports whether overloads recur. Unlike IsOverloaded, it also holds between them.
+func (l *Load) IsStarved() bool { return l.clock.Now < l.starvedUntil }
+
+// WasRecentlyStarved also holds during a pause of the peers with which this node competes for the core.
+func (l *Load) WasRecentlyStarved() bool {
+	return l.starvedUntil > 0 && l.clock.Now-l.starvedUntil < recentStarvationPeriod
+}
+
+// GetStallTime returns the mean time for which a starved node has lately waited for its core, or 0.
+func (l *Load) GetStallTime() (mean time.Duration) {
+	if !l.IsStarved() {
+		return 0
+	}
+	for _, stall := range l.stalls {
+		mean += stall.duration / starvationStallCount
+	}
+	return mean
+}
+
 // WasOverloadedWithin reports whether IsOverloaded has held in the last duration.
 func (l *Load) WasOverloadedWithin(duration time.Duration) bool {
 	return l.overloadedAt > 0 && l.clock.Now-l.overloadedAt < duration
@@ -84,8 +129,8 @@ func (l *Load) WasOverloadedWithin(duration time.Duration) bool {
 // RecordUsefulChunk refills the budget for a chunk that this node needed.
 func (l *Load) RecordUsefulChunk() { l.spent = max(0, l.spent-creditPerChunk) }
 
-// TrySpend reports whether optional work of cost may start now. Only an overloaded node
-// is charged or refused. A caller that is refused asks again later.
+// TrySpend reports whether optional work of cost may start now. Only an overloaded or starved
+// node is charged or refused. A caller that is refused asks again later.
 func (l *Load) TrySpend(cost WorkCost) bool { return l.spendUpTo(maxCredit, cost) }
 
 // TrySpendSpare is TrySpend for periodic work, which would otherwise use up the budget. It
@@ -93,7 +138,7 @@ func (l *Load) TrySpend(cost WorkCost) bool { return l.spendUpTo(maxCredit, cost
 func (l *Load) TrySpendSpare(cost WorkCost) bool { return l.spendUpTo(maxCredit/2, cost) }
 
 func (l *Load) spendUpTo(limit, cost WorkCost) bool {
-	if !l.IsOverloaded() {
+	if !l.IsOverloaded() && !l.IsStarved() {
 		return true
 	}
 	now := l.clock.Now

@@ -88,3 +88,28 @@ func TestPeriodicWorkLeavesHalfOfTheBudget(t *testing.T) {
 	}
 	require.EqualValues(t, maxCredit/2, n.spendAllCredit())
 }
+
+func TestRecurringStallsAreStarvationAndAPauseIsNot(t *testing.T) {
+	n := newLaggingNode(0)
+	n.runTimers(time.Second, 30*time.Second)
+	for age := 30 * time.Second; age > 0; age -= time.Second {
+		n.Step(Clock{Now: n.Now + time.Millisecond, SocketLag: age}, TimerExpired{})
+	}
+	require.False(t, n.Load.IsStarved())
+	n.runTimers(starvationPeriod, 0)
+
+	n.runTimers(3*time.Second, 400*time.Millisecond)
+	n.runTimers(8*time.Second, 0)
+	require.False(t, n.Load.IsOverloaded())
+	require.Equal(t, 400*time.Millisecond, n.Load.GetStallTime())
+	require.Equal(t, int(maxCredit), n.spendAllCredit())
+	n.runTimers(starvationPeriod, 0)
+	require.False(t, n.Load.IsStarved())
+	require.True(t, n.Load.WasRecentlyStarved())
+}
+
+func TestSocketLagCountsWithoutADueTimer(t *testing.T) {
+	context := NewContext(&Config{}, InitialState{})
+	context.Step(Clock{Now: time.Minute, SocketLag: time.Second}, TimerExpired{})
+	require.Equal(t, time.Second, context.Load.GetLag())
+}

@@ -84,7 +84,7 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 		isStalled := canStall && replies.pendingCount >= minStallCount && replies.pendingCount > replies.receivedCount-receivedCount
 		isInTail := context.Now-startedAt-peer.RoundTrip < tailDelayRatio*replies.tail[0]
 		if extension < maxExtension && (isStalled || isInTail || extension < 2*t.GetQueueingDelay()) {
-			peer.expectation.timer = context.After(stallStep, check)
+			peer.expectation.timer = context.After(max(stallStep, context.Load.GetLag()), check)
 			return
 		}
 		replies.pendingCount--

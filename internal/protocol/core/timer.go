@@ -5,6 +5,10 @@ import (
 	"time"
 )
 
+// coarseResolution is the spacing of the instants at which coarse timers expire. With cold
+// caches, a wake-up costs more than most callbacks.
+const coarseResolution = 700 * time.Millisecond
+
 // Timer is a scheduled callback.
 type Timer struct {
 	deadline time.Duration
@@ -30,19 +34,40 @@ func (c *Context) After(delay time.Duration, callback func()) *Timer {
 	return timer
 }
 
-// Every calls callback about once per period, starting at a random phase.
+// AfterCoarse is After for periodic work. It rounds a delay of coarseResolution or more, so that
+// such timers share their wake-ups.
+func (c *Context) AfterCoarse(delay time.Duration, callback func()) *Timer {
+	return c.After(c.roundDeadline(c.Now+delay, delay)-c.Now, callback)
+}
+
+// roundDeadline returns the nearest coarse instant, unless period is too short. Their phase differs between nodes.
+func (c *Context) roundDeadline(deadline, period time.Duration) time.Duration {
+	if period < coarseResolution {
+		return deadline
+	}
+	phase := coarseResolution * time.Duration(c.Config.NodeID[0]) / 256
+	return (deadline + phase).Round(coarseResolution) - phase
+}
+
+// Every calls callback about once per period, starting at a random phase. Its timers are coarse.
 func (c *Context) Every(period time.Duration, callback func()) {
 	c.Repeat(func() time.Duration { return period }, callback)
 }
 
 // Repeat is Every for a period that can change, such as one derived from Config.Interval.
 func (c *Context) Repeat(getPeriod func() time.Duration, callback func()) {
+	// dueAt is not rounded, so the errors do not accumulate.
+	dueAt := c.Now + time.Duration(c.Random.Int64N(int64(getPeriod())))
+	deadline := dueAt
 	var repeat func()
 	repeat = func() {
-		c.After(getPeriod(), repeat)
+		period := getPeriod()
+		dueAt += c.Now - deadline + period
+		deadline = c.roundDeadline(dueAt, period)
+		c.After(deadline-c.Now, repeat)
 		callback()
 	}
-	c.After(time.Duration(c.Random.Int64N(int64(getPeriod()))), repeat)
+	c.After(deadline-c.Now, repeat)
 }
 
 // GetDeadline returns the Clock.Now at which the driver must next supply

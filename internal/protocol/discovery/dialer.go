@@ -121,7 +121,7 @@ func (d *dialer) runMaintenance() {
 		d.puller.start.requestRun()
 	}
 	d.pollCount++
-	d.context.After(delay, func() { d.context.After(getQuietDelay(d.context), d.runMaintenance) })
+	d.context.AfterCoarse(delay, func() { d.context.After(getQuietDelay(d.context), d.runMaintenance) })
 }
 
 // getJoinWindow returns the time that the bootstrap nodes need if all members join at once.

@@ -12,9 +12,9 @@ import (
 )
 
 const (
-	checkPeriod = 900 * time.Millisecond
-	// probeAge is the silence after which a kept-alive peer is pinged. It is shorter
-	// than a round, so a peer that dies at a release is replaced before the next.
+	checkPeriod = 700 * time.Millisecond
+	// probeAge is the least silence after which a kept-alive peer is pinged. It is shorter
+	// than a round, so peers that die at a release are replaced before the next.
 	probeAge     = 10 * time.Second
 	replyTimeout = 1500 * time.Millisecond
 	// deadTimeout is how long a ping may stay unanswered on a silent connection.
@@ -23,7 +23,10 @@ const (
 	handshakeTimeRatio = 48
 	// queueingDelayRatio times the queueing delay of replies is added to it.
 	queueingDelayRatio = 8
+	severeLag          = time.Second
 	clientIdleTimeout  = time.Minute
+	// A kept-alive peer is pinged at least idleMargin before its idle timeout.
+	idleMargin = 5 * time.Second
 	// A publisher with more than maxPublisherPeers members closes the connections
 	// that it does not keep alive after surplusIdleTimeout. It keeps its voters, hubs and subscribers alive.
 	maxPublisherPeers  = 384
@@ -44,6 +47,8 @@ type probeState struct {
 type Monitor struct {
 	context *core.Context
 	probes  map[identity.NodeID]*probeState
+	// failedAt is when a member was last found suspect between rounds, or 0.
+	failedAt time.Duration
 }
 
 // NewMonitor returns a monitor without peers.
@@ -84,12 +89,19 @@ func (m *Monitor) checkPeers() {
 	if !m.context.IsBetweenRounds() {
 		return
 	}
+	if slices.ContainsFunc(m.context.Peers.List(), m.isSuspectMember) {
+		m.failedAt = m.context.Now
+	}
 	for _, peer := range m.context.Peers.List() {
 		m.checkPeer(peer, m.probes[peer.ID])
 	}
 	if m.context.Config.IsPublisher {
 		m.closeSurplus()
 	}
+}
+
+func (m *Monitor) isSuspectMember(peer *core.Peer) bool {
+	return peer.Record != nil && peer.IsSuspect && m.context.Peers.IsOpen(peer)
 }
 
 func (m *Monitor) closeSurplus() {
@@ -111,7 +123,7 @@ func (m *Monitor) isKeptAlive(peer *core.Peer) bool {
 	return peer.IsPinned || peer.KeptAliveAt > 0 && age < keepAliveTimeout+m.context.Config.Interval
 }
 
-// getIdleTimeout is, for a member, twice the longest time between the pings of one that keeps it alive.
+// getIdleTimeout exceeds, for a member, the time between the pings of one that keeps it alive.
 func (m *Monitor) getIdleTimeout(peer *core.Peer) time.Duration {
 	if peer.Record == nil {
 		return clientIdleTimeout
@@ -135,17 +147,18 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	switch {
 	case probe.nonce != 0 && peer.HeardAt <= probe.sentAt:
 		silence := m.context.Load.GetRunningTime() - probe.runningSince
-		if silence > m.getDeadTimeout(peer) {
+		// A node without CPU time for handshakes leaves the connection to the transport's longer timeout.
+		if silence > m.getDeadTimeout(peer) && !m.context.Load.WasRecentlyStarved() {
 			m.context.Peers.Disconnect(peer.ID, "ping timed out")
 		}
 	case !isKeptAlive && now-max(peer.UsedAt, probe.pingSeenAt) > m.getIdleTimeout(peer):
-		if !m.context.Load.IsOverloaded() { // Otherwise the peer's pings may be unread.
+		if !m.context.Load.IsOverloaded() && !m.context.Load.WasRecentlyStarved() { // Otherwise pings may be unread.
 			m.context.Peers.Disconnect(peer.ID, "connection is idle")
 		}
-	case peer.Record != nil && peer.IsSuspect, isKeptAlive && m.isProbeDue(peer):
-		// The ping that keeps the peer from closing the connection as idle is not optional.
-		isOptional := now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)*3/4
-		if isOptional && !m.context.Load.TrySpendSpare(core.CostPing) {
+	case m.isSuspectMember(peer), isKeptAlive && m.isProbeDue(peer):
+		// The ping that keeps the peer from closing the connection as idle is optional only in a severe overload.
+		isOptional := now-max(peer.UsedAt, probe.sentAt) < m.getIdleTimeout(peer)-2*idleMargin
+		if (isOptional || m.context.Load.GetLag() > severeLag) && !m.context.Load.TrySpendSpare(core.CostPing) {
 			return
 		}
 		probe.nonce, probe.sentAt, probe.runningSince = m.context.AllocateID(), now, m.context.Load.GetRunningTime()
@@ -154,12 +167,15 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	}
 }
 
-// isProbeDue reports whether peer has been silent since shortly before the
-// newest release or, while no data arrives, for a longer time.
+// isProbeDue reports whether peer has been silent in the last two rounds, or in the newest if another
+// member has failed. So the rounds' traffic replaces most pings, and all nodes send the others
+// right after a round, where they share wake-ups. Missing rounds are a sign of failures too.
 func (m *Monitor) isProbeDue(peer *core.Peer) bool {
-	silence := m.context.Now - peer.HeardAt
-	// Few peers send anything in a round without rows.
-	isRoundEmpty := m.context.NewestHeader != nil && m.context.NewestHeader.RowCount() == 0
-	return silence > probeAge+m.context.Config.Interval/2 ||
-		silence > probeAge && peer.HeardAt < m.context.NewestRoundSeenAt && !isRoundEmpty
+	now, interval, roundSeenAt := m.context.Now, m.context.Config.Interval, m.context.NewestRoundSeenAt
+	silence := now - peer.HeardAt
+	if m.failedAt > 0 && now-m.failedAt < interval || now-roundSeenAt > interval+interval/4 {
+		return silence > probeAge+interval/2 || silence > probeAge && peer.HeardAt < roundSeenAt
+	}
+	return silence > m.getIdleTimeout(peer)-idleMargin ||
+		silence > probeAge+interval && peer.HeardAt < roundSeenAt-interval
 }

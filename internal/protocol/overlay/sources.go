@@ -139,9 +139,9 @@ func (o *Overlay) maintainCoverage() {
 		o.updateThinColumn(column, liveCount, lostCounts[column])
 		if liveCount+o.countPendingDials(column) < target {
 			deficient.Add(column)
+			o.isUnsettled = o.isUnsettled || o.hasUnconnectedCustodian(column)
 		}
 	}
-	o.isUnsettled = o.isUnsettled || !deficient.IsEmpty()
 	columns := deficient.List()
 	o.context.Random.Shuffle(len(columns), func(i, j int) { columns[i], columns[j] = columns[j], columns[i] })
 	for _, column := range columns {
@@ -156,6 +156,13 @@ func (o *Overlay) maintainCoverage() {
 			deficient = deficient.Subtract(record.Columns)
 		}
 	}
+}
+
+// hasUnconnectedCustodian is false if the network is too small to give column a further source.
+func (o *Overlay) hasUnconnectedCustodian(column int) bool {
+	return slices.ContainsFunc(o.context.Directory.ListCustodians(column), func(record *membership.Record) bool {
+		return record.NodeID != o.context.Config.NodeID && o.context.Peers.Get(record.NodeID) == nil
+	})
 }
 
 // keepPeersAlive calls KeepAlive until target of the responsive peers are kept alive, and returns their

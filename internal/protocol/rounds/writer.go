@@ -12,6 +12,8 @@ const (
 	// custodyWriteDelay is how long an active round's columns wait for the rest of
 	// its custody. After that each is stored as it comes, for rebuilders to read.
 	custodyWriteDelay = 2 * time.Second
+	// A starved node waits for writeStallRatio of its stalls, because each write causes further jobs.
+	writeStallRatio = 8
 	// partialWriteDelay ends that wait, once, if half of the custody is complete and no further column
 	// follows. The node then attests those columns, so a few late trees do not delay the seal.
 	partialWriteDelay = 120 * time.Millisecond
@@ -63,7 +65,8 @@ func (r *Round) scheduleWrite() {
 	target, delay := &r.table.backgroundWriter, writeDelay
 	// A round is no longer active while it awaits its seal, but its verdict is still urgent.
 	if context.ActiveRounds[r.Header.ID] || r.isNew && r.isSampled && r.canAccept() {
-		target, delay = &r.table.liveWriter, max(0, r.openedAt+custodyWriteDelay-context.Now)
+		target, delay = &r.table.liveWriter, r.openedAt+custodyWriteDelay-context.Now
+		delay = max(delay, min(writeStallRatio*context.Load.GetStallTime(), context.Config.Interval/2))
 		if write.needsHeader || r.GetStoredColumns().Union(r.writing).Contains(r.Custody) || r.isPartialWriteDue() {
 			delay = 0
 		}

@@ -51,6 +51,10 @@ func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.Attest
 	if err == nil && (slices.Contains(s.seenNonces, request.Nonce) || !s.isRecent(request.ChainHeight)) {
 		return
 	}
+	// A slow round causes a request every few seconds, and each costs every node its signatures again.
+	if s.context.Load.IsStarved() && s.context.Now-s.answeredAt < s.context.Config.Interval {
+		return
+	}
 	if err := seal.VerifyRequest(s.context.Config.Parameters, message.Request); err != nil {
 		s.context.RejectInput(peer.ID, err)
 		return
@@ -58,6 +62,7 @@ func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.Attest
 	if s.sealer != nil {
 		s.sealer.deferToOtherPublisher()
 	}
+	s.answeredAt = s.context.Now
 	s.answerRequest(peer, request)
 	for _, subscriber := range s.overlay.ListSubscribers() {
 		if subscriber.WantsHeaders && subscriber.Peer != peer && s.isUsable(subscriber.Peer) {

@@ -187,7 +187,7 @@ func (s *Service) listOverdue(delay time.Duration) (overdue []*missingSeal) {
 // requestAttestations floods a request for the highest overdue round, and for those of the
 // others that were requested least recently.
 func (s *sealer) requestAttestations() {
-	context, delay := s.context, requestDelay
+	context, delay := s.context, max(requestDelay, s.context.SamplingTime)
 	if !s.isLeading {
 		delay = context.Config.GetVerdictTimeout() / 3 // A standby does not see the leader's progress.
 	}
@@ -204,7 +204,7 @@ func (s *sealer) requestAttestations() {
 		entry.requestedAt, request.Rounds = context.Now, append(request.Rounds, entry.id)
 	}
 	s.backoff = s.increaseBackoff(s.backoff)
-	s.requested, s.nextRequestAt = request.Rounds, context.Now+s.backoff
+	s.requested, s.nextRequestAt = request.Rounds, context.Now+max(s.backoff, context.SamplingTime/2)
 	encoded := request.Sign(context.Config.Parameters, context.Config.PublisherPrivateKey)
 	message := &wire.AttestationRequest{Request: encoded}
 	for _, peer := range context.Peers.List() {

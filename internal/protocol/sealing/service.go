@@ -13,6 +13,7 @@ package sealing
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -33,6 +34,8 @@ type Service struct {
 	collections []*collection
 	// seenNonces holds the nonces of the latest attestation requests.
 	seenNonces []uint64
+	// answeredAt is when a peer last passed on a new attestation request.
+	answeredAt time.Duration
 	verifier   verifier
 	missing    missingSeals
 	// sealer is nil unless the node is a publisher.

@@ -1,0 +1,10 @@
+//go:build !linux
+
+package daemon
+
+import (
+	"errors"
+	"time"
+)
+
+func setTimerSlack(time.Duration) error { return errors.ErrUnsupported }
