@@ -19,6 +19,9 @@ const (
 	repeatsPerRoundTrip = 16
 	// A peer can report a flood falsely, so a message has at most minRepeatLimit copies beyond maxLossRatio per packet.
 	minRepeatLimit = 16
+	// On a path with over minCriticalRoundTrip, copies follow a critical message (journal/busy-links.md).
+	minCriticalRoundTrip = 250 * time.Millisecond
+	criticalCopyCount    = 4
 )
 
 // heavyLoss is the state of a path that loses so many packets that one attempt per round trip would take
@@ -32,6 +35,8 @@ type heavyLoss struct {
 	isPersistent bool
 	// floodedUntil is floodTimeout after the peer's newest packet if that had IsFlooded, or else 0.
 	floodedUntil time.Duration
+	// Copies of a critical message may be planned until criticalUntil.
+	criticalUntil time.Duration
 	// retryCount counts the timeouts since the last acknowledgment that recovery.timeoutCount omits.
 	// isRetrying is set if the last timeout is among them.
 	retryCount int
@@ -87,10 +92,25 @@ func (c *Connection) getSpacing(now time.Duration, message *outgoingMessage, pac
 	return spacing
 }
 
+// planCriticalCopies plans the copies of a packet with a critical message, and of
+// the earlier ones in flight that its delivery in order would wait for.
+func (c *Connection) planCriticalCopies(sent *sentPacket) {
+	if max(c.roundTrip.smoothed, c.endpoint.queueDelay.median) <= minCriticalRoundTrip {
+		return
+	}
+	sent.plannedCopyCount, c.loss.criticalUntil = criticalCopyCount, sent.sentAt+maxRoundTrip
+	for index := range c.inFlight {
+		if earlier := &c.inFlight[index]; earlier.hasData(LaneControl) && earlier.bytes <= maxCheapBytes {
+			earlier.plannedCopyCount = criticalCopyCount
+		}
+	}
+}
+
 // findRepeatable returns the oldest packet in flight that may be repeated and for which
-// at least minCopyCount further copies are planned, or nil. A congested uplink repeats none.
+// at least minCopyCount further copies are planned, or nil. A congested uplink repeats only critical ones.
 func (c *Connection) findRepeatable(minCopyCount uint8) *sentPacket {
-	if c.loss.floodedUntil == 0 || c.isStalled() || c.endpoint.window.bytes > 0 {
+	isCritical := minCopyCount > 0 && len(c.inFlight) > 0 && c.inFlight[0].sentAt < c.loss.criticalUntil
+	if c.isStalled() || !isCritical && (c.loss.floodedUntil == 0 || c.endpoint.window.bytes > 0) {
 		return nil
 	}
 	for index := range c.inFlight {
@@ -109,7 +129,12 @@ func (m *outgoingMessage) canRepeat() bool {
 // getRepeatTime returns when a packet is next repeated, or never.
 func (c *Connection) getRepeatTime() time.Duration {
 	if sent := c.findRepeatable(1); sent != nil {
-		return sent.sentAt + addJitter(c.roundTrip.smoothed/repeatsPerRoundTrip, sent.number)
+		period := c.roundTrip.smoothed / repeatsPerRoundTrip
+		if c.loss.floodedUntil == 0 {
+			// The copies of a critical message span a round trip, for which a TCP flow overflows its queue.
+			period <<= criticalCopyCount - sent.plannedCopyCount
+		}
+		return sent.sentAt + addJitter(period, sent.number)
 	}
 	return never
 }

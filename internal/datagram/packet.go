@@ -53,6 +53,8 @@ type Message struct {
 	Data []byte
 	// PacingRate, unless it is 0, is the bits per second at which a message of LaneBulk leaves.
 	PacingRate int64
+	// IsCritical is set on a small message that gets copies where a retransmission would take long.
+	IsCritical bool
 	// Value is opaque. It reaches the receiver only in a packet that is not encoded.
 	Value any
 }

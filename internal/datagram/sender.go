@@ -186,6 +186,9 @@ func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQu
 	if spans == &queue.lost && c.loss.isFlooded(sent.sentAt) {
 		sent.plannedCopyCount = floodCopyCount
 	}
+	if message.IsCritical && spans == &queue.unsent {
+		c.planCriticalCopies(sent)
+	}
 	packet.Fragments, sent.spans = append(packet.Fragments, added.getFragment()), append(sent.spans, added)
 	sent.bytes += fragment.countHeaderBytes() + fragment.End - fragment.Start
 	c.flightBytes[message.Lane] += fragment.End - fragment.Start

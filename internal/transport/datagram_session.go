@@ -139,7 +139,9 @@ func (d *datagramSession) sendMessage(lane datagram.Lane, message wire.Message, 
 	t.mutex.Unlock()
 	d.path.mutex.Lock()
 	defer d.path.mutex.Unlock()
-	d.connection.Send(datagram.Message{Lane: lane, Bytes: len(data), Data: data, PacingRate: pacingRate}, reportsSent)
+	d.connection.Send(datagram.Message{
+		Lane: lane, Bytes: len(data), Data: data, PacingRate: pacingRate, IsCritical: wire.IsCritical(message),
+	}, reportsSent)
 	if !d.path.isFlushExplicit {
 		d.path.flushLocked()
 	}

@@ -37,6 +37,12 @@ func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {
 	}
 }
 
+// IsCritical returns datagram.Message.IsCritical for message. The sender of a last attempt has no time for another.
+func IsCritical(message any) bool {
+	control, _ := message.(*ChunkControl)
+	return control.GetIsLastAttempt()
+}
+
 // AppendMessage appends message's frame without its length, as Decode takes it.
 func AppendMessage(buffer []byte, message Message) ([]byte, error) {
 	return proto.MarshalOptions{}.MarshalAppend(append(buffer, typeBytes[reflect.TypeOf(message)]), message)

@@ -25,11 +25,10 @@ type queueProbe struct {
 	// roundTrip is the last result if that exceeded minQueuedRoundTrip, and otherwise 0.
 	roundTrip time.Duration
 	// pings holds those of the current probe, until one is answered in time.
-	pings map[*core.Peer]sentPing
-	// lateCount is the number of them that were answered late.
-	lateCount  int
-	startedAt  time.Duration
-	retryTimer *core.Timer
+	pings          map[*core.Peer]sentPing
+	lateRoundTrips []time.Duration
+	startedAt      time.Duration
+	retryTimer     *core.Timer
 }
 
 type sentPing struct {
@@ -51,7 +50,7 @@ func (p *queueProbe) scheduleProbe() {
 func (p *queueProbe) startProbe() {
 	p.startedAt = p.context.Now
 	p.retryTimer.Stop()
-	p.pings, p.lateCount = map[*core.Peer]sentPing{}, 0
+	p.pings, p.lateRoundTrips = map[*core.Peer]sentPing{}, nil
 	peers := slices.DeleteFunc(slices.Clone(p.context.Peers.List()), func(peer *core.Peer) bool {
 		return peer.Record == nil || peer.IsSuspect || peer.IsRelayed
 	})
@@ -82,8 +81,8 @@ func (p *queueProbe) handlePong(peer *core.Peer, pong *wire.Pong) {
 	if roundTrip <= minQueuedRoundTrip || p.context.Load.WasOverloadedWithin(roundTrip) {
 		p.roundTrip, p.pings = 0, nil
 		p.retryTimer.Stop()
-	} else if p.lateCount++; p.lateCount > 1 {
-		p.roundTrip = min(roundTrip, core.MaxRoundTrip)
+	} else if p.lateRoundTrips = append(p.lateRoundTrips, roundTrip); len(p.lateRoundTrips) > 1 {
+		p.roundTrip = min(slices.Min(p.lateRoundTrips), core.MaxRoundTrip)
 	}
 }
 

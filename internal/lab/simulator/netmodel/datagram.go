@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -57,6 +58,7 @@ func (e *endpoint) sendDatagram(message Message) bool {
 	if isDatagram {
 		entry := &streamEntry{Message: message, queuedAt: e.host.now}
 		sent := datagram.Message{Lane: lane, Bytes: max(1, message.Bytes), Value: entry, PacingRate: message.PacingRate}
+		sent.IsCritical = wire.IsCritical(message.Payload)
 		e.datagrams.Send(sent, message.ReportsSent)
 	}
 	return isDatagram
