@@ -189,21 +189,27 @@ func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState) *co
 	source := c.chooseReservation(state, chunk, c.listHolders(chunk.column))
 	// Hubs serve their share of the samples, preferably of the trees that they head.
 	state.fullCustodyCredit += c.overlay.GetCapacity().FullSampleShare
-	hub, isHead := c.chooseHub(state, chunk)
+	// Behind a queue, a second attempt doubles the wait, and hubs need the fewest packets.
+	// A last attempt cannot be declined, and would overload a member whose uplink is the limit.
+	isLastAttempt := len(chunk.fetch.tried) == maxReservationCount-1
+	prefersHub := (state.isBehindQueue() || isLastAttempt && c.getUploadExcess(state) > 0) && c.overlay.CanRelyOnHubs()
+	excluded := chunk.fetch.tried
+	if prefersHub && isLastAttempt {
+		excluded = chunk.fetch.pending
+	}
+	hub, isHead := c.chooseHub(state, chunk, excluded)
 	isCreditExceeded := state.fullCustodyCredit > maxHubCredit && c.overlay.GetCapacity().AreHubCopiesAwaited
-	// Behind a queue, a second attempt doubles the wait. Hubs need the fewest packets, and are rarely late.
-	prefersHub := source == nil || state.isBehindQueue() && c.overlay.CanRelyOnHubs()
-	if hub != nil && (prefersHub || isHead && state.fullCustodyCredit > 0 || isCreditExceeded) {
+	if hub != nil && (source == nil || prefersHub || isHead && state.fullCustodyCredit > 0 || isCreditExceeded) {
 		source = hub
 		state.fullCustodyCredit--
 	}
 	return source
 }
 
-// chooseHub returns a responsive hub that was not asked for a chunk, or nil, and
+// chooseHub returns a responsive hub that is not in excluded, or nil, and
 // whether it heads the chunk's tree. The others get the chunk later.
-func (c *Confirmer) chooseHub(state *roundState, chunk *chunkState) (hub *core.Peer, isHead bool) {
-	hubs := slices.DeleteFunc(c.overlay.ListFullCustody(), func(hub *core.Peer) bool { return slices.Contains(chunk.fetch.tried, hub) })
+func (c *Confirmer) chooseHub(state *roundState, chunk *chunkState, excluded []*core.Peer) (hub *core.Peer, isHead bool) {
+	hubs := slices.DeleteFunc(c.overlay.ListFullCustody(), func(hub *core.Peer) bool { return slices.Contains(excluded, hub) })
 	head := c.overlay.GetPlan().GetHub(assignment.GetTree(chunk.column, chunk.stripe))
 	for _, hub := range hubs {
 		if hub.ID == head.NodeID && !c.overlay.IsAvoided(hub.ID) {

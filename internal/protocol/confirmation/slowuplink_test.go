@@ -60,11 +60,7 @@ func TestHubDoesNotPullWhileASlowPublisherSeeds(t *testing.T) {
 func TestHedgesGoToAHubWhereUplinksAreTheLimit(t *testing.T) {
 	const hubCount, stalledCount = 2, 4
 	network := protocoltest.NewCustomNetwork(t, memberCount, hubCount, func(index int, node *engine.NodeOptions) {
-		if index > hubCount {
-			node.Link.UplinkBitsPerSecond = 3e6
-		} else if !node.IsPublisher {
-			node.Link.UplinkBitsPerSecond = 60e6
-		}
+		limitUplink(index > hubCount, node)
 		if index > hubCount && index <= hubCount+stalledCount {
 			node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
 				return behavior.WrapMember(machine, scenario.BehaviorStall)
@@ -72,18 +68,14 @@ func TestHedgesGoToAHubWhereUplinksAreTheLimit(t *testing.T) {
 		}
 	}, useSingleRowStripes)
 	network.Run(warmUpTime)
-	var hubRequestCount, memberRequestCount atomic.Int64
+	var requestCounts roleCounts
 	for _, member := range network.Members {
 		observeControls(member, func(send core.Send, control *wire.ChunkControl) {
-			if network.GetNode(send.Peer).Record.IsFullCustody() {
-				hubRequestCount.Add(int64(len(control.Request)))
-			} else {
-				memberRequestCount.Add(int64(len(control.Request)))
-			}
+			requestCounts.addCount(network.GetNode(send.Peer), len(control.Request))
 		})
 	}
 	requireAccepted(t, releaseRound(t, network, rowCount), network.Members[stalledCount:])
-	require.Greater(t, hubRequestCount.Load(), memberRequestCount.Load())
+	require.Greater(t, requestCounts.hubCount.Load(), requestCounts.memberCount.Load())
 }
 
 func TestParentsDoNotAnnounceARoundWithoutRows(t *testing.T) {
@@ -93,4 +85,43 @@ func TestParentsDoNotAnnounceARoundWithoutRows(t *testing.T) {
 	observeControls(network.Members[0], func(core.Send, *wire.ChunkControl) { controlCount++ })
 	requireAccepted(t, releaseRound(t, network, 0), network.Nodes)
 	require.Zero(t, controlCount)
+}
+
+func TestLastAttemptsGoToAHubWhereUplinksAreTheLimit(t *testing.T) {
+	const hubCount = 2
+	network := protocoltest.NewCustomNetwork(t, memberCount, hubCount, func(index int, node *engine.NodeOptions) {
+		limitUplink(index > hubCount, node)
+	}, useSingleRowStripes)
+	network.Run(warmUpTime)
+	var attemptCounts roleCounts
+	for _, member := range network.Members {
+		observeControls(member, func(send core.Send, control *wire.ChunkControl) {
+			if control.IsLastAttempt {
+				attemptCounts.addCount(network.GetNode(send.Peer), 1)
+			}
+		})
+	}
+	requireAccepted(t, releaseRound(t, network, rowCount), network.Members)
+	require.Positive(t, attemptCounts.hubCount.Load())
+	require.Zero(t, attemptCounts.memberCount.Load())
+}
+
+// limitUplink makes the uplinks need longer for a round than the downlinks.
+func limitUplink(isMember bool, node *engine.NodeOptions) {
+	if isMember {
+		node.Link.UplinkBitsPerSecond = 3e6
+	} else if !node.IsPublisher {
+		node.Link.UplinkBitsPerSecond = 60e6
+	}
+}
+
+// roleCounts counts by the role of a receiver.
+type roleCounts struct{ hubCount, memberCount atomic.Int64 }
+
+func (c *roleCounts) addCount(receiver *engine.Node, count int) {
+	if receiver.Record.IsFullCustody() {
+		c.hubCount.Add(int64(count))
+	} else {
+		c.memberCount.Add(int64(count))
+	}
 }

@@ -36,6 +36,8 @@ const (
 	tailShare    = 0.1
 	// A chunk is hedged maxHedgeCount times before it is pulled. Declined reservations do not count.
 	maxHedgeCount = 2
+	// Uplinks start and end unevenly, which adds drainShare to the time that they need together.
+	drainShare = 0.3
 	// A publisher that needs over slowSeedTime for one copy of a round is its bottleneck.
 	slowSeedTime = time.Second
 )
@@ -90,9 +92,13 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 	if c.isDownlinkSlow(state) && c.context.Now-state.lastArrivalAt < c.getIdleTime(state) {
 		return // The late chunks are being retransmitted, and a duplicate would take the slot of another.
 	}
-	cutoff := c.context.Now - c.context.Peers.GetQueueingDelay() - state.lateness.mean -
-		max(state.getHopTime(stragglerHops), deviationFactor*state.lateness.deviation, c.getDownloadTime(state, stragglerChunkCount))
+	now := c.context.Now - c.context.Peers.GetQueueingDelay()
+	margin := max(state.getHopTime(stragglerHops), c.getDownloadTime(state, stragglerChunkCount))
 	isInTail, uploadMargin := state.getMissingShare() <= tailShare, c.getUploadExcess(state)/2
+	if !isInTail || !c.haveUplinksDrained(state) {
+		margin = state.lateness.mean + max(margin, deviationFactor*state.lateness.deviation)
+	}
+	cutoff := now - margin
 	var stragglers []*chunkState
 	for chunk := range state.listChunks {
 		switch source := chunk.fetch.source; {
@@ -122,6 +128,15 @@ func (c *Confirmer) hedgeStragglers(state *roundState, status reviewStatus) {
 func (c *Confirmer) getUploadExcess(state *roundState) time.Duration {
 	chunkCount := int(state.plan.MeanColumnCount+sampling.SampleCount) * state.stripeCount
 	return max(0, c.getUploadTime(state)-upload.GetTransferTime(chunkCount*state.chunkBytes, state.plan.MedianDownlink))
+}
+
+// haveUplinksDrained reports whether uplinks are the limit, and have had the time for the whole round.
+// The lateness of the other chunks was then their wait in queues that are now empty.
+func (c *Confirmer) haveUplinksDrained(state *roundState) bool {
+	uploadTime := c.getUploadTime(state)
+	drainTime := uploadTime + max(time.Duration(drainShare*float64(uploadTime)), state.getHopTime(pathHops))
+	elapsed := c.context.Now - state.releasedAt - pathDelayFactor*c.context.Peers.GetQueueingDelay()
+	return c.getUploadExcess(state) > 0 && elapsed > drainTime+state.seedTime/2
 }
 
 func (c *Confirmer) hedgeChunk(state *roundState, chunk *chunkState, status reviewStatus) {

@@ -16,6 +16,8 @@ const (
 	// hubHeadStart is how much earlier than a member a hub can start uploading, as
 	// a share of Capacity.UploadTime.
 	hubHeadStart = 0.25
+	// A member with over minEarlyWeight relays so many trees that it has the same head start.
+	minEarlyWeight = 1.5
 	// memberLoadFactor plans members for slightly more than their share, because a
 	// hub runs out of CPU before it runs out of uplink.
 	memberLoadFactor = 1.05
@@ -85,6 +87,9 @@ func estimateCapacity(context *core.Context, plan *assignment.Forest, previous C
 		}
 	}
 	share, treeShare := meanUpload*plan.GetWeight(uplink), meanTreeUpload*plan.GetWeight(plannedUplink)
+	if plan.GetWeight(uplink) > minEarlyWeight {
+		share *= 1 + hubHeadStart
+	}
 	// Where the uplinks are not the limit, tight budgets would only lengthen the paths.
 	slack := max(1, minBudgetTime.Seconds()/uploadSeconds)
 	share, treeShare = slack*share, slack*treeShare
