@@ -22,16 +22,19 @@ const (
 	ClassMember Class = iota
 	// ClassHandshake is an inbound handshake whose dialer declares itself a member.
 	ClassHandshake
-	// ClassClient is any other inbound connection, from its first packet on.
-	ClassClient
+	// ClassUrgent is any other inbound connection, from its first packet on, or
+	// a connection that this node dials to get all of its columns.
+	ClassUrgent
 )
 
 // weights are the shares of the link. A member can turn to another node, and a client's read cannot.
-var weights = [...]float64{ClassHandshake: 1, ClassMember: 2, ClassClient: 16}
+var weights = [...]float64{ClassHandshake: 1, ClassMember: 2, ClassUrgent: 16}
 
 const (
 	// ipHeaderBytes are the IPv4 and UDP headers of a packet.
 	ipHeaderBytes = 28
+	// Flows that are not urgent get memberPercent of the rate, which leaves capacity for the datagrams of live rounds.
+	memberPercent = 50
 	// A call of Dequeue that is up to timerSlack late does not lower the rate.
 	timerSlack = 2 * time.Millisecond
 	// A member's packet that has waited for maxQueueDelay is dropped, and QUIC sends its data again.
@@ -72,7 +75,8 @@ type flow[Key comparable, Packet any] struct {
 type Shaper[Key comparable, Packet any] struct {
 	bitsPerSecond int64
 	flows         []*flow[Key, Packet]
-	linkFreeAt    time.Duration
+	// All flows have used the link until linkFreeAt, and those that are not urgent their part of it until memberFreeAt.
+	linkFreeAt, memberFreeAt time.Duration
 }
 
 // SetRate sets the pace. 0 makes the shaper inactive, and drops its packets.
@@ -115,7 +119,7 @@ func (s *Shaper[Key, Packet]) ensureFlow(key Key, class Class) *flow[Key, Packet
 func (s *Shaper[Key, Packet]) removeExpired(now time.Duration) {
 	s.flows = slices.DeleteFunc(s.flows, func(f *flow[Key, Packet]) bool {
 		f.unsent = slices.DeleteFunc(f.unsent, func(e entry[Packet]) bool {
-			return now-e.queuedAt > maxQueueDelay && f.class != ClassClient || now-e.queuedAt > flowTimeout
+			return now-e.queuedAt > maxQueueDelay && f.class != ClassUrgent || now-e.queuedAt > flowTimeout
 		})
 		if now-f.sentAt > maxQueueDelay {
 			f.tail = nil
@@ -133,7 +137,7 @@ func (s *Shaper[Key, Packet]) Dequeue(now time.Duration) (packet Packet, ok bool
 	var best *flow[Key, Packet]
 	bestCost := math.Inf(1)
 	for _, f := range s.flows {
-		if queue, readyAt := f.getNextQueue(); len(*queue) > 0 && readyAt <= now {
+		if queue := f.getNextQueue(); len(*queue) > 0 && s.getReadyTime(f) <= now {
 			if cost := (f.getUsage(now) + float64((*queue)[0].bytes)) / weights[f.class]; cost < bestCost {
 				best, bestCost = f, cost
 			}
@@ -145,13 +149,16 @@ func (s *Shaper[Key, Packet]) Dequeue(now time.Duration) (packet Packet, ok bool
 	sent := best.takeNextEntry(now)
 	linkTime := 8 * time.Duration(sent.bytes) * time.Second / time.Duration(s.bitsPerSecond)
 	s.linkFreeAt = max(s.linkFreeAt, now-timerSlack) + linkTime
+	if best.class != ClassUrgent {
+		s.memberFreeAt = max(s.memberFreeAt, now-timerSlack) + linkTime*100/memberPercent
+	}
 	return sent.packet, true
 }
 
 // GetDeadline returns when Dequeue must next be called.
 func (s *Shaper[Key, Packet]) GetDeadline() (deadline time.Duration, ok bool) {
 	for _, f := range s.flows {
-		if queue, readyAt := f.getNextQueue(); len(*queue) > 0 && (!ok || readyAt < deadline) {
+		if readyAt := s.getReadyTime(f); len(*f.getNextQueue()) > 0 && (!ok || readyAt < deadline) {
 			deadline, ok = readyAt, true
 		}
 	}
@@ -162,19 +169,31 @@ func (f *flow[Key, Packet]) getUsage(now time.Duration) float64 {
 	return f.usage * math.Exp(float64(f.sentAt-now)/float64(usageWindow))
 }
 
-func (f *flow[Key, Packet]) getNextQueue() (queue *[]entry[Packet], readyAt time.Duration) {
-	if len(f.unsent) > 0 {
-		return &f.unsent, 0
+// getReadyTime returns when the next packet of f may leave an idle link.
+func (s *Shaper[Key, Packet]) getReadyTime(f *flow[Key, Packet]) time.Duration {
+	switch {
+	case f.class != ClassUrgent:
+		return s.memberFreeAt
+	case len(f.unsent) == 0:
+		return f.sentAt + copySpacing
+	default:
+		return 0
 	}
-	return &f.tail, f.sentAt + copySpacing
+}
+
+func (f *flow[Key, Packet]) getNextQueue() *[]entry[Packet] {
+	if len(f.unsent) > 0 {
+		return &f.unsent
+	}
+	return &f.tail
 }
 
 func (f *flow[Key, Packet]) takeNextEntry(now time.Duration) entry[Packet] {
-	queue, _ := f.getNextQueue()
+	queue := f.getNextQueue()
 	next := (*queue)[0]
 	*queue = slices.Delete(*queue, 0, 1)
 	f.usage, f.sentAt = f.getUsage(now)+float64(next.bytes), now
-	if next.sentCount++; f.class == ClassClient && next.sentCount <= copyCount {
+	if next.sentCount++; f.class == ClassUrgent && next.sentCount <= copyCount {
 		f.tail = append(f.tail, next)
 		f.trimTail()
 	}

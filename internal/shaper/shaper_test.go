@@ -44,11 +44,11 @@ func (f *fixture) dequeueAll() (packets []string) {
 	return packets
 }
 
-func TestPacketsLeaveInOrderAtTheRate(t *testing.T) {
+func TestPacketsLeaveInOrderAtTheirShareOfTheRate(t *testing.T) {
 	f := newFixture()
 	f.enqueuePackets("member", ClassMember, 4, fullBytes)
 	require.Equal(t, []string{"member0", "member1", "member2", "member3"}, f.dequeueAll())
-	require.InDelta(t, 3*packetTime, f.now-time.Minute, float64(timerSlack))
+	require.InDelta(t, 3*packetTime*100/memberPercent, f.now-time.Minute, float64(timerSlack))
 }
 
 func TestClientAndSmallPacketsOvertakeHandshakes(t *testing.T) {
@@ -56,7 +56,7 @@ func TestClientAndSmallPacketsOvertakeHandshakes(t *testing.T) {
 	for index := range 50 {
 		f.enqueuePackets(fmt.Sprint("handshake", index), ClassHandshake, 2, fullBytes)
 	}
-	f.enqueuePackets("client", ClassClient, 10, fullBytes)
+	f.enqueuePackets("client", ClassUrgent, 10, fullBytes)
 	f.enqueuePackets("request", ClassMember, 1, 60)
 	sent := f.dequeueAll()
 	require.Equal(t, "request0", sent[0])
@@ -66,7 +66,7 @@ func TestClientAndSmallPacketsOvertakeHandshakes(t *testing.T) {
 
 func TestOnlyTheTailOfAClientIsSentAgain(t *testing.T) {
 	f := newFixture()
-	f.enqueuePackets("client", ClassClient, 3, fullBytes)
+	f.enqueuePackets("client", ClassUrgent, 3, fullBytes)
 	expected := []string{"client0", "client1", "client2", "client1", "client2", "client1", "client2"}
 	require.Equal(t, expected, f.dequeueAll())
 }
@@ -91,8 +91,8 @@ func TestHandshakesCannotExhaustTheFlows(t *testing.T) {
 
 func TestInactiveShaperHoldsNothing(t *testing.T) {
 	f := newFixture()
-	f.enqueuePackets("before", ClassClient, 1, fullBytes)
+	f.enqueuePackets("before", ClassUrgent, 1, fullBytes)
 	f.SetRate(0)
-	f.enqueuePackets("after", ClassClient, 1, fullBytes)
+	f.enqueuePackets("after", ClassUrgent, 1, fullBytes)
 	require.Empty(t, f.dequeueAll())
 }

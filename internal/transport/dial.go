@@ -40,6 +40,9 @@ func (t *Transport) startDial(action core.Dial) {
 	ctx, cancel := context.WithTimeout(t.context, dialTimeout)
 	dial := &pendingDial{addresses: parseAddressSet(action.Addresses), cancel: cancel, connectionClosed: make(chan struct{}, 1)}
 	dial.group.isDirectOnly = action.IsDirectOnly
+	if action.IsUrgent {
+		t.endpoint.shaper.markUrgent(dial.addresses.literals)
+	}
 	ctx, dial.group.cancelDial = context.WithCancelCause(ctx)
 	state.dial = dial
 	t.startGoroutineLocked(func() {

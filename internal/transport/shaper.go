@@ -18,6 +18,7 @@ const (
 	quicHeaderBits, longHeaderBit = 0xc0, 0x80
 	// A long header has the length of the receiver's connection ID at this offset (RFC 8999, section 5.1).
 	connectionIDLengthOffset = 5
+	maxUrgentAddressCount    = 32
 	// A node that listens has connection IDs of this length, which quic-go does not use by default.
 	// That lets its handshakes yield to those of clients before TLS has identified it.
 	memberConnectionIDBytes = 5
@@ -40,6 +41,8 @@ type socketShaper struct {
 	// queue holds a function that writes each packet.
 	queue shaper.Shaper[netip.AddrPort, func()]
 	timer *time.Timer
+	// urgent holds the addresses of the latest urgent dials.
+	urgent []netip.AddrPort
 }
 
 // SetShapingRate paces the packets of all direct QUIC connections together, unless bitsPerSecond is 0.
@@ -57,16 +60,26 @@ func (s *socketShaper) addInbound(ctx context.Context, address netip.AddrPort, s
 	context.AfterFunc(ctx, func() { s.inbound.CompareAndDelete(address, state) })
 }
 
+func (s *socketShaper) markUrgent(addresses []netip.AddrPort) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	earlier := slices.DeleteFunc(s.urgent, func(other netip.AddrPort) bool { return slices.Contains(addresses, other) })
+	s.urgent = slices.Concat(addresses, earlier)
+	s.urgent = s.urgent[:min(len(s.urgent), maxUrgentAddressCount)]
+}
+
 func (s *socketShaper) getClass(address netip.AddrPort, packet []byte) shaper.Class {
 	value, _ := s.inbound.Load(address)
 	switch state, isInbound := value.(*connectionState); {
+	case slices.Contains(s.urgent, address):
+		return shaper.ClassUrgent
 	case !isInbound || state.isTrusted.Load():
 		return shaper.ClassMember
 	case state.handshake.Err() == nil && (state.isDeclaredMember.Load() || isMemberHandshake(packet)):
 		state.isDeclaredMember.Store(true)
 		return shaper.ClassHandshake
 	default:
-		return shaper.ClassClient
+		return shaper.ClassUrgent
 	}
 }
 

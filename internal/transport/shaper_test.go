@@ -51,7 +51,7 @@ func TestShapedSocketClassifiesPeersAndDeliversLargeMessages(t *testing.T) {
 	client, member := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
 	server := openTestTransport(t, 3, Options{IsMember: func(id identity.NodeID) bool { return id == member.nodeID }})
 	server.SetShapingRate(900_000)
-	for peer, expected := range map[*Transport]shaper.Class{client: shaper.ClassClient, member: shaper.ClassMember} {
+	for peer, expected := range map[*Transport]shaper.Class{client: shaper.ClassUrgent, member: shaper.ClassMember} {
 		connectPair(t, peer, server)
 		require.Equal(t, expected, server.endpoint.shaper.getClass(peer.endpoint.localAddress, nil))
 		server.Perform(core.Send{Peer: peer.nodeID, Message: &wire.Padding{Zeros: make([]byte, 30_000)}})

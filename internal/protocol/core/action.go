@@ -36,6 +36,8 @@ type Dial struct {
 	Addresses []string
 	// IsDirectOnly gives RelayRequired instead of a relayed connection.
 	IsDirectOnly bool
+	// IsUrgent puts the connection ahead of those to other members, while ShapingChanged applies.
+	IsUrgent bool
 }
 
 // Disconnect closes the connection to Peer. PeerDisconnected follows.

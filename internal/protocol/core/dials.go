@@ -93,10 +93,13 @@ func (t *PeerTable) startDial(record *membership.Record, isDirectOnly bool) {
 	if !t.canDial(id) {
 		return
 	}
+	isUrgent := t.IsFirstFullSource(record)
 	if t.dials[id] == nil {
 		t.dials[id] = &dialState{}
 	}
 	t.dials[id].isPending, t.dials[id].startedAt, t.dials[id].relayedDial = true, t.context.Now, nil
 	t.chargeHandshake()
-	t.context.Emit(Dial{Peer: id, PublicKey: record.PublicKey, Addresses: record.Addresses, IsDirectOnly: isDirectOnly})
+	t.context.Emit(Dial{
+		Peer: id, PublicKey: record.PublicKey, Addresses: record.Addresses, IsDirectOnly: isDirectOnly, IsUrgent: isUrgent,
+	})
 }

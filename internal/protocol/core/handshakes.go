@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -64,7 +65,7 @@ func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {
 		return false
 	}
 	count := 0
-	for _, full := range t.context.Directory.ListFullCustody() {
+	for _, full := range slices.Concat(t.context.Directory.ListFullCustody(), t.context.Directory.ListPublishers()) {
 		if peer := t.byID[full.NodeID]; peer != nil && !peer.IsSuspect || t.IsDialing(full.NodeID) {
 			count++
 		}

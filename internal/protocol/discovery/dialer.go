@@ -213,6 +213,19 @@ func (d *dialer) dialRecord(record *membership.Record) {
 	d.context.Peers.ConnectDirectly(record)
 }
 
+// listNeighborCandidates spares a congested uplink the handshakes with random members, once it has any peer.
+func (d *dialer) listNeighborCandidates() (records []*membership.Record) {
+	if !d.context.Link.IsUplinkCongested() || !d.context.IsSelfConstrained() || d.isIsolated() {
+		return d.context.Directory.ListRecords()
+	}
+	for _, peer := range d.context.Peers.List() {
+		if peer.Record != nil {
+			records = append(records, peer.Record)
+		}
+	}
+	return records
+}
+
 func (d *dialer) selectNeighbors() {
 	records := d.context.Directory.ListRecords()
 	d.neighbors = slices.DeleteFunc(d.neighbors, func(n neighbor) bool {
@@ -221,7 +234,7 @@ func (d *dialer) selectNeighbors() {
 	})
 	// A joiner's first records are those of bootstrap nodes, which are the busiest.
 	for len(d.neighbors) < neighborCount {
-		record := d.drawRecord(records, func(peer identity.NodeID) bool {
+		record := d.drawRecord(d.listNeighborCandidates(), func(peer identity.NodeID) bool {
 			return d.isNeighbor(peer) || d.isSharedBootstrap(peer) || d.isConstrained(peer)
 		})
 		if record == nil {

@@ -14,6 +14,8 @@ const (
 	// full-custody nodes. Temporary custodians take the tries of unreachable custodians.
 	maxCustodianTries = 4
 	maxFullTries      = 2
+	// A constrained member first tries this many connected holders, because a handshake costs it more than a wait.
+	maxConnectedTries = 2
 	// maxPublisherDialers is about how many members of a large network dial the
 	// publisher for a round that nobody else has.
 	maxPublisherDialers = 256
@@ -78,6 +80,9 @@ func (e *Engine) listHolders(number round.Number, column int, mayDialPublisher b
 		if directory != index.directory {
 			directory, custodians = index.directory, index.listCustodians(number, column)
 		}
+		if e.context.IsSelfConstrained() && !yield(e.listConnected(custodians), maxConnectedTries) {
+			return
+		}
 		if yield(custodians, maxCustodianTries) && yield(index.listTemporaryCustodians(column), maxCustodianTries) &&
 			yield(directory.ListFullCustody(), maxCustodianTries+maxFullTries) {
 			yield(slices.DeleteFunc(slices.Clone(index.directory.ListPublishers()), func(record *membership.Record) bool {
@@ -85,6 +90,12 @@ func (e *Engine) listHolders(number round.Number, column int, mayDialPublisher b
 			}), math.MaxInt)
 		}
 	}
+}
+
+// listConnected returns the connected ones among custodians and the publishers.
+func (e *Engine) listConnected(custodians []*membership.Record) []*membership.Record {
+	holders := slices.Concat(custodians, e.context.Directory.ListPublishers())
+	return slices.DeleteFunc(holders, func(r *membership.Record) bool { return e.context.Peers.Get(r.NodeID) == nil })
 }
 
 func (e *Engine) drawPublisherDial() bool {

@@ -96,6 +96,9 @@ func (p *process) sendMessage(peerID identity.NodeID, message wire.Message, repo
 func (p *process) dialPeer(dial core.Dial) {
 	peer := p.node.engine.GetNode(dial.Peer)
 	if peer != nil && len(dial.Addresses) > 0 && dial.Addresses[0] == peer.address {
+		if dial.IsUrgent {
+			p.node.Host.MarkUrgent(peer.Host)
+		}
 		if dial.IsDirectOnly && p.node.Host.NeedsRelay(peer.Host) {
 			p.node.Host.StartRendezvous(peer.Host, func(*netmodel.Host) { p.step(core.RelayRequired{Peer: dial.Peer}) })
 		} else {

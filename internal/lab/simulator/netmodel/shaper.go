@@ -10,7 +10,8 @@ import (
 type streamShaper struct {
 	shaper.Shaper[*Host, shapedPacket]
 	// timerAt is when sendShapedPackets next runs, or 0 if it is not scheduled.
-	timerAt time.Duration
+	timerAt     time.Duration
+	urgentPeers map[*Host]bool
 }
 
 type shapedPacket struct {
@@ -21,6 +22,14 @@ type shapedPacket struct {
 // SetShapingRate paces the process's QUIC packets, unless bitsPerSecond is 0.
 func (h *Host) SetShapingRate(bitsPerSecond int64) { h.shaper.SetRate(bitsPerSecond) }
 
+// MarkUrgent gives the packets to peer shaper.ClassUrgent.
+func (h *Host) MarkUrgent(peer *Host) {
+	if h.shaper.urgentPeers == nil {
+		h.shaper.urgentPeers = map[*Host]bool{}
+	}
+	h.shaper.urgentPeers[peer] = true
+}
+
 // writeQUICPacket passes a packet to the uplink, through the shaper if that is active.
 func (e *endpoint) writeQUICPacket(sent packet) {
 	h, class := e.host, shaper.ClassMember
@@ -29,9 +38,11 @@ func (e *endpoint) writeQUICPacket(sent packet) {
 		return
 	}
 	switch {
+	case h.shaper.urgentPeers[e.peer.host]:
+		class = shaper.ClassUrgent
 	case !e.isInbound:
 	case e.peer.host.PeerClass == ClassClient:
-		class = shaper.ClassClient
+		class = shaper.ClassUrgent
 	case e.state == stateHandshake:
 		class = shaper.ClassHandshake
 	}
