@@ -17,6 +17,8 @@ import (
 const (
 	// healthCheckInterval is the period at which changes of the problems are logged.
 	healthCheckInterval = 5 * time.Second
+	// A starved node checks starvedHealthCheckRatio times less often.
+	starvedHealthCheckRatio = 4
 	// clockSampleCount is the number of recent rounds that the clock is compared with.
 	clockSampleCount, minClockSampleCount = 8, 3
 	// storeFailurePeriod is how long a failed write stays a problem.
@@ -87,10 +89,20 @@ func (n *Node) loadProgress() {
 	}
 }
 
+// runHealthCheck calls check periodically until ctx ends.
+func (n *Node) runHealthCheck(ctx context.Context, check func()) {
+	tickCount := 0
+	timerfd.RunPeriodically(ctx, healthCheckInterval, func() {
+		if tickCount++; n.GetStallTime() == 0 || tickCount%starvedHealthCheckRatio == 0 {
+			check()
+		}
+	})
+}
+
 // logProblems logs each problem when it begins and when it ends, until ctx ends.
 func (n *Node) logProblems(ctx context.Context) {
 	var previous Status
-	timerfd.RunPeriodically(ctx, healthCheckInterval, func() {
+	n.runHealthCheck(ctx, func() {
 		if current, err := n.GetStatus(ctx); err == nil { // It fails only on a stopping node.
 			logProblemChanges(ctx, n.Logger, previous, current)
 			previous = current

@@ -78,9 +78,7 @@ func (l *eventLoop) run(ctx context.Context, source eventSource) {
 		if event != nil {
 			l.handleRun(event, source)
 		}
-		if _, isCall := event.(loopCall); isCall {
-			runtime.Gosched() // On one processor, the caller would wait until this goroutine has no work.
-		}
+		l.drainInbox(event, source)
 		if deadline, ok := l.stepper.GetDeadline(); ok && deadline != armedDeadline {
 			armedDeadline = deadline
 			timer.Reset(deadline - time.Since(l.origin))
@@ -99,6 +97,22 @@ func (l *eventLoop) run(ctx context.Context, source eventSource) {
 			event, armedDeadline = core.TimerExpired{}, -1
 		case <-ctx.Done():
 		}
+	}
+}
+
+// drainInbox lets the entries that wait now overtake the network's events, so that an overloaded
+// node still answers its API. previous is the event that was handled last.
+func (l *eventLoop) drainInbox(previous core.Event, source eventSource) {
+	entryCount := len(l.inbox)
+	for range entryCount {
+		if len(l.completions) > 0 {
+			l.handleEvent(time.Since(l.origin), 0, <-l.completions)
+		}
+		l.handleEvent(time.Since(l.origin), 0, <-l.inbox)
+	}
+	if _, isCall := previous.(loopCall); isCall || entryCount > 0 {
+		source.Flush()
+		runtime.Gosched() // On one processor, the callers would wait until this goroutine has no work.
 	}
 }
 

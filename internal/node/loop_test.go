@@ -78,3 +78,33 @@ func TestStoppedLoopReleasesCallers(t *testing.T) {
 		loop.reportJobFinished(1)
 	}
 }
+
+// floodedSource always has an event.
+type floodedSource struct {
+	idleSource
+	ready chan struct{}
+}
+
+func (s floodedSource) Ready() <-chan struct{} { return s.ready }
+func (floodedSource) NextEvent() core.Event    { return core.ChunkSent{} }
+
+func TestInboxOvertakesTheNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		networkEventCount := 0
+		loop := newTestLoop(func(_ *core.Context, event core.Event) {
+			if event == (core.ChunkSent{}) {
+				networkEventCount++
+				time.Sleep(time.Second)
+			}
+		}, nil)
+		ctx, cancel := context.WithCancel(t.Context())
+		for range inboxCapacity - 1 {
+			require.NoError(t, loop.post(ctx, core.CustodyChanged{}))
+		}
+		require.NoError(t, loop.post(ctx, loopCall{function: cancel}))
+		source := floodedSource{ready: make(chan struct{})}
+		close(source.ready)
+		loop.run(ctx, source)
+		require.Equal(t, 1, networkEventCount)
+	})
+}

@@ -13,7 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 const (
@@ -43,7 +42,7 @@ type lossMonitor struct {
 // monitorLoss keeps observations.loss current until ctx ends.
 func (n *Node) monitorLoss(ctx context.Context) {
 	m := lossMonitor{node: n, suspects: map[round.Number]*suspect{}}
-	timerfd.RunPeriodically(ctx, healthCheckInterval, func() {
+	n.runHealthCheck(ctx, func() {
 		var due []round.Number
 		if n.Inspect(ctx, func(machine *protocol.Machine) { due = m.updateSuspects(machine) }) != nil {
 			return // The node is stopping.

@@ -119,6 +119,8 @@ func (r *Reporter) reportEstimate(current *measurement) {
 	if stallTime := r.context.Load.GetStallTime(); estimate > 0 && stallTime > 0 {
 		// Earlier rounds that are unfinished need the same core.
 		estimate += tailStallCount*stallTime + time.Duration(max(0, len(r.context.ActiveRounds)-1))*config.Interval
+		// Half of a node's CPU time does not depend on the rows, so a late round must shrink by more.
+		estimate += max(0, estimate-getTargetTime(config))
 	}
 	r.sendReport(current, estimate)
 }
