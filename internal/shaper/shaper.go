@@ -33,8 +33,10 @@ var weights = [...]float64{ClassHandshake: 1, ClassMember: 2, ClassUrgent: 16}
 const (
 	// ipHeaderBytes are the IPv4 and UDP headers of a packet.
 	ipHeaderBytes = 28
-	// Flows that are not urgent get memberPercent of the rate, which leaves capacity for the datagrams of live rounds.
-	memberPercent = 50
+	// Copies and flows that are not urgent get sparePercent of the rate that urgent packets leave, and the
+	// datagrams of live rounds the rest. Urgent packets delay each by about maxSpareDelay at most.
+	sparePercent  = 60
+	maxSpareDelay = 300 * time.Millisecond
 	// A call of Dequeue that is up to timerSlack late does not lower the rate.
 	timerSlack = 2 * time.Millisecond
 	// A member's packet that has waited for maxQueueDelay is dropped, and QUIC sends its data again.
@@ -75,8 +77,8 @@ type flow[Key comparable, Packet any] struct {
 type Shaper[Key comparable, Packet any] struct {
 	bitsPerSecond int64
 	flows         []*flow[Key, Packet]
-	// All flows have used the link until linkFreeAt, and those that are not urgent their part of it until memberFreeAt.
-	linkFreeAt, memberFreeAt time.Duration
+	// The link is busy until linkFreeAt. The spare rate was last used at spareSentAt, and is until spareFreeAt.
+	linkFreeAt, spareSentAt, spareFreeAt time.Duration
 }
 
 // SetRate sets the pace. 0 makes the shaper inactive, and drops its packets.
@@ -149,8 +151,11 @@ func (s *Shaper[Key, Packet]) Dequeue(now time.Duration) (packet Packet, ok bool
 	sent := best.takeNextEntry(now)
 	linkTime := 8 * time.Duration(sent.bytes) * time.Second / time.Duration(s.bitsPerSecond)
 	s.linkFreeAt = max(s.linkFreeAt, now-timerSlack) + linkTime
-	if best.class != ClassUrgent {
-		s.memberFreeAt = max(s.memberFreeAt, now-timerSlack) + linkTime*100/memberPercent
+	switch {
+	case best.class != ClassUrgent || sent.sentCount > 1:
+		s.spareFreeAt, s.spareSentAt = max(s.spareFreeAt, now-timerSlack)+linkTime*100/sparePercent, now
+	case s.spareFreeAt > now && s.spareFreeAt < s.spareSentAt+maxSpareDelay:
+		s.spareFreeAt += linkTime
 	}
 	return sent.packet, true
 }
@@ -173,9 +178,9 @@ func (f *flow[Key, Packet]) getUsage(now time.Duration) float64 {
 func (s *Shaper[Key, Packet]) getReadyTime(f *flow[Key, Packet]) time.Duration {
 	switch {
 	case f.class != ClassUrgent:
-		return s.memberFreeAt
+		return s.spareFreeAt
 	case len(f.unsent) == 0:
-		return f.sentAt + copySpacing
+		return max(s.spareFreeAt, f.sentAt+copySpacing)
 	default:
 		return 0
 	}

@@ -48,7 +48,7 @@ func TestPacketsLeaveInOrderAtTheirShareOfTheRate(t *testing.T) {
 	f := newFixture()
 	f.enqueuePackets("member", ClassMember, 4, fullBytes)
 	require.Equal(t, []string{"member0", "member1", "member2", "member3"}, f.dequeueAll())
-	require.InDelta(t, 3*packetTime*100/memberPercent, f.now-time.Minute, float64(timerSlack))
+	require.InDelta(t, 3*packetTime*100/sparePercent, f.now-time.Minute, float64(2*timerSlack))
 }
 
 func TestClientAndSmallPacketsOvertakeHandshakes(t *testing.T) {

@@ -13,9 +13,12 @@ const (
 	// A round's requests alone cause some on a slow uplink.
 	sustainedLossCount, slowSustainedLossCount = 3, 5
 	maxLossSpacing                             = 2500 * time.Millisecond
-	// The shaper exceeds the scheduler's rate, so that it has capacity for retransmissions.
-	shapingPercent = 125
+	// A lower estimate is mostly the share that a TCP flow leaves, which grows with what the node sends.
+	minShapingRate = 200_000
 )
+
+// uplinkQueueFull is a notice that replies have kept the router's queue full. No datagram may be there to show a loss.
+type uplinkQueueFull struct{ core.EventMarker }
 
 // congestion decides when a slow uplink counts as congested, and has the driver shape it then.
 type congestion struct {
@@ -32,6 +35,10 @@ func (c *congestion) recordLoss() {
 		c.lossCount = 0
 	}
 	c.lossAt, c.lossCount = c.context.Now, c.lossCount+1
+	c.extendCongestion()
+}
+
+func (c *congestion) extendCongestion() {
 	c.lossTimer.Stop()
 	c.lossTimer = c.context.After(lossMemory, c.updateShaping)
 }
@@ -49,7 +56,7 @@ func (c *congestion) updateShaping() {
 	link.SetUplinkCongested(c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink)
 	var rate int64
 	if link.IsUplinkCongested() {
-		rate = link.GetUplink() * shapingPercent / 100
+		rate = max(link.GetUplink(), minShapingRate)
 	}
 	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) {
 		c.shapingRate = rate

@@ -111,6 +111,9 @@ func (m *Meter) HandleEvent(event core.Event) {
 		m.updateRates()
 	case core.RoundDelayed:
 		m.checkRates()
+	case uplinkQueueFull:
+		m.congestion.extendCongestion()
+		m.congestion.updateShaping()
 	case core.LinkSampled:
 		m.addSample(event)
 	case core.MessageReceived:
