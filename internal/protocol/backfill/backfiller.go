@@ -55,6 +55,8 @@ type Backfiller struct {
 	search    search
 	surveys   []*survey
 	progress  progress
+	// firstDueRound is the oldest round that may have been released since the start, or 0 before the catch-up.
+	firstDueRound round.Number
 }
 
 // NewBackfiller returns a backfiller that starts its scan once table has the joined round.
@@ -81,8 +83,12 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	case core.HeaderVerified:
 		b.scanNewRounds()
 		if event.Header == b.context.NewestHeader {
+			b.firstDueRound = min(b.firstDueRound, event.Header.Number)
 			b.reconcileTasks()
 		}
+	case headers.CaughtUp:
+		b.firstDueRound = b.context.GetChainHeight()
+		b.reconcileTasks()
 	case rounds.PhaseChanged:
 		b.reconcileTasks()
 		b.scanRounds(event.Header.Number, event.Header.Number)

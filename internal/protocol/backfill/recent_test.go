@@ -29,3 +29,20 @@ func TestRecentRoundDoesNotWaitForRequestedOldRounds(t *testing.T) {
 		return protocoltest.ListStoredColumns(member, recent).Contains(custody.GetColumns(member.ID, 8))
 	}))
 }
+
+func TestRoundsFromBeforeARestartPauseForALateRound(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[0]
+	member.Link.DownlinkBitsPerSecond, member.Host.Link.DownlinkBitsPerSecond = 5e6, 5e6
+	network.Run(10 * time.Second)
+	member.Shutdown()
+	network.RunRounds(4, 48)
+	member.Start()
+	network.Run(3 * time.Second)
+	push := &wire.HeaderPush{Header: network.AppendRound(48).Header.Encode()}
+	member.Inject(core.MessageReceived{Peer: network.FullNodes[0].ID, Message: push})
+	network.Run(100 * time.Millisecond)
+	require.Greater(t, member.Machine.Backfill.CountTasks(), 1)
+	protocoltest.OnFirstSend[*wire.ColumnsRequest](member, func() { t.Error("backfill competes with the new round") })
+	network.Run(protocoltest.Interval / 4)
+}

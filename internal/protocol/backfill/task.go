@@ -139,10 +139,14 @@ func (t *task) getPriority() fetch.Priority {
 
 // getDownloadPriority puts the few queries for a recent round ahead of the hundreds that a rebuild can queue.
 func (b *Backfiller) getDownloadPriority(t *task) fetch.Priority {
-	if b.isRecent(t.round.Header.Number) {
+	switch number := t.round.Header.Number; {
+	case !b.isRecent(number):
+		return t.getPriority()
+	case number < b.firstDueRound:
 		return min(t.getPriority(), fetch.PriorityRecent)
+	default:
+		return min(t.getPriority(), fetch.PriorityDue)
 	}
-	return t.getPriority()
 }
 
 func (b *Backfiller) applyPriority(t *task) {

@@ -19,14 +19,16 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
-// Priority orders queries. Within one priority the oldest goes first.
+// Priority orders queries. Within one priority the oldest goes first, but in PriorityDue the newest round.
 type Priority int
 
 // The priorities, highest first. All but the first pause for a new round.
 const (
 	// PriorityUrgent is for the round in progress and for small reads.
 	PriorityUrgent Priority = iota
-	// PriorityRecent is for the custody columns of the last few rounds. It is paced to most of the downlink.
+	// PriorityDue is for custody columns that must be stored within an interval. It is paced to most of the downlink.
+	PriorityDue
+	// PriorityRecent is for a node's other columns of the last few rounds. It is paced like PriorityRepair.
 	PriorityRecent
 	// PriorityRepair is for rounds with a deadline. It is paced to the spare downlink.
 	PriorityRepair
@@ -231,6 +233,10 @@ func (e *Engine) enqueue(query *Query) {
 	queue, index := e.waiting[query.Priority], 0
 	switch {
 	case len(query.tried) > 0:
+	case query.Priority == PriorityDue:
+		for index = len(queue); index > 0 && queue[index-1].number < query.number; {
+			index--
+		}
 	case query.flow == nil:
 		index = len(queue)
 	default:

@@ -216,7 +216,7 @@ func TestCustodyOfAllRecentRoundsPrecedesTheirSamples(t *testing.T) {
 	s.step(fetch.Call{Function: func(engine *fetch.Engine) {
 		for _, sample := range []int{0, 2} {
 			engine.Start(&fetch.Request{
-				Header: s.round.Header, Priority: fetch.PriorityRecent,
+				Header: s.round.Header, Priority: fetch.PriorityDue,
 				Columns: round.NewColumnSet(sample, sample+1), Samples: round.NewColumnSet(sample),
 			})
 		}
@@ -226,4 +226,16 @@ func TestCustodyOfAllRecentRoundsPrecedesTheirSamples(t *testing.T) {
 		columns = append(columns, sent.column)
 	}
 	require.Equal(t, []int{1, 3, 0, 2}, columns)
+}
+
+func TestNewestDueRoundGoesFirst(t *testing.T) {
+	s := newScript(t, 1)
+	s.step(fetch.Call{Function: func(engine *fetch.Engine) {
+		for _, number := range []int{2, 3, 1} {
+			header := *s.round.Header
+			header.Number = round.Number(number)
+			engine.Start(&fetch.Request{Header: &header, Priority: fetch.PriorityDue, Columns: round.NewColumnSet(number)})
+		}
+	}})
+	require.Equal(t, []int{3, 2, 1}, []int{s.sent[0].column, s.sent[1].column, s.sent[2].column})
 }

@@ -48,6 +48,7 @@ type Query struct {
 	engine       *Engine
 	flow         *Flow
 	position     int64
+	number       round.Number
 	tried, dials []identity.NodeID
 	attempts     []*attempt
 	// dialedAt is when dials last grew.

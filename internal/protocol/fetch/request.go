@@ -47,7 +47,7 @@ type Request struct {
 	// Rows is every row if it is zero.
 	Rows     round.RowRange
 	Priority Priority
-	// Samples are those of Columns that get PriorityRepair instead of PriorityRecent.
+	// Samples are those of Columns that get PriorityRecent instead of PriorityDue.
 	Samples round.ColumnSet
 	Flow    *Flow
 	Mode    Mode
@@ -126,8 +126,8 @@ func (r *Request) SetPriority(priority Priority) {
 }
 
 func (r *Request) getPriority(column int) Priority {
-	if r.Priority == PriorityRecent && r.Samples.Has(column) {
-		return PriorityRepair
+	if r.Priority == PriorityDue && r.Samples.Has(column) {
+		return PriorityRecent
 	}
 	return r.Priority
 }
@@ -174,7 +174,7 @@ func (r *Request) startQuery(column int) {
 		Sources:       e.listHolders(r.Header.Number, column, r.mayDialPublisher),
 		BuildMessage:  func(requestID uint64) wire.Control { return r.buildMessage(requestID, column) },
 		OnUnsourced:   func() { r.markUnsourced(column) },
-		receivedBytes: &e.status.RepairBytes, flow: r.Flow,
+		receivedBytes: &e.status.RepairBytes, flow: r.Flow, number: r.Header.Number,
 	}
 	query.OnReply = func(sender identity.NodeID, messages []wire.Message) { r.handleReply(query, column, sender, messages) }
 	query.OnFailed = func() {

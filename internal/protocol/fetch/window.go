@@ -81,7 +81,7 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 		delay = max(delay, DrainTime)
 	}
 	// Late rounds can follow each other for longer than a custodian has to store an earlier one.
-	isPauseOver := priority == PriorityRecent && w.context.HasRoundLasted(w.context.Config.Interval/6) &&
+	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.context.Config.Interval/6) &&
 		!w.context.Load.IsOverloaded()
 	if priority != PriorityUrgent && !isPauseOver {
 		delay = max(delay, w.context.GetIdleDelay(DrainTime))
@@ -98,7 +98,7 @@ func (w *window) getPacingRate(priority Priority) int64 {
 	requiredRate := w.context.Config.GetRequiredDownlink(custody.MinGroupCount + sampling.SampleCount)
 	// After an outage, several recent rounds are due within one interval. Behind a slow
 	// uplink, new rounds pause repairs for most of each interval.
-	if priority == PriorityRecent && link.IsDownlinkKnown() || link.GetUplink() < core.SlowUplink {
+	if priority == PriorityDue && link.IsDownlinkKnown() || link.GetUplink() < core.SlowUplink {
 		requiredRate = math.MaxInt64
 	}
 	return max(link.GetSpareDownlink(), min(requiredRate, link.GetDownlink()*3/4))

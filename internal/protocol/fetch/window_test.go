@@ -25,5 +25,5 @@ func TestOnlyBackgroundDownloadsYieldBelowTheRequiredRate(t *testing.T) {
 	require.InEpsilon(t, 9*time.Second, getDelay(PriorityBackground, 4.2e6, 4.2e6), 0.05)
 	require.InEpsilon(t, 4*time.Second, getDelay(PriorityRepair, 4.2e6, 4.2e6), 0.05)
 	require.InEpsilon(t, 2*time.Second, getDelay(PriorityRepair, 500e3, 8.4e6), 0.05)
-	require.InEpsilon(t, 2*time.Second, getDelay(PriorityRecent, 8.4e6, 8.4e6), 0.05)
+	require.InEpsilon(t, 2*time.Second, getDelay(PriorityDue, 8.4e6, 8.4e6), 0.05)
 }
