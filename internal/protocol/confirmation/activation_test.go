@@ -32,3 +32,17 @@ func TestOvertakenAndSupersededRoundsAreLeftToBackfill(t *testing.T) {
 	require.Len(t, *activations, 1)
 	require.Equal(t, newest.ID, (*activations)[0].Header.ID)
 }
+
+func TestRoundLearnedShortlyBeforeTheNextIsLeftToBackfill(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[0]
+	network.Run(10 * time.Second)
+	member.Shutdown()
+	_, err := network.Release(1)
+	require.NoError(t, err)
+	network.Run(protocoltest.Interval * 3 / 4)
+	activations := protocoltest.CollectNotices[core.RoundActivated](member)
+	member.Start()
+	require.True(t, network.RunUntil(3*time.Second, func() bool { return member.HasAccepted(network.GetNewestID()) }))
+	require.Empty(t, *activations)
+}

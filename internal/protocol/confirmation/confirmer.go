@@ -77,7 +77,9 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 		}
 	case core.HeaderVerified:
 		// Peers keep only recent rounds in memory, so backfill is faster for others.
-		if c.context.Wall.Sub(event.Header.ReleasedAt) < c.context.Config.Interval {
+		// It also yields to the next round, which a round that starts this late would delay.
+		maxAge := min(c.context.Config.Interval, c.context.Config.GetVerdictTimeout()*2/3)
+		if c.context.Wall.Sub(event.Header.ReleasedAt) < maxAge {
 			c.activateRound(event.Header, nil, math.MaxInt64)
 		}
 	case core.RoundReleased:
