@@ -10,10 +10,10 @@ import (
 )
 
 // shareSocket returns the socket as QUIC sees it: its reads pass the datagram path's
-// packets to path, on QUIC's reading goroutine, and return the others. quic-go's
-// ReadNonQUICPacket would add a hand-off for each packet, through a queue of 32. Its writes pass through shaper.
-func shareSocket(socket net.PacketConn, path *datagramPath, shaper *socketShaper) net.PacketConn {
-	plain := &sharedSocket{PacketConn: socket, path: path, shaper: shaper}
+// packets to it, on QUIC's reading goroutine, and return the others. quic-go's
+// ReadNonQUICPacket would add a hand-off for each packet, through a queue of 32. Its writes pass the shaper.
+func shareSocket(socket net.PacketConn, e *endpoint) net.PacketConn {
+	plain := &sharedSocket{PacketConn: socket, path: e.datagrams, shaper: &e.shaper, repeater: e.repeater}
 	capable, isCapable := socket.(capableSocket)
 	reader, isBatchReader := socket.(batchReader)
 	if udpConn, isUDPConn := socket.(*net.UDPConn); isUDPConn {
@@ -37,18 +37,23 @@ type batchReader interface {
 
 type sharedSocket struct {
 	net.PacketConn
-	path   *datagramPath
-	shaper *socketShaper
+	path     *datagramPath
+	shaper   *socketShaper
+	repeater *socketRepeater
 }
 
 // ReadFrom implements net.PacketConn.
 func (s *sharedSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 	for {
 		payloadBytes, source, err := s.PacketConn.ReadFrom(payload)
-		if err != nil || !isDatagram(payload[:payloadBytes]) {
+		if err != nil {
 			return payloadBytes, source, err
 		}
 		s.path.receivePackets([]ipv4.Message{{Buffers: [][]byte{payload}, N: payloadBytes}})
+		if !isDatagram(payload[:payloadBytes]) {
+			s.repeater.recordRead(payload[:payloadBytes], source)
+			return payloadBytes, source, nil
+		}
 	}
 }
 
@@ -73,6 +78,7 @@ func (s *sharedBatchSocket) ReadBatch(messages []ipv4.Message, flags int) (keptC
 		s.plain.path.receivePackets(messages[:messageCount])
 		for _, message := range messages[:messageCount] {
 			if payload := message.Buffers[0][:message.N]; !isDatagram(payload) {
+				s.plain.repeater.recordRead(payload, message.Addr)
 				// quic-go ties each buffer to its index, so the contents move.
 				kept := &messages[keptCount]
 				kept.N, kept.NN, kept.Addr = copy(kept.Buffers[0], payload), copy(kept.OOB, message.OOB[:message.NN]), message.Addr

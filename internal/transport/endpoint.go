@@ -31,6 +31,9 @@ const (
 	maxStreamCount = 32
 	// minPacketBytes is QUIC's least packet size. It passes an MTU of 1,280.
 	minPacketBytes = 1200
+	// clientHandshakeTimeout replaces QUIC's 5 s at a client, which unlike a node does not redial.
+	// Other traffic can fill a node's downlink for that long.
+	clientHandshakeTimeout = 8 * time.Second
 )
 
 // endpoint is the node's one UDP socket. libp2p has no option for the QUIC
@@ -42,6 +45,7 @@ type endpoint struct {
 	datagrams    *datagramPath
 	admission    *admission
 	shaper       socketShaper
+	repeater     *socketRepeater
 	// relayed has the connections through relays, on relaySocket.
 	relayed         *quic.Transport
 	relaySocket     *relaySocket
@@ -49,6 +53,8 @@ type endpoint struct {
 	findRelaySource func(circuitToken, netip.AddrPort) netip.Addr
 	// contactTimes has the last dial, punch, handshake or end of a connection for each public address.
 	contactTimes *lru.Cache[netip.Addr, time.Time]
+	// handshakeTimeout is how long a dial waits for a silent peer, or 0 for QUIC's default.
+	handshakeTimeout time.Duration
 	// rendezvous maps a placeholder address to its *rendezvous.
 	rendezvous sync.Map
 }
@@ -85,8 +91,11 @@ func (t *Transport) openEndpoint() (*endpoint, error) {
 		admission: t.admission, isOwnRelay: t.isOwnRelay, findRelaySource: t.findRelaySource,
 	}
 	e.shaper.origin = time.Now()
+	if options.IsDialOnly {
+		e.handshakeTimeout, e.repeater = clientHandshakeTimeout, newSocketRepeater(socket)
+	}
 	e.relaySocket = newRelaySocket(e)
-	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e.datagrams, &e.shaper)), e.newQUICTransport(e.relaySocket)
+	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e)), e.newQUICTransport(e.relaySocket)
 	if !options.IsDialOnly {
 		e.ConnectionIDLength = memberConnectionIDBytes
 	}
@@ -196,7 +205,13 @@ func (e *endpoint) Dial(ctx context.Context, address net.Addr, tlsConfig *tls.Co
 		dialer = e.relayed
 	}
 	e.recordContact(toAddrPort(path).Addr())
-	return dialer.Dial(context.WithValue(ctx, connectionStateKey{}, &connectionState{}), path, tlsConfig, newQUICConfig())
+	config := newQUICConfig()
+	config.HandshakeIdleTimeout = e.handshakeTimeout
+	conn, err := dialer.Dial(context.WithValue(ctx, connectionStateKey{}, &connectionState{}), path, tlsConfig, config)
+	if err != nil {
+		e.repeater.removePackets(path)
+	}
+	return conn, err
 }
 
 // Listen implements quicreuse.QUICTransport.

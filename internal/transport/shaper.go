@@ -116,6 +116,7 @@ func (s *socketShaper) writeDuePackets() {
 
 // WriteTo implements net.PacketConn. A delayed write that fails is a lost packet.
 func (s *sharedSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	s.repeater.recordWrite(payload, address)
 	if !s.shaper.isShaped(payload) {
 		return s.PacketConn.WriteTo(payload, address)
 	}
@@ -130,6 +131,7 @@ func (s *sharedBatchSocket) WriteTo(payload []byte, address net.Addr) (int, erro
 
 // WriteMsgUDP implements quic.OOBCapablePacketConn.
 func (s *sharedBatchSocket) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (int, int, error) {
+	s.plain.repeater.recordWrite(payload, address)
 	if !s.plain.shaper.isShaped(payload) {
 		return s.capableSocket.WriteMsgUDP(payload, control, address)
 	}

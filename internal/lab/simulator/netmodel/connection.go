@@ -8,6 +8,8 @@ import (
 const (
 	// DialTimeout is how long a handshake waits for a silent peer.
 	DialTimeout = 5 * time.Second
+	// clientDialTimeout replaces it at a client, as in the transport.
+	clientDialTimeout = 8 * time.Second
 	// IdleTimeout is how long a connection waits for a silent peer.
 	IdleTimeout     = 30 * time.Second
 	keepAlivePeriod = 15 * time.Second
@@ -70,6 +72,13 @@ func dialConnection(dialer, listener, relay *Host) {
 	ends[0].queueFlight(0)
 }
 
+func (h *Host) getDialTimeout() time.Duration {
+	if h.PeerClass == ClassClient {
+		return clientDialTimeout
+	}
+	return DialTimeout
+}
+
 func (e *endpoint) startHandshake() {
 	host := e.host
 	e.state, e.heardAt = stateHandshake, host.now
@@ -77,7 +86,7 @@ func (e *endpoint) startHandshake() {
 	delete(host.refusers, e.peer.host)
 	host.Counters.HandshakeCount++
 	host.UseCPU(host.Costs.Handshake)
-	host.addTimer(host.now+DialTimeout, timer{endpoint: e, isIdle: true})
+	host.addTimer(host.now+host.getDialTimeout(), timer{endpoint: e, isIdle: true})
 }
 
 // acceptConnection reports whether the listener takes a new connection. Of two
@@ -143,6 +152,9 @@ func (e *endpoint) receivePacket(received *packet, readyAt time.Duration) {
 	case e.isDuplicate(received.number):
 	default:
 		e.heardAt, e.isStreamHeard = e.host.now, true
+		if e.state == stateOpen || received.data.start >= int64(handshakeFlights[1]) {
+			e.host.repeater.RemovePackets(e) // The flights after TLS have short headers.
+		}
 		if received.ack.largest != 0 {
 			e.receiveAck(&received.ack)
 		}
@@ -161,11 +173,11 @@ func (e *endpoint) checkIdleTimeout() {
 		next, timeout = next/2, timeout/2
 	}
 	switch {
-	case e.state == stateHandshake && silence >= DialTimeout, silence >= timeout:
+	case e.state == stateHandshake && silence >= e.host.getDialTimeout(), silence >= timeout:
 		e.closeEndpoint()
 		return
 	case e.state == stateHandshake:
-		next = DialTimeout
+		next = e.host.getDialTimeout()
 	case silence >= next && e.datagrams != nil:
 		next = timeout
 		e.datagrams.SendPing()
@@ -188,6 +200,7 @@ func (e *endpoint) closeAndNotifyPeer() {
 }
 
 func (e *endpoint) closeEndpoint() {
+	e.host.repeater.RemovePackets(e)
 	switch {
 	case e.state == stateClosed:
 		return

@@ -138,6 +138,7 @@ type process struct {
 	burst      burst
 	datagrams  datagramPath
 	shaper     streamShaper
+	repeater   clientRepeater
 	// onlyThread is used if IsSingleThreaded.
 	onlyThread thread
 	inbox      eventFIFO[notification]

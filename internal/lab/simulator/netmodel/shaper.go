@@ -33,6 +33,7 @@ func (h *Host) MarkUrgent(peer *Host) {
 // writeQUICPacket passes a packet to the uplink, through the shaper if that is active.
 func (e *endpoint) writeQUICPacket(sent packet) {
 	h, class := e.host, shaper.ClassMember
+	e.recordClientPacket(sent)
 	if !h.shaper.IsActive() || e.isRelayed {
 		h.enterUplink(e, sent)
 		return
