@@ -11,6 +11,8 @@ const (
 	floodTimeout = 3 * time.Second
 	// Packets that arrive at less than 1/floodRateDivisor of their peak rate do not fill the downlink.
 	floodRateDivisor = 2
+	// Congestion is reported from minLossyPeriodCount periods on, which exceed a burst of radio loss.
+	minLossyPeriodCount = 4
 )
 
 // floodDetector tells whether other traffic overflows the node's downlink. The node's own packets
@@ -21,9 +23,9 @@ type floodDetector struct {
 	// peakRates are the highest rates since peakStartedAt, and in the floodTimeout before.
 	peakRates     [2]int64
 	peakStartedAt time.Duration
-	// isLossShared is set from a heavy loss at most peers until a period without heavy loss.
-	isLossShared bool
-	floodedUntil time.Duration
+	// lossyPeriodCount counts the periods in a row with heavy loss, from one with loss at most peers on.
+	lossyPeriodCount int
+	floodedUntil     time.Duration
 }
 
 type floodPeriod struct {
@@ -35,6 +37,11 @@ type floodPeriod struct {
 // EnableFloodReports lets the connection set Packet.IsFlooded, which the peer must know.
 func (c *Connection) EnableFloodReports() { c.reportsFlood = true }
 
+// CountOtherPacket counts a packet that the node received beside those of its connections.
+func (e *Endpoint) CountOtherPacket(payloadBytes int) {
+	e.flood.period.bytes += payloadBytes + ipHeaderBytes
+}
+
 // addPacket counts a packet of c that missingCount lost ones precede.
 func (d *floodDetector) addPacket(now time.Duration, c *Connection, bytes, missingCount int) {
 	period := &d.period
@@ -42,15 +49,15 @@ func (d *floodDetector) addPacket(now time.Duration, c *Connection, bytes, missi
 	case elapsed > floodTimeout || period.startedAt == 0:
 		*d = floodDetector{period: floodPeriod{startedAt: now}, peakStartedAt: now}
 	case elapsed >= minFloodPeriod && period.receivedCount+period.missingCount >= minFloodPacketCount:
-		d.finishPeriod(now)
+		d.finishPeriod(now, c)
 	}
-	period.bytes += bytes
+	period.bytes += bytes + ipHeaderBytes
 	period.receivedCount++
 	period.missingCount += missingCount
 	period.peers.countPeer(period.startedAt, &c.floodMarks, missingCount > 0)
 }
 
-func (d *floodDetector) finishPeriod(now time.Duration) {
+func (d *floodDetector) finishPeriod(now time.Duration, c *Connection) {
 	period := d.period
 	rate := getRate(period.bytes, now-period.startedAt)
 	if now-d.peakStartedAt > floodTimeout {
@@ -58,10 +65,15 @@ func (d *floodDetector) finishPeriod(now time.Duration) {
 	}
 	d.period, d.peakRates[0] = floodPeriod{startedAt: now}, max(d.peakRates[0], rate)
 	isLossHeavy := float64(period.missingCount) >= heavyLossShare*float64(period.receivedCount+period.missingCount)
-	d.isLossShared = isLossHeavy && (d.isLossShared || period.peers.isLossShared())
-	if !d.isLossShared {
-		d.floodedUntil = 0
-	} else if floodRateDivisor*rate < max(d.peakRates[0], d.peakRates[1]) {
+	if !isLossHeavy || d.lossyPeriodCount == 0 && !period.peers.isLossShared() {
+		d.lossyPeriodCount, d.floodedUntil = 0, 0
+		return
+	}
+	d.lossyPeriodCount++
+	switch peakRate := max(d.peakRates[0], d.peakRates[1]); {
+	case floodRateDivisor*rate < peakRate:
 		d.floodedUntil = now + floodTimeout
+	case d.lossyPeriodCount >= minLossyPeriodCount:
+		c.driver.ReportLink(LinkSample{IsCongested: true, Rate: peakRate})
 	}
 }

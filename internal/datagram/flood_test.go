@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,17 @@ func TestOwnOverflowIsNoFlood(t *testing.T) {
 	for _, sender := range senders {
 		sender.checkDelivery()
 	}
+}
+
+func TestCongestionSampleIncludesOtherPackets(t *testing.T) {
+	network := &testNetwork{t: t, now: time.Second}
+	downlink := &bottleneck{network: network, bitsPerSecond: 1e6}
+	sendStaggeredChunks(newIncast(network, 16, downlink.getDelays))
+	for range 300 {
+		network.endpoints[0].CountOtherPacket(1250 - ipHeaderBytes)
+		network.runFor(10 * time.Millisecond)
+	}
+	samples := slices.DeleteFunc(network.samples, func(sample LinkSample) bool { return !sample.IsCongested })
+	require.NotEmpty(t, samples)
+	require.InEpsilon(t, 2e6, samples[len(samples)-1].Rate, 0.1)
 }

@@ -255,7 +255,7 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 		return c.lossAt
 	}
 	timeout := c.roundTrip.getTimeout(c.endpoint.queueDelay.median)
-	if c.loss.isRetrying {
+	if c.loss.isRetrying && c.loss.retryCount < maxRetryCount {
 		return c.timerStartedAt + addJitter(max(minWindowRoundTrip, timeout/retriesPerTimeout), c.lastNumber)
 	}
 	if c.endpoint.IsStarved && c.isStalled() {

@@ -18,6 +18,8 @@ const (
 // LinkSample is what the packets of one period show about one direction of the node's link.
 type LinkSample struct {
 	IsUplink bool
+	// IsCongested is set if the node's own traffic keeps its downlink overflowing. Rate then includes QUIC.
+	IsCongested bool
 	// Rate is the bits per second that were delivered, and RemoteRate the part of it that left the LAN.
 	Rate, RemoteRate int64
 	// IsOverflow is set if the link could carry no more than that. Otherwise it carried at least that.
@@ -99,7 +101,7 @@ func (c *Connection) finishReceivePeriod() {
 		lower, higher = higher, lower
 	}
 	s.period, s.previous = receivePeriod{startedAt: s.activeAt}, current
-	if lower.IsOverflow && higher.IsOverflow {
+	if lower.IsOverflow && higher.IsOverflow && s.activeAt >= c.endpoint.flood.floodedUntil {
 		c.driver.ReportLink(higher)
 	} else if lower.Rate > 0 {
 		c.driver.ReportLink(LinkSample{Rate: lower.Rate, RemoteRate: lower.RemoteRate})

@@ -109,6 +109,7 @@ func (p *datagramPath) receivePackets(messages []ipv4.Message) {
 		id, ok := datagram.ParseConnectionID(sealed)
 		s := p.sessions[id]
 		if !ok || s == nil {
+			p.endpoint.CountOtherPacket(message.N)
 			continue
 		}
 		if !s.isStarted {

@@ -163,17 +163,23 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 		state.reviewTimer = c.context.After(c.context.Load.GetLag(), func() { c.reviewFetches(state) })
 		return
 	}
+	isCustodyOnly := c.reviewBacklog(state)
+	if isCustodyOnly {
+		state.record.RecordProgress() // Backfill would fetch the other columns of a stalled round first.
+	}
 	status := c.getReviewStatus(state)
 	if status.isOverdue && state.lateShare == 0 {
 		state.lateShare = state.getMissingShare()
 	}
 	c.hedgeStragglers(state, status)
-	window := c.getRequestWindow(state)
+	custodyWindow, window := c.getRequestWindows(state)
 	for chunk := range state.listChunks {
-		if !chunk.hasArrived && c.needsPull(state, chunk, status.isOverdue) {
+		isCustody := state.custody.Has(chunk.column)
+		if !chunk.hasArrived && (isCustody || !isCustodyOnly) && c.needsPull(state, chunk, status.isOverdue) {
 			c.watchChunk(state, chunk, status)
-			if window > 0 && c.requestChunk(state, chunk) {
-				window--
+			hasCapacity := window > 0 || custodyWindow > 0 && isCustody
+			if hasCapacity && c.requestChunk(state, chunk) {
+				custodyWindow, window = custodyWindow-1, window-1
 			}
 		}
 	}
@@ -228,12 +234,13 @@ func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bo
 	fetch := &chunk.fetch
 	// A slow downlink loses replies, and a source need not send anything else before the chunk's slot.
 	isBeforeSlot := c.isDownlinkSlow(state) && c.context.Now < chunk.expectedAt+c.getIdleTime(state)
-	if fetch.source != nil && fetch.source.IsSuspect && !(isBeforeSlot && c.context.Peers.IsOpen(fetch.source)) {
+	maySeemSilent := isBeforeSlot || c.context.IsSlowDownlinkFull()
+	if fetch.source != nil && fetch.source.IsSuspect && !(maySeemSilent && c.context.Peers.IsOpen(fetch.source)) {
 		fetch.source, fetch.kind = nil, sourceNone
 	}
 	switch fetch.kind {
 	case sourceRequest:
-		if c.context.Now < fetch.deadline {
+		if !c.hasTimedOut(fetch) {
 			return false
 		}
 		state.getPeer(fetch.source).hasTimedOut = true

@@ -57,7 +57,7 @@ func (c *Confirmer) planFetches(state *roundState) {
 	downloadTime := c.getDownloadTime(state, state.awaitedCount)
 	state.seedTime = c.overlay.GetSeedTime(state.header.RowCount())
 	state.expectedDuration = c.estimateDuration(state, downloadTime)
-	state.lastArrivalAt = c.context.Now
+	state.lastArrivalAt, state.areSamplesDeferred = c.context.Now, c.canDefer(state) && c.hasBacklog(state)
 	own := c.context.Directory.GetRecord(c.context.Config.NodeID)
 	for column := range state.custody.All() {
 		c.planCustodyColumn(state, column, own)
@@ -147,7 +147,7 @@ func (s *roundState) getRelayDelay(chunk *chunkState) time.Duration {
 // has not been asked for it. It reports false if there is none.
 func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 	fetch := &chunk.fetch
-	if len(fetch.tried) >= maxReservationCount {
+	if len(fetch.tried) >= maxReservationCount || state.areSamplesDeferred {
 		return false
 	}
 	source := c.chooseSampleSource(state, chunk)

@@ -35,6 +35,8 @@ const (
 	// requestWindow bounds the requested chunks, as downlink time: a round trip
 	// plus most of the router's queue.
 	requestWindow = 200 * time.Millisecond
+	// Behind a congested uplink, a request's round trip is about congestedWindowRatio times that.
+	congestedWindowRatio = 4
 	// requestMargin is added to the expected arrival to give a request's deadline. It
 	// doubles with each source that has not delivered, up to maxBackoffShift times.
 	maxBackoffShift = 3
@@ -49,22 +51,39 @@ func (c *Confirmer) getDownlinkLoad() time.Duration {
 	return time.Duration(float64(c.downlinkLoad) * math.Exp(float64(c.downlinkLoadAt-c.context.Now)/float64(requestWindow)))
 }
 
-// getRequestWindow returns how many more chunks may be requested now: what the
-// downlink carries in requestWindow beside the chunks that planned sources send.
-// After an outage several rounds are pulled at once, and the newer ones go first.
-func (c *Confirmer) getRequestWindow(state *roundState) int {
-	window := max(minRequestWindow, int((requestWindow-c.getDownlinkLoad())/max(1, c.getDownloadTime(state, 1))))
+// getRequestWindows returns how many more chunks of custody columns, and of any, may be requested now:
+// what the downlink carries in requestWindow beside the chunks that planned sources send. After an outage
+// several rounds are pulled at once. Custody has the earliest deadlines, so it goes first, from the
+// oldest round on. Other columns follow from the newest round on.
+func (c *Confirmer) getRequestWindows(state *roundState) (custodyWindow, window int) {
+	window = max(minRequestWindow, int((requestWindow-c.getDownlinkLoad())/max(1, c.getDownloadTime(state, 1))))
+	if c.context.Link.IsUplinkCongested() && !c.context.IsSlowDownlinkFull() {
+		window *= congestedWindowRatio
+	}
+	custodyWindow = window
 	for _, other := range c.rounds {
-		if other.awaitedCount == 0 || other.header.Number < state.header.Number {
+		if other.awaitedCount == 0 || c.isPastDeadline(other) {
 			continue
 		}
 		for chunk := range other.listChunks {
-			if chunk.fetch.kind == sourceRequest && (other == state || c.context.Now < chunk.fetch.deadline) {
+			if chunk.fetch.kind != sourceRequest || other != state && c.hasTimedOut(&chunk.fetch) {
+				continue
+			}
+			isCustody, isOlder := other.custody.Has(chunk.column), other.header.Number < state.header.Number
+			if other == state || isCustody && isOlder {
+				custodyWindow--
+			}
+			if isCustody || !isOlder {
 				window--
 			}
 		}
 	}
-	return window
+	return custodyWindow, window
+}
+
+// hasTimedOut reports whether a request has stalled. On a full downlink its chunk is still on its way.
+func (c *Confirmer) hasTimedOut(fetch *fetchState) bool {
+	return c.context.Now >= fetch.deadline && !c.context.IsSlowDownlinkFull()
 }
 
 // watchLimits are how many peers of each kind owe the announcement of a chunk.
@@ -190,8 +209,11 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 // while a responsive one is still to send the chunk. A pull pays for its watches and again for its
 // request, because the messages to and from six holders cost about as much as the duplicate.
 func (c *Confirmer) trySpendHedge(fetch *fetchState) bool {
+	if c.context.IsSlowDownlinkFull() {
+		return !slices.ContainsFunc(fetch.pending, c.context.Peers.IsOpen) // Its losses make any source suspect.
+	}
 	isAwaited := slices.ContainsFunc(fetch.pending, func(peer *core.Peer) bool { return !peer.IsSuspect })
-	return !isAwaited || !c.context.IsSlowDownlinkFull() && c.context.Load.TrySpend(core.CostHedge)
+	return !isAwaited || c.context.Load.TrySpend(core.CostHedge)
 }
 
 // requestFrom requests a chunk from source, and reports whether the budget for hedges allowed that.

@@ -79,6 +79,8 @@ type roundState struct {
 	expandedAt        map[int]time.Duration
 	expansionCount    int
 	fullCustodyCredit float64
+	// areSamplesDeferred is set while their reservations wait for a backlog of custody.
+	areSamplesDeferred bool
 	// isOwn is set if this node published the round.
 	isOwn bool
 	// isAnnouncingGradually is set if this node published or rebuilds the round.

@@ -105,6 +105,17 @@ func (e *Engine) GetContext() *core.Context { return e.context }
 // GetStatus returns the counters.
 func (e *Engine) GetStatus() Status { return e.status }
 
+// IsBusy reports whether queries of priority wait for the downlink, or are getting their replies.
+func (e *Engine) IsBusy(priority Priority) bool {
+	isReceiving := e.window.loads[priority] > 0 && e.context.Now-e.window.deliveredAt < silenceTimeout
+	return isReceiving || len(e.waiting[priority]) > 0 && e.window.getDelay(priority) > 0
+}
+
+// Pause delays paced requests by at least duration.
+func (e *Engine) Pause(duration time.Duration) {
+	e.window.linkFreeAt = max(e.window.linkFreeAt, e.context.Now+duration)
+}
+
 // HandleEvent implements core.Component.
 func (e *Engine) HandleEvent(event core.Event) {
 	switch event := event.(type) {

@@ -185,7 +185,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	if sample.IsUplink {
 		d = &m.directions[uplink]
 	}
-	if m.isNetworkLocal {
+	if m.isNetworkLocal || sample.IsCongested {
 		rate = sample.Rate
 	}
 	if estimate := m.context.Link.GetDownlink(); !sample.IsUplink && estimate < slowDownlink && 4*rate > 3*estimate &&
@@ -199,6 +199,8 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 		if m.congestion.recordLoss(); m.congestion.isOverflow(sample.IsSaturated) {
 			m.lowerAssumedUplink()
 		}
+	case sample.IsCongested:
+		m.addCongestion(rate, window)
 	case sample.IsOverflow && m.areStreamsIdle(sample.IsUplink) && 2*rate > sample.Rate:
 		if !sample.IsUplink {
 			// Yielding further to unresponsive traffic would only miss the deadline.
@@ -219,6 +221,15 @@ func (m *Meter) lowerAssumedUplink() {
 	}
 	if up := &m.directions[uplink]; !up.isMeasured() && assumed/ratio >= minAssumedUplink {
 		up.addOverflow(m.context.Now, assumed/ratio, 0)
+	}
+}
+
+// addCongestion takes the rate of all packets on an overflowing downlink. Below the
+// rate that the deadlines need, the node's traffic is not what fills the link.
+func (m *Meter) addCongestion(rate int64, window time.Duration) {
+	if rate >= m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount) {
+		m.directions[downlink].addOverflow(m.context.Now, rate, window)
+		m.context.Link.MarkDownlinkFull(m.context.Now + probeTimeout/2)
 	}
 }
 

@@ -49,6 +49,9 @@ func (h *Host) readSocket() {
 			readAt, readCost = h.UseCPU(costs.Read-readCost), costs.Read
 		}
 		readyAt := max(readAt, h.UseCPU(costs.ReceivedPacket))
+		if received.datagram == nil {
+			h.datagrams.CountOtherPacket(int(received.bytes))
+		}
 		if received.receiver.host == h {
 			received.receiver.receivePacket(&received, readyAt)
 		} else {

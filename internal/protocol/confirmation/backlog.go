@@ -1,0 +1,87 @@
+package confirmation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+)
+
+// After an outage, a slow downlink has several rounds to fetch, and only their custody has a deadline of
+// one interval. So it takes the custody of the rounds in memory, then that of backfill, and then the rest.
+// journal/congested-downlinks.md has the measurements.
+const (
+	// A downlink on which a round takes 1/backlogDivisor of the interval can miss the deadlines of a backlog.
+	backlogDivisor = 8
+	// A round's other columns wait for custody during at most maxDeferralPercent of the interval.
+	maxDeferralPercent = 75
+	// Nothing waits once no chunk has arrived for progressTimeout, or for
+	// congestedProgressTimeout if a congested uplink delays the requests.
+	progressTimeout, congestedProgressTimeout = time.Second, 2500 * time.Millisecond
+)
+
+// canDefer reports whether the link is too slow for a backlog, and a round has time to yield to one.
+func (c *Confirmer) canDefer(state *roundState) bool {
+	interval, chunkCount := c.context.Config.Interval, state.getRequiredColumns().Len()*state.stripeCount
+	isSlow := c.getDownloadTime(state, chunkCount) > interval/backlogDivisor || c.context.IsSlowDownlinkFull() ||
+		c.context.Link.IsUplinkCongested()
+	return isSlow && c.context.Now-state.startedAt < interval*maxDeferralPercent/100
+}
+
+// hasBacklog reports whether a round that starts now finds custody of earlier rounds missing.
+func (c *Confirmer) hasBacklog(state *roundState) bool {
+	hasMissedRound := state.header.Number > 1 && len(c.listVariants(state.header.Number-1)) == 0
+	return hasMissedRound || c.engine.IsBusy(fetch.PriorityRecent) ||
+		slices.ContainsFunc(c.rounds, func(other *roundState) bool { return other != state && c.isReceivingCustody(other) })
+}
+
+// isReceivingCustody reports whether chunks arrive, and a source owes or offers one of a round's custody.
+func (c *Confirmer) isReceivingCustody(state *roundState) bool {
+	timeout := progressTimeout
+	if c.context.Link.IsUplinkCongested() {
+		timeout = congestedProgressTimeout
+	}
+	isIdle := !slices.ContainsFunc(c.rounds, func(other *roundState) bool {
+		return c.context.Now-other.lastArrivalAt <= max(timeout, c.getIdleTime(state))
+	})
+	if c.isPastDeadline(state) || isIdle && !c.context.IsSlowDownlinkFull() {
+		return false
+	}
+	for chunk := range state.listChunks {
+		isOffered := chunk.fetch.source != nil || len(chunk.fetch.announcers) > 0
+		if !chunk.hasArrived && isOffered && state.custody.Has(chunk.column) {
+			return true
+		}
+	}
+	return false
+}
+
+// reviewBacklog pauses backfill, or reserves the deferred samples. It reports whether a round may pull only custody.
+func (c *Confirmer) reviewBacklog(state *roundState) (isCustodyOnly bool) {
+	isCustodyOnly = c.canDefer(state) && c.engine.IsBusy(fetch.PriorityRecent)
+	if !state.areSamplesDeferred {
+		return isCustodyOnly
+	}
+	// The first requests for custody follow the announcements, which take a round trip.
+	isStarting := c.context.Now-state.startedAt < watchPeriod
+	if c.canDefer(state) && (isStarting || slices.ContainsFunc(c.rounds, c.isReceivingCustody)) {
+		c.engine.Pause(fetch.DrainTime)
+		return true
+	}
+	if !isCustodyOnly {
+		c.reserveDeferredSamples(state)
+	}
+	return isCustodyOnly
+}
+
+func (c *Confirmer) reserveDeferredSamples(state *roundState) {
+	state.areSamplesDeferred = false
+	slotAt := c.context.Now + state.hopTime
+	for _, chunk := range state.sortByRelease(state.samples.Subtract(state.temporary)) {
+		if !chunk.hasArrived {
+			chunk.fetch.slotAt, slotAt = slotAt, slotAt+state.getSlotTime(chunk, c.context.Link.GetDownlink())
+			c.reserveSample(state, chunk)
+		}
+	}
+	state.expectedDuration = max(state.expectedDuration, slotAt-state.startedAt)
+}
