@@ -112,7 +112,8 @@ func (d *dialer) runMaintenance() {
 		// A bootstrap node without a record may be part of a group that formed
 		// separately at the network's first start. While records arrive, its own may follow.
 		unknown := slices.DeleteFunc(slices.Clone(d.bootstrap), func(record *membership.Record) bool { return d.replica.getRecord(record.NodeID) != nil })
-		if d.isBootstrapNode() || d.puller.active == nil && !d.puller.isGrowing() {
+		isSettled := d.puller.active == nil && !d.puller.isGrowing()
+		if (d.isBootstrapNode() || isSettled) && !d.isSparingDials() {
 			d.dialRandom(unknown, 1)
 		}
 		if d.context.Load.TrySpendSpare(core.CostPoll) {
@@ -213,9 +214,13 @@ func (d *dialer) dialRecord(record *membership.Record) {
 	d.context.Peers.ConnectDirectly(record)
 }
 
-// listNeighborCandidates spares a congested uplink the handshakes with random members, once it has any peer.
+// isSparingDials reports whether this node leaves it to the others to keep the graph random.
+func (d *dialer) isSparingDials() bool {
+	return d.context.Link.IsUplinkCongested() && d.context.IsSelfConstrained()
+}
+
 func (d *dialer) listNeighborCandidates() (records []*membership.Record) {
-	if !d.context.Link.IsUplinkCongested() || !d.context.IsSelfConstrained() || d.isIsolated() {
+	if !d.isSparingDials() || d.isIsolated() {
 		return d.context.Directory.ListRecords()
 	}
 	for _, peer := range d.context.Peers.List() {

@@ -112,6 +112,8 @@ func (p *puller) getRank(remote *peerState) int {
 		if p.replica.recordCount < seedRecordCount || !p.isGrowing() {
 			return 1
 		}
+	case p.dialer.isConstrained(remote.peer):
+		return 1
 	case p.hasManyUnlisted(remote) && p.needsComparison(remote):
 		return 4
 	case len(remote.missing) > 0:

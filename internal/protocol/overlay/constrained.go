@@ -49,3 +49,24 @@ func (o *Overlay) getSourceTarget(column int, reliesOnFullSource bool) int {
 		return sourceTarget
 	}
 }
+
+// directoryHistory tells the members that have joined a running network within the last one or two intervals.
+type directoryHistory struct {
+	older, newer *membership.Directory
+	rotatedAt    time.Duration
+}
+
+func (h *directoryHistory) rotateIfDue(context *core.Context) {
+	if h.rotatedAt == 0 {
+		h.rotatedAt = context.Now
+	} else if context.Now-h.rotatedAt >= context.Config.Interval {
+		h.older, h.newer, h.rotatedAt = h.newer, context.Directory, context.Now
+	}
+}
+
+// mayBeConstrained is also true for a joiner that has not measured its link. The handshakes of all
+// members would keep a slow one from doing so, and it dials its own sources anyway.
+func (o *Overlay) mayBeConstrained(record *membership.Record) bool {
+	isJoiner := o.history.older != nil && o.history.older.GetRecord(record.NodeID) == nil
+	return isJoiner && record.HasTypicalRates || o.context.IsConstrained(record)
+}

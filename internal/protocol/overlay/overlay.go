@@ -62,6 +62,7 @@ type Overlay struct {
 	maintainedInputs                    inputs
 	// hasFullSource is set while a node with every column is connected and alive.
 	hasFullSource bool
+	history       directoryHistory
 	// isUnsettled is set by an event that needs maintenance, and by maintenance that changes or lacks something.
 	isUnsettled bool
 	// The directory last grew by directoryGrowthRatio to grownRecordCount.
@@ -139,6 +140,7 @@ func (o *Overlay) maintain() {
 	}
 	o.dialer.removeFinished()
 	o.updateFullSource()
+	o.history.rotateIfDue(o.context)
 	o.dropFailedSubscriptions()
 	o.shedChildren()
 	o.design.maintain()

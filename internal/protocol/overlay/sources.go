@@ -202,7 +202,7 @@ func (o *Overlay) chooseCustodian(column int, deficient round.ColumnSet) *member
 	var best *membership.Record
 	bestShare, hasSources := 0.0, len(o.getSources().custodians[column]) >= sourceTarget/2
 	o.dialer.dialRandom(o.context.Directory.ListCustodians(column), coverageChoiceCount, func(record *membership.Record) {
-		if (hasSources || o.hasFullSource) && o.context.IsConstrained(record) {
+		if (hasSources || o.hasFullSource) && o.mayBeConstrained(record) {
 			return
 		}
 		// A slow member serves few samples. Preferring the fastest would exhaust their connections.
