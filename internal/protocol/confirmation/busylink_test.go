@@ -2,6 +2,7 @@ package confirmation_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -62,14 +63,46 @@ func TestMemberBehindAFullQueueSamplesAtHubsUntilTheQueueDrains(t *testing.T) {
 	require.Positive(t, reservationCountByIsHub[false])
 }
 
-func TestChunksForASlowDownlinkDoNotOverlap(t *testing.T) {
-	const hubCount, downlink = 2, 1e6
+func newSlowNetwork(t *testing.T, hubCount int, downlink int64, lossProbability float64) *protocoltest.Network {
 	network := protocoltest.NewCustomNetwork(t, 16, hubCount, func(index int, node *engine.NodeOptions) {
 		if index > hubCount {
 			node.Link.UplinkBitsPerSecond, node.Link.DownlinkBitsPerSecond = downlink, downlink
+			node.Link.LossProbability = lossProbability
 		}
 	}, func(options *engine.Options) { options.Parameters.MaxRows, options.Parameters.StripeRows = 16, 8 })
 	network.Run(3 * warmUpTime)
+	return network
+}
+
+func TestSlowDownlinkIsNotHedgedWhileItDelivers(t *testing.T) {
+	network := newSlowNetwork(t, 2, 1e6, 0.1)
+	var earlyHedgeCount atomic.Int64
+	for _, member := range network.Members {
+		var arrivedAt time.Duration
+		member.Observe = func(step engine.Step) {
+			received, _ := step.Event.(core.MessageReceived)
+			if _, isChunk := received.Message.(*wire.Chunk); isChunk {
+				arrivedAt = step.Now
+			}
+			for _, action := range step.Actions {
+				sent, _ := action.(core.Send)
+				if control, ok := sent.Message.(*wire.ChunkControl); ok && step.Now-arrivedAt < 200*time.Millisecond {
+					earlyHedgeCount.Add(int64(len(control.Request)))
+				}
+			}
+		}
+	}
+	header, err := network.Release(16)
+	require.NoError(t, err)
+	network.Run(4 * time.Second) // The download takes 4.6 s.
+	require.Zero(t, earlyHedgeCount.Load())
+	network.Run(protocoltest.Interval / 2)
+	requireAccepted(t, header, network.Members)
+}
+
+func TestChunksForASlowDownlinkDoNotOverlap(t *testing.T) {
+	const hubCount, downlink = 2, 1e6
+	network := newSlowNetwork(t, hubCount, downlink, 0)
 	member := network.Members[0]
 	type transfer struct{ startAt, endAt time.Duration }
 	var transfersByHub [hubCount][]transfer

@@ -41,7 +41,8 @@ func (c *Confirmer) sendControls() {
 		control.message.Have, control.message.Decline = removeDuplicates(control.message.Have), removeDuplicates(control.message.Decline)
 		c.context.Send(control.peer.ID, control.message)
 		if needsReply(control.message) {
-			c.context.Peers.ExpectReply(control.peer, control.state.getRoundTrip(control.peer)+max(replyMargin, control.state.queuedRoundTrip/2))
+			margin := max(replyMargin, control.state.queuedRoundTrip/2)
+			c.context.Peers.ExpectReply(control.peer, control.state.getRoundTrip(control.peer)+margin)
 		}
 	}
 	c.outbox = nil

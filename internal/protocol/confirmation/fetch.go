@@ -235,7 +235,7 @@ func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bo
 	// A slow downlink loses replies, and a source need not send anything else before the chunk's slot.
 	isBeforeSlot := c.isDownlinkSlow(state) && c.context.Now < chunk.expectedAt+c.getIdleTime(state)
 	maySeemSilent := isBeforeSlot || c.context.IsSlowDownlinkFull()
-	if fetch.source != nil && fetch.source.IsSuspect && !(maySeemSilent && c.context.Peers.IsOpen(fetch.source)) {
+	if fetch.source != nil && fetch.source.IsSuspect && (!maySeemSilent || !c.context.Peers.IsOpen(fetch.source)) {
 		fetch.source, fetch.kind = nil, sourceNone
 	}
 	switch fetch.kind {

@@ -162,7 +162,8 @@ func (c *Confirmer) reserveSample(state *roundState, chunk *chunkState) bool {
 		control.IsLastAttempt = true
 	}
 	control.Reserve = append(control.Reserve, chunk.getIndex())
-	control.ReserveDelays = append(control.ReserveDelays, uint32(max(0, fetch.slotAt-c.context.Now-state.getRoundTrip(source)).Milliseconds()))
+	delay := max(0, fetch.slotAt-c.context.Now-state.getRoundTrip(source))
+	control.ReserveDelays = append(control.ReserveDelays, uint32(delay.Milliseconds()))
 	return true
 }
 
@@ -208,8 +209,12 @@ func (c *Confirmer) chooseSampleSource(state *roundState, chunk *chunkState) *co
 
 // chooseHub returns a responsive hub that is not in excluded, or nil, and
 // whether it heads the chunk's tree. The others get the chunk later.
-func (c *Confirmer) chooseHub(state *roundState, chunk *chunkState, excluded []*core.Peer) (hub *core.Peer, isHead bool) {
-	hubs := slices.DeleteFunc(c.overlay.ListFullCustody(), func(hub *core.Peer) bool { return slices.Contains(excluded, hub) })
+func (c *Confirmer) chooseHub(
+	state *roundState, chunk *chunkState, excluded []*core.Peer,
+) (hub *core.Peer, isHead bool) {
+	hubs := slices.DeleteFunc(c.overlay.ListFullCustody(), func(hub *core.Peer) bool {
+		return slices.Contains(excluded, hub)
+	})
 	head := c.overlay.GetPlan().GetHub(assignment.GetTree(chunk.column, chunk.stripe))
 	for _, hub := range hubs {
 		if hub.ID == head.NodeID && !c.overlay.IsAvoided(hub.ID) {

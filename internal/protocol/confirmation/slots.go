@@ -14,7 +14,8 @@ const slowChunkTime = 20 * time.Millisecond
 
 // getSlotTime returns how long a chunk's slot on a downlink lasts.
 func (s *roundState) getSlotTime(chunk *chunkState, bitsPerSecond int64) time.Duration {
-	return time.Duration(slotStretch * float64(upload.GetTransferTime(s.stripes[chunk.stripe].chunkBytes, bitsPerSecond)))
+	transferTime := upload.GetTransferTime(s.stripes[chunk.stripe].chunkBytes, bitsPerSecond)
+	return time.Duration(slotStretch * float64(transferTime))
 }
 
 func (s *roundState) hasExactSlots(member *membership.Record) bool {
@@ -71,8 +72,10 @@ func (s *roundState) estimateLeafSlot(leaf *membership.Record, chunk *chunkState
 	busyTime := 0.0
 	if !leaf.IsFullCustody() {
 		usualTime := s.plan.MeanColumnCount * float64(upload.GetTransferTime(columnBytes, s.plan.MedianDownlink))
-		busyTime = s.plan.RelayShare * max(0, custodyTime-usualTime) * s.plan.MeanColumnCount / float64(leaf.Columns.Len())
+		excessTime := max(0, custodyTime-usualTime)
+		busyTime = s.plan.RelayShare * excessTime * s.plan.MeanColumnCount / float64(leaf.Columns.Len())
 	}
 	startTime := busyTime + min(float64(s.hopTime)*1.5, busyTime)
-	return s.getHopTime(firstLeafHops) + time.Duration(startTime+slotStretch*s.getReleaseShare(chunk)*(custodyTime-busyTime))
+	offset := slotStretch * s.getReleaseShare(chunk) * (custodyTime - busyTime)
+	return s.getHopTime(firstLeafHops) + time.Duration(startTime+offset)
 }

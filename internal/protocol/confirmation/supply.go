@@ -59,7 +59,8 @@ func (s *roundState) planDelivery(chunk *chunkState, child overlay.Child, areHub
 	if record == nil {
 		return planned
 	}
-	planned.slotAt = min(s.releasedAt+s.getSlotDelay(record, chunk, child.IsRelay), s.deadlineAt) - child.Peer.RoundTrip/2
+	arrivalAt := min(s.releasedAt+s.getSlotDelay(record, chunk, child.IsRelay), s.deadlineAt)
+	planned.slotAt = arrivalAt - child.Peer.RoundTrip/2
 	planned.notBefore = planned.slotAt
 	switch {
 	case child.IsRelay:
