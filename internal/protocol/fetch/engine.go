@@ -207,6 +207,7 @@ func (e *Engine) canSendRequest(priority Priority) bool {
 // canAddSource reports whether the downlink has room for the packets of one more source.
 // Stalled sources may be dead, so they do not hold back the few urgent queries. They hold
 // back no query once they have been silent for silenceTimeout while other peers were heard.
+// The sources of lower priorities do not hold back PriorityDue.
 func (e *Engine) canAddSource(priority Priority) bool {
 	count, limit := e.window.sourceCount, e.window.getSourceLimit()
 	if count <= limit {
@@ -217,10 +218,14 @@ func (e *Engine) canAddSource(priority Priority) bool {
 		heardAt = max(heardAt, peer.HeardAt)
 	}
 	silentSince := heardAt - silenceTimeout - stallRatio*max(e.queueingDelay, e.context.Peers.GetQueueingDelay())
+	isDue := func(open *attempt) bool { return open.query.Priority <= PriorityDue }
 	hasStalledSource := false
 	for _, known := range e.sources {
 		switch {
-		case len(known.attempts) == 0 || !known.hasStalled:
+		case len(known.attempts) == 0:
+		case priority == PriorityDue && !slices.ContainsFunc(known.attempts, isDue):
+			count--
+		case !known.hasStalled:
 		case priority == PriorityUrgent || max(known.peer.HeardAt, known.attempts[0].sentAt) < silentSince:
 			count--
 		default:

@@ -239,3 +239,13 @@ func TestNewestDueRoundGoesFirst(t *testing.T) {
 	}})
 	require.Equal(t, []int{3, 2, 1}, []int{s.sent[0].column, s.sent[1].column, s.sent[2].column})
 }
+
+func TestSourcesOfLowerPrioritiesDoNotHoldBackADueRequest(t *testing.T) {
+	s := newScript(t, 40)
+	s.context.Link.SetMeasuredRates(core.LinkRates{Uplink: 1e6, Downlink: 1e6})
+	s.startRequest(fetch.Request{Columns: round.AllColumns(), Priority: fetch.PriorityRecent})
+	s.wait(4 * time.Second)
+	sentCount := len(s.sent)
+	s.startRequest(fetch.Request{Columns: round.NewColumnSet(5), Priority: fetch.PriorityDue})
+	require.Len(t, s.sent, sentCount+1)
+}
