@@ -52,6 +52,9 @@ type LinkSampled struct {
 // Link is the node's one estimate of its link. Package link is its only writer.
 // All rates are positive bits per second, and may change between any two events.
 type Link struct {
+	// Until ProbedUntil, backfill sends no request, because its reply would overflow the queue that a probe fills.
+	ProbedUntil time.Duration
+
 	caps, measured, provisional, advertised LinkRates
 	uplinkShare, downlinkShare              float64
 	isAdvertisementKnown                    bool

@@ -75,7 +75,7 @@ func (w *window) getSourceLimit() int {
 // getDelay returns how long the next request must wait for a round or the pacer.
 func (w *window) getDelay(priority Priority) (delay time.Duration) {
 	if priority.isPaced() {
-		delay = w.linkFreeAt - w.context.Now - burstDuration
+		delay = max(w.linkFreeAt-burstDuration, w.context.Link.ProbedUntil) - w.context.Now
 	}
 	if priority.isPaced() && w.context.IsSlowDownlinkFull() {
 		delay = max(delay, DrainTime)

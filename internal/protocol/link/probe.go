@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/datagram"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -306,6 +307,9 @@ func (p *probe) sendBurst() {
 			})
 		}
 		peer.awaitedCount++
+	}
+	if link := p.context.Link; p.direction == downlink && link.IsDownlinkKnown() {
+		link.ProbedUntil = p.context.Now + min(upload.GetTransferTime(p.totalBytes, link.GetSpareDownlink()), 2*burstTime)
 	}
 	farthest := slices.MaxFunc(p.peers, func(a, b *probePeer) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	for _, peer := range p.peers {

@@ -14,7 +14,7 @@ func TestStarvedMemberAnswersOneAttestationRequestPerInterval(t *testing.T) {
 	const intervalCount = 4
 	n := startNetwork(t, 24, 1)
 	starved := n.Members[0]
-	protocoltest.SetSocketLag(starved, 150*time.Millisecond)
+	protocoltest.SetSocketLag(starved, new(150*time.Millisecond))
 	protocoltest.RestartWithDisk(starved, starved.Store)
 	n.Run(protocoltest.Interval)
 	protocoltest.KillAll(n.Members[6:]...)
