@@ -23,9 +23,10 @@ const (
 // loopback is one machine that is both a member and the publisher that it reports to.
 type loopback struct {
 	*core.Context
-	window  *Window
-	records []*membership.Record
-	number  round.Number
+	window    *Window
+	records   []*membership.Record
+	number    round.Number
+	socketLag time.Duration
 }
 
 func newLoopback() *loopback {
@@ -67,7 +68,8 @@ func (l *loopback) runRound(deliveredCount int, cellTime time.Duration) (rowCoun
 		notifyAfter(columnCount*columnTime+time.Millisecond, core.RoundSampled{Header: header})
 	}
 	for end := l.Now + interval; l.Now < end; {
-		for _, action := range l.Step(core.Clock{Now: l.Now + 10*time.Millisecond}, core.TimerExpired{}) {
+		clock := core.Clock{Now: l.Now + 10*time.Millisecond, SocketLag: l.socketLag}
+		for _, action := range l.Step(clock, core.TimerExpired{}) {
 			if sent, isSent := action.(core.Send); isSent {
 				notifyAfter(0, core.MessageReceived{Peer: publisher, Message: sent.Message})
 			}
@@ -123,4 +125,20 @@ func TestAQuarterOfTheReportersCannotShrinkRounds(t *testing.T) {
 		l.window.decideLimit()
 		require.Equal(t, expected, l.window.GetRowLimit())
 	}
+}
+
+func TestStarvedMemberDoesNotTakeItsStallsForAWithheldRound(t *testing.T) {
+	l := newLoopback()
+	l.socketLag = time.Second
+	l.runRound(1, getCellTime(1))
+	require.Less(t, l.window.GetRowLimit(), maxRows/4)
+}
+
+func TestLateReportOnALargerRoundDoesNotDelayTheRecovery(t *testing.T) {
+	l := newLoopback()
+	l.window.rowLimit = 8
+	l.window.addReport(l.records[0].NodeID, &wire.SamplingReport{RowCount: maxRows, Milliseconds: 15_000})
+	l.window.addReport(l.records[1].NodeID, &wire.SamplingReport{RowCount: 8, Milliseconds: 1000})
+	l.window.decideLimit()
+	require.Equal(t, maxRows, l.window.GetRowLimit())
 }

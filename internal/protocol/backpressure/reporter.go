@@ -102,9 +102,11 @@ func (r *Reporter) getLongestPause(current *measurement) time.Duration {
 }
 
 // isWaiting reports whether the time so far went into waiting, as for a withheld round,
-// and not into a transfer that a smaller round would shorten.
+// and not into a transfer that a smaller round would shorten. Stalls of this node cause pauses too.
 func (r *Reporter) isWaiting(current *measurement) bool {
-	return r.getLongestPause(current) > (r.context.Now-current.startedAt)*2/3
+	load := r.context.Load
+	pause := r.getLongestPause(current) - tailStallCount*min(load.GetStallTime(), load.GetLag())
+	return pause > (r.context.Now-current.startedAt)*2/3
 }
 
 func (r *Reporter) reportEstimate(current *measurement) {
@@ -118,7 +120,7 @@ func (r *Reporter) reportEstimate(current *measurement) {
 	}
 	if stallTime := r.context.Load.GetStallTime(); estimate > 0 && stallTime > 0 {
 		// Earlier rounds that are unfinished need the same core.
-		estimate += tailStallCount*stallTime + time.Duration(max(0, len(r.context.ActiveRounds)-1))*config.Interval
+		estimate += tailStallCount*stallTime + time.Duration(max(0, len(r.context.ActiveRounds)-1))*config.Interval/3
 		// Half of a node's CPU time does not depend on the rows, so a late round must shrink by more.
 		estimate += max(0, estimate-getTargetTime(config))
 	}

@@ -102,6 +102,9 @@ func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) 
 			return int(min(round.RowCountLimit, time.Duration(report.RowCount)*available/duration))
 		}
 		if lateTime := getBudget(config, latePercent); duration > lateTime {
+			if scaleRows(getTargetTime(config)) > proposal {
+				return // It is about an earlier, larger round, and the limit has fallen far enough.
+			}
 			proposal = min(proposal, scaleRows(getTargetTime(config)))
 		} else {
 			// Latency alone can exceed the target, so a timely round allows one more row.
