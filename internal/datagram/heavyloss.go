@@ -17,6 +17,8 @@ const (
 	// floodCopyCount copies follow each retransmission to a flooded peer, 1/repeatsPerRoundTrip of a round trip apart.
 	floodCopyCount      = 2
 	repeatsPerRoundTrip = 16
+	// The last packets of a message get tailCopyCount once it has lost twice their size.
+	tailCopyCount = 5
 	// A peer can report a flood falsely, so a message has at most minRepeatLimit copies beyond maxLossRatio per packet.
 	minRepeatLimit = 16
 	// On a path with over minCriticalRoundTrip, copies follow a critical message (journal/busy-links.md).
@@ -120,6 +122,14 @@ func (c *Connection) findRepeatable(minCopyCount uint8) *sentPacket {
 		}
 	}
 	return nil
+}
+
+// getCopyCount returns how many copies follow a retransmission to a flooded peer.
+func (m *outgoingMessage) getCopyCount() uint8 {
+	if m.unackedBytes <= maxTailPackets*MaxPacketBytes && m.reportedLostBytes > 2*m.unackedBytes {
+		return tailCopyCount
+	}
+	return floodCopyCount
 }
 
 func (m *outgoingMessage) canRepeat() bool {

@@ -255,6 +255,10 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 		return c.lossAt
 	}
 	timeout := c.roundTrip.getTimeout(c.endpoint.queueDelay.median)
+	if c.loss.isFlooded(c.timerStartedAt) {
+		// A full queue's delay is constant, and the deviation only reflects the flood's start.
+		timeout = min(timeout, max(c.roundTrip.latest, c.roundTrip.smoothed)+2*minTimeoutMargin)
+	}
 	if c.loss.isRetrying && c.loss.retryCount < maxRetryCount {
 		return c.timerStartedAt + addJitter(max(minWindowRoundTrip, timeout/retriesPerTimeout), c.lastNumber)
 	}

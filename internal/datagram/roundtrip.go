@@ -11,11 +11,11 @@ const (
 
 // roundTripEstimator is the estimator of RFC 6298. Samples include the time
 // that the peer took to acknowledge.
-type roundTripEstimator struct{ minimum, smoothed, deviation time.Duration }
+type roundTripEstimator struct{ minimum, latest, smoothed, deviation time.Duration }
 
 func (r *roundTripEstimator) addSample(sample time.Duration) {
 	sample = min(max(0, sample), maxRoundTrip)
-	r.minimum = min(r.minimum, sample)
+	r.minimum, r.latest = min(r.minimum, sample), sample
 	r.deviation = (3*r.deviation + (r.smoothed - sample).Abs()) / 4
 	r.smoothed = (7*r.smoothed + sample) / 8
 }

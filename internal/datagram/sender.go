@@ -184,7 +184,7 @@ func (c *Connection) addFragment(packet *Packet, sent *sentPacket, queue *sendQu
 	fragment.End = min(fragment.End, fragment.Start+freeBytes-fragment.countHeaderBytes())
 	added := span{message, byteRange{fragment.Start, fragment.End}}
 	if spans == &queue.lost && c.loss.isFlooded(sent.sentAt) {
-		sent.plannedCopyCount = floodCopyCount
+		sent.plannedCopyCount = message.getCopyCount()
 	}
 	if message.IsCritical && spans == &queue.unsent {
 		c.planCriticalCopies(sent)
