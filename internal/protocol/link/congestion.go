@@ -43,10 +43,13 @@ func (c *congestion) extendCongestion() {
 	c.lossTimer = c.context.After(lossMemory, c.updateShaping)
 }
 
+// isLossLasting is true at every slowSustainedLossCount-th consecutive period with losses.
+func (c *congestion) isLossLasting() bool { return c.lossCount%slowSustainedLossCount == 0 }
+
 // isOverflow reports whether the latest losses show that the estimate is too high.
 func (c *congestion) isOverflow(isSaturated bool) bool {
 	if c.context.Link.GetUplink() <= core.SlowUplink {
-		return c.lossCount%slowSustainedLossCount == 0
+		return c.isLossLasting()
 	}
 	return isSaturated || c.lossCount >= sustainedLossCount
 }

@@ -198,6 +198,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	case sample.IsLossy || sample.IsSaturated:
 		if m.congestion.recordLoss(); m.congestion.isOverflow(sample.IsSaturated) {
 			m.lowerAssumedUplink()
+			m.lowerMeasuredUplink(window)
 		}
 	case sample.IsCongested:
 		m.addCongestion(rate, window)
@@ -221,6 +222,15 @@ func (m *Meter) lowerAssumedUplink() {
 	}
 	if up := &m.directions[uplink]; !up.isMeasured() && assumed/ratio >= minAssumedUplink {
 		up.addOverflow(m.context.Now, assumed/ratio, 0)
+	}
+}
+
+// lowerMeasuredUplink halves a rate that losses keep contradicting, since they also make the probes fail.
+// It stays above the deliveries within window. A hub's losses may all be in its receivers' queues.
+func (m *Meter) lowerMeasuredUplink(window time.Duration) {
+	up, halved := &m.directions[uplink], m.context.Link.GetUplink()/slowBlockedRatio
+	if up.isMeasured() && !m.isHub() && m.congestion.isLossLasting() && halved >= minAssumedUplink {
+		up.addOverflow(m.context.Now, halved, window)
 	}
 }
 
@@ -441,8 +451,9 @@ func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 		return maxRate
 	case finished.direction == downlink && m.context.Link.GetUplink() < core.SlowUplink &&
 		(finished.isDisturbed() || !isRegular):
-		// The small burst that a slow uplink suggests is spread by any other download.
-		return max(d.lower.rate, m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount))
+		// The small burst that a slow uplink suggests is spread by any other download. The
+		// result must leave the capacity for a higher custody count, or for a backlog.
+		return max(d.lower.rate, 2*m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount))
 	case m.context.Now-d.lower.at < m.context.Config.Interval:
 		return d.lower.rate
 	default:

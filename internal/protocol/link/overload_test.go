@@ -113,3 +113,22 @@ func TestSaturationLowersAnUnmeasuredUplinkDurably(t *testing.T) {
 	network.Run(time.Second)
 	require.InEpsilon(t, 400e3, member.Machine.Link.GetUplink(), 0.3, "after a restart")
 }
+
+func TestLastingLossLowersAMeasuredUplinkAndShapesIt(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[0]
+	setRates(member, core.LinkRates{Uplink: 3e6, Downlink: 25e6})
+	network.Run(time.Minute)
+	member.Host.SetPartition(1) // No probe can correct the estimate.
+	notices := protocoltest.CollectNotices[core.ShapingChanged](member)
+	for range 10 {
+		member.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{IsUplink: true, IsLossy: true}})
+		network.Run(1500 * time.Millisecond)
+	}
+	require.InEpsilon(t, 750e3, member.Machine.Link.GetUplink(), 0.3)
+	require.InEpsilon(t, 750e3, (*notices)[0].BitsPerSecond, 0.3)
+	member.Host.SetPartition(0)
+	network.Run(2 * time.Minute)
+	require.Zero(t, (*notices)[len(*notices)-1].BitsPerSecond)
+	require.InEpsilon(t, 3e6, member.Machine.Link.GetUplink(), 0.3)
+}
