@@ -39,6 +39,14 @@ Only the holders of a round store its certificate and its proof. With 9 of 40 me
 A seal is also the right criterion, because promise 5 starts with acceptance. A member adds the seal to a reply without a certificate, so no new message is needed.
 A round stays undecided only if none of 32 live members has its seal.
 
+## A seal behind the scrub
+
+In seed 1,201,894 of a later sweep (f8b250f), a publisher never accepted a round that it had sealed itself. Its disk took 500 ms for each access.
+The history showed the seal being written twice a second, so the first guess was a flood of writes. The durations of the jobs showed the cause:
+the scrub read a whole round in one job, for 64 s or more, on the only background worker. That worker also stores backfilled columns and late seals, and verifies records.
+
+The scrub now has a worker of its own. The 48 repeated writes were retries that had queued behind it, and a seal is no longer queued twice.
+
 ## The errors of the lab
 
 **Inventories.** The suspected cause of 80477, a mix-up of two variants, was wrong. A standby took over just after the inventories, and acknowledged a round during the final reads.

@@ -19,6 +19,7 @@ const (
 var queueNames = [core.QueueCount]string{
 	core.QueueVerify: "verify", core.QueueCommit: "commit", core.QueueRead: "read",
 	core.QueueRebuild: "rebuild", core.QueueBackground: "background", core.QueueEncode: "encode",
+	core.QueueScrub: "scrub",
 }
 
 // instruments are the metrics that are updated as things happen. The others are

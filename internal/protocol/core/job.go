@@ -24,6 +24,8 @@ const (
 	QueueBackground
 	// QueueEncode encodes the publisher's rows: Config.CoreCount workers, at least two.
 	QueueEncode
+	// QueueScrub reads whole rounds, which can take a minute on a slow disk: one worker.
+	QueueScrub
 	// QueueCount is the number of pools.
 	QueueCount
 )

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -98,6 +99,22 @@ func TestScrubFindsAndRepairsDamageUnasked(t *testing.T) {
 	stored, err := member.Store.ReadColumn(id, column)
 	require.NoError(t, err)
 	require.True(t, network.IsReleasedData(stored.Chunk()))
+}
+
+func TestScrubOnASlowDiskDoesNotDelayBackgroundJobs(t *testing.T) {
+	network := newNetwork(t)
+	network.PreloadAll(windowRounds, 2)
+	network.Run(protocoltest.Interval)
+	node := network.FullNodes[0]
+	node.DiskDelay = 500 * time.Millisecond
+	for range 4 {
+		network.Run(protocoltest.Interval)
+		isFinished := false
+		node.Inject(fetch.Call{Function: func(e *fetch.Engine) {
+			e.GetContext().RunFunction(core.QueueBackground, func(core.Resources) {}, func() { isFinished = true })
+		}})
+		require.True(t, network.RunUntil(protocoltest.Interval/2, func() bool { return isFinished }))
+	}
 }
 
 // A segment whose log is lost while it is not in memory loads as empty, without an error.

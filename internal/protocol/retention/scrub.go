@@ -44,7 +44,7 @@ type scrubJob struct {
 	err          error
 }
 
-func (*scrubJob) GetQueue() core.Queue { return core.QueueBackground }
+func (*scrubJob) GetQueue() core.Queue { return core.QueueScrub }
 
 func (j *scrubJob) Run(resources core.Resources) {
 	rounds, err := resources.Store.ListRounds(j.number, j.number)

@@ -14,12 +14,18 @@ func (t *Table) AddSeals(seals []seal.Seal) {
 		if r := t.open[added.GetRound()]; r != nil {
 			r.write.seal = added[:]
 			r.scheduleWrite()
-		} else {
+		} else if !t.isStoringSeal[added.GetRound()] {
+			t.isStoringSeal[added.GetRound()] = true
 			closed = append(closed, added)
 		}
 	}
 	if len(closed) == 0 {
 		return
+	}
+	finishCommit := func(error) {
+		for _, added := range closed {
+			delete(t.isStoringSeal, added.GetRound())
+		}
 	}
 	// After this commit, backfill loads the sampled rounds for their verdicts.
 	var batches []store.Batch
@@ -31,7 +37,9 @@ func (t *Table) AddSeals(seals []seal.Seal) {
 		}
 	}, func() {
 		if len(batches) > 0 {
-			t.context.Commit(core.QueueBackground, batches, nil)
+			t.context.Commit(core.QueueBackground, batches, finishCommit)
+		} else {
+			finishCommit(nil)
 		}
 	})
 }

@@ -31,6 +31,8 @@ type Table struct {
 	// deadlines has a timer for each round that is still to be sampled. The round is
 	// unavailable once that has expired.
 	deadlines map[round.Number]*core.Timer
+	// isStoringSeal holds the closed rounds whose seals are being committed.
+	isStoringSeal map[round.ID]bool
 	// liveWriter commits the active rounds, so that they never wait for old ones.
 	liveWriter, backgroundWriter writer
 }
@@ -41,7 +43,8 @@ func NewTable(context *core.Context, syncer *headers.Syncer) *Table {
 		context: context, syncer: syncer, columns: custody.NewColumnCache(context.Config.NodeID),
 		open: map[round.ID]*Round{}, sampled: map[round.ID]round.ColumnSet{},
 		requested: map[round.Number]bool{}, deadlines: map[round.Number]*core.Timer{},
-		liveWriter: writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
+		isStoringSeal: map[round.ID]bool{},
+		liveWriter:    writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
 	}
 }
 
