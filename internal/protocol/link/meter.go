@@ -359,7 +359,8 @@ func (m *Meter) startProbe(measured direction) {
 		return
 	}
 	m.running, m.busyCount, m.exhaustedPeerCount, m.priorSentBytes = started, 0, 0, m.scheduler.SentBytes
-	m.scheduler.SetPaused(!m.scheduler.IsIdle())
+	// On a congested uplink a probe takes seconds, which no read can spare.
+	m.scheduler.SetPaused(!m.scheduler.IsIdle() && !m.context.Link.IsUplinkCongested())
 	if started.lacksPeers {
 		m.exhaustedPeerCount = len(m.context.Peers.List())
 	}
@@ -445,12 +446,12 @@ func (m *Meter) checkAsymmetry() {
 func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 	d := &m.directions[finished.direction]
 	isFallPlausible := isRegular || d.isSuspect || d.upper.rate > 0
+	mayUplinkBeSlow := m.context.Link.GetUplink() < core.SlowUplink || m.directions[uplink].upper.rate > 0
 	isShared := finished.direction == uplink && m.scheduler.SentBytes-m.priorSentBytes > finished.totalBytes/2
 	switch {
 	case d.isMeasured() && (finished.isDisturbed() || isShared || !isFallPlausible):
 		return maxRate
-	case finished.direction == downlink && m.context.Link.GetUplink() < core.SlowUplink &&
-		(finished.isDisturbed() || !isRegular):
+	case finished.direction == downlink && mayUplinkBeSlow && (finished.isDisturbed() || !isRegular):
 		// The small burst that a slow uplink suggests is spread by any other download. The
 		// result must leave the capacity for a higher custody count, or for a backlog.
 		return max(d.lower.rate, 2*m.context.Config.GetRequiredDownlink(custody.MinGroupCount+sampling.SampleCount))
