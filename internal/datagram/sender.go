@@ -16,6 +16,8 @@ const (
 	MaxBurstPackets = 16
 	// A paced burst ends with the packet that exceeds pacedBurstBytes, which is its second.
 	pacedBurstBytes = MaxPacketBytes
+	// Below minBurstRate it ends with its first, because a queue of 100 ms holds fewer than five.
+	minBurstRate = 600e3
 	// maxFragmentHeaderBytes is the longest header of a fragment.
 	maxFragmentHeaderBytes = 5 + 3 + 3 + 2
 )
@@ -127,16 +129,16 @@ func (c *Connection) getFlightLimits(now time.Duration) (limits [LaneCount]int) 
 	if c.queues[LaneBulk].isEmpty() || c.isStalled() || c.isBlocked {
 		return limits
 	}
-	switch {
+	switch rate := (*c.queues[LaneBulk].getNextSpans())[0].message.PacingRate; {
 	case now < c.pacedUntil:
 		c.isPacingWait = true
 		c.updateEndpoint()
 	case c.isLossy() && !c.endpoint.hasCapacity(now):
 		c.isBlocked = true
 		c.endpoint.blocked = append(c.endpoint.blocked, c)
-	case c.loss.isHeavy(now):
+	case c.loss.isHeavy(now), rate > 0 && rate < minBurstRate:
 		limits[LaneBulk] = min(limits[LaneControl], c.flightBytes[LaneBulk]+1)
-	case (*c.queues[LaneBulk].getNextSpans())[0].message.PacingRate > 0:
+	case rate > 0:
 		limits[LaneBulk] = min(limits[LaneControl], c.flightBytes[LaneBulk]+pacedBurstBytes)
 	default:
 		limits[LaneBulk] = limits[LaneControl]

@@ -112,7 +112,9 @@ func (r *Reporter) isWaiting(current *measurement) bool {
 func (r *Reporter) reportEstimate(current *measurement) {
 	config, elapsed := r.context.Config, r.context.Now-current.startedAt
 	columnCount := min(round.ColumnCount, r.context.Custody.GetCount(current.header.Number)+sampling.SampleCount)
-	factor := float64(columnCount*current.header.RowCount()) / float64(max(1, current.cellCount))
+	// About one more chunk is in transfer, which is a tenth of the progress on the slowest links.
+	cellCount := current.cellCount + min(config.StripeRows, current.header.RowCount())
+	factor := float64(columnCount*current.header.RowCount()) / float64(cellCount)
 	estimate := time.Duration(float64(elapsed) * min(max(factor, 1), maxExtrapolation))
 	// A link can be so congested that no chunk is completed. Then the rounds of a whole budget fail.
 	if r.isWaiting(current) && time.Duration(r.unsampledCount-1)*config.Interval <= getBudget(config, 100) {
