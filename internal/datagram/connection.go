@@ -71,6 +71,7 @@ type Connection struct {
 	heapIndex                int
 	sendMarks, receiveMarks  peerMarks
 	controlMarks, floodMarks peerMarks
+	spreadMarks              peerMarks
 	chargedBytes             int
 }
 
@@ -102,7 +103,7 @@ func (c *Connection) ReceivePacket(receivedAt time.Duration, packet *Packet, unh
 		return false
 	}
 	if packet.Number > c.received.ack.Largest {
-		c.loss.recordFloodReport(receivedAt, packet.IsFlooded)
+		c.loss.recordFloodReport(receivedAt, packet.IsFlooded && receivedAt >= c.endpoint.spread.widespreadUntil)
 	}
 	if packet.Ack.Largest != 0 {
 		c.receiveAck(receivedAt, packet.Ack)

@@ -20,7 +20,11 @@ type controlLoss struct {
 }
 
 // recordControlOutcome counts a packet without bulk data that the peer acknowledged or reported as lost.
+// The losses of a flooded peer say nothing about the uplink.
 func (c *Connection) recordControlOutcome(now time.Duration, isLost bool) {
+	if c.loss.isFlooded(now) {
+		return
+	}
 	l := &c.endpoint.controlLoss
 	switch elapsed := now - l.startedAt; {
 	case elapsed > maxControlPeriod || l.startedAt == 0:

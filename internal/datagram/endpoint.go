@@ -35,6 +35,7 @@ type Endpoint struct {
 	window             uplinkWindow
 	downlink           downlinkSampler
 	flood              floodDetector
+	spread             lossSpread
 	controlLoss        controlLoss
 	speculation        speculation
 	queueDelay         queueDelayEstimator

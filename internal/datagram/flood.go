@@ -13,6 +13,9 @@ const (
 	floodRateDivisor = 2
 	// Congestion is reported from minLossyPeriodCount periods on, which exceed a burst of radio loss.
 	minLossyPeriodCount = 4
+	// Loss is widespread if minWidespreadCount peers, and 1/widespreadDivisor of the active ones, have it in spreadPeriod.
+	minWidespreadCount, widespreadDivisor = 8, 3
+	spreadPeriod                          = 2 * floodTimeout
 )
 
 // floodDetector tells whether other traffic overflows the node's downlink. The node's own packets
@@ -32,6 +35,24 @@ type floodPeriod struct {
 	startedAt                          time.Duration
 	bytes, receivedCount, missingCount int
 	peers                              peerCounts
+}
+
+// lossSpread tells whether the node's own uplink may cause the losses that its peers report as floods.
+// They cannot tell a flood from an overflow of most senders' uplinks.
+type lossSpread struct {
+	startedAt, widespreadUntil time.Duration
+	peers                      peerCounts
+}
+
+// addOutcome counts a packet of c that was acknowledged or lost.
+func (s *lossSpread) addOutcome(now time.Duration, c *Connection) {
+	if s.startedAt == 0 || now-s.startedAt > spreadPeriod {
+		s.startedAt, s.peers = now, peerCounts{}
+	}
+	s.peers.countPeer(s.startedAt, &c.spreadMarks, c.loss.lostAt == now)
+	if s.peers.lossyCount >= max(minWidespreadCount, s.peers.activeCount/widespreadDivisor) {
+		s.widespreadUntil = now + floodTimeout
+	}
 }
 
 // EnableFloodReports lets the connection set Packet.IsFlooded, which the peer must know.

@@ -108,3 +108,25 @@ func TestCongestionSampleIncludesOtherPackets(t *testing.T) {
 	require.NotEmpty(t, samples)
 	require.InEpsilon(t, 2e6, samples[len(samples)-1].Rate, 0.1)
 }
+
+func TestFloodReportsOfMostPeersAreIgnored(t *testing.T) {
+	for _, lossyCount := range []int{2, 12} {
+		network := &testNetwork{t: t, now: time.Second}
+		endpoint := network.addEndpoint()
+		var senders []*testPeer
+		for index := range 16 {
+			sender, receiver := network.connectPeer(endpoint)
+			if senders = append(senders, sender); index < lossyCount {
+				receiver.EnableFloodReports()
+				sender.dropPackets(func(packet *Packet) bool { return packet.Number%3 != 0 })
+			}
+			sender.sendMessages(LaneBulk, 1, chunkBytes)
+		}
+		network.runFor(time.Second)
+		reporter := senders[0].remote
+		reporter.endpoint.flood.floodedUntil = never
+		reporter.SendPing()
+		network.runFor(oneWayDelay)
+		require.Equal(t, lossyCount == 2, senders[0].loss.isFlooded(network.now), "%d lossy peers", lossyCount)
+	}
+}

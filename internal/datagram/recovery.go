@@ -122,6 +122,7 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 func (c *Connection) resolveAcked(now time.Duration, acked *sentPacket) {
 	c.resolveCopies(acked)
 	c.loss.recordAcked()
+	c.endpoint.spread.addOutcome(now, c)
 	if acked.hasData(LaneBulk) {
 		c.recordOutcome(now, acked, false)
 	} else {
@@ -165,6 +166,7 @@ func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
 		}
 		sent.countReportedLoss()
 		c.loss.recordLost(now, sent.sentAt)
+		c.endpoint.spread.addOutcome(now, c)
 		c.endpoint.speculation.recordOutcome(sent, true)
 		isProbe := c.sizer.recordLost(now, sent, c.loss.isFlooded(now))
 		if !isProbe && len(sent.spans) > 0 {

@@ -198,7 +198,7 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	case sample.IsLossy || sample.IsSaturated:
 		if m.congestion.recordLoss(); m.congestion.isOverflow(sample.IsSaturated) {
 			m.lowerAssumedUplink()
-			m.lowerMeasuredUplink(window)
+			m.lowerMeasuredUplink(sample.IsSaturated, window)
 		}
 	case sample.IsCongested:
 		m.addCongestion(rate, window)
@@ -227,9 +227,10 @@ func (m *Meter) lowerAssumedUplink() {
 
 // lowerMeasuredUplink halves a rate that losses keep contradicting, since they also make the probes fail.
 // It stays above the deliveries within window. A hub's losses may all be in its receivers' queues.
-func (m *Meter) lowerMeasuredUplink(window time.Duration) {
+func (m *Meter) lowerMeasuredUplink(isSaturated bool, window time.Duration) {
 	up, halved := &m.directions[uplink], m.context.Link.GetUplink()/slowBlockedRatio
-	if up.isMeasured() && !m.isHub() && m.congestion.isLossLasting() && halved >= minAssumedUplink {
+	isProven := m.congestion.isLossLasting() || isSaturated
+	if up.isMeasured() && !m.isHub() && isProven && halved >= minAssumedUplink {
 		up.addOverflow(m.context.Now, halved, window)
 	}
 }
