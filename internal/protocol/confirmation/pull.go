@@ -111,6 +111,9 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState, status revi
 		c.addWatches(state, chunk, []*core.Peer{publisher}, limits.publisherCount)
 	}
 	queueingDelay := c.context.Peers.GetQueueingDelay()
+	if c.context.Link.IsUplinkCongested() {
+		queueingDelay /= pathDelayFactor // It is that of one hop: this node's own.
+	}
 	fetch.nextWatchAt = now + watchPeriod + pathDelayFactor*queueingDelay
 	// On a busy downlink, replies time out although their senders are alive.
 	isCutOff := len(members)+len(status.hubs) < minSourceCount && c.getDownlinkLoad() < requestWindow/2
@@ -223,6 +226,7 @@ func (c *Confirmer) requestFrom(state *roundState, chunk *chunkState, source *co
 		return false
 	}
 	margin := max(requestMargin, upload.GetTransferTime(minMarginBytes, c.context.Link.GetDownlink()))
+	margin += c.context.GetRequestDelay()
 	fetch.deadline = c.context.Now + min(c.estimateArrival(state, source), state.expectedDuration) +
 		(margin+2*c.context.Peers.GetQueueingDelay())<<min(max(0, len(fetch.pending)-1), maxBackoffShift)
 	state.addSource(fetch, source, sourceRequest)

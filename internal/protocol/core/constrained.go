@@ -1,6 +1,8 @@
 package core
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -22,4 +24,13 @@ func (c *Context) IsSelfConstrained() bool {
 func (c *Context) isConstrainedRate(uplink int64) bool {
 	typical := c.Directory.GetMemberRates()
 	return uplink < constrainedUplink && (!typical.IsRepresentative || constrainedRatio*uplink < typical.Uplink)
+}
+
+// GetRequestDelay returns what this node's own uplink adds to the timeout of a request. If that is constrained
+// and congested, a late reply more likely waits for a retransmission of the request than for the peer.
+func (c *Context) GetRequestDelay() time.Duration {
+	if c.Link.IsUplinkCongested() && c.IsSelfConstrained() {
+		return time.Second
+	}
+	return 0
 }

@@ -36,7 +36,9 @@ const (
 	fastBurstRate      = 2e6
 	// A slow uplink has one pending dial for each uplinkPerDialSlot, and at least minDialSlotCount.
 	uplinkPerDialSlot, minDialSlotCount = 50_000, 3
-	essentialFullSourceCount            = 2
+	// A node tries essentialFullSourceCount full sources at a time, each for fullSourceDialTime.
+	fullSourceDialTime       = 2 * time.Second
+	essentialFullSourceCount = 2
 	// typicalPeerCount is the number of a member's connections in a large network.
 	typicalPeerCount = 150
 	// redialSpread allows for the redials that a round postpones, which then start together.
@@ -66,7 +68,9 @@ func (t *PeerTable) IsFirstFullSource(record *membership.Record) bool {
 	}
 	count := 0
 	for _, full := range slices.Concat(t.context.Directory.ListFullCustody(), t.context.Directory.ListPublishers()) {
-		if peer := t.byID[full.NodeID]; peer != nil && !peer.IsSuspect || t.IsDialing(full.NodeID) {
+		id := full.NodeID
+		isExpected := t.IsDialing(id) && !t.HasFailedDial(id) && t.GetDialDuration(id) < fullSourceDialTime
+		if peer := t.byID[id]; peer != nil && !peer.IsSuspect || isExpected {
 			count++
 		}
 	}

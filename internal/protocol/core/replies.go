@@ -74,6 +74,7 @@ func (t *PeerTable) ExpectReply(peer *Peer, timeout time.Duration) {
 		return
 	}
 	context, replies := t.context, &t.replies
+	timeout += context.GetRequestDelay()
 	startedAt, receivedCount := context.Now, replies.receivedCount
 	// A full-custody node's peers are few enough to fail together.
 	canStall := context.Custody.GetCount(context.NewestRound) < round.ColumnCount

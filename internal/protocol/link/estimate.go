@@ -173,7 +173,7 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	isShort := duration >= minDispersion/3 && duration < minDispersion
 	isCutShort := isShort && result.isRegular && result.span > 2*minDispersion
 	if (duration >= minDispersion || isCutShort) && !result.hasLagged {
-		e.streak.addBurst(rate, sentBytes, duration)
+		e.streak.addBurst(rate, sentBytes, result.dispersion)
 		if e.streak.isProof() && 2*e.streak.rate < cmp.Or(e.getProbedRate(), core.InitialLinkRate) {
 			e.results, e.upper = newEstimate(e.streak.rate).results, bound{}
 		}

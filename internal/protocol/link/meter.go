@@ -101,6 +101,12 @@ func (m *Meter) HandleEvent(event core.Event) {
 		m.context.StartJob(job, func() { m.start(job.rates) })
 	case core.OwnRecordRecovered:
 		m.restoreRates(event.Record)
+	case core.DirectoryChanged:
+		// After a start from an old disk, only the peers have the record that states a slow uplink.
+		own := event.Directory.GetRecord(m.context.Config.NodeID)
+		if m.isStarted && m.directions[uplink].getRate(m.context.Now) == 0 && m.context.IsConstrained(own) {
+			m.restoreRates(own)
+		}
 	case core.PeerConnected:
 		m.handleConnection()
 	case core.PeerDisconnected:
@@ -161,6 +167,9 @@ func (m *Meter) restoreRates(record *membership.Record) {
 		if d := &m.directions[index]; !d.isMeasured() && rate > 0 && rate < core.InitialLinkRate {
 			d.estimate, d.heldRate, d.isConfirmed = newEstimate(rate), rate, true
 		}
+	}
+	if m.context.IsConstrained(record) {
+		m.congestion.extendCongestion()
 	}
 	m.updateRates()
 }

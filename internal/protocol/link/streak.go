@@ -1,7 +1,5 @@
 package link
 
-import "time"
-
 const (
 	streakRatio = 1.5
 	// Other traffic can halve the rate of a burst that is timed for less than maxOutlierDuration.
@@ -15,24 +13,27 @@ type streak struct {
 	count, minBytes, maxBytes int
 	// outlierCount is the number of consecutive short bursts that were slower.
 	outlierCount int
+	// hasRegular is set if a burst was evenly spaced. Retransmissions make none so, but give alike low rates.
+	hasRegular bool
 }
 
-func (s *streak) addBurst(rate int64, sentBytes int, duration time.Duration) {
+func (s *streak) addBurst(rate int64, sentBytes int, timed dispersion) {
 	if s.count == 0 || getRatio(rate, s.rate) >= streakRatio {
 		s.outlierCount++
-		if rate < s.rate && duration < maxOutlierDuration && s.outlierCount < min(s.count, resultCount) {
+		if rate < s.rate && timed.duration < maxOutlierDuration && s.outlierCount < min(s.count, resultCount) {
 			return
 		}
 		*s = streak{minBytes: sentBytes}
 	}
 	s.rate, s.count, s.outlierCount = max(s.rate, rate), s.count+1, 0
+	s.hasRegular = s.hasRegular || timed.isRegular && rate > minRate
 	s.minBytes, s.maxBytes = min(s.minBytes, sentBytes), max(s.maxBytes, sentBytes)
 }
 
 func (s *streak) hasDistinctSizes() bool { return s.maxBytes >= 2*s.minBytes }
 
 func (s *streak) isProof() bool {
-	return s.count >= resultCount && s.hasDistinctSizes() && s.outlierCount == 0
+	return s.count >= resultCount && s.hasDistinctSizes() && s.hasRegular && s.outlierCount == 0
 }
 
 // getProofBytes returns the size of a probe that would test the streak's rate, or 0 if none is needed.

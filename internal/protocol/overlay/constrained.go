@@ -70,3 +70,15 @@ func (o *Overlay) mayBeConstrained(record *membership.Record) bool {
 	isJoiner := o.history.older != nil && o.history.older.GetRecord(record.NodeID) == nil
 	return isJoiner && record.HasTypicalRates || o.context.IsConstrained(record)
 }
+
+// seekFullSource lets a constrained member dial one during a round too. It has few other sources for that round.
+func (o *Overlay) seekFullSource() {
+	if !o.context.IsSelfConstrained() || o.isDirectoryFilling() {
+		return
+	}
+	if o.updateFullSource(); !o.hasFullSource {
+		o.updatePlan()
+		o.dialer.removeFinished()
+		o.maintainFullCustody()
+	}
+}

@@ -34,5 +34,7 @@ func (o *Overlay) isMaintenanceDue() bool {
 func (o *Overlay) maintainIfDue() {
 	if o.context.IsBetweenRounds() && o.isMaintenanceDue() {
 		o.maintain()
+	} else {
+		o.seekFullSource()
 	}
 }
