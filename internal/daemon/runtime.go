@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -38,6 +39,10 @@ var (
 	// The limit keeps a member under 100 MB resident, with its program and the runtime's metadata.
 	memberHeapPolicy      = heapPolicy{reserveBytes: 24 << 20, limitBytes: 60 << 20}
 	fullCustodyHeapPolicy = heapPolicy{reserveBytes: 256 << 20, limitBytes: math.MaxUint64}
+
+	// collectorMutex makes a change of both GOGC and GOMEMLIMIT atomic.
+	collectorMutex     sync.Mutex
+	initialMemoryLimit = debug.SetMemoryLimit(-1)
 )
 
 // TuneRuntime sets the Go runtime up for a process that runs only this daemon.
@@ -63,8 +68,32 @@ func (d *Daemon) TuneRuntime() {
 func maintainHeapPolicy(policy heapPolicy) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
 	metrics.Read(samples)
+	collectorMutex.Lock()
+	defer collectorMutex.Unlock()
 	debug.SetGCPercent(policy.computeGCPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()))
+	debug.SetMemoryLimit(initialMemoryLimit)
 	runtime.AddCleanup(new(*byte), maintainHeapPolicy, policy)
+}
+
+// postponeCollection expresses the heap's goal as a memory limit until the next collection. The runtime
+// then omits its collection after two minutes, which costs a starved member as much as a round.
+func postponeCollection() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	collectorMutex.Lock()
+	defer collectorMutex.Unlock()
+	if debug.SetMemoryLimit(-1) != initialMemoryLimit {
+		return
+	}
+	metrics.Read(samples)
+	limitBytes := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+	for _, heapClass := range samples[2:] {
+		limitBytes -= heapClass.Value.Uint64()
+	}
+	debug.SetMemoryLimit(min(int64(limitBytes), initialMemoryLimit))
+	debug.SetGCPercent(-1)
 }
 
 // computeGCPercent lets the heap grow by liveBytes plus reserveBytes, or less if
@@ -98,7 +127,8 @@ func (d *Daemon) collectBetweenRounds(ctx context.Context) {
 			idle = time.After(d.GetNetwork().Interval / 2)
 		case <-idle:
 			if d.WasRecentlyStarved() {
-				continue // A starved node has no idle time, so the fewest collections are best.
+				postponeCollection() // A starved node has no idle time, so the fewest collections are best.
+				continue
 			}
 			if !d.IsMemberSized {
 				runtime.GC()

@@ -13,8 +13,8 @@ const (
 	stallTimeoutCount = 2
 	// Backoff stops at maxBackoffTimeout, so that a peer is reached soon after its pause or outage.
 	maxBackoffTimeout = time.Second
-	// A starved node doubles that up to maxStarvedBackoffShift times.
-	maxStarvedBackoffShift = 3
+	// A starved node backs off twice as fast, up to maxStarvedTimeout.
+	maxStarvedTimeout = 8 * time.Second
 	// A stalled connection diverts its messages once the stream has answered
 	// fallbackProbeCount probes in a row.
 	fallbackProbeCount = 3
@@ -264,8 +264,8 @@ func (c *Connection) getRecoveryDeadline() time.Duration {
 	if c.loss.isRetrying && c.loss.retryCount < maxRetryCount {
 		return c.timerStartedAt + addJitter(max(minWindowRoundTrip, timeout/retriesPerTimeout), c.lastNumber)
 	}
-	if c.endpoint.IsStarved && c.isStalled() {
-		return c.timerStartedAt + maxBackoffTimeout<<min(c.timeoutCount-stallTimeoutCount, maxStarvedBackoffShift)
+	if c.endpoint.IsStarved && c.timeoutCount > 0 {
+		return c.timerStartedAt + min(timeout<<min(2*c.timeoutCount, 8), maxStarvedTimeout)
 	}
 	return c.timerStartedAt + max(timeout, min(timeout<<min(c.timeoutCount, 8), maxBackoffTimeout))
 }

@@ -79,7 +79,9 @@ func (s *session) checkLiveness() {
 	}
 	l.silentCheckCount++
 	packetCount := s.countReceivedPackets()
-	s.checkBlackHoleLocked(packetCount != l.packetCount)
+	if !s.transport.isStarved.Load() { // Otherwise the acknowledgments may be unread.
+		s.checkBlackHoleLocked(packetCount != l.packetCount)
+	}
 	switch {
 	case packetCount != l.packetCount:
 		l.packetCount, l.silentCheckCount = packetCount, 0

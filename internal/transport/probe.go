@@ -12,9 +12,10 @@ import (
 
 const (
 	// A session's last message is followed by up to maxProbeCount probes, probePeriod apart.
-	probePeriod    = time.Second
-	maxProbeCount  = 8
-	maxProbePeriod = 4 * time.Second
+	probePeriod        = time.Second
+	maxProbeCount      = 8
+	maxProbePeriod     = 4 * time.Second
+	starvedProbePeriod = 12 * time.Second
 	// maxProbeTimeout is the highest QUIC probe timeout that a session relies on.
 	maxProbeTimeout = 2 * time.Second
 )
@@ -38,14 +39,22 @@ func (s *session) scheduleProbes() {
 	defer p.mutex.Unlock()
 	p.remainingCount, p.roundTripSample = maxProbeCount, s.connection.quic.ConnectionStats().LatestRTT
 	if p.timer == nil {
-		p.timer = time.AfterFunc(probePeriod, s.sendProbe)
+		p.timer = time.AfterFunc(s.getProbePeriod(0), s.sendProbe)
 	} else {
-		p.timer.Reset(probePeriod)
+		p.timer.Reset(s.getProbePeriod(0))
 	}
 }
 
+// getProbePeriod grows for a slow peer and on a starved node, because QUIC retransmits each probe.
+func (s *session) getProbePeriod(roundTrip time.Duration) time.Duration {
+	if s.transport.isStarved.Load() {
+		return starvedProbePeriod
+	}
+	return min(max(probePeriod, 2*roundTrip), maxProbePeriod)
+}
+
 // sendProbe sends a probe if nothing was acknowledged since the last message, or
-// if the round-trip estimate is inflated. A peer that was slow to answer gets fewer.
+// if the round-trip estimate is inflated.
 func (s *session) sendProbe() {
 	p, stats := &s.prober, s.connection.quic.ConnectionStats()
 	p.mutex.Lock()
@@ -56,7 +65,7 @@ func (s *session) sendProbe() {
 	s.enqueueMessage(&wire.Padding{}, false)
 	p.remainingCount--
 	if p.remainingCount > 0 {
-		p.timer.Reset(min(max(probePeriod, 2*stats.LatestRTT), maxProbePeriod))
+		p.timer.Reset(s.getProbePeriod(stats.LatestRTT))
 	}
 }
 

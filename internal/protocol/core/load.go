@@ -41,8 +41,8 @@ const (
 	CostProbe  = maxCredit
 	CostRecord = maxCredit
 
-	// Optional work may add creditPerChunk to each useful chunk. creditPerSecond keeps
-	// it going while no chunk arrives.
+	// Optional work may add creditPerChunk to each useful chunk. creditPerSecond of
+	// GetRunningTime keeps it going while no chunk arrives.
 	creditPerChunk  WorkCost = 0.05
 	creditPerSecond WorkCost = 1
 	maxCredit       WorkCost = 16
@@ -141,7 +141,7 @@ func (l *Load) spendUpTo(limit, cost WorkCost) bool {
 	if !l.IsOverloaded() && !l.IsStarved() {
 		return true
 	}
-	now := l.clock.Now
+	now := l.GetRunningTime()
 	l.spent, l.spentAt = max(0, l.spent-creditPerSecond*WorkCost((now-l.spentAt).Seconds())), now
 	if l.spent+cost > limit {
 		return false

@@ -61,7 +61,8 @@ func (s *Syncer) compareHeads() {
 	now, interval := s.context.Now, s.context.Config.Interval
 	isOverdue := now-s.context.NewestRoundSeenAt > interval+interval/16
 	period, count := interval, 1
-	if isOverdue || s.context.Config.IsPublisher {
+	// The header may be among the unread packets of an overloaded node.
+	if isOverdue && !s.context.Load.IsOverloaded() || s.context.Config.IsPublisher {
 		period, count = interval/4, overdueFanout
 	}
 	if !s.IsCaughtUp() || now-s.comparedAt < period {
