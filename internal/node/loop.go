@@ -19,6 +19,8 @@ const (
 	completionCapacity = 64
 	// maxRunDuration bounds how long events are handled before their packets are written.
 	maxRunDuration = 250 * time.Microsecond
+	// maxDeferralCount bounds the steps in a row that leave late timers to a later one.
+	maxDeferralCount = 32
 )
 
 // ErrStopped reports a call to a node whose event loop has ended.
@@ -47,10 +49,11 @@ type eventLoop struct {
 	perform     func(core.Action)
 	observeStep func(time.Duration)
 
-	origin      time.Time
-	inbox       chan core.Event
-	completions chan core.JobFinished
-	stopped     chan struct{}
+	origin        time.Time
+	inbox         chan core.Event
+	completions   chan core.JobFinished
+	stopped       chan struct{}
+	deferralCount int
 }
 
 func newEventLoop(stepper protocol.Stepper, getWallTime func() time.Time, perform func(core.Action), observeStep func(time.Duration)) *eventLoop {
@@ -79,7 +82,8 @@ func (l *eventLoop) run(ctx context.Context, source eventSource) {
 			l.handleRun(event, source)
 		}
 		l.drainInbox(event, source)
-		if deadline, ok := l.stepper.GetDeadline(); ok && deadline != armedDeadline {
+		isDeferring := l.deferralCount > 0 && l.hasWaitingEvent(source)
+		if deadline, ok := l.stepper.GetDeadline(); ok && deadline != armedDeadline && !isDeferring {
 			armedDeadline = deadline
 			timer.Reset(deadline - time.Since(l.origin))
 		}
@@ -106,9 +110,9 @@ func (l *eventLoop) drainInbox(previous core.Event, source eventSource) {
 	entryCount := len(l.inbox)
 	for range entryCount {
 		if len(l.completions) > 0 {
-			l.handleEvent(time.Since(l.origin), 0, <-l.completions)
+			l.handleEvent(time.Since(l.origin), <-l.completions, source)
 		}
-		l.handleEvent(time.Since(l.origin), 0, <-l.inbox)
+		l.handleEvent(time.Since(l.origin), <-l.inbox, source)
 	}
 	if _, isCall := previous.(loopCall); isCall || entryCount > 0 {
 		source.Flush()
@@ -122,7 +126,7 @@ func (l *eventLoop) handleRun(event core.Event, source eventSource) {
 	defer source.Flush()
 	now := time.Since(l.origin)
 	for endsAt := now + maxRunDuration; event != nil; event = source.NextEvent() {
-		now = l.handleEvent(now, source.TakeSocketLag(), event)
+		now = l.handleEvent(now, event, source)
 		if now >= endsAt {
 			return
 		}
@@ -130,14 +134,12 @@ func (l *eventLoop) handleRun(event core.Event, source eventSource) {
 }
 
 // handleEvent returns the time at which it finished.
-func (l *eventLoop) handleEvent(now, socketLag time.Duration, event core.Event) time.Duration {
+func (l *eventLoop) handleEvent(now time.Duration, event core.Event, source eventSource) time.Duration {
 	call, isCall := event.(loopCall)
 	if isCall {
 		event = core.TimerExpired{} // The call must see the current time.
 	}
-	clock := protocol.ReadClock(l.stepper, now, l.getWallTime())
-	clock.SocketLag = socketLag
-	for _, action := range l.stepper.Step(clock, event) {
+	for _, action := range l.stepper.Step(l.readClock(now, source), event) {
 		l.perform(action)
 	}
 	if isCall {
@@ -146,6 +148,24 @@ func (l *eventLoop) handleEvent(now, socketLag time.Duration, event core.Event) 
 	finishedAt := time.Since(l.origin)
 	l.observeStep(finishedAt - now)
 	return finishedAt
+}
+
+// readClock lets waiting events overtake very late timers. A rarely scheduled node would otherwise
+// run its periodic timers again after each event, and fall further behind.
+func (l *eventLoop) readClock(now time.Duration, source eventSource) core.Clock {
+	clock := protocol.ReadClock(l.stepper, now, l.getWallTime())
+	clock.SocketLag = source.TakeSocketLag()
+	if clock.Lag > core.OverloadLag && l.deferralCount < maxDeferralCount && l.hasWaitingEvent(source) {
+		clock.AreTimersDeferred = true
+		l.deferralCount++
+	} else {
+		l.deferralCount = 0
+	}
+	return clock
+}
+
+func (l *eventLoop) hasWaitingEvent(source eventSource) bool {
+	return len(source.Ready())+len(l.completions) > 0
 }
 
 // post queues event, and blocks while the inbox is full.

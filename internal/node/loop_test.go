@@ -85,8 +85,16 @@ type floodedSource struct {
 	ready chan struct{}
 }
 
+func newFloodedSource() floodedSource { return floodedSource{ready: make(chan struct{}, 1)} }
+
 func (s floodedSource) Ready() <-chan struct{} { return s.ready }
-func (floodedSource) NextEvent() core.Event    { return core.ChunkSent{} }
+
+func (s floodedSource) NextEvent() core.Event {
+	if len(s.ready) == 0 {
+		s.ready <- struct{}{}
+	}
+	return core.ChunkSent{}
+}
 
 func TestInboxOvertakesTheNetwork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -102,9 +110,22 @@ func TestInboxOvertakesTheNetwork(t *testing.T) {
 			require.NoError(t, loop.post(ctx, core.CustodyChanged{}))
 		}
 		require.NoError(t, loop.post(ctx, loopCall{function: cancel}))
-		source := floodedSource{ready: make(chan struct{})}
-		close(source.ready)
-		loop.run(ctx, source)
+		loop.run(ctx, newFloodedSource())
 		require.Equal(t, 1, networkEventCount)
+	})
+}
+
+func TestWaitingEventsOvertakeVeryLateTimers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*maxDeferralCount*time.Second)
+		defer cancel()
+		timerCount := 0
+		newTestLoop(func(machine *core.Context, event core.Event) {
+			if event == (core.Started{}) {
+				machine.Every(time.Millisecond, func() { timerCount++ })
+			}
+			time.Sleep(time.Second)
+		}, nil).run(ctx, newFloodedSource())
+		require.InDelta(t, 10, timerCount, 2)
 	})
 }

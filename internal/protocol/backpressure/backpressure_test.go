@@ -142,3 +142,14 @@ func TestLateReportOnALargerRoundDoesNotDelayTheRecovery(t *testing.T) {
 	l.window.decideLimit()
 	require.Equal(t, maxRows, l.window.GetRowLimit())
 }
+
+func TestRoundsDoNotGrowWhileMostReportersAreSilent(t *testing.T) {
+	l := newLoopback()
+	for _, record := range l.records {
+		l.window.addReport(record.NodeID, &wire.SamplingReport{RowCount: 1, Milliseconds: 30_000})
+	}
+	l.window.decideLimit()
+	l.window.addReport(l.records[0].NodeID, &wire.SamplingReport{RowCount: 1, Milliseconds: 300})
+	l.window.decideLimit()
+	require.Equal(t, 1, l.window.GetRowLimit())
+}

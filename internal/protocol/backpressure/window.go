@@ -44,6 +44,8 @@ type Window struct {
 	rowLimit int
 	// hasDecided is set once reports have set rowLimit.
 	hasDecided bool
+	// usualReportCount is the decayed peak of the number of reporters per decision.
+	usualReportCount int
 	// proposals holds each member's lowest limit since the last decision, and
 	// recentProposals its newest since the last release.
 	proposals, recentProposals map[identity.NodeID]int
@@ -121,6 +123,7 @@ func (w *Window) decideLimit() {
 	if len(w.proposals) == 0 {
 		return
 	}
+	previousLimit := w.rowLimit
 	// Much faster sampling ends an overload, whatever the round before has needed.
 	recent := selectLimit(w.recentProposals)
 	if 3*len(w.recentProposals) >= len(w.proposals) && recent >= min(2*w.rowLimit, round.RowCountLimit) {
@@ -128,6 +131,11 @@ func (w *Window) decideLimit() {
 	} else {
 		w.rowLimit = max(1, selectLimit(w.proposals))
 	}
+	// The members that are too overloaded to report would not allow a larger round.
+	if 4*len(w.proposals) < w.usualReportCount {
+		w.rowLimit = min(w.rowLimit, previousLimit)
+	}
+	w.usualReportCount = max(min(len(w.proposals), reporterCount), w.usualReportCount*7/8)
 	w.hasDecided = true
 	clear(w.proposals)
 }

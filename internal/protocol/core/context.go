@@ -29,6 +29,8 @@ type Clock struct {
 	Lag time.Duration
 	// SocketLag is the longest wait in the socket of the packets read since the previous step.
 	SocketLag time.Duration
+	// AreTimersDeferred leaves the due timers to a later step, apart from those without a delay.
+	AreTimersDeferred bool
 }
 
 // Component is one part of the protocol.
@@ -85,14 +87,14 @@ type Context struct {
 	// OnControlSent, if not nil, is called by Send. The first upload scheduler sets it.
 	OnControlSent func(wire.Control)
 
-	phase        roundPhase
-	highestTerm  round.Term
-	components   []Component
-	actions      []Action
-	notices      []Event
-	timers       timerQueue
-	jobCallbacks map[uint64]func()
-	lastID       uint64
+	phase                   roundPhase
+	highestTerm             round.Term
+	components              []Component
+	actions                 []Action
+	notices                 []Event
+	timers, immediateTimers timerQueue
+	jobCallbacks            map[uint64]func()
+	lastID                  uint64
 }
 
 // NewContext returns a context without components.
@@ -141,9 +143,10 @@ func (c *Context) Step(clock Clock, event Event) []Action {
 		c.dispatchEvent(event)
 	}
 	c.deliverNotices()
-	for c.timers.runNextDue(c.Now) {
+	for !clock.AreTimersDeferred && c.timers.runNextDue(c.Now) || c.immediateTimers.runNextDue(c.Now) {
 		c.deliverNotices()
 	}
+	c.AreTimersDeferred = false
 	return c.actions
 }
 

@@ -61,8 +61,8 @@ type Load struct {
 	stalls [starvationStallCount]stall
 	// starvedUntil is the end of the latest starvation, or 0.
 	starvedUntil time.Duration
-	// lostTime is the sum of all lags beyond normalLag.
-	lostTime time.Duration
+	// lostTime is the sum of all lags beyond normalLag, as of recordedAt.
+	lostTime, recordedAt time.Duration
 	// spent is the used part of maxCredit, as of spentAt.
 	spent   WorkCost
 	spentAt time.Duration
@@ -70,8 +70,11 @@ type Load struct {
 
 // recordLag takes Clock.Lag in a step in which a timer is due.
 func (l *Load) recordLag() {
-	l.lag -= l.lag / lagDecayRatio
-	l.lostTime += max(0, l.clock.Lag-normalLag)
+	if !l.clock.AreTimersDeferred {
+		l.lag -= l.lag / lagDecayRatio
+	}
+	l.lostTime += max(0, min(l.clock.Lag-normalLag, l.clock.Now-l.recordedAt))
+	l.recordedAt = l.clock.Now
 	l.addSample(l.clock.Lag)
 }
 

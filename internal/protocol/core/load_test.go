@@ -61,7 +61,7 @@ func TestOnlyAnOverloadedNodeLimitsOptionalWork(t *testing.T) {
 		n.Load.RecordUsefulChunk()
 	}
 	require.Equal(t, 5, n.spendAllCredit())
-	n.runTimers(3*time.Second, 2*OverloadLag)
+	n.runTimers(8*time.Second, 2*OverloadLag) // The node runs for 40% of that time.
 	require.Equal(t, 3, n.spendAllCredit())
 }
 
@@ -112,4 +112,17 @@ func TestSocketLagCountsWithoutADueTimer(t *testing.T) {
 	context := NewContext(&Config{}, InitialState{})
 	context.Step(Clock{Now: time.Minute, SocketLag: time.Second}, TimerExpired{})
 	require.Equal(t, time.Second, context.Load.GetLag())
+}
+
+func TestDeferredTimersWaitAndTheirLagCountsOnce(t *testing.T) {
+	context := NewContext(&Config{}, InitialState{})
+	late := context.After(time.Second, func() {})
+	context.StartJob(&VerifyJob{}, func() { context.After(0, func() { context.Emit(Dial{}) }) })
+	clock := Clock{Now: 3 * time.Second, Lag: 2 * time.Second, AreTimersDeferred: true}
+	require.Equal(t, []Action{Dial{}}, context.Step(clock, JobFinished{ID: context.lastID}))
+	require.True(t, late.IsPending())
+	clock.AreTimersDeferred = false
+	context.Step(clock, TimerExpired{})
+	require.False(t, late.IsPending())
+	require.Equal(t, time.Second+normalLag, context.Load.GetRunningTime())
 }

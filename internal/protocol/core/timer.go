@@ -30,7 +30,11 @@ func (t *Timer) IsPending() bool { return t != nil && t.callback != nil }
 // end of the current step, which coalesces work.
 func (c *Context) After(delay time.Duration, callback func()) *Timer {
 	timer := &Timer{deadline: c.Now + delay, sequence: c.AllocateID(), callback: callback}
-	heap.Push(&c.timers, timer)
+	if delay <= 0 && c.AreTimersDeferred {
+		heap.Push(&c.immediateTimers, timer)
+	} else {
+		heap.Push(&c.timers, timer)
+	}
 	return timer
 }
 
