@@ -55,6 +55,7 @@ type Backfiller struct {
 	search    search
 	surveys   []*survey
 	progress  progress
+	startedAt time.Duration
 	// firstDueRound is the oldest round that may have been released since the start, or 0 before the catch-up.
 	firstDueRound round.Number
 }
@@ -68,6 +69,7 @@ func NewBackfiller(context *core.Context, syncer *headers.Syncer, table *rounds.
 func (b *Backfiller) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
+		b.startedAt = b.context.Now
 		b.scanAllRounds()
 		b.context.Every(b.context.Config.Interval, b.dropExpiredRounds)
 	case core.CustodyChanged, rounds.JoinedRoundChanged:

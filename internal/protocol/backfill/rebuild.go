@@ -38,6 +38,8 @@ func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bo
 		b.rebuilder.RebuildRound(request)
 	case !isFailing || !t.isSearching || advertised == round.AllColumns() || !b.mayRequestStripes(elapsed):
 		return
+	case t.round.NeedsSampling() && missing.Contains(t.round.Custody.Union(t.round.Samples)):
+		return // If 64 columns existed, one of these would, except with a probability below 2^-16.
 	case !missing.Intersect(advertised).IsEmpty():
 		request.Columns = b.rebuilder.SelectColumns(request.Header, missing.Intersect(advertised), request.Attempt)
 		b.rebuilder.RequestStripes(request)
@@ -50,20 +52,31 @@ func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bo
 	}
 	t.rebuild, t.mayRebuild = request, false
 	t.rebuildCount++
+	b.applyPriority(t)
 }
 
-// isGatheringDue reports whether a round has long been recoverable, and no supplier has a column that
+// isGatheringDue reports whether a round has long been recoverable, and no supplier delivers a column that
 // its sampling needs. Its rebuilders or custodians are then slow, faulty, or cut off unnoticed.
 func (b *Backfiller) isGatheringDue(s *survey, t *task) bool {
-	return s.retryTimer.IsPending() && b.context.Now >= s.gatheringAt && !t.gathering.IsRunning() &&
-		t.round.NeedsSampling() && t.round.GetStoredColumns().Len() < round.DataColumnCount &&
-		!s.getClaimedColumns().Contains(t.round.GetMissingColumns()) && !b.context.Load.IsOverloaded()
+	c, timeout := b.context, b.context.Config.GetVerdictTimeout()
+	if !s.retryTimer.IsPending() || c.Now < s.gatherings[t.round.Header.Hash].retryAt || t.gathering.IsRunning() ||
+		!t.round.NeedsSampling() || t.round.GetStoredColumns().Len() >= round.DataColumnCount || c.Load.IsOverloaded() {
+		return false
+	}
+	if !s.getClaimedColumns().Contains(t.round.GetMissingColumns()) {
+		return c.Now-s.recoverableAt >= timeout/3 && c.Now-s.createdAt >= timeout
+	}
+	// The claims are false or about another variant, unless this node's own link lost the replies.
+	isLinkFull := c.IsSlowDownlinkFull() || c.Peers.IsUplinkSaturated()
+	hasNoSource := t.download.Unsourced.Contains(t.round.GetMissingColumns())
+	return hasNoSource && !isLinkFull && c.Now-s.recoverableAt >= timeout+overloadWaitRatio*c.Peers.GetQueueingDelay()
 }
 
 // startGathering replaces the requests for stripes by a download of 64 columns from their claimants.
 func (b *Backfiller) startGathering(s *survey, t *task) {
-	s.gatheringAt = b.context.Now + b.context.Config.GetVerdictTimeout()/2<<min(s.gatheringCount, maxGatheringDoublings)
-	s.gatheringCount++
+	count := s.gatherings[t.round.Header.Hash].count
+	delay := b.context.Config.GetVerdictTimeout() / 2 << min(count, maxGatheringDoublings)
+	s.gatherings[t.round.Header.Hash] = gatheringBackoff{count: count + 1, retryAt: b.context.Now + delay}
 	t.rebuild.Cancel()
 	t.rebuild = &rebuild.Request{
 		Header: t.round.Header, Columns: t.round.GetMissingColumns(), Priority: t.getPriority(),
@@ -72,11 +85,16 @@ func (b *Backfiller) startGathering(s *survey, t *task) {
 	}
 	t.gathering = t.rebuild
 	b.rebuilder.RebuildRound(t.rebuild)
+	b.applyPriority(t)
 }
 
-// mayRequestStripes is false if this node is cut off, if the columns are probably only
+// mayRequestStripes is false if this node is cut off or still joining, if the columns are probably only
 // late, and for two thirds of a verdict timeout if a full-custody node responds.
 func (b *Backfiller) mayRequestStripes(elapsed time.Duration) bool {
+	isJoining := 2*len(b.context.Directory.ListRecords()) < b.context.MemberCount || b.mayBeStale()
+	if isJoining && b.context.Now-b.startedAt < b.context.Config.GetVerdictTimeout() {
+		return false
+	}
 	hasMember, hasFullCustody := false, false
 	for _, peer := range b.context.Peers.List() {
 		if peer.Record != nil && b.engine.IsResponsive(peer) {

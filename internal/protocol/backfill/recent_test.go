@@ -1,12 +1,15 @@
 package backfill_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -47,4 +50,41 @@ func TestRoundsFromBeforeARestartPauseForALateRound(t *testing.T) {
 	require.Greater(t, member.Machine.Backfill.CountTasks(), 1)
 	protocoltest.OnFirstSend[*wire.ColumnsRequest](member, func() { t.Error("backfill competes with the new round") })
 	network.Run(protocoltest.Interval / 4)
+}
+
+// columnDropper drops its requests to stalledPeer, and makes all other peers refuse column.
+type columnDropper struct {
+	*protocol.Machine
+	column      int
+	stalledPeer identity.NodeID
+}
+
+func (m columnDropper) Step(clock core.Clock, event core.Event) []core.Action {
+	return slices.DeleteFunc(m.Machine.Step(clock, event), func(action core.Action) bool {
+		send, _ := action.(core.Send)
+		request, isRequest := send.Message.(*wire.ColumnsRequest)
+		if isRequest && round.DecodeColumnSet(request.Columns).Has(m.column) {
+			request.FirstRound++
+		}
+		return isRequest && send.Peer == m.stalledPeer
+	})
+}
+
+func TestColumnWithoutASourceIsQueriedWhileTheSamplesAreStillArriving(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 2)
+	member := network.Members[0]
+	built := network.AppendRound(48)
+	network.StoreColumns(built, round.AllColumns(), network.FullNodes...)
+	column := member.Record.Columns.List()[0]
+	network.StoreColumns(built, round.AllColumns().Subtract(round.NewColumnSet(column)), member)
+	protocoltest.KillAll(network.Publisher, member)
+	member.Link.DownlinkBitsPerSecond, member.Host.Link.DownlinkBitsPerSecond = 3e6, 3e6
+	member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		return columnDropper{machine, column, network.FullNodes[0].ID}
+	}
+	member.Start()
+	member.Inject(backfill.VerdictRequested{Number: 1})
+	isQueried := false
+	protocoltest.OnFirstSend[*wire.ColumnsQuery](member, func() { isQueried = true })
+	require.True(t, network.RunUntil(protocoltest.Interval/2, func() bool { return isQueried }))
 }

@@ -122,8 +122,11 @@ func (b *Backfiller) loadTasks() {
 	if s.changed != nil || s.suspension.IsPending() {
 		return
 	}
+	b.selectSurveys()
 	b.updateSuppliers()
-	b.updateSurveys()
+	for _, current := range b.surveys {
+		b.advanceSurvey(current)
+	}
 	b.fetchHeaders()
 	var loads []*load
 	budgets := b.getBudgets()

@@ -71,8 +71,9 @@ func (b *Backfiller) searchNextRound() {
 func (b *Backfiller) retryRound(number round.Number) {
 	b.expediteRound(number)
 	for _, t := range b.listTasks(number) {
-		if t.download != nil && !t.retryTimer.IsPending() {
-			t.isSearching, t.mayRebuild = true, true
+		// A pass over the holders that always began again would never fail, and so never lead to a rebuild.
+		if t.download != nil && !t.retryTimer.IsPending() && !t.asksHolders {
+			t.isSearching, t.asksHolders, t.mayRebuild = true, true, true
 			t.download.Retry(t.download.Columns)
 		}
 	}

@@ -47,7 +47,7 @@ type announcedPage struct {
 
 // updateSuppliers follows the connected members, and sends their next queries.
 func (b *Backfiller) updateSuppliers() {
-	if b.inventory.countRounds(stateWaiting) == 0 {
+	if b.inventory.countRounds(stateWaiting)+len(b.surveys) == 0 {
 		b.suppliers = nil
 		return
 	}

@@ -19,6 +19,8 @@ const maxSurveyCount = 8
 // of the 64th column makes a rebuild possible, but would announce only what this node needs for itself.
 type survey struct {
 	number round.Number
+	// createdAt is when the round began to wait.
+	createdAt time.Duration
 	// claims holds the columns that each queried supplier has announced.
 	claims map[*supplier]round.ColumnSet
 	// startTimer is pending until the queries may begin.
@@ -26,9 +28,13 @@ type survey struct {
 	// retryTimer is pending while the claims make the round recoverable, which they have since recoverableAt.
 	retryTimer    *core.Timer
 	recoverableAt time.Duration
-	// gatheringAt is the earliest time at which this node downloads 64 columns itself.
-	gatheringAt    time.Duration
-	gatheringCount int
+	// gatherings has an entry for each variant of which this node has tried to download 64 columns.
+	gatherings map[round.Hash]gatheringBackoff
+}
+
+type gatheringBackoff struct {
+	count   int
+	retryAt time.Duration
 }
 
 func (b *Backfiller) findSurvey(number round.Number) *survey {
@@ -38,22 +44,28 @@ func (b *Backfiller) findSurvey(number round.Number) *survey {
 	return nil
 }
 
-// updateSurveys makes the surveys follow the waiting rounds and the suppliers.
-func (b *Backfiller) updateSurveys() {
+// selectSurveys makes the surveys follow the waiting rounds.
+func (b *Backfiller) selectSurveys() {
 	var current []*survey
 	for number := range b.inventory.iterateRounds(stateWaiting, b.context.NewestRound) {
 		s := b.findSurvey(number)
 		if s == nil {
-			s = &survey{number: number, claims: map[*supplier]round.ColumnSet{}}
-			s.startTimer = b.context.After(b.context.Config.GetVerdictTimeout()*2/3, b.scheduleTasks)
+			s = &survey{
+				number: number, createdAt: b.context.Now,
+				claims: map[*supplier]round.ColumnSet{}, gatherings: map[round.Hash]gatheringBackoff{},
+			}
+			s.startTimer = b.context.After(b.context.Config.GetVerdictTimeout()/3, b.scheduleTasks)
 		}
-		b.advanceSurvey(s)
 		if current = append(current, s); len(current) == maxSurveyCount {
 			break
 		}
 	}
 	for _, s := range b.surveys {
-		if !slices.Contains(current, s) {
+		switch state := b.inventory.getEntry(s.number).state; {
+		case slices.Contains(current, s):
+		case (state == stateQueued || state == stateStarted) && len(current) < maxSurveyCount:
+			current = append(current, s) // A further variant or column interrupts the wait.
+		default:
 			s.startTimer.Stop()
 			s.retryTimer.Stop()
 		}
@@ -77,7 +89,6 @@ func (b *Backfiller) advanceSurvey(s *survey) {
 		s.retryTimer.Stop()
 	} else if !s.retryTimer.IsPending() {
 		s.recoverableAt = b.context.Now
-		s.gatheringAt = max(s.gatheringAt, b.context.Now+b.context.Config.GetVerdictTimeout()/3)
 		b.retryRecoverableRound(s)
 	}
 }

@@ -91,3 +91,45 @@ func TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound(t *testing.T) {
 	require.Greater(t, countColumns(), round.DataColumnCount)
 	require.Less(t, countColumns(), 7*round.DataColumnCount)
 }
+
+func TestFalseClaimsOfTheMissingColumnsDoNotPreventGathering(t *testing.T) {
+	network, built, last := storeFirstColumns(t)
+	network.StoreColumns(built, last, network.Members...)
+	member, liar := network.Members[0], network.Members[1]
+	for _, node := range network.Members {
+		node.Kill()
+		node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+			if node == member {
+				return silentRebuilder{machine}
+			}
+			return nonFetchingMachine{silentRebuilder{machine}}
+		}
+		node.Start()
+	}
+	claim := &wire.ColumnsAvailable{Round: built.Header.Number}
+	claim.AddRound(built.Header.Number, round.AllColumns())
+	require.True(t, network.RunUntil(3*protocoltest.Interval, func() bool {
+		member.Inject(core.MessageReceived{Peer: liar.ID, Message: claim})
+		return protocoltest.IsAwaitingSeal(member, built.Header.ID)
+	}))
+}
+
+// nonFetchingMachine requests no columns.
+type nonFetchingMachine struct{ protocol.Stepper }
+
+func (m nonFetchingMachine) Step(clock core.Clock, event core.Event) []core.Action {
+	return slices.DeleteFunc(m.Stepper.Step(clock, event), func(action core.Action) bool {
+		send, _ := action.(core.Send)
+		_, isRequest := send.Message.(*wire.ColumnsRequest)
+		return isRequest
+	})
+}
+
+func TestNobodyIsAskedToRebuildARoundWithoutAnyColumn(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 16, 0)
+	network.Publisher.Kill()
+	network.StoreColumns(network.AppendRound(2), round.ColumnSet{}, network.Members...)
+	protocoltest.OnFirstSend[*wire.StripeRequest](network.Members[0], func() { t.Error("a stripe was requested") })
+	network.Run(2 * protocoltest.Interval)
+	require.True(t, network.Members[0].Machine.Rounds.IsUnavailable(1))
+}

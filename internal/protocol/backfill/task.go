@@ -30,8 +30,10 @@ type task struct {
 	// supplier, if not nil, caused the task.
 	supplier *supplier
 	offers   []offer
-	// isSearching is false while only announcers are asked, and nobody is asked to rebuild.
-	isSearching bool
+	// asksHolders is false while only announcers are asked: connected holders announce what they get.
+	asksHolders bool
+	// isSearching allows requests to rebuilders, and isFirst is set unless the round was already waiting.
+	isSearching, isFirst bool
 
 	download *fetch.Request
 	rebuild  *rebuild.Request
@@ -39,8 +41,8 @@ type task struct {
 	rebuildCount int
 	mayRebuild   bool
 	// gathering is the last rebuild for which the task downloaded 64 columns, or nil.
-	gathering  *rebuild.Request
-	retryTimer *core.Timer
+	gathering               *rebuild.Request
+	retryTimer, reviewTimer *core.Timer
 	// hasFailed is set once no missing column had a responsive source.
 	hasFailed, hasObtained bool
 }
@@ -67,11 +69,14 @@ func (b *Backfiller) startTasks(loaded *load) {
 	var started []*task
 	for index, header := range loaded.headers {
 		hasTask := slices.ContainsFunc(running, func(t *task) bool { return t.round.Header.ID == header.ID })
-		if !hasTask && !b.table.IsLive(header.ID) {
+		if hasTask {
+			b.table.Load(header, loaded.stored, loaded.stored.Variants[index]).Close() // It may have been superseded.
+		} else if !b.table.IsLive(header.ID) {
 			started = append(started, &task{
 				round:    b.table.Load(header, loaded.stored, loaded.stored.Variants[index]),
 				priority: loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
-				isSearching: loaded.supplier == nil, mayRebuild: true,
+				isSearching: loaded.supplier == nil, asksHolders: loaded.supplier == nil, mayRebuild: true,
+				isFirst: b.inventory.getEntry(loaded.number).state != stateWaiting,
 			})
 		}
 	}
@@ -92,6 +97,7 @@ func (b *Backfiller) closeTask(closed *task, state entryState) {
 	closed.download.Cancel()
 	closed.rebuild.Cancel()
 	closed.retryTimer.Stop()
+	closed.reviewTimer.Stop()
 	closed.round.Close()
 	b.tasks = slices.DeleteFunc(b.tasks, func(t *task) bool { return t == closed })
 	if closed.supplier != nil {
@@ -113,9 +119,13 @@ func (b *Backfiller) advanceTask(t *task) {
 	default:
 		t.download.Withdraw(t.download.Columns.Subtract(missing))
 		isFailing := t.download.Unsourced.Contains(missing) || !t.download.IsRunning()
-		if isFailing && !t.hasFailed {
+		t.asksHolders = t.asksHolders && !isFailing
+		switch number, unsourced := t.round.Header.Number, t.download.Unsourced.Intersect(missing); {
+		case isFailing && !t.hasFailed:
 			b.failTask(t, missing)
-		} else if number := t.round.Header.Number; isFailing && b.inventory.getEntry(number).state == stateStarted {
+		case !isFailing && !unsourced.IsEmpty() && b.isRecent(number):
+			b.awaitColumns(number, unsourced) // The other columns may take longer than the deadline.
+		case isFailing && b.inventory.getEntry(number).state == stateStarted:
 			// A scan ended stateWaiting after the first failure, because missingCount rose.
 			b.awaitColumns(number, missing)
 		}
@@ -151,7 +161,15 @@ func (b *Backfiller) getDownloadPriority(t *task) fetch.Priority {
 
 func (b *Backfiller) applyPriority(t *task) {
 	t.download.SetPriority(b.getDownloadPriority(t))
-	t.rebuild.SetPriority(t.getPriority())
+	t.rebuild.SetPriority(t.getRebuildPriority())
+}
+
+// getRebuildPriority puts a download of 64 columns for a verdict ahead of those for other members' stripes.
+func (t *task) getRebuildPriority() fetch.Priority {
+	if t.rebuild == t.gathering && t.getPriority() == fetch.PriorityRepair {
+		return fetch.PriorityRecent
+	}
+	return t.getPriority()
 }
 
 // reconcileTasks makes every task follow the current phase and priority of its round.
@@ -168,6 +186,7 @@ func (b *Backfiller) reconcileTasks() {
 func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 	advance := func() { b.advanceTask(t) }
 	t.download.Cancel()
+	t.asksHolders = t.isSearching
 	t.download = &fetch.Request{
 		Header: t.round.Header, Columns: missing, Priority: b.getDownloadPriority(t),
 		Samples:     missing.Subtract(b.table.GetAdvertisedColumns(t.round.Header.Number)),
@@ -175,7 +194,7 @@ func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 		OnColumn: func(chunks []commitment.VerifiedChunk) { b.addColumn(t, chunks) },
 		ListSources: func(column int, holders fetch.Sources) fetch.Sources {
 			return func(yield func([]*membership.Record, int) bool) {
-				if yield(t.listAnnouncers(column), maxTaskCount) && t.isSearching {
+				if yield(t.listAnnouncers(column), maxTaskCount) && t.asksHolders {
 					holders(yield)
 				}
 			}
@@ -199,6 +218,9 @@ func (b *Backfiller) addColumn(t *task, chunks []commitment.VerifiedChunk) {
 	t.round.AddColumn(chunks, false)
 	if t.round.GetMissingColumns().IsEmpty() {
 		b.search.failureStreak = 0
+	} else if !t.download.Unsourced.IsEmpty() && !t.reviewTimer.IsPending() {
+		// No commit follows a sample, and only columns without a source may be left.
+		t.reviewTimer = b.context.After(0, func() { b.advanceTask(t) })
 	}
 	if b.context.ActiveRounds[t.round.Header.ID] {
 		b.context.Notify(core.ChunksObtained{Header: t.round.Header, Chunks: chunks})
@@ -210,7 +232,7 @@ func (b *Backfiller) failTask(t *task, missing round.ColumnSet) {
 	number := t.round.Header.Number
 	t.hasFailed = true
 	t.round.StartDeadline()
-	if b.isRecent(number) && t.supplier == nil && b.inventory.getEntry(number).state != stateWaiting {
+	if b.isRecent(number) && t.supplier == nil && t.isFirst {
 		b.scheduleRetry(t)
 	}
 	b.awaitColumns(number, missing)

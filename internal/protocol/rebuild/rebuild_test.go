@@ -142,3 +142,22 @@ func TestStripeRequestFromANonMemberIsIgnored(t *testing.T) {
 	require.Empty(t, client.Results)
 	require.Equal(t, sampledBytes, member.Machine.Backfill.GetStatus().ReceivedBytes)
 }
+
+func TestNewerRoundDoesNotWaitForTheRebuildOfAnOlderOne(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	network.PreloadAll(2, rowCount)
+	network.Run(5 * time.Second)
+	member := network.Members[0]
+	var finished []round.Number
+	member.Inject(fetch.Call{Function: func(*fetch.Engine) {
+		for index, priority := range []fetch.Priority{fetch.PriorityRepair, fetch.PriorityRecent} {
+			header := network.Headers[index]
+			member.Machine.Rebuild.RebuildRound(&rebuild.Request{
+				Header: header, Columns: round.AllColumns(), Priority: priority,
+				OnFinished: func() { finished = append(finished, header.Number) },
+			})
+		}
+	}})
+	network.Run(time.Minute)
+	require.Equal(t, []round.Number{2, 1}, finished)
+}

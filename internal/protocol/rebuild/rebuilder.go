@@ -25,6 +25,8 @@ const (
 	// of 64 chunks on a link like this node's.
 	minWorkTime   = 1200 * time.Millisecond
 	workTimeRatio = 3
+	// maxRoundCount bounds the whole rounds that are rebuilt at once.
+	maxRoundCount = 3
 )
 
 // Request is a request to rebuild whole columns.
@@ -49,8 +51,8 @@ type Request struct {
 type Rebuilder struct {
 	context *core.Context
 	engine  *fetch.Engine
-	// queue holds the whole rounds to rebuild, of which the first is running.
-	queue []*Request
+	// started and queue hold the whole rounds to rebuild. The queue is ordered newest first.
+	started, queue []*Request
 }
 
 // NewRebuilder returns an idle rebuilder.
@@ -72,12 +74,20 @@ func (q *Request) Cancel() {
 	}
 	q.parts = nil
 	r := q.rebuilder
-	index := slices.Index(r.queue, q)
-	if index >= 0 {
-		r.queue = slices.Delete(r.queue, index, index+1)
+	isCanceled := func(other *Request) bool { return other == q }
+	r.started, r.queue = slices.DeleteFunc(r.started, isCanceled), slices.DeleteFunc(r.queue, isCanceled)
+	r.startNextRound()
+}
+
+// startNextRound starts the newest queued round, unless a later one is running.
+func (r *Rebuilder) startNextRound() {
+	if len(r.queue) == 0 || len(r.started) >= maxRoundCount {
+		return
 	}
-	if index == 0 && len(r.queue) > 0 {
-		r.engine.Start(r.queue[0].parts[0])
+	next := r.queue[0]
+	if !slices.ContainsFunc(r.started, func(other *Request) bool { return other.Header.Number > next.Header.Number }) {
+		r.started, r.queue = append(r.started, next), slices.Delete(r.queue, 0, 1)
+		r.engine.Start(next.parts[0])
 	}
 }
 
@@ -105,13 +115,11 @@ func (r *Rebuilder) RebuildRound(request *Request) {
 		ListSources: request.ListSources, OnColumn: request.OnColumn, OnFinished: request.finish,
 	}}
 	index := len(r.queue)
-	for index > 1 && r.queue[index-1].Header.Number < request.Header.Number {
+	for index > 0 && r.queue[index-1].Header.Number < request.Header.Number {
 		index--
 	}
 	r.queue = slices.Insert(r.queue, index, request)
-	if index == 0 {
-		r.engine.Start(request.parts[0])
-	}
+	r.startNextRound()
 }
 
 // RequestStripes asks each stripe's rebuilder, or else its substitutes. A request
