@@ -17,6 +17,23 @@ type controlLoss struct {
 	peers                  peerCounts
 	// saturatedUntil is maxControlPeriod after the last period that showed a saturated uplink.
 	saturatedUntil time.Duration
+	// resolvedAt is the time of the last outcome, and resumedAt that of the first after maxControlPeriod without any.
+	resolvedAt, resumedAt time.Duration
+}
+
+func (l *controlLoss) recordResolution(now time.Duration) {
+	if now-l.resolvedAt > maxControlPeriod {
+		l.resumedAt = now
+	}
+	l.resolvedAt = now
+}
+
+// recordControlLoss ignores the packets of an outage, whose losses are all reported when it ends.
+func (c *Connection) recordControlLoss(now, sentAt time.Duration) {
+	l := &c.endpoint.controlLoss
+	if l.recordResolution(now); sentAt >= l.resumedAt {
+		c.recordControlOutcome(now, true)
+	}
 }
 
 // recordControlOutcome counts a packet without bulk data that the peer acknowledged or reported as lost.
@@ -26,9 +43,10 @@ func (c *Connection) recordControlOutcome(now time.Duration, isLost bool) {
 		return
 	}
 	l := &c.endpoint.controlLoss
+	l.recordResolution(now)
 	switch elapsed := now - l.startedAt; {
 	case elapsed > maxControlPeriod || l.startedAt == 0:
-		*l = controlLoss{startedAt: now}
+		*l = controlLoss{startedAt: now, resolvedAt: now, resumedAt: l.resumedAt}
 	case elapsed >= minControlPeriod && l.packetCount >= minPeriodPacketCount:
 		isSaturated := saturationDivisor*l.lostCount >= l.packetCount && l.peers.isLossShared()
 		if isSaturated {
@@ -37,7 +55,7 @@ func (c *Connection) recordControlOutcome(now time.Duration, isLost bool) {
 		if overflowDivisor*l.lostCount >= l.packetCount && l.peers.lossyCount >= minLossyPeerCount {
 			c.driver.ReportLink(LinkSample{IsUplink: true, IsLossy: true, IsSaturated: isSaturated})
 		}
-		*l = controlLoss{startedAt: now, saturatedUntil: l.saturatedUntil}
+		*l = controlLoss{startedAt: now, resolvedAt: now, resumedAt: l.resumedAt, saturatedUntil: l.saturatedUntil}
 	}
 	l.packetCount++
 	if isLost {

@@ -175,7 +175,7 @@ func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
 		if !isProbe && sent.hasData(LaneBulk) {
 			c.recordOutcome(now, sent, true)
 		} else if !isProbe {
-			c.recordControlOutcome(now, true)
+			c.recordControlLoss(now, sent.sentAt)
 		}
 		c.reordering.recordLost(sent.number)
 		c.requeueSpans(sent)

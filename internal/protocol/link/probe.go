@@ -25,6 +25,8 @@ const (
 	// probeTimeout bounds a burst beyond its round trip. pingTimeout allows for a deep queue in both directions.
 	probeTimeout = time.Second
 	pingTimeout  = core.MaxRoundTrip
+	// outageDuration without a message from any peer is longer than the pause between two probes of a series.
+	outageDuration = 2 * pingTimeout
 	// minWitnessCount peers must behave alike to show anything about this node.
 	minWitnessCount = 2
 	// A record's core.InitialLinkRate is a guess, so such a peer counts as a slow one.
@@ -77,6 +79,8 @@ type probe struct {
 	timer          *core.Timer
 	peers          []*probePeer
 	segmentBytes   int
+	// wasOnline is false if the probe began in an outage, which then explains late pongs.
+	wasOnline bool
 	// delayedCount is the number of pings that met a queue.
 	delayedCount int
 	arrivals     []arrival
@@ -103,6 +107,9 @@ func (p *probe) start() bool {
 	for _, peer := range p.peers {
 		p.context.Send(peer.id, &wire.Ping{Nonce: p.id})
 	}
+	p.wasOnline = slices.ContainsFunc(p.context.Peers.List(), func(peer *core.Peer) bool {
+		return p.startedAt-peer.HeardAt < outageDuration
+	})
 	p.timer = p.context.After(pingTimeout, p.sendBurst)
 	return true
 }
@@ -284,7 +291,7 @@ func (p *probe) sendBurst() {
 			timelyCount++
 		}
 	}
-	p.isUplinkBlocked = timelyCount == 0 && p.hasWitnesses()
+	p.isUplinkBlocked = timelyCount == 0 && p.wasOnline && p.hasWitnesses()
 	p.peers = slices.DeleteFunc(p.peers, func(peer *probePeer) bool {
 		return peer.roundTrip == 0 || peer.roundTrip < datagram.MaxLocalRoundTrip && !p.usesLocalPeers
 	})
