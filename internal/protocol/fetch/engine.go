@@ -113,7 +113,9 @@ func (e *Engine) IsBusy(priority Priority) bool {
 
 // Pause delays paced requests by at least duration.
 func (e *Engine) Pause(duration time.Duration) {
-	e.window.linkFreeAt = max(e.window.linkFreeAt, e.context.Now+duration)
+	for priority, freeAt := range e.window.linkFreeAt {
+		e.window.linkFreeAt[priority] = max(freeAt, e.context.Now+duration)
+	}
 }
 
 // HandleEvent implements core.Component.

@@ -37,8 +37,9 @@ type window struct {
 	// deliveryRate, in bytes per second, decays from deliveredAt on.
 	deliveryRate float64
 	deliveredAt  time.Duration
-	// linkFreeAt is when the replies to the paced requests so far have had their time.
-	linkFreeAt time.Duration
+	// linkFreeAt is when the replies to the paced requests so far have had their time. Each priority
+	// counts them at no less than its own rate, so a slowly paced request does not block a higher priority.
+	linkFreeAt [priorityCount]time.Duration
 }
 
 func (p Priority) isPaced() bool { return p != PriorityUrgent && p != PriorityRead }
@@ -75,7 +76,7 @@ func (w *window) getSourceLimit() int {
 // getDelay returns how long the next request must wait for a round or the pacer.
 func (w *window) getDelay(priority Priority) (delay time.Duration) {
 	if priority.isPaced() {
-		delay = max(w.linkFreeAt-burstDuration, w.context.Link.ProbedUntil) - w.context.Now
+		delay = max(w.linkFreeAt[priority]-burstDuration, w.context.Link.ProbedUntil) - w.context.Now
 	}
 	if priority.isPaced() && w.context.IsSlowDownlinkFull() {
 		delay = max(delay, DrainTime)
@@ -104,10 +105,17 @@ func (w *window) getPacingRate(priority Priority) int64 {
 	return max(link.GetSpareDownlink(), min(requiredRate, link.GetDownlink()*3/4))
 }
 
+// getLinkTime returns how long byteCount bytes of priority delay the requests of other.
+func (w *window) getLinkTime(byteCount int, priority, other Priority) time.Duration {
+	return upload.GetTransferTime(byteCount, max(w.getPacingRate(priority), w.getPacingRate(other)))
+}
+
 // charge accounts for a reply that takes duration on idle links, and returns its load.
 func (w *window) charge(priority Priority, replyBytes int, duration time.Duration) float64 {
 	if priority.isPaced() {
-		w.linkFreeAt = max(w.linkFreeAt, w.context.Now) + upload.GetTransferTime(replyBytes, w.getPacingRate(priority))
+		for other := range priorityCount {
+			w.linkFreeAt[other] = max(w.linkFreeAt[other], w.context.Now) + w.getLinkTime(replyBytes, priority, other)
+		}
 	}
 	load := math.Ceil(float64(max(1, replyBytes)) / (duration + targetQueueDelay).Seconds())
 	w.loads[priority] += load
@@ -116,8 +124,10 @@ func (w *window) charge(priority Priority, replyBytes int, duration time.Duratio
 
 // chargeHandshake delays paced requests, but by a second at most.
 func (w *window) chargeHandshake() {
-	if now := w.context.Now; w.linkFreeAt < now+time.Second {
-		w.linkFreeAt = max(w.linkFreeAt, now) + upload.GetTransferTime(core.HandshakeBytes, w.context.Link.GetSpareDownlink())
+	for priority := range priorityCount {
+		if freeAt := max(w.linkFreeAt[priority], w.context.Now); freeAt < w.context.Now+time.Second {
+			w.linkFreeAt[priority] = freeAt + w.getLinkTime(core.HandshakeBytes, priority, priority)
+		}
 	}
 }
 
@@ -126,6 +136,8 @@ func (w *window) release(priority Priority, load float64) { w.loads[priority] -=
 // refund returns the link time of the bytes that a finished reply did not have.
 func (w *window) refund(priority Priority, unusedBytes int) {
 	if priority.isPaced() && unusedBytes > 0 {
-		w.linkFreeAt -= upload.GetTransferTime(unusedBytes, w.getPacingRate(priority))
+		for other := range priorityCount {
+			w.linkFreeAt[other] -= w.getLinkTime(unusedBytes, priority, other)
+		}
 	}
 }

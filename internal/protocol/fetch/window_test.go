@@ -27,3 +27,13 @@ func TestOnlyBackgroundDownloadsYieldBelowTheRequiredRate(t *testing.T) {
 	require.InEpsilon(t, 2*time.Second, getDelay(PriorityRepair, 500e3, 8.4e6), 0.05)
 	require.InEpsilon(t, 2*time.Second, getDelay(PriorityDue, 8.4e6, 8.4e6), 0.05)
 }
+
+func TestSlowlyPacedTrafficDoesNotBlockDueCustody(t *testing.T) {
+	config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second, MaxRows: 48}}
+	w := window{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
+	w.context.Link.SetProvisionalRates(core.LinkRates{Downlink: 5e6})
+	w.chargeHandshake()
+	w.charge(PriorityBackground, 100e3, 0)
+	require.Greater(t, w.getDelay(PriorityBackground), 4*time.Second)
+	require.Less(t, w.getDelay(PriorityDue), 300*time.Millisecond)
+}
