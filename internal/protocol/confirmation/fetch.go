@@ -155,7 +155,7 @@ func (c *Confirmer) requestReview(state *roundState) {
 // reviewFetches replaces the sources that failed and hedges those that are overdue.
 func (c *Confirmer) reviewFetches(state *roundState) {
 	state.isReviewUrgent = false
-	if state.awaitedCount == 0 || state.stage == stageEvicted || state.stage != stageActive && c.context.Equivocated[state.header.Number] || c.isPastDeadline(state) {
+	if state.awaitedCount == 0 || state.stage == stageEvicted || state.stage != stageActive && c.context.Equivocated[state.header.Number] || c.isPullOver(state) {
 		return
 	}
 	// An overloaded node pulls for the newest round first.
@@ -163,7 +163,7 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 		state.reviewTimer = c.context.After(c.context.Load.GetLag(), func() { c.reviewFetches(state) })
 		return
 	}
-	isCustodyOnly := c.reviewBacklog(state)
+	isCustodyOnly := c.isPastDeadline(state) || c.reviewBacklog(state)
 	if isCustodyOnly {
 		state.record.RecordProgress() // Backfill would fetch the other columns of a stalled round first.
 	}
@@ -171,12 +171,17 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 	if status.isOverdue && state.lateShare == 0 {
 		state.lateShare = state.getMissingShare()
 	}
-	c.hedgeStragglers(state, status)
+	if !c.isPastDeadline(state) {
+		c.hedgeStragglers(state, status)
+	}
 	custodyWindow, window := c.getRequestWindows(state)
 	for chunk := range state.listChunks {
 		isCustody := state.custody.Has(chunk.column)
-		if !chunk.hasArrived && (isCustody || !isCustodyOnly) && c.needsPull(state, chunk, status.isOverdue) {
-			c.watchChunk(state, chunk, status)
+		if !chunk.hasArrived && (isCustody || !isCustodyOnly) &&
+			c.needsPull(state, chunk, status.isOverdue || c.isCustodyDue(state, chunk)) {
+			if !c.isPastDeadline(state) {
+				c.watchChunk(state, chunk, status)
+			}
 			hasCapacity := window > 0 || custodyWindow > 0 && isCustody
 			if hasCapacity && c.requestChunk(state, chunk) {
 				custodyWindow, window = custodyWindow-1, window-1
@@ -240,7 +245,7 @@ func (c *Confirmer) needsPull(state *roundState, chunk *chunkState, isOverdue bo
 	}
 	switch fetch.kind {
 	case sourceRequest:
-		if !c.hasTimedOut(fetch) {
+		if !c.hasTimedOut(state, chunk) {
 			return false
 		}
 		state.getPeer(fetch.source).hasTimedOut = true

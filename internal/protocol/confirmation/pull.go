@@ -61,12 +61,15 @@ func (c *Confirmer) getRequestWindows(state *roundState) (custodyWindow, window 
 		window *= congestedWindowRatio
 	}
 	custodyWindow = window
+	if c.isDueSince(state, state.startedAt) {
+		custodyWindow = max(window, minDueWindow)
+	}
 	for _, other := range c.rounds {
-		if other.awaitedCount == 0 || c.isPastDeadline(other) {
+		if other.awaitedCount == 0 || c.isPullOver(other) {
 			continue
 		}
 		for chunk := range other.listChunks {
-			if chunk.fetch.kind != sourceRequest || other != state && c.hasTimedOut(&chunk.fetch) {
+			if chunk.fetch.kind != sourceRequest || other != state && c.hasTimedOut(other, chunk) {
 				continue
 			}
 			isCustody, isOlder := other.custody.Has(chunk.column), other.header.Number < state.header.Number
@@ -82,8 +85,11 @@ func (c *Confirmer) getRequestWindows(state *roundState) (custodyWindow, window 
 }
 
 // hasTimedOut reports whether a request has stalled. On a full downlink its chunk is still on its way.
-func (c *Confirmer) hasTimedOut(fetch *fetchState) bool {
-	return c.context.Now >= fetch.deadline && !c.context.IsSlowDownlinkFull()
+func (c *Confirmer) hasTimedOut(state *roundState, chunk *chunkState) bool {
+	if c.context.IsSlowDownlinkFull() {
+		return c.context.Now >= chunk.fetch.deadline+fullDownlinkMargin && c.isCustodyDue(state, chunk)
+	}
+	return c.context.Now >= chunk.fetch.deadline
 }
 
 // watchLimits are how many peers of each kind owe the announcement of a chunk.
@@ -98,7 +104,7 @@ func (c *Confirmer) watchChunk(state *roundState, chunk *chunkState, status revi
 	}
 	isRepeat := len(fetch.watched) > 0
 	if !isRepeat {
-		if !c.trySpendHedge(fetch) {
+		if !c.trySpendHedge(state, chunk) {
 			return
 		}
 		fetch.watchedAt = now
@@ -197,7 +203,13 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 	if announcer == nil || now+announcer.RoundTrip < fetch.slotAt {
 		return false
 	}
-	if fetch.kind != sourceNone {
+	if c.isCustodyDue(state, chunk) {
+		// The publisher announces only what its uplink can carry, and the members' uplinks may have fallen.
+		publisher := c.overlay.GetPublisher()
+		if slices.Contains(fetch.announcers, publisher) && !publisher.IsSuspect && !slices.Contains(fetch.tried, publisher) {
+			announcer = publisher
+		}
+	} else if fetch.kind != sourceNone {
 		// An announcement long after the watch means that the whole round is late,
 		// and that the planned source is about to get the chunk too.
 		grace := min(state.expectedDuration/2, fetch.announcedAt-fetch.watchedAt-fetch.announcers[0].RoundTrip-idleThreshold)
@@ -211,8 +223,9 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 // trySpendHedge reports whether a further source may be sought. That is optional work
 // while a responsive one is still to send the chunk. A pull pays for its watches and again for its
 // request, because the messages to and from six holders cost about as much as the duplicate.
-func (c *Confirmer) trySpendHedge(fetch *fetchState) bool {
-	if c.context.IsSlowDownlinkFull() {
+func (c *Confirmer) trySpendHedge(state *roundState, chunk *chunkState) bool {
+	fetch := &chunk.fetch
+	if c.context.IsSlowDownlinkFull() && !c.isCustodyDue(state, chunk) {
 		return !slices.ContainsFunc(fetch.pending, c.context.Peers.IsOpen) // Its losses make any source suspect.
 	}
 	isAwaited := slices.ContainsFunc(fetch.pending, func(peer *core.Peer) bool { return !peer.IsSuspect })
@@ -222,7 +235,7 @@ func (c *Confirmer) trySpendHedge(fetch *fetchState) bool {
 // requestFrom requests a chunk from source, and reports whether the budget for hedges allowed that.
 func (c *Confirmer) requestFrom(state *roundState, chunk *chunkState, source *core.Peer) bool {
 	fetch := &chunk.fetch
-	if !c.trySpendHedge(fetch) {
+	if !c.trySpendHedge(state, chunk) {
 		return false
 	}
 	margin := max(requestMargin, upload.GetTransferTime(minMarginBytes, c.context.Link.GetDownlink()))

@@ -65,8 +65,7 @@ func TestSaturatedUplinkFirstWatchesOnlyFullCustodyNodes(t *testing.T) {
 	require.Positive(t, watchCountByIsHub[false])
 }
 
-func TestFullSlowDownlinkIsNeitherHedgedNorStalled(t *testing.T) {
-	const downlink = 300e3
+func startSlowMember(t *testing.T, downlink int64) (*protocoltest.Network, *engine.Node) {
 	network := protocoltest.NewNetwork(t, 16, 2)
 	member := network.Members[0]
 	member.Kill()
@@ -74,6 +73,49 @@ func TestFullSlowDownlinkIsNeitherHedgedNorStalled(t *testing.T) {
 	member.Start()
 	network.Run(30 * time.Second)
 	network.RunRounds(1, 1)
+	return network, member
+}
+
+func TestDueCustodyIsPulledOnAFullDownlinkAndAfterTheDeadline(t *testing.T) {
+	const downlink = 300e3
+	network, member := startSlowMember(t, downlink)
+	hub, requestCount := network.FullNodes[0], 0
+	announcement := &wire.ChunkControl{}
+	observeControls(member, func(send core.Send, control *wire.ChunkControl) {
+		requestCount += len(control.Request)
+		for _, index := range control.Watch {
+			if member.Record.Columns.Has(int(index%round.ColumnCount)) && send.Peer == hub.ID {
+				announcement.Round, announcement.HashPrefix = control.Round, control.HashPrefix
+				announcement.Have = append(announcement.Have, index)
+			}
+		}
+	})
+	runWithFullDownlink := func(duration time.Duration) {
+		var sample core.LinkSampled
+		sample.Rate, sample.RemoteRate = downlink, downlink
+		for range 2 * duration / time.Second {
+			member.Inject(sample)
+			network.Run(time.Second / 2)
+		}
+	}
+	// The header spreads, but no node has its chunks.
+	push := &wire.HeaderPush{Header: network.AppendRound(1).Header.Encode()}
+	hub.Inject(core.MessageReceived{Peer: network.Publisher.ID, Message: push})
+	runWithFullDownlink(member.Machine.Config.GetVerdictTimeout() - time.Second/2)
+	require.Greater(t, len(announcement.Have), 1)
+
+	first := &wire.ChunkControl{Round: announcement.Round, HashPrefix: announcement.HashPrefix, Have: announcement.Have[:1]}
+	member.Inject(core.MessageReceived{Peer: hub.ID, Message: first})
+	runWithFullDownlink(time.Second)
+	require.Equal(t, 1, requestCount)
+	member.Inject(core.MessageReceived{Peer: hub.ID, Message: announcement})
+	runWithFullDownlink(time.Second)
+	require.Greater(t, requestCount, 1)
+}
+
+func TestFullSlowDownlinkIsNeitherHedgedNorStalled(t *testing.T) {
+	const downlink = 300e3
+	network, member := startSlowMember(t, downlink)
 	hedgeCount, isStalled := 0, false
 	member.Observe = func(step engine.Step) {
 		for _, action := range step.Actions {
