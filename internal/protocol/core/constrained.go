@@ -26,10 +26,10 @@ func (c *Context) isConstrainedRate(uplink int64) bool {
 	return uplink < constrainedUplink && (!typical.IsRepresentative || constrainedRatio*uplink < typical.Uplink)
 }
 
-// GetRequestDelay returns what this node's own uplink adds to the timeout of a request. If that is constrained
-// and congested, a late reply more likely waits for a retransmission of the request than for the peer.
+// GetRequestDelay returns what this node's own uplink adds to the timeout of a request. If that is
+// congested, a late reply more likely waits for a retransmission of the request than for the peer.
 func (c *Context) GetRequestDelay() time.Duration {
-	if c.Link.IsUplinkCongested() && c.IsSelfConstrained() {
+	if c.Link.IsUplinkCongested() {
 		return time.Second
 	}
 	return 0

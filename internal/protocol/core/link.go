@@ -129,7 +129,7 @@ func (l *Link) GetSpareDownlink() int64 {
 // MarkMeasurementOverdue stops GetSpareDownlink from reserving an unknown downlink for probes.
 func (l *Link) MarkMeasurementOverdue() { l.isMeasurementOverdue = true }
 
-// IsUplinkCongested reports whether the uplink is below SlowUplink, and has recently lost small packets.
+// IsUplinkCongested reports whether this node is constrained, and its uplink has recently lost small packets.
 func (l *Link) IsUplinkCongested() bool { return l.isUplinkCongested }
 
 // SetUplinkCongested sets the result of IsUplinkCongested.

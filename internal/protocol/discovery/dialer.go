@@ -113,7 +113,7 @@ func (d *dialer) runMaintenance() {
 		// separately at the network's first start. While records arrive, its own may follow.
 		unknown := slices.DeleteFunc(slices.Clone(d.bootstrap), func(record *membership.Record) bool { return d.replica.getRecord(record.NodeID) != nil })
 		isSettled := d.puller.active == nil && !d.puller.isGrowing()
-		if (d.isBootstrapNode() || isSettled) && !d.isSparingDials() {
+		if (d.isBootstrapNode() || isSettled) && !d.context.Link.IsUplinkCongested() {
 			d.dialRandom(unknown, 1)
 		}
 		if d.context.Load.TrySpendSpare(core.CostPoll) {
@@ -214,13 +214,9 @@ func (d *dialer) dialRecord(record *membership.Record) {
 	d.context.Peers.ConnectDirectly(record)
 }
 
-// isSparingDials reports whether this node leaves it to the others to keep the graph random.
-func (d *dialer) isSparingDials() bool {
-	return d.context.Link.IsUplinkCongested() && d.context.IsSelfConstrained()
-}
-
+// listNeighborCandidates spares a congested uplink the handshakes. The other members keep the graph random.
 func (d *dialer) listNeighborCandidates() (records []*membership.Record) {
-	if !d.isSparingDials() || d.isIsolated() {
+	if !d.context.Link.IsUplinkCongested() || d.isIsolated() {
 		return d.context.Directory.ListRecords()
 	}
 	for _, peer := range d.context.Peers.List() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 // uplinkQueueFull is a notice that replies have kept the router's queue full. No datagram may be there to show a loss.
 type uplinkQueueFull struct{ core.EventMarker }
 
-// congestion decides when a slow uplink counts as congested, and has the driver shape it then.
+// congestion has the driver shape a slow uplink while it loses packets.
 type congestion struct {
 	context *core.Context
 	// lossTimer is pending for lossMemory after a loss.
@@ -56,9 +57,12 @@ func (c *congestion) isOverflow(isSaturated bool) bool {
 
 func (c *congestion) updateShaping() {
 	link := c.context.Link
-	link.SetUplinkCongested(c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink)
+	// The whole network would wait for a full-custody node that is shaped by a wrong guess.
+	isCredible := link.IsUplinkKnown() || c.context.Custody.GetCurrentCount() < round.ColumnCount
+	isShaped := c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink && isCredible
+	link.SetUplinkCongested(isShaped && c.context.IsSelfConstrained())
 	var rate int64
-	if link.IsUplinkCongested() {
+	if isShaped {
 		rate = max(link.GetUplink(), minShapingRate)
 	}
 	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) {

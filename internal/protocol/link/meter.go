@@ -107,6 +107,7 @@ func (m *Meter) HandleEvent(event core.Event) {
 		if m.isStarted && m.directions[uplink].getRate(m.context.Now) == 0 && m.context.IsConstrained(own) {
 			m.restoreRates(own)
 		}
+		m.congestion.updateShaping()
 	case core.PeerConnected:
 		m.handleConnection()
 	case core.PeerDisconnected:

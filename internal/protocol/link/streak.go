@@ -13,8 +13,8 @@ type streak struct {
 	count, minBytes, maxBytes int
 	// outlierCount is the number of consecutive short bursts that were slower.
 	outlierCount int
-	// hasRegular is set if a burst was evenly spaced. Retransmissions make none so, but give alike low rates.
-	hasRegular bool
+	// hasUnbroken is set if a burst was timed without retransmissions, which give any size a similar low rate.
+	hasUnbroken bool
 }
 
 func (s *streak) addBurst(rate int64, sentBytes int, timed dispersion) {
@@ -26,14 +26,15 @@ func (s *streak) addBurst(rate int64, sentBytes int, timed dispersion) {
 		*s = streak{minBytes: sentBytes}
 	}
 	s.rate, s.count, s.outlierCount = max(s.rate, rate), s.count+1, 0
-	s.hasRegular = s.hasRegular || timed.isRegular && rate > minRate
+	isUnbroken := timed.isRegular || timed.span < min(2*timed.duration, 4*burstTime)
+	s.hasUnbroken = s.hasUnbroken || isUnbroken && rate > minRate
 	s.minBytes, s.maxBytes = min(s.minBytes, sentBytes), max(s.maxBytes, sentBytes)
 }
 
 func (s *streak) hasDistinctSizes() bool { return s.maxBytes >= 2*s.minBytes }
 
 func (s *streak) isProof() bool {
-	return s.count >= resultCount && s.hasDistinctSizes() && s.hasRegular && s.outlierCount == 0
+	return s.count >= resultCount && s.hasDistinctSizes() && s.hasUnbroken && s.outlierCount == 0
 }
 
 // getProofBytes returns the size of a probe that would test the streak's rate, or 0 if none is needed.
