@@ -18,6 +18,8 @@ const (
 	// The smallest window grows with each minWindowRoundTrip until a loss is known, up to a burst. Behind
 	// a deep queue that other traffic overflows, a chunk would otherwise take seconds.
 	minWindowRoundTrip = 100 * time.Millisecond
+	// floodWindowBytes is the smallest window to a flooded peer. A third of it arrives.
+	floodWindowBytes = 96 << 10
 	// doublingPeriod is the time in which a reduced window doubles. It is open again
 	// after maxDoublingCount periods.
 	doublingPeriod   = 3 * time.Second
@@ -58,7 +60,7 @@ func (w *window) recordLoss(now, sentAt time.Duration, lostBytes, flightBytes in
 		minBytes := minWindowBytes * min(max(1, int((now-sentAt)/minWindowRoundTrip)), MaxBurstPackets/2)
 		w.floorBytes = max(minBytes, min(smallWindowBytes, w.getBytes(now))/2)
 		if isFlooded {
-			w.floorBytes = max(w.floorBytes, flightBytes)
+			w.floorBytes = max(w.floorBytes, flightBytes, floodWindowBytes)
 		}
 		w.flightEndedAt, w.flightBytes, w.lostBytes, w.prior = now, flightBytes, 0, w.reduction
 	}
