@@ -16,6 +16,9 @@ const (
 	maxLossSpacing                             = 2500 * time.Millisecond
 	// A lower estimate is mostly the share that a TCP flow leaves, which grows with what the node sends.
 	minShapingRate = 200_000
+	// An uplink below maxShapingRate is shaped from fallingLossCount periods with losses on.
+	maxShapingRate   = 5_000_000
+	fallingLossCount = 2
 )
 
 // uplinkQueueFull is a notice that replies have kept the router's queue full. No datagram may be there to show a loss.
@@ -62,7 +65,9 @@ func (c *congestion) updateShaping() {
 	isShaped := c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink && isCredible
 	link.SetUplinkCongested(isShaped && c.context.IsSelfConstrained())
 	var rate int64
-	if isShaped {
+	// The estimate follows a fall only after seconds, in which clients already need the shaper's copies.
+	isFalling := c.lossTimer.IsPending() && c.lossCount >= fallingLossCount && link.GetUplink() < maxShapingRate
+	if isShaped || isFalling && isCredible {
 		rate = max(link.GetUplink(), minShapingRate)
 	}
 	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) {

@@ -126,7 +126,8 @@ func TestLastingLossLowersAMeasuredUplinkAndShapesIt(t *testing.T) {
 		network.Run(1500 * time.Millisecond)
 	}
 	require.InEpsilon(t, 750e3, member.Machine.Link.GetUplink(), 0.3)
-	require.InEpsilon(t, 750e3, (*notices)[0].BitsPerSecond, 0.3)
+	require.InEpsilon(t, 3e6, (*notices)[0].BitsPerSecond, 0.3)
+	require.InEpsilon(t, 750e3, (*notices)[len(*notices)-1].BitsPerSecond, 0.3)
 	member.Host.SetPartition(0)
 	network.Run(2 * time.Minute)
 	require.Zero(t, (*notices)[len(*notices)-1].BitsPerSecond)
