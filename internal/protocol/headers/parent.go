@@ -11,8 +11,12 @@ import (
 const (
 	// A search ends after maxParentAttempts, at doubling distances, because a
 	// publisher can name a parent that does not exist.
-	maxParentAttempts = 8
-	maxParentSearches = 1024
+	maxParentAttempts = quickParentAttempts + 8
+	// The first attempts follow each other after parentRetryDelay. After a partition, most
+	// members lack the parent at first, and its columns may be due within one interval.
+	quickParentAttempts = 6
+	parentRetryDelay    = 500 * time.Millisecond
+	maxParentSearches   = 1024
 	// After a start, parentPageRounds stored rounds are checked per parentPageDelay.
 	parentPageRounds = 64
 	parentPageDelay  = time.Second
@@ -57,7 +61,11 @@ func (s *Syncer) checkStoredParents(last round.Number) {
 func (s *Syncer) startParentSearch(child *round.Header) {
 	if !s.parentSearches[child.ID] && len(s.parentSearches) < maxParentSearches {
 		s.parentSearches[child.ID] = true
-		s.requestParent(child, 0)
+		if child.Number+urgentRoundCount >= s.context.NewestRound {
+			s.requestParent(child, 0)
+		} else {
+			s.requestParent(child, quickParentAttempts)
+		}
 	}
 }
 
@@ -70,7 +78,11 @@ func (s *Syncer) requestParent(child *round.Header, attempt int) {
 	for _, peer := range peers {
 		s.sendRequest(peer, child.Number-1, 1, func(*wire.HeadersReply) {})
 	}
-	s.context.After(pollTimeout<<attempt, func() {
+	delay := parentRetryDelay
+	if attempt >= quickParentAttempts {
+		delay = pollTimeout << (attempt - quickParentAttempts)
+	}
+	s.context.After(delay, func() {
 		var parents []*round.Header
 		s.context.RunFunction(core.QueueBackground, func(resources core.Resources) { parents = readVariants(resources.Store, child.Number-1) }, func() {
 			if isOrphan(child, parents) && attempt+1 < maxParentAttempts {

@@ -14,6 +14,8 @@ import (
 const (
 	pollTimeout  = 1500 * time.Millisecond
 	rangeTimeout = 4 * time.Second
+	// The columns of the newest urgentRoundCount rounds may be due within one interval.
+	urgentRoundCount = 4
 	// floorQuorum is the number of members that must all have pruned a round,
 	// which is also a window old by its number, before it counts as expired.
 	floorQuorum = 3
@@ -35,20 +37,35 @@ type oldestReport struct {
 	oldest round.Number
 }
 
-// FetchRange asks one random member for the headers of count rounds from first
-// on, and stores those that it gets. In a later step it calls onFinished with
-// the number of headers received, when they are stored or have failed to be.
+// FetchRange asks a random member for the headers of count rounds from first on, or
+// several members for a few recent ones, and stores those that it gets. In a later step it calls
+// onFinished with the most headers in one reply, when they are stored or have failed to be.
 func (s *Syncer) FetchRange(first round.Number, count int, onFinished func(headerCount int)) {
-	peers := s.chooseMembers(1, nil)
+	peerCount := 1
+	if first+urgentRoundCount >= s.context.NewestRound {
+		peerCount = parentFetchCount
+	}
+	peers := s.chooseMembers(peerCount, nil)
 	if len(peers) == 0 {
 		s.dialMembers(1)
 		s.context.After(catchUpPeriod, func() { onFinished(0) })
 		return
 	}
 	s.countMisses(first, count)
-	s.sendRequest(peers[0], first, count, func(reply *wire.HeadersReply) {
-		s.context.After(0, func() { s.waitUntilRecorded(func() { onFinished(len(reply.GetHeaders())) }) })
-	})
+	// One silent member must not delay the next attempt.
+	awaitedCount, headerCount := max(1, len(peers)-1), 0
+	for _, peer := range peers {
+		s.sendRequest(peer, first, count, func(reply *wire.HeadersReply) {
+			if awaitedCount == 0 {
+				return
+			}
+			awaitedCount, headerCount = awaitedCount-1, max(headerCount, len(reply.GetHeaders()))
+			if awaitedCount == 0 || headerCount >= count {
+				awaitedCount = 0
+				s.context.After(0, func() { s.waitUntilRecorded(func() { onFinished(headerCount) }) })
+			}
+		})
+	}
 }
 
 // chooseMembers returns up to count random connected members for which
