@@ -47,6 +47,12 @@ the scrub read a whole round in one job, for 64 s or more, on the only backgroun
 
 The scrub now has a worker of its own. The 48 repeated writes were retries that had queued behind it, and a seal is no longer queued twice.
 
+## A list with two records
+
+In seed 1,300,754 at 4bc9d6f, `list` failed with "no node supplied a committed checkpoint", 34 s after an acknowledgement. A node that had just been wiped answered first, with two records.
+The client asked another, but gave up after 2 s, because a round was filling every uplink. It then had nobody to ask for the proof.
+It now waits for half of its timeout. That delays only a network in which most members have never started and the other bootstrap nodes are silent.
+
 ## The errors of the lab
 
 **Inventories.** The suspected cause of 80477, a mix-up of two variants, was wrong. A standby took over just after the inventories, and acknowledged a round during the final reads.

@@ -3,6 +3,8 @@ package reader_test
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,4 +70,19 @@ func TestDirectoryThatLacksMostMembersIsCompletedElsewhere(t *testing.T) {
 	directory, err := openReader(t, n, 0).GetDirectory(t.Context())
 	require.NoError(t, err)
 	require.Len(t, directory.ListRecords(), len(n.Mocks))
+}
+
+func TestSlowNodeCompletesTheDirectoryOfAWipedOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sockets := &memoryNetwork{}
+		n := readertest.StartNetworkWithSockets(t, sockets.openSocket, settings, 8, 8)
+		n.Mocks[0].SetFault(readertest.FaultOwnRecordOnly)
+		n.Mocks[1].ReplyDelay.Store(int64(1500 * time.Millisecond))
+		r, err := reader.Open(reader.Options{Network: n.File, PacketConn: sockets.openSocket()})
+		require.NoError(t, err)
+		defer r.Close()
+		directory, err := r.GetDirectory(t.Context())
+		require.NoError(t, err)
+		require.Len(t, directory.ListRecords(), len(n.Mocks))
+	})
 }

@@ -134,7 +134,7 @@ func (r *Reader) downloadFromAny(
 }
 
 // downloadSnapshots avoids the previous source, which may have withheld records. A node with a new
-// disk knows few, so others are asked too, for silentNodeDelay, until one has most members' records.
+// disk knows few, so others are asked too, for half of the timeout, until one has most members' records.
 func (r *Reader) downloadSnapshots(previous identity.NodeID) (snapshots []directorySnapshot, err error) {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
@@ -149,7 +149,7 @@ func (r *Reader) downloadSnapshots(previous identity.NodeID) (snapshots []direct
 		if 2*len(directory.ListRecords()) > len(registry.ListMembers()) || len(snapshots) == maxDirectorySources {
 			return nil
 		}
-		r.scheduler.startTimer(silentNodeDelay, cancel)
+		r.scheduler.startTimer(r.timeout/2, cancel)
 		return errInconclusive
 	})
 	if len(snapshots) > 0 {

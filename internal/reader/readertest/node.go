@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,6 +46,8 @@ type Node struct {
 	Stop func()
 	// IsCovering makes the node serve columns outside its custody.
 	IsCovering atomic.Bool
+	// ReplyDelay is the time.Duration that the node waits before it handles a message.
+	ReplyDelay atomic.Int64
 	// Certificates maps a header hash to the encoded certificate that the node has.
 	Certificates sync.Map
 	// Proof is the proof that the node has, or nil.
@@ -80,6 +83,7 @@ func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 			select {
 			case <-endpoint.Ready():
 				if event, isMessage := endpoint.NextEvent().(core.MessageReceived); isMessage && !node.hasFault(FaultSilent) {
+					time.Sleep(time.Duration(node.ReplyDelay.Load()))
 					node.handleMessage(event.Peer, event.Message)
 				}
 			case <-stopping:
