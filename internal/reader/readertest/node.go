@@ -83,8 +83,11 @@ func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 			select {
 			case <-endpoint.Ready():
 				if event, isMessage := endpoint.NextEvent().(core.MessageReceived); isMessage && !node.hasFault(FaultSilent) {
-					time.Sleep(time.Duration(node.ReplyDelay.Load()))
-					node.handleMessage(event.Peer, event.Message)
+					select {
+					case <-time.After(time.Duration(node.ReplyDelay.Load())):
+						node.handleMessage(event.Peer, event.Message)
+					case <-stopping:
+					}
 				}
 			case <-stopping:
 				return
