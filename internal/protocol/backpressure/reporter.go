@@ -78,11 +78,20 @@ func (r *Reporter) startMeasurement(header *round.Header) {
 		return
 	}
 	started := &measurement{header: header, startedAt: r.context.Now, received: map[int]round.ColumnSet{}}
-	// On a starved node, the header has waited and the timer will be late.
-	delay := getBudget(r.context.Config, reportPercent)
-	delay -= min(2*r.context.Load.GetStallTime(), delay/2)
-	started.timer = r.context.After(delay, func() { r.reportEstimate(started) })
+	r.scheduleEstimate(started)
 	r.measurements = core.AppendBounded(r.measurements, maxMeasurementCount, started)
+}
+
+// scheduleEstimate calls reportEstimate at reportPercent, or earlier by the stalls that delay the header
+// and the report. It waits in steps, because those stalls may begin within the round.
+func (r *Reporter) scheduleEstimate(current *measurement) {
+	budget := getBudget(r.context.Config, reportPercent)
+	dueAt := current.startedAt + budget - min(tailStallCount*r.context.Load.GetStallTime(), budget/2)
+	if r.context.Now >= dueAt {
+		r.reportEstimate(current)
+		return
+	}
+	current.timer = r.context.After(min(dueAt-r.context.Now, budget/2), func() { r.scheduleEstimate(current) })
 }
 
 func (r *Reporter) addChunk(chunk round.Chunk) {
@@ -105,7 +114,7 @@ func (r *Reporter) getLongestPause(current *measurement) time.Duration {
 // and not into a transfer that a smaller round would shorten. Stalls of this node cause pauses too.
 func (r *Reporter) isWaiting(current *measurement) bool {
 	load := r.context.Load
-	pause := r.getLongestPause(current) - tailStallCount*min(load.GetStallTime(), load.GetLag())
+	pause := r.getLongestPause(current) - tailStallCount*min(2*load.GetStallTime(), load.GetLag())
 	return pause > (r.context.Now-current.startedAt)*2/3
 }
 

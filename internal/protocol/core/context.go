@@ -128,7 +128,7 @@ func (c *Context) Step(clock Clock, event Event) []Action {
 		c.Load.recordLag()
 	}
 	if clock.SocketLag > 0 {
-		c.Load.addSample(clock.SocketLag)
+		c.Load.recordSocketLag()
 	}
 	clear(c.actions)
 	c.actions = c.actions[:0]

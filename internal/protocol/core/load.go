@@ -73,18 +73,28 @@ func (l *Load) recordLag() {
 	if !l.clock.AreTimersDeferred {
 		l.lag -= l.lag / lagDecayRatio
 	}
-	l.lostTime += max(0, min(l.clock.Lag-normalLag, l.clock.Now-l.recordedAt))
-	l.recordedAt = l.clock.Now
-	l.addSample(l.clock.Lag)
+	newLag := min(l.clock.Lag, l.clock.Now-l.recordedAt)
+	l.lostTime, l.recordedAt = l.lostTime+max(0, min(l.clock.Lag-normalLag, newLag)), l.clock.Now
+	l.raiseLag(l.clock.Lag)
+	l.recordStall(newLag)
 }
 
-// addSample takes the time for which a timer or a packet has waited until now.
-func (l *Load) addSample(lag time.Duration) {
-	now := l.clock.Now
+// recordSocketLag takes Clock.SocketLag.
+func (l *Load) recordSocketLag() {
+	l.raiseLag(l.clock.SocketLag)
+	l.recordStall(l.clock.SocketLag)
+}
+
+func (l *Load) raiseLag(lag time.Duration) {
 	l.lag = max(l.lag, min(lag, maxLag))
 	if l.IsOverloaded() {
-		l.overloadedAt = now
+		l.overloadedAt = l.clock.Now
 	}
+}
+
+// recordStall takes a lag that ends now, unless it is short or overlaps the previous stall.
+func (l *Load) recordStall(lag time.Duration) {
+	now := l.clock.Now
 	if lag <= OverloadLag || now-lag < l.stalls[starvationStallCount-1].endedAt {
 		return
 	}

@@ -236,8 +236,8 @@ func (s *Scheduler) sendItems() {
 	if s.isPaused {
 		return
 	}
-	now := s.context.Now
-	for s.linkFreeAt-now < burstDuration {
+	now, burst := s.context.Now, s.getBurstDuration()
+	for s.linkFreeAt-now < burst {
 		queue, item := s.takeNextItem()
 		if item == nil {
 			s.waitForSpareShare()
@@ -258,7 +258,7 @@ func (s *Scheduler) sendItems() {
 		}
 	}
 	s.timer.Stop()
-	s.timer = s.context.After(s.linkFreeAt-now-burstDuration/2, s.sendItems)
+	s.timer = s.context.After(s.linkFreeAt-now-burst/2, s.sendItems)
 }
 
 // getPacingRate returns the rate of the slower link between this node and a chunk's
