@@ -53,6 +53,14 @@ In seed 1,300,754 at 4bc9d6f, `list` failed with "no node supplied a committed c
 The client asked another, but gave up after 2 s, because a round was filling every uplink. It then had nobody to ask for the proof.
 It now waits for half of its timeout. That delays only a network in which most members have never started and the other bootstrap nodes are silent.
 
+## A sealed round that a custodian never heard of
+
+In seed 1,300,727 at 3eda20d, a superseded round was sealed and accepted, and one healthy custodian never stored it. Seed 1,300,044 had the same symptom.
+Members compare only their chains, so nothing repaired a missed header that is not on the chain.
+
+A node now pushes a recent header of an ended term to six random members when it stores that round's seal. A custodian is then missed with a probability of about 0.3%, computed for equal connectivity.
+Relaying every superseded header was rejected, because all members would download rounds that nobody accepts.
+
 ## The errors of the lab
 
 **Inventories.** The suspected cause of 80477, a mix-up of two variants, was wrong. A standby took over just after the inventories, and acknowledged a round during the final reads.

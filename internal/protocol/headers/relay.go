@@ -10,6 +10,8 @@ const (
 	relayMissCount = 2
 	// relayFanout is the number of members to which it is pushed.
 	relayFanout = 6
+	// Rounds more than maxRelayedAge below the newest were sealed long ago, and are only being backfilled.
+	maxRelayedAge = 8
 	// maxMissedRounds bounds Syncer.missCounts.
 	maxMissedRounds = 256
 )
@@ -34,6 +36,15 @@ func (s *Syncer) relayIfMissed(header *round.Header) {
 		s.pushHeader(header)
 	}
 	delete(s.missCounts, header.Number)
+}
+
+// relayIfTermEnded pushes a sealed header of an earlier term. Its custodians must store it, but
+// if it is superseded, neither the trees nor a comparison of chains show it to one that missed it.
+func (s *Syncer) relayIfTermEnded(sealed *round.Header) {
+	newest := s.context.NewestHeader
+	if newest != nil && sealed.Term.Compare(newest.Term) < 0 && sealed.Number+maxRelayedAge >= newest.Number {
+		s.pushHeader(sealed)
+	}
 }
 
 func (s *Syncer) pushHeader(header *round.Header) {

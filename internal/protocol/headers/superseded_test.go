@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -88,4 +90,36 @@ func TestRestartResumesTheSearchBelowAHeaderWithoutAnotherVariant(t *testing.T) 
 	for _, built := range chain[:4] {
 		require.Equal(t, built.Header.ID, readOwnColumn(member, round.ID{Number: built.Header.Number}).Round)
 	}
+}
+
+func TestCustodiansLearnOfASupersededRoundOnceItIsSealed(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 7, 2)
+	publisher := network.NewSigner(network.Publisher)
+	publisher.ReleaseCertified()
+	network.Run(protocoltest.Interval)
+	backup, minority, others := publisher.Store.Clone(), network.Members[:3], network.Members[3:]
+	protocoltest.SetPartition(1, append([]*engine.Node{publisher.Node}, minority...)...)
+	superseded := publisher.Release(1)
+	network.Run(4 * protocoltest.Interval)
+	publisher.Host.SetPartition(0)
+	publisher.Restart(backup)
+	publisher.ReleaseCertified()
+	publisher.ReleaseCertified()
+	protocoltest.SetPartition(0, minority...)
+	network.Run(2 * time.Minute)
+	countHolders := func() (count int) {
+		for _, member := range others {
+			count += min(1, protocoltest.ListStoredColumns(member, superseded.ID).Len())
+		}
+		return count
+	}
+	require.Zero(t, countHolders())
+
+	network.StoreColumns(network.GetRound(superseded), round.AllColumns(), network.FullNodes...)
+	signed := seal.Sign(network.GetParameters(), publisher.Machine.Config.PublisherPrivateKey, superseded.ID, false)
+	for _, node := range slices.Concat(minority, network.FullNodes) {
+		node.Inject(fetch.Call{Function: func(*fetch.Engine) { node.Machine.Rounds.AddSeals([]seal.Seal{signed}) }})
+	}
+	network.Run(protocoltest.Interval)
+	require.Equal(t, len(others), countHolders())
 }

@@ -90,6 +90,10 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		if event.Header.IsNewerThan(s.context.NewestHeader) {
 			s.context.ObserveHeader(event.Header)
 		}
+	case core.BatchCommitted:
+		if len(event.Batch.Seal) > 0 {
+			s.relayIfTermEnded(event.Batch.Header)
+		}
 	case core.RoundDeactivated:
 		s.enqueueHeader(event.Header)
 	case core.EquivocationDetected:
