@@ -39,6 +39,7 @@ type Endpoint struct {
 	controlLoss        controlLoss
 	speculation        speculation
 	queueDelay         queueDelayEstimator
+	isUplinkCongested  bool
 	// flightBytes is the sum of the connections' chargedBytes.
 	flightBytes int
 	// packet is reused for each call of Driver.WritePacket.

@@ -112,6 +112,7 @@ func (c *Connection) writePackets(now time.Duration) {
 	if c.state == stateClosed {
 		return
 	}
+	c.bundleControl()
 	for limits := c.getFlightLimits(now); c.isPingDue || c.findSendableQueue(limits) != nil; limits = c.getFlightLimits(now) {
 		c.writeBurst(now, limits)
 		c.updateEndpoint()
@@ -172,6 +173,7 @@ func (c *Connection) writeBurst(now time.Duration, limits [LaneCount]int) {
 		}
 		isLast = queue == nil || packetCount == MaxBurstPackets
 		packet.RequestsAck, sent.requestsAck = isLast, isLast
+		c.planCongestedCopies(&sent)
 		c.recordSent(sent)
 		c.driver.WritePacket(packet)
 	}

@@ -109,6 +109,7 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.Transport.SetUplinkRate(n.machine.Link.GetAdvertisedUplink())
 	case core.ShapingChanged:
 		n.Transport.SetShapingRate(notice.BitsPerSecond)
+		n.Transport.SetUplinkCongested(notice.IsCongested)
 	case core.ClientLoadChanged:
 		n.Transport.SetClientLoad(notice.IsHigh)
 	case core.DirectoryChanged:

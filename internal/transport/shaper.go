@@ -54,6 +54,14 @@ func (t *Transport) SetShapingRate(bitsPerSecond int64) {
 	s.isActive.Store(s.queue.IsActive())
 }
 
+// SetUplinkCongested calls that method of the datagram path.
+func (t *Transport) SetUplinkCongested(isCongested bool) {
+	path := t.endpoint.datagrams
+	path.mutex.Lock()
+	defer path.mutex.Unlock()
+	path.endpoint.SetUplinkCongested(isCongested)
+}
+
 // addInbound classifies the packets to address by state, until ctx ends.
 func (s *socketShaper) addInbound(ctx context.Context, address netip.AddrPort, state *connectionState) {
 	s.inbound.Store(address, state)

@@ -41,6 +41,8 @@ type ClientLoadChanged struct {
 type ShapingChanged struct {
 	EventMarker
 	BitsPerSecond int64
+	// IsCongested is Link.IsUplinkCongested, for datagram.Endpoint.
+	IsCongested bool
 }
 
 // LinkSampled carries what the transport's packets showed about the link.

@@ -63,6 +63,7 @@ func (c *congestion) updateShaping() {
 	// The whole network would wait for a full-custody node that is shaped by a wrong guess.
 	isCredible := link.IsUplinkKnown() || c.context.Custody.GetCurrentCount() < round.ColumnCount
 	isShaped := c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink && isCredible
+	wasCongested := link.IsUplinkCongested()
 	link.SetUplinkCongested(isShaped && c.context.IsSelfConstrained())
 	var rate int64
 	// The estimate follows a fall only after seconds, in which clients already need the shaper's copies.
@@ -70,8 +71,8 @@ func (c *congestion) updateShaping() {
 	if isShaped || isFalling && isCredible {
 		rate = max(link.GetUplink(), minShapingRate)
 	}
-	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) {
+	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) || link.IsUplinkCongested() != wasCongested {
 		c.shapingRate = rate
-		c.context.Notify(core.ShapingChanged{BitsPerSecond: rate})
+		c.context.Notify(core.ShapingChanged{BitsPerSecond: rate, IsCongested: link.IsUplinkCongested()})
 	}
 }
