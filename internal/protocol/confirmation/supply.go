@@ -18,9 +18,10 @@ import (
 // one round: its samples and its temporary custody.
 const maxUncustodiedColumns = 2 * sampling.SampleCount
 
-// delivery is the commitment to send one chunk to one peer, at most once.
+// delivery is the commitment to send one chunk to one peer, at most once on each connection.
 type delivery struct {
-	item upload.Item
+	item    upload.Item
+	addedAt time.Duration
 	// slotAt is the time that the receiver reserved on its downlink. The chunk is
 	// sent sooner, but not before notBefore, if later ones would otherwise be late.
 	notBefore, slotAt time.Duration
@@ -36,8 +37,11 @@ func (d *delivery) getBudgetCost() int {
 	return 1
 }
 
+// isOwedTo ignores the deliveries to an earlier connection, which a restarted peer has not received.
 func (c *chunkState) isOwedTo(peer *core.Peer) bool {
-	return slices.ContainsFunc(c.deliveries, func(owed *delivery) bool { return owed.item.Peer == peer.ID })
+	return slices.ContainsFunc(c.deliveries, func(owed *delivery) bool {
+		return owed.item.Peer == peer.ID && owed.addedAt >= peer.ConnectedAt
+	})
 }
 
 // planDeliveries turns the overlay's subscriptions into deliveries and watchers.
@@ -86,7 +90,7 @@ func (c *Confirmer) planAnnouncements(state *roundState) {
 }
 
 func (c *Confirmer) addDelivery(state *roundState, chunk *chunkState, added *delivery) {
-	chunk.deliveries = append(chunk.deliveries, added)
+	chunk.deliveries, added.addedAt = append(chunk.deliveries, added), c.context.Now
 	state.deliveryCount += added.getBudgetCost()
 	if added.slotAt > c.context.Now {
 		c.deferDelivery(state, added)
