@@ -77,3 +77,6 @@ and the liveness rule demands that seal. The rule that counts each column's cust
 
 **A first process of 10 ms.** In seed 100706, a joiner lost power before its first fsync, and was expected to sample a round from before its next start.
 An empty disk cannot say that, so such an end now counts as a wipe.
+
+**A seal with 63 columns.** In seed 1,400,307 at 9778228, the publisher counted 67 held columns and the checker 63. The two tallies differed by two members whose stake had risen a minute earlier.
+They advertised and had stored the added columns. The checker left them out, because a partition had followed the rise, so they need not have known of it. It now counts a rise whose columns the node has all committed.

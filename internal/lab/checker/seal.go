@@ -37,6 +37,10 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 			custody = round.ColumnSet{} // If its disk refused the round, it counts as down.
 		}
 		advertised := c.getAdvertisedColumns(node, released, acceptedAt.Add(c.getLivenessLimit()))
+		// A node that was cut off need not know of a new stake, but its commits can show that it does.
+		if raised := node.getColumns(node.getHighestCount(acceptedAt)); node.isHonest() && stored.Contains(raised) {
+			advertised = advertised.Union(raised)
+		}
 		counts.addNode(node, custody.Union(stored.Intersect(advertised)), stored)
 	}
 	if count := counts.countSealableColumns(released.isDurabilityReduced); count < round.DataColumnCount {

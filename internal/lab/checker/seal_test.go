@@ -145,6 +145,17 @@ func TestStorageRules(t *testing.T) {
 				f.delayNode(node.Index, 112)
 			}
 		}},
+		{"members with a new stake make a majority", "", func(f *fixture) {
+			for _, node := range f.Nodes[memberIndex : memberIndex+14] {
+				f.addFault(node.Index, scenario.ActionSetStake, 100).GroupCount = 127
+				f.addFault(node.Index, scenario.ActionPartition, 101)
+				f.addFault(node.Index, scenario.ActionHeal, 102)
+				f.Commits[node.Index].Columns.ColumnSet = f.getColumns(node.Index, 127)
+			}
+			for _, node := range f.Nodes[memberIndex+14:] {
+				f.delayNode(node.Index, 112)
+			}
+		}},
 		{"needless reduction", "every column has", func(f *fixture) { f.Seals[0].IsDurabilityReduced = true }},
 		{"commit in time", "", func(f *fixture) { f.delayNode(memberIndex, 120) }},
 		{"late commit", "after the first acceptance", func(f *fixture) { f.delayNode(memberIndex, 122) }},
