@@ -43,9 +43,9 @@ Real processes, one run each on a busy shared host, 24 members, `sha256`, not al
 - Watching only two members when no hub is left gave 12 violations against 11 in seed 1,000,149, and 4 against 2 in 1,000,144. It was not kept.
 - A limit on pending inbound handshakes was rejected on paper, because anyone could hold its few slots. So the first 50 dials still arrive together.
 
-## Flooded links are not fixed
+## Flooded links were not fixed
 
-The exemption below (facc7cf) was reverted after its review: the promises have no such condition, and the old rule demanded nothing impossible.
+[Flooded downlinks](flooded-downlinks.md) has the later fix. The exemption below (facc7cf) was reverted after its review: the promises have no such condition, and the old rule demanded nothing impossible.
 So `downlink-bursts` has its violations again, and this entry's sweep counts, taken with the exemption, are lower bounds.
 
 A burst of 16 Mbit/s on a downlink of 12 can outlast a whole deadline. The queue then passes about 30% of the node's packets, at a round trip of 0.55 s.

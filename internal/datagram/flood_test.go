@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// newIncast connects senderCount endpoints to one, whose downlink is getDelays.
-func newIncast(network *testNetwork, senderCount int, getDelays func(*Packet) []time.Duration) (senders []*testPeer) {
+// newIncast connects 16 endpoints to one, whose downlink is getDelays.
+func newIncast(network *testNetwork, getDelays func(*Packet) []time.Duration) (senders []*testPeer) {
 	endpoint := network.addEndpoint()
-	for range senderCount {
+	for range 16 {
 		receiver, sender := network.connectPeer(endpoint)
 		receiver.EnableFloodReports()
 		sender.getDelays, sender.isStreamAlive = getDelays, true
@@ -57,7 +57,7 @@ func sendStaggeredChunks(senders []*testPeer) {
 func TestCustodyCrossesAFloodWithinAnInterval(t *testing.T) {
 	for seed := range uint64(5) {
 		network := &testNetwork{t: t, now: time.Second}
-		senders := newIncast(network, 16, newFloodedQueue(network, seed))
+		senders := newIncast(network, newFloodedQueue(network, seed))
 		sendStaggeredChunks(senders)
 		network.runFor(11500 * time.Millisecond)
 		for _, sender := range senders {
@@ -73,7 +73,7 @@ func TestCustodyCrossesAFloodWithinAnInterval(t *testing.T) {
 
 func TestFloodIsReportedOnlyToPeersThatKnowTheFlag(t *testing.T) {
 	network := &testNetwork{t: t, now: time.Second}
-	senders := newIncast(network, 16, newFloodedQueue(network, 0))
+	senders := newIncast(network, newFloodedQueue(network, 0))
 	senders[0].remote.reportsFlood = false
 	oldPeerCount, otherCount := countFloodReports(senders[:1]), countFloodReports(senders[1:])
 	sendStaggeredChunks(senders)
@@ -85,7 +85,7 @@ func TestFloodIsReportedOnlyToPeersThatKnowTheFlag(t *testing.T) {
 func TestOwnOverflowIsNoFlood(t *testing.T) {
 	network := &testNetwork{t: t, now: time.Second}
 	downlink := &bottleneck{network: network, bitsPerSecond: 1e6}
-	senders := newIncast(network, 16, downlink.getDelays)
+	senders := newIncast(network, downlink.getDelays)
 	reportCount := countFloodReports(senders)
 	sendStaggeredChunks(senders)
 	network.runFor(10 * time.Second)
@@ -99,7 +99,7 @@ func TestOwnOverflowIsNoFlood(t *testing.T) {
 func TestCongestionSampleIncludesOtherPackets(t *testing.T) {
 	network := &testNetwork{t: t, now: time.Second}
 	downlink := &bottleneck{network: network, bitsPerSecond: 1e6}
-	sendStaggeredChunks(newIncast(network, 16, downlink.getDelays))
+	sendStaggeredChunks(newIncast(network, downlink.getDelays))
 	for range 300 {
 		network.endpoints[0].CountOtherPacket(1250 - ipHeaderBytes)
 		network.runFor(10 * time.Millisecond)
