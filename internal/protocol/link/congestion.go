@@ -68,7 +68,8 @@ func (c *congestion) updateShaping() {
 	var rate int64
 	// The estimate follows a fall only after seconds, in which clients already need the shaper's copies.
 	isFalling := c.lossTimer.IsPending() && c.lossCount >= fallingLossCount && link.GetUplink() < maxShapingRate
-	if isShaped || isFalling && isCredible {
+	// A publisher on a home link loses packets in every round, and its first copies would wait in the shaper.
+	if isShaped || isFalling && isCredible && !c.context.Config.IsPublisher {
 		rate = max(link.GetUplink(), minShapingRate)
 	}
 	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) || link.IsUplinkCongested() != wasCongested {
