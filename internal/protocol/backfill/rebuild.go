@@ -19,8 +19,8 @@ const maxGatheringDoublings = 12
 // startRebuild rebuilds from the store as soon as that holds 64 columns and a
 // download fails. Otherwise members rebuild by stripe, if no full-custody node does.
 func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bool) {
-	if s := b.findSurvey(t.round.Header.Number); s != nil && b.isGatheringDue(s, t) {
-		b.startGathering(s, t)
+	if s := b.findSurvey(t.round.Header.Number); s != nil {
+		b.applySurvey(s, t)
 	}
 	if t.rebuild.IsRunning() || !t.mayRebuild || !t.hasFailed && t.download.Unsourced.Intersect(missing).IsEmpty() {
 		return
@@ -53,6 +53,20 @@ func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bo
 	t.rebuild, t.mayRebuild = request, false
 	t.rebuildCount++
 	b.applyPriority(t)
+}
+
+// applySurvey starts a gathering if one is due, and otherwise adds to the survey what needs the task's round.
+func (b *Backfiller) applySurvey(s *survey, t *task) {
+	if stored := t.round.GetStoredColumns(); !s.stored.Contains(stored) {
+		s.stored = s.stored.Union(stored)
+		b.scheduleTasks()
+	}
+	isOverdue := b.context.Now-s.createdAt >= b.context.Config.GetVerdictTimeout()*2/3
+	if b.isGatheringDue(s, t) {
+		b.startGathering(s, t)
+	} else if isOverdue && !s.retryTimer.IsPending() && t.round.NeedsSampling() {
+		b.probePublishers(s, t.round.Header)
+	}
 }
 
 // isGatheringDue reports whether a round has long been recoverable, and no supplier delivers a column that

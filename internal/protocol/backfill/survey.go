@@ -1,10 +1,12 @@
 package backfill
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -23,6 +25,10 @@ type survey struct {
 	createdAt time.Duration
 	// claims holds the columns that each queried supplier has announced.
 	claims map[*supplier]round.ColumnSet
+	// stored holds the columns that this node had at its last attempt.
+	stored round.ColumnSet
+	// probes holds the tests of what each publisher serves.
+	probes map[*supplier]*probe
 	// startTimer is pending until the queries may begin.
 	startTimer *core.Timer
 	// retryTimer is pending while the claims make the round recoverable, which they have since recoverableAt.
@@ -30,6 +36,13 @@ type survey struct {
 	recoverableAt time.Duration
 	// gatherings has an entry for each variant of which this node has tried to download 64 columns.
 	gatherings map[round.Hash]gatheringBackoff
+}
+
+// probe requests one row of some columns from a publisher, which may withhold what it stores.
+type probe struct {
+	request *fetch.Request
+	// columns includes those of earlier requests.
+	columns round.ColumnSet
 }
 
 type gatheringBackoff struct {
@@ -51,7 +64,7 @@ func (b *Backfiller) selectSurveys() {
 		s := b.findSurvey(number)
 		if s == nil {
 			s = &survey{
-				number: number, createdAt: b.context.Now,
+				number: number, createdAt: b.context.Now, probes: map[*supplier]*probe{},
 				claims: map[*supplier]round.ColumnSet{}, gatherings: map[round.Hash]gatheringBackoff{},
 			}
 			s.startTimer = b.context.After(b.context.Config.GetVerdictTimeout()/3, b.scheduleTasks)
@@ -78,14 +91,13 @@ func (b *Backfiller) advanceSurvey(s *survey) {
 		return
 	}
 	maps.DeleteFunc(s.claims, func(member *supplier, _ round.ColumnSet) bool { return member.isRemoved })
+	maps.DeleteFunc(s.probes, func(member *supplier, _ *probe) bool { return member.isRemoved })
 	for _, member := range b.suppliers {
-		// A publisher may withhold what it stores.
 		if _, isQueried := s.claims[member]; !isQueried && !member.isQuerying && !member.record.IsPublisher {
 			b.sendSurveyQuery(s, member)
 		}
 	}
-	stored := b.table.GetAdvertisedColumns(s.number).Subtract(b.inventory.getEntry(s.number).queried)
-	if s.getClaimedColumns().Union(stored).Len() < round.DataColumnCount {
+	if s.getClaimedColumns().Union(s.stored).Len() < round.DataColumnCount {
 		s.retryTimer.Stop()
 	} else if !s.retryTimer.IsPending() {
 		s.recoverableAt = b.context.Now
@@ -108,12 +120,43 @@ func (b *Backfiller) sendSurveyQuery(s *survey, member *supplier) {
 // Other replies do not say which round has which columns.
 func (b *Backfiller) recordClaim(member *supplier, message *wire.ColumnsAvailable) {
 	if s := b.findSurvey(message.Round); s != nil && (!message.IsReply || member.survey == s) {
-		if claimed, isQueried := s.claims[member]; isQueried {
+		if claimed, isQueried := s.claims[member]; isQueried && !member.record.IsPublisher {
 			s.claims[member] = claimed.Union(round.DecodeColumnSet(message.Columns))
 		}
 	}
 	if message.IsReply {
 		member.survey = nil
+	}
+}
+
+// probePublishers adds to the claims those columns without a responsive custodian that a publisher serves.
+// A large network has no such columns, so its publishers get no requests.
+func (b *Backfiller) probePublishers(s *survey, header *round.Header) {
+	covered := s.getClaimedColumns().Union(b.table.GetAdvertisedColumns(s.number))
+	for _, member := range b.suppliers {
+		if !member.record.IsPublisher && b.engine.IsResponsive(member.peer) {
+			covered = covered.Union(member.record.GetColumns(s.number))
+		}
+	}
+	for _, member := range b.suppliers {
+		if !member.record.IsPublisher || !b.engine.IsResponsive(member.peer) {
+			continue
+		}
+		current := cmp.Or(s.probes[member], &probe{})
+		columns := round.AllColumns().Subtract(covered).Subtract(current.columns)
+		if columns.IsEmpty() || current.request.IsRunning() {
+			continue
+		}
+		s.probes[member], current.columns = current, current.columns.Union(columns)
+		current.request = &fetch.Request{
+			Header: header, Columns: columns, Rows: round.RowRange{Count: 1}, Priority: fetch.PriorityRecent,
+			ListSources: func(int, fetch.Sources) fetch.Sources { return fetch.NewSources(member.record) },
+			OnColumn: func(chunks []commitment.VerifiedChunk) {
+				s.claims[member] = s.claims[member].Union(round.NewColumnSet(chunks[0].Chunk().Column))
+				b.scheduleTasks()
+			},
+		}
+		b.engine.Start(current.request)
 	}
 }
 

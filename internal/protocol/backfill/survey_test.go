@@ -96,16 +96,7 @@ func TestFalseClaimsOfTheMissingColumnsDoNotPreventGathering(t *testing.T) {
 	network, built, last := storeFirstColumns(t)
 	network.StoreColumns(built, last, network.Members...)
 	member, liar := network.Members[0], network.Members[1]
-	for _, node := range network.Members {
-		node.Kill()
-		node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
-			if node == member {
-				return silentRebuilder{machine}
-			}
-			return nonFetchingMachine{silentRebuilder{machine}}
-		}
-		node.Start()
-	}
+	restartWithOneFetcher(member, network.Members)
 	claim := &wire.ColumnsAvailable{Round: built.Header.Number}
 	claim.AddRound(built.Header.Number, round.AllColumns())
 	require.True(t, network.RunUntil(3*protocoltest.Interval, func() bool {
@@ -132,4 +123,32 @@ func TestNobodyIsAskedToRebuildARoundWithoutAnyColumn(t *testing.T) {
 	protocoltest.OnFirstSend[*wire.StripeRequest](network.Members[0], func() { t.Error("a stripe was requested") })
 	network.Run(2 * protocoltest.Interval)
 	require.True(t, network.Members[0].Machine.Rounds.IsUnavailable(1))
+}
+
+func TestColumnsThatOnlyThePublisherServesCountTowardAGathering(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 0)
+	member, built := network.Members[0], network.AppendRound(2)
+	// The publisher's 63 columns lack one of the member's, and another member has the 64th.
+	own := member.Record.Columns
+	last := round.NewColumnSet(network.Members[1].Record.Columns.Subtract(own).List()[0])
+	released := round.AllColumns().Subtract(last).Subtract(round.NewColumnSet(own.List()[0])).List()[:63]
+	network.StoreColumns(built, round.NewColumnSet(released...), network.Nodes...)
+	network.StoreColumns(built, last, network.Members...)
+	restartWithOneFetcher(member, network.Nodes)
+	isSampled := func() bool { return protocoltest.IsAwaitingSeal(member, built.Header.ID) }
+	require.True(t, network.RunUntil(2*protocoltest.Interval, isSampled))
+}
+
+// restartWithOneFetcher restarts nodes so that none rebuilds stripes, and only fetcher requests columns.
+func restartWithOneFetcher(fetcher *engine.Node, nodes []*engine.Node) {
+	for _, node := range nodes {
+		node.Kill()
+		node.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+			if node == fetcher {
+				return silentRebuilder{machine}
+			}
+			return nonFetchingMachine{silentRebuilder{machine}}
+		}
+		node.Start()
+	}
 }
