@@ -26,6 +26,9 @@ while the third sent it a summary several times a second. It was still provision
 The lab already excuses a rise of which no copy remains, and could have excused this one too. That was rejected, because a node knows that it is provisional and can avoid the fault.
 Confirming a rise only after other members have stored the record would also cover a rise inside a partition. It needs an acknowledgement for records, and was not built.
 
+Two later seeds, at 9778228, showed other ways for a joiner to stay alone. In 121593, both of its peers were cut off, but counted as reachable for 18 s, so it dialed only one node every 2 s.
+A peer that leaves a poll unanswered for 3 s no longer counts. In 121854, it dialed nobody for 6 s around the end of a partition, because of dial backoffs. An isolated node now ends one backoff whenever it has nobody to dial, unless a bootstrap node serves over 16 members.
+
 ## Rounds that `audit` called undecided
 
 Only the holders of a round store its certificate and its proof. With 9 of 40 members up, all holders of the newest rounds can be down.

@@ -105,6 +105,7 @@ func (d *dialer) runMaintenance() {
 		// A node with a directory tries its neighbors alone first, so that a
 		// restart of many nodes does not load the bootstrap nodes.
 		if d.pollCount > 0 || len(d.neighbors) < neighborCount {
+			d.endOneBackoff()
 			d.dialBootstrapNodes()
 			d.dialRandom(d.context.Directory.ListRecords(), joinDialCount)
 		}
@@ -154,9 +155,18 @@ func (d *dialer) dialBootstrapNodes() {
 	}
 }
 
+// endOneBackoff keeps an isolated node dialing, so that it notices the end of an outage.
+// The backoffs stay where the joiners could overload the bootstrap nodes.
+func (d *dialer) endOneBackoff() {
+	if len(d.bootstrap) > 0 && d.getJoinWindow() == 0 && d.drawRecord(d.bootstrap, d.isConnectedOrDialing) == nil {
+		d.context.Peers.ResetDialBackoff(d.bootstrap[d.context.Random.IntN(len(d.bootstrap))].NodeID)
+	}
+}
+
 func (d *dialer) isIsolated() bool {
 	return !slices.ContainsFunc(d.orderedPeers, func(remote *peerState) bool {
-		return remote.isNode && d.isTrusted(remote.peer) && d.context.Peers.IsReachable(remote.peer)
+		isSilent := d.isReplyAwaited(remote) && d.context.Now-remote.awaitedSince >= stallTimeout
+		return remote.isNode && !isSilent && d.isTrusted(remote.peer) && d.context.Peers.IsReachable(remote.peer)
 	})
 }
 

@@ -61,6 +61,8 @@ type peerState struct {
 	listedCount int
 	// polledUntil is pollLifetime after the last poll in either direction, and subscribedUntil after the peer's.
 	polledUntil, subscribedUntil time.Duration
+	// awaitedSince is the time of the first poll after a message from the peer.
+	awaitedSince time.Duration
 	// isNode is set once the peer sent a first summary, which clients do not.
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
@@ -177,6 +179,11 @@ func (e *exchange) isExchanging(remote *peerState) bool {
 	return remote.polledUntil > e.context.Now || e.dialer.isNeighbor(remote.peer)
 }
 
+func (e *exchange) isReplyAwaited(remote *peerState) bool {
+	peer := e.context.Peers.Get(remote.peer)
+	return peer != nil && peer.HeardAt <= remote.awaitedSince
+}
+
 func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	summary := &wire.DirectorySummary{
 		RegistryHead: e.replica.registry.GetHead().Encode(), Digest: e.replica.getDigest(), ExpectsReply: expectsReply,
@@ -184,6 +191,9 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	}
 	if expectsReply {
 		remote.polledUntil = e.context.Now + pollLifetime
+		if !e.isReplyAwaited(remote) {
+			remote.awaitedSince = e.context.Now
+		}
 	}
 	// What a node downloads while it joins is not new to its peers.
 	isJoining := e.replica.recordCount < remote.recordCount-remote.recordCount/behindRatio

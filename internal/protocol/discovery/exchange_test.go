@@ -346,7 +346,35 @@ func TestJoinerReplacesASilentSourceWithALiveOne(t *testing.T) {
 	c.waitUntil("the first request for records", func() bool { return silent != nil })
 	duration := c.waitUntil("the whole directory", func() bool { return joiner.service.GetStatus().RecordCount == memberCount })
 	require.Less(t, duration, 12*time.Second, "virtual time")
-	t.Log(duration)
+}
+
+func TestJoinerWhosePeersAreAllSilentDialsOthers(t *testing.T) {
+	c := newCluster(t, 33, 32)
+	joiner := c.nodes[32]
+	startNodes(c.nodes[0], joiner)
+	c.waitUntil("the first connection", func() bool { return joiner.receivedBytes > 0 })
+	c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+		if sender == c.nodes[0] {
+			return nil
+		}
+		return message
+	}
+	c.runFor(6 * time.Second)
+	joiner.dialCount = 0
+	c.runFor(4 * time.Second)
+	require.Greater(t, joiner.dialCount, 12)
+}
+
+func TestIsolatedJoinerNoticesTheEndOfALongOutage(t *testing.T) {
+	for _, outage := range []time.Duration{60 * time.Second, 75 * time.Second, 90 * time.Second} {
+		c := newCluster(t, 17, 16)
+		joiner := c.nodes[16]
+		startNodes(joiner)
+		c.runFor(outage)
+		startNodes(c.nodes[:16]...)
+		duration := c.waitUntil("a connection", func() bool { return len(joiner.peers) > 0 })
+		require.Less(t, duration, 3*time.Second, "virtual time")
+	}
 }
 
 func TestColdStartOnSlowLinksAvoidsBusySources(t *testing.T) {
