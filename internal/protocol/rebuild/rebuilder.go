@@ -45,6 +45,8 @@ type Request struct {
 	// parts has one entry for the whole round, or one per stripe.
 	parts     []*fetch.Request
 	isRunning bool
+	// obtainedCount is the number of columns after the last pass over the sources of a whole round.
+	obtainedCount int
 }
 
 // Rebuilder runs this node's requests to rebuild.
@@ -106,13 +108,29 @@ func (q *Request) finish() {
 	q.OnFinished()
 }
 
+// finishPass repeats an incomplete pass that has gained columns, because a source
+// that had stalled before it got only one request.
+func (q *Request) finishPass() {
+	if !q.IsRunning() {
+		return
+	}
+	part := q.parts[0]
+	if part.Obtained.Len() > q.obtainedCount {
+		q.obtainedCount = part.Obtained.Len()
+		part.Retry(round.AllColumns())
+	}
+	if !part.IsRunning() {
+		q.finish()
+	}
+}
+
 // RebuildRound rebuilds on this node. That holds half a round in memory, so rounds
 // take turns, the newest first.
 func (r *Rebuilder) RebuildRound(request *Request) {
 	request.rebuilder, request.isRunning = r, true
 	request.parts = []*fetch.Request{{
 		Header: request.Header, Columns: request.Columns, Priority: request.Priority, Mode: fetch.ModeRebuild,
-		ListSources: request.ListSources, OnColumn: request.OnColumn, OnFinished: request.finish,
+		ListSources: request.ListSources, OnColumn: request.OnColumn, OnFinished: request.finishPass,
 	}}
 	index := len(r.queue)
 	for index > 0 && r.queue[index-1].Header.Number < request.Header.Number {
