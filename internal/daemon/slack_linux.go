@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -13,4 +14,17 @@ func setTimerSlack(slack time.Duration) error {
 		return os.NewSyscallError("prctl", errno)
 	}
 	return nil
+}
+
+// readRunDelay returns the total time for which the threads have waited for a core, or 0 if the kernel does not say.
+func readRunDelay() (total time.Duration) {
+	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threads {
+		var cpuTime, runDelay time.Duration
+		statistics, _ := os.ReadFile("/proc/self/task/" + thread.Name() + "/schedstat")
+		if _, err := fmt.Sscan(string(statistics), &cpuTime, &runDelay); err == nil {
+			total += runDelay
+		}
+	}
+	return total
 }

@@ -8,3 +8,5 @@ import (
 )
 
 func setTimerSlack(time.Duration) error { return errors.ErrUnsupported }
+
+func readRunDelay() time.Duration { return 0 }

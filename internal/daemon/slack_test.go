@@ -7,14 +7,26 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTimerSlackIsHighOnlyForAStarvedNodeOnOneProcessor(t *testing.T) {
-	var policy slackPolicy
+func TestTimerSlackFollowsTheStallsOfANodeOnOneProcessor(t *testing.T) {
+	var runDelay time.Duration
+	policy := slackPolicy{readRunDelay: func() time.Duration { runDelay += minRunDelay; return runDelay }}
 	require.Equal(t, defaultTimerSlack, policy.addSample(0, 1))
 	require.Equal(t, defaultTimerSlack, policy.addSample(time.Second, 4))
-	require.Equal(t, starvedTimerSlack, policy.addSample(time.Second, 1))
-	// The stalls that the slack can cause do not prolong it.
-	for range slackSampleCount - 1 {
-		require.Equal(t, starvedTimerSlack, policy.addSample(2*starvedTimerSlack, 1))
+	for _, phase := range []struct{ stallTime, expected time.Duration }{
+		{time.Second, severeTimerSlack}, {severeStallTime, mildTimerSlack}, {0, defaultTimerSlack},
+	} {
+		for range 2 * slackSampleCount {
+			policy.addSample(phase.stallTime, 1)
+		}
+		require.Equal(t, phase.expected, policy.addSample(phase.stallTime, 1))
 	}
-	require.Equal(t, defaultTimerSlack, policy.addSample(2*starvedTimerSlack, 1))
+}
+
+func TestStallsOfASlowDiskEndTheTimerSlack(t *testing.T) {
+	policy := slackPolicy{readRunDelay: func() time.Duration { return 0 }}
+	for _, expected := range []time.Duration{severeTimerSlack, defaultTimerSlack} {
+		for range slackSampleCount {
+			require.Equal(t, expected, policy.addSample(time.Second, 1))
+		}
+	}
 }
