@@ -71,7 +71,7 @@ func (s *session) checkLiveness() {
 	keepAliveCount, maxSilentCount := keepAliveCheckCount, maxSilentCheckCount
 	if s.connection.isRelayed {
 		keepAliveCount, maxSilentCount = relayedKeepAliveCheckCount, maxRelayedSilentCheckCount
-	} else if s.transport.isFiltered.Load() {
+	} else if !s.transport.isUnfiltered.Load() {
 		keepAliveCount = filteredKeepAliveCheckCount
 	}
 	if s.transport.isStarved.Load() {

@@ -47,7 +47,7 @@ type location struct {
 
 func (t *Transport) setLocation(current location) {
 	t.isRelay.Store(current.reachability == ReachabilityPublic)
-	t.isFiltered.Store(current.reachability == ReachabilityRelayed || current.reachability == ReachabilityUnreachable)
+	t.isUnfiltered.Store(current.reachability == ReachabilityPublic || current.reachability == ReachabilityLocal)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !slices.Equal(current.addresses, t.location.addresses) {

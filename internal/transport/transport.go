@@ -47,9 +47,9 @@ type Transport struct {
 	admission   *admission
 	notifiee    network.Notifiee
 	isRelay     atomic.Bool
-	// isFiltered is set while the node is behind NAT or a firewall.
-	isFiltered atomic.Bool
-	isStarved  atomic.Bool
+	// isUnfiltered is set on a listening node that has found neither NAT nor a firewall.
+	isUnfiltered atomic.Bool
+	isStarved    atomic.Bool
 	// hasPrivatePath is set by recordPrivatePath.
 	hasPrivatePath atomic.Bool
 	// parameterMismatchCount is Status.ParameterMismatchCount.

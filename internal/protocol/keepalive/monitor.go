@@ -167,15 +167,22 @@ func (m *Monitor) checkPeer(peer *core.Peer, probe *probeState) {
 	}
 }
 
-// isProbeDue reports whether peer has been silent in the last two rounds, or in the newest if another
-// member has failed. So the rounds' traffic replaces most pings, and all nodes send the others
-// right after a round, where they share wake-ups. Missing rounds are a sign of failures too.
+// isProbeDue reports whether peer has been silent in the newest round, or in the last two. All nodes
+// therefore ping right after a round, where the packets share wake-ups.
 func (m *Monitor) isProbeDue(peer *core.Peer) bool {
-	now, interval, roundSeenAt := m.context.Now, m.context.Config.Interval, m.context.NewestRoundSeenAt
-	silence := now - peer.HeardAt
-	if m.failedAt > 0 && now-m.failedAt < interval || now-roundSeenAt > interval+interval/4 {
+	interval, roundSeenAt := m.context.Config.Interval, m.context.NewestRoundSeenAt
+	silence := m.context.Now - peer.HeardAt
+	if m.needsFrequentProbes() {
 		return silence > probeAge+interval/2 || silence > probeAge && peer.HeardAt < roundSeenAt
 	}
 	return silence > m.getIdleTimeout(peer)-idleMargin ||
 		silence > probeAge+interval && peer.HeardAt < roundSeenAt-interval
+}
+
+// needsFrequentProbes reports whether there are signs of failures, or rounds have data and this node
+// has spare CPU time. Rare pings would then cost the round of a mass failure about 20 ms.
+func (m *Monitor) needsFrequentProbes() bool {
+	now, interval, header := m.context.Now, m.context.Config.Interval, m.context.NewestHeader
+	return m.failedAt > 0 && now-m.failedAt < interval || now-m.context.NewestRoundSeenAt > interval+interval/4 ||
+		header != nil && header.RowCount() > 0 && !m.context.Load.WasRecentlyStarved()
 }

@@ -166,9 +166,6 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	duration, rate := result.duration, clampRate(cmp.Or(result.rate, maxRate))
 	sentBytes, meanRate := e.probeBytes, clampRate(result.getMeanRate(result.arrivedBytes*(tailPercent-headPercent)/100))
 	isFastLink := result.span > targetDispersion && meanRate > core.InitialLinkRate
-	if result.hasLagged { // Not even a first result may be low for that reason.
-		result.minRate = max(result.minRate, core.InitialLinkRate)
-	}
 	// A shallow queue cuts every burst short, and the rest of it is sent again.
 	isShort := duration >= minDispersion/3 && duration < minDispersion
 	isCutShort := isShort && result.isRegular && result.span > 2*minDispersion

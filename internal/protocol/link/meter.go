@@ -462,6 +462,8 @@ func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 	switch {
 	case d.isMeasured() && (finished.isDisturbed() || isShared || !isFallPlausible):
 		return maxRate
+	case finished.hasLagged(): // Not even a first result may be low for that reason.
+		return max(d.lower.rate, core.InitialLinkRate)
 	case finished.direction == downlink && mayUplinkBeSlow && (finished.isDisturbed() || !isRegular):
 		// The small burst that a slow uplink suggests is spread by any other download. The
 		// result must leave the capacity for a higher custody count, or for a backlog.

@@ -52,7 +52,9 @@ func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.Attest
 		return
 	}
 	// A slow round causes a request every few seconds, and each costs every node its signatures again.
-	if s.context.Load.IsStarved() && s.context.Now-s.answeredAt < s.context.Config.Interval {
+	// Too many members depend on a full-custody node for it to drop one.
+	isRepeat := s.answeredAt > 0 && s.context.Now-s.answeredAt < s.context.Config.Interval
+	if isRepeat && s.context.Load.IsStarved() && !s.isFullCustody() {
 		return
 	}
 	if err := seal.VerifyRequest(s.context.Config.Parameters, message.Request); err != nil {
