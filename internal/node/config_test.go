@@ -88,6 +88,14 @@ func TestOverrideErrorsNameTheSource(t *testing.T) {
 	require.ErrorContains(t, err, `--group-count: group_count is "7"`)
 }
 
+func TestOverridesNeedOnlyBeValidTogether(t *testing.T) {
+	config, flags := DefaultConfig(), pflag.NewFlagSet("", pflag.ContinueOnError)
+	config.IsLinkMeasured, config.UplinkMbit, config.DownlinkMbit = false, 25, 25
+	AddFlags(flags)
+	require.NoError(t, flags.Parse([]string{"--measure-link=true", "--uplink-mbit=0", "--downlink-mbit=0"}))
+	require.NoError(t, config.ApplyOverrides(flags, func(string) (string, bool) { return "", false }))
+}
+
 func FuzzParseConfig(f *testing.F) {
 	f.Add("group_count = 16\nannounce_addresses = ['/ip4/127.0.0.1/udp/0/quic-v1']")
 	f.Add("[table]\nkey = 1")

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"reflect"
@@ -22,6 +23,7 @@ func AddFlags(flags *pflag.FlagSet) {
 func (c *Config) ApplyOverrides(flags *pflag.FlagSet, lookupEnv func(string) (string, bool)) error {
 	bound := pflag.NewFlagSet("", pflag.ContinueOnError)
 	c.bindFlags(bound)
+	var validationError error
 	for field := range reflect.TypeFor[Config]().Fields() {
 		name := getFlagName(field)
 		source := "COLONNADE_" + strings.ToUpper(field.Tag.Get("toml"))
@@ -38,8 +40,14 @@ func (c *Config) ApplyOverrides(flags *pflag.FlagSet, lookupEnv func(string) (st
 		if err := c.applyOverride(bound.Lookup(name), text); err != nil {
 			return fmt.Errorf("%s: %w", source, err)
 		}
+		// A later override can make the configuration valid again.
+		if err := c.Validate(); err == nil {
+			validationError = nil
+		} else if validationError == nil || errors.Unwrap(validationError).Error() != err.Error() {
+			validationError = fmt.Errorf("%s: %w", source, err)
+		}
 	}
-	return nil
+	return validationError
 }
 
 func (c *Config) applyOverride(flag *pflag.Flag, text string) (err error) {
@@ -52,7 +60,7 @@ func (c *Config) applyOverride(flag *pflag.Flag, text string) (err error) {
 	if flag.Value.Set(text) != nil {
 		return fmt.Errorf("%q is not a valid %s", text, flag.Value.Type())
 	}
-	return c.Validate()
+	return nil
 }
 
 func (c *Config) bindFlags(flags *pflag.FlagSet) {
