@@ -27,7 +27,7 @@ FAULT_SECONDS = 30
 
 def parse_arguments():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("lab", help="path of colonnade-lab")
+    parser.add_argument("lab", help="path of colonnade-lab, built with CGO_ENABLED=0 as releases are")
     parser.add_argument("output_directory", help="new directory for the logs, the report and the history")
     parser.add_argument("--cores", required=True, type=lambda text: [int(core) for core in text.split(",")])
     parser.add_argument("--load", type=float, help="default: the members keep all of --cores")
