@@ -31,8 +31,17 @@ func (c *Confirmer) canDefer(state *roundState) bool {
 // hasBacklog reports whether a round that starts now finds custody of earlier rounds missing.
 func (c *Confirmer) hasBacklog(state *roundState) bool {
 	hasMissedRound := state.header.Number > 1 && len(c.listVariants(state.header.Number-1)) == 0
-	return hasMissedRound || c.engine.IsBusy(fetch.PriorityRecent) ||
+	return hasMissedRound || c.isBackfillBusy() ||
 		slices.ContainsFunc(c.rounds, func(other *roundState) bool { return other != state && c.isReceivingCustody(other) })
+}
+
+// isBackfillBusy reports whether backfill has fetched recent rounds within progressTimeout.
+// That bridges the time from the end of a pause to the first reply.
+func (c *Confirmer) isBackfillBusy() bool {
+	if c.engine.IsBusy(fetch.PriorityDue) || c.engine.IsBusy(fetch.PriorityRecent) {
+		c.backfillBusyUntil = c.context.Now + progressTimeout
+	}
+	return c.context.Now < c.backfillBusyUntil
 }
 
 // isReceivingCustody reports whether chunks arrive, and a source owes or offers one of a round's custody.
@@ -44,7 +53,7 @@ func (c *Confirmer) isReceivingCustody(state *roundState) bool {
 	isIdle := !slices.ContainsFunc(c.rounds, func(other *roundState) bool {
 		return c.context.Now-other.lastArrivalAt <= max(timeout, c.getIdleTime(state))
 	})
-	if c.isPastDeadline(state) || isIdle && !c.context.IsSlowDownlinkFull() {
+	if c.isPullOver(state) || isIdle && !c.context.IsSlowDownlinkFull() {
 		return false
 	}
 	for chunk := range state.listChunks {
@@ -58,7 +67,7 @@ func (c *Confirmer) isReceivingCustody(state *roundState) bool {
 
 // reviewBacklog pauses backfill, or reserves the deferred samples. It reports whether a round may pull only custody.
 func (c *Confirmer) reviewBacklog(state *roundState) (isCustodyOnly bool) {
-	isCustodyOnly = c.canDefer(state) && c.engine.IsBusy(fetch.PriorityRecent)
+	isCustodyOnly = c.canDefer(state) && c.isBackfillBusy()
 	if !state.areSamplesDeferred {
 		return isCustodyOnly
 	}

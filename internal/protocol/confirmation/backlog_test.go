@@ -14,36 +14,55 @@ import (
 )
 
 func TestEarlierCustodyPrecedesSamplesOnASlowDownlink(t *testing.T) {
+	t.Run("both rounds are live", func(t *testing.T) { checkCustodyPrecedesSamples(t, 24, false) })
+	t.Run("backfill fetches the first", func(t *testing.T) { checkCustodyPrecedesSamples(t, 12, true) })
+}
+
+// checkCustodyPrecedesSamples releases two rounds. If missesFirstRound, the member restarts between them.
+func checkCustodyPrecedesSamples(t *testing.T, groupCount int, missesFirstRound bool) {
 	network := protocoltest.NewNetwork(t, 32, 2, func(options *engine.Options) {
 		options.Design = core.DesignPull
 		options.Parameters.MaxRows, options.Parameters.StripeRows = 6, 1
 	})
-	options := engine.NewNodeOptions(24)
+	options := engine.NewNodeOptions(groupCount)
 	options.Link.DownlinkBitsPerSecond = 75e4
 	member := network.AddNode(options)
 	member.Start()
 	network.Run(3 * warmUpTime)
+	firstRound := round.Number(1)
+	if missesFirstRound {
+		network.RunRounds(1, 1)
+		member.Kill()
+		firstRound++
+	}
 
-	// earlySampleCount is sampleCount at the last custody chunk of round 1.
+	// earlySampleCount is sampleCount at the last custody chunk of firstRound.
 	sampleCount, earlySampleCount := 0, 0
 	member.Observe = func(step engine.Step) {
 		received, _ := step.Event.(core.MessageReceived)
 		if chunk, isChunk := received.Message.(*wire.Chunk); isChunk {
 			switch isCustody := member.Machine.GetCustodyColumns(1).Has(int(chunk.Column)); {
-			case chunk.Round == 1 && isCustody:
+			case chunk.Round == firstRound && isCustody:
 				earlySampleCount = sampleCount
-			case chunk.Round == 2 && !isCustody:
+			case chunk.Round == firstRound+1 && !isCustody:
 				sampleCount++
 			}
 		}
 	}
 	var headers []*round.Header
-	for range 2 {
+	release := func() {
 		header, err := network.Release(6)
 		require.NoError(t, err)
 		headers = append(headers, header)
 		network.Run(time.Second)
 	}
+	release()
+	if missesFirstRound {
+		network.Run(protocoltest.Interval - 2*time.Second)
+		member.Start()
+		network.Run(time.Second)
+	}
+	release()
 	network.Run(2 * protocoltest.Interval)
 	for _, header := range headers {
 		requireAccepted(t, header, []*engine.Node{member})

@@ -45,6 +45,8 @@ type Confirmer struct {
 
 	rounds []*roundState
 	traces []*Trace
+	// backfillBusyUntil is progressTimeout after backfill was last seen to fetch recent rounds.
+	backfillBusyUntil time.Duration
 	// hedgeBackoff delays hedges after premature ones.
 	hedgeBackoff [roleCount]time.Duration
 	// lastArchivedRound is the highest round that is stored but not in memory.
