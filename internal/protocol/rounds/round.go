@@ -222,6 +222,9 @@ func (r *Round) canRecordSampling() bool {
 // timeout of its opening. An earlier deadline stays in force.
 func (r *Round) StartDeadline() {
 	t, header := r.table, r.Header
+	if !header.Term.IsSealing() && t.context.NeedsCertificate(!header.Term.IsZero()) && !r.isCertified {
+		t.uncertified[header.ID] = true
+	}
 	if t.deadlines[header.Number] == nil && r.NeedsSampling() {
 		t.deadlines[header.Number] = t.context.After(max(0, r.openedAt+t.context.Config.GetVerdictTimeout()-t.context.Now), func() {
 			if !t.context.Equivocated[header.Number] && header.Number >= t.syncer.GetFloorRound() {

@@ -33,6 +33,8 @@ type Table struct {
 	deadlines map[round.Number]*core.Timer
 	// isStoringSeal holds the closed rounds whose seals are being committed.
 	isStoringSeal map[round.ID]bool
+	// uncertified holds those with a deadline that only a certificate completes, which no term with seals has.
+	uncertified map[round.ID]bool
 	// liveWriter commits the active rounds, so that they never wait for old ones.
 	liveWriter, backgroundWriter writer
 }
@@ -42,7 +44,7 @@ func NewTable(context *core.Context, syncer *headers.Syncer) *Table {
 	return &Table{
 		context: context, syncer: syncer, columns: custody.NewColumnCache(context.Config.NodeID),
 		open: map[round.ID]*Round{}, sampled: map[round.ID]round.ColumnSet{},
-		requested: map[round.Number]bool{}, deadlines: map[round.Number]*core.Timer{},
+		requested: map[round.Number]bool{}, deadlines: map[round.Number]*core.Timer{}, uncertified: map[round.ID]bool{},
 		isStoringSeal: map[round.ID]bool{},
 		liveWriter:    writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
 	}
@@ -74,6 +76,7 @@ func (t *Table) HandleEvent(event core.Event) {
 	case retention.RoundsPruned:
 		floor := t.syncer.GetFloorRound()
 		maps.DeleteFunc(t.sampled, func(id round.ID, _ round.ColumnSet) bool { return id.Number < floor })
+		maps.DeleteFunc(t.uncertified, func(id round.ID, _ bool) bool { return id.Number < floor })
 		maps.DeleteFunc(t.requested, func(number round.Number, _ bool) bool { return number < floor })
 		maps.DeleteFunc(t.deadlines, func(number round.Number, _ *core.Timer) bool { return number < floor })
 	}
@@ -103,8 +106,8 @@ func (t *Table) NeedsVerdict(stored store.Round, variant store.Variant) bool {
 	if !variant.SampledAt.IsZero() {
 		return getState(stored, variant) == statePending && variant.IsSealed && t.canDecide(stored.Number)
 	}
-	lacksCertificate := t.context.NeedsCertificate(variant.HasTerm) && !variant.IsCertified && !variant.IsSealed
-	return getState(stored, variant) == statePending && t.isVerdictDue(stored.Number) && (!lacksCertificate || !t.HasDeadline(stored.Number))
+	awaitsCertificate := t.uncertified[round.ID{Number: stored.Number, Hash: variant.Hash}] && !variant.IsCertified
+	return getState(stored, variant) == statePending && t.isVerdictDue(stored.Number) && !awaitsCertificate
 }
 
 func (t *Table) isVerdictDue(number round.Number) bool {
