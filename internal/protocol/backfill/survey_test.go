@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -151,4 +152,26 @@ func restartWithOneFetcher(fetcher *engine.Node, nodes []*engine.Node) {
 		}
 		node.Start()
 	}
+}
+
+func TestAnnouncedColumnsDoNotWaitForAGathering(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 48, 1)
+	member, full, built := network.Members[0], network.FullNodes[0], network.AppendRound(48)
+	sample := sampling.DrawColumns(member.Key, built.Header.Hash, member.Record.Columns).List()[0]
+	stored := round.AllColumns().Subtract(round.NewColumnSet(sample))
+	network.StoreColumns(built, stored, network.Members...)
+	network.StoreColumns(built, round.AllColumns(), full)
+	protocoltest.KillAll(network.Publisher, full)
+	member.Link.DownlinkBitsPerSecond, member.Host.Link.DownlinkBitsPerSecond = 3e6, 3e6
+	restartWithOneFetcher(member, network.Members)
+	countColumns := func() int {
+		return int(member.Machine.Backfill.GetStatus().ReceivedBytes) / member.Machine.Config.GetChunkBytes(48)
+	}
+	network.Run(time.Second)
+	require.True(t, network.RunUntil(time.Minute, func() bool { return countColumns() > 12 }))
+	full.Start()
+	require.True(t, network.RunUntil(time.Minute, func() bool {
+		return protocoltest.IsAwaitingSeal(member, built.Header.ID)
+	}))
+	require.Less(t, countColumns(), 40)
 }

@@ -150,9 +150,9 @@ func (t *task) getPriority() fetch.Priority {
 // getDownloadPriority puts the few queries for a recent round ahead of the hundreds that a rebuild can queue.
 func (b *Backfiller) getDownloadPriority(t *task) fetch.Priority {
 	switch number := t.round.Header.Number; {
-	case !b.isRecent(number):
+	case !b.isRecent(number) && t.gathering == nil:
 		return t.getPriority()
-	case number < b.firstDueRound:
+	case !b.isRecent(number) || number < b.firstDueRound:
 		return min(t.getPriority(), fetch.PriorityRecent)
 	default:
 		return min(t.getPriority(), fetch.PriorityDue)
@@ -167,7 +167,7 @@ func (b *Backfiller) applyPriority(t *task) {
 // getRebuildPriority puts a download of 64 columns for a verdict ahead of those for other members' stripes.
 func (t *task) getRebuildPriority() fetch.Priority {
 	if t.rebuild == t.gathering && t.getPriority() == fetch.PriorityRepair {
-		return fetch.PriorityRecent
+		return fetch.PriorityGathering
 	}
 	return t.getPriority()
 }

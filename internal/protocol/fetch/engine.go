@@ -30,6 +30,8 @@ const (
 	PriorityDue
 	// PriorityRecent is for a node's other columns of the last few rounds. It is paced like PriorityRepair.
 	PriorityRecent
+	// PriorityGathering is for the 64 columns from which a node rebuilds its own. It is paced like PriorityRepair.
+	PriorityGathering
 	// PriorityRepair is for rounds with a deadline. It is paced to the spare downlink.
 	PriorityRepair
 	// PriorityRead is for large reads, which may fill the downlink.
