@@ -24,3 +24,9 @@ Its downlink was unmeasured, so background requests and handshakes were paced at
 
 Each priority now has its own clock, which counts the others' bytes at no less than its own rate.
 Of 18 schedules with such a link that had failed in earlier sweeps, 6 failed just before this change and 4 with it, in one run each. Any change reorders a run, so that difference is within the noise.
+
+## What still fails beside a TCP download
+
+Of 16 such schedules that failed at 9778228, 6 failed again at 9bed3f2, and four of those were traced. All four have an uplink of 1.5 Mbit/s before scaling, and a queue of 700 ms.
+None had measured its downlink. Three had just started or returned, with a risen custody count and a backlog. They gained about one connection a second, and old rounds shared the link with the one that was due.
+The fourth had no fault, but its replies took 0.7 s in the first round, and its link was nearly idle for half of the interval. None of this is fixed.
