@@ -27,6 +27,10 @@ const (
 	ClassUrgent
 )
 
+// AmplificationRatio bounds the bytes to an address that QUIC has not validated, copies included,
+// per byte from it (RFC 9000, section 8.1). The driver drops the packets beyond that.
+const AmplificationRatio = 3
+
 // weights are the shares of the link. A member can turn to another node, and a client's read cannot.
 var weights = [...]float64{ClassHandshake: 1, ClassMember: 2, ClassUrgent: 16}
 

@@ -83,6 +83,7 @@ func (t *Transport) admitConnection(conn network.Conn, inner *quic.Conn, peerCon
 		}
 	}
 	state.isTrusted.Store(isMember || !state.isInbound)
+	state.isAdmitted.Store(true)
 	return c, nil
 }
 

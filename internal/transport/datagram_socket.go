@@ -52,6 +52,7 @@ func (s *sharedSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 		s.path.receivePackets([]ipv4.Message{{Buffers: [][]byte{payload}, N: payloadBytes}})
 		if !isDatagram(payload[:payloadBytes]) {
 			s.repeater.recordRead(payload[:payloadBytes], source)
+			s.shaper.recordRead(payload[:payloadBytes], source)
 			return payloadBytes, source, nil
 		}
 	}
@@ -79,6 +80,7 @@ func (s *sharedBatchSocket) ReadBatch(messages []ipv4.Message, flags int) (keptC
 		for _, message := range messages[:messageCount] {
 			if payload := message.Buffers[0][:message.N]; !isDatagram(payload) {
 				s.plain.repeater.recordRead(payload, message.Addr)
+				s.plain.shaper.recordRead(payload, message.Addr)
 				// quic-go ties each buffer to its index, so the contents move.
 				kept := &messages[keptCount]
 				kept.N, kept.NN, kept.Addr = copy(kept.Buffers[0], payload), copy(kept.OOB, message.OOB[:message.NN]), message.Addr

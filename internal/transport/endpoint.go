@@ -69,6 +69,9 @@ type connectionState struct {
 	isTrusted atomic.Bool
 	// isDeclaredMember is set once the shaper has seen a packet for which isMemberHandshake is true.
 	isDeclaredMember atomic.Bool
+	// isAdmitted is set after isTrusted. Until then, the shaper may send allowanceBytes to an inbound peer.
+	isAdmitted     atomic.Bool
+	allowanceBytes atomic.Int64
 }
 
 type connectionStateKey struct{}

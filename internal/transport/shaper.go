@@ -64,8 +64,38 @@ func (t *Transport) SetUplinkCongested(isCongested bool) {
 
 // addInbound classifies the packets to address by state, until ctx ends.
 func (s *socketShaper) addInbound(ctx context.Context, address netip.AddrPort, state *connectionState) {
+	state.allowanceBytes.Store(shaper.AmplificationRatio * minPacketBytes)
 	s.inbound.Store(address, state)
 	context.AfterFunc(ctx, func() { s.inbound.CompareAndDelete(address, state) })
+}
+
+// getInbound returns nil unless address has an inbound connection.
+func (s *socketShaper) getInbound(address netip.AddrPort) *connectionState {
+	value, _ := s.inbound.Load(address)
+	state, _ := value.(*connectionState)
+	return state
+}
+
+func (s *socketShaper) recordRead(payload []byte, from net.Addr) {
+	if !s.isShaped(payload) {
+		return
+	}
+	if state := s.getInbound(toAddrPort(from)); state != nil {
+		state.allowanceBytes.Add(shaper.AmplificationRatio * int64(len(payload)))
+	}
+}
+
+// trySpendAllowance reports whether packet may leave. One with a short header
+// is only charged, since it may belong to an earlier connection to the same address.
+func (c *connectionState) trySpendAllowance(packet []byte) bool {
+	if c == nil || c.isAdmitted.Load() {
+		return true
+	}
+	if packet[0]&longHeaderBit != 0 && c.allowanceBytes.Load() < int64(len(packet)) {
+		return false
+	}
+	c.allowanceBytes.Add(-int64(len(packet)))
+	return true
 }
 
 func (s *socketShaper) markUrgent(addresses []netip.AddrPort) {
@@ -77,13 +107,12 @@ func (s *socketShaper) markUrgent(addresses []netip.AddrPort) {
 }
 
 func (s *socketShaper) getClass(address netip.AddrPort, packet []byte) shaper.Class {
-	value, _ := s.inbound.Load(address)
-	switch state, isInbound := value.(*connectionState); {
+	switch state := s.getInbound(address); {
 	case slices.Contains(s.urgent, address):
 		return shaper.ClassUrgent
-	case !isInbound || state.isTrusted.Load():
+	case state == nil || state.isTrusted.Load():
 		return shaper.ClassMember
-	case state.handshake.Err() == nil && (state.isDeclaredMember.Load() || isMemberHandshake(packet)):
+	case !state.isAdmitted.Load() && (state.isDeclaredMember.Load() || isMemberHandshake(packet)):
 		state.isDeclaredMember.Store(true)
 		return shaper.ClassHandshake
 	default:
@@ -98,9 +127,15 @@ func (s *socketShaper) isShaped(payload []byte) bool {
 // enqueuePackets splits a write with segmentation offload, and calls write for each packet when it is due.
 func (s *socketShaper) enqueuePackets(payload []byte, to net.Addr, write func(packet []byte)) {
 	address := toAddrPort(to)
+	state := s.getInbound(address)
 	s.mutex.Lock()
 	for packet := range slices.Chunk(bytes.Clone(payload), minPacketBytes) {
-		s.queue.Enqueue(time.Since(s.origin), address, s.getClass(address, packet), func() { write(packet) }, len(packet))
+		writeIfAllowed := func() {
+			if state.trySpendAllowance(packet) {
+				write(packet)
+			}
+		}
+		s.queue.Enqueue(time.Since(s.origin), address, s.getClass(address, packet), writeIfAllowed, len(packet))
 	}
 	s.mutex.Unlock()
 	s.writeDuePackets()

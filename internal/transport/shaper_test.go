@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,4 +58,40 @@ func TestShapedSocketClassifiesPeersAndDeliversLargeMessages(t *testing.T) {
 		server.Perform(core.Send{Peer: peer.nodeID, Message: &wire.Padding{Zeros: make([]byte, 30_000)}})
 		require.Len(t, expectEvent[core.MessageReceived](t, peer).Message.(*wire.Padding).Zeros, 30_000)
 	}
+}
+
+// firstPacketSocket sends only its first packet, and counts and discards the replies.
+type firstPacketSocket struct {
+	net.PacketConn
+	sentBytes, receivedBytes atomic.Int64
+}
+
+func (s *firstPacketSocket) WriteTo(packet []byte, address net.Addr) (int, error) {
+	if s.sentBytes.CompareAndSwap(0, int64(len(packet))) {
+		return s.PacketConn.WriteTo(packet, address)
+	}
+	return len(packet), nil
+}
+
+func (s *firstPacketSocket) ReadFrom(packet []byte) (int, net.Addr, error) {
+	for {
+		byteCount, _, err := s.PacketConn.ReadFrom(packet)
+		if err != nil {
+			return 0, nil, err
+		}
+		s.receivedBytes.Add(int64(byteCount))
+	}
+}
+
+func TestShaperKeepsTheLimitForAnUnvalidatedAddress(t *testing.T) {
+	socket, err := net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	counter := &firstPacketSocket{PacketConn: socket}
+	client := openTestTransport(t, 1, Options{IsDialOnly: true, PacketConn: counter})
+	server := openTestTransport(t, 2, Options{})
+	server.SetShapingRate(900_000)
+	client.Perform(newDial(server))
+	waitUntil(t, "the server answers", func() bool { return counter.receivedBytes.Load() > 0 })
+	time.Sleep(2 * time.Second)
+	require.LessOrEqual(t, counter.receivedBytes.Load(), shaper.AmplificationRatio*counter.sentBytes.Load())
 }

@@ -55,7 +55,8 @@ func (c *congestion) isOverflow(isSaturated bool) bool {
 	if c.context.Link.GetUplink() <= core.SlowUplink {
 		return c.isLossLasting()
 	}
-	return isSaturated || c.lossCount >= sustainedLossCount
+	isFirstGuess := !c.context.Link.IsUplinkKnown() && c.context.Link.GetUplink() == core.InitialLinkRate
+	return isSaturated || c.lossCount >= sustainedLossCount || isFirstGuess && c.lossCount >= fallingLossCount
 }
 
 func (c *congestion) updateShaping() {

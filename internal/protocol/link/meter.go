@@ -457,7 +457,8 @@ func (m *Meter) checkAsymmetry() {
 func (m *Meter) getLowestProvableRate(finished *probe, isRegular bool) int64 {
 	d := &m.directions[finished.direction]
 	isFallPlausible := isRegular || d.isSuspect || d.upper.rate > 0
-	mayUplinkBeSlow := m.context.Link.GetUplink() < core.SlowUplink || m.directions[uplink].upper.rate > 0
+	mayUplinkBeSlow := m.context.Link.GetUplink() < core.SlowUplink || m.directions[uplink].upper.rate > 0 ||
+		!m.context.Link.IsUplinkKnown() && finished.isQueued()
 	isShared := finished.direction == uplink && m.scheduler.SentBytes-m.priorSentBytes > finished.totalBytes/2
 	switch {
 	case d.isMeasured() && (finished.isDisturbed() || isShared || !isFallPlausible):

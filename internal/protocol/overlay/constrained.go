@@ -64,11 +64,15 @@ func (h *directoryHistory) rotateIfDue(context *core.Context) {
 	}
 }
 
-// mayBeConstrained is also true for a joiner that has not measured its link. The handshakes of all
-// members would keep a slow one from doing so, and it dials its own sources anyway.
+// isUnmeasuredJoiner is true for a new member that has not stated its rates. The handshakes of all
+// members would keep a slow one from measuring them, and it dials its own sources anyway.
+func (o *Overlay) isUnmeasuredJoiner(record *membership.Record) bool {
+	older := o.history.older
+	return record.HasTypicalRates && !record.IsFullCustody() && older != nil && older.GetRecord(record.NodeID) == nil
+}
+
 func (o *Overlay) mayBeConstrained(record *membership.Record) bool {
-	isJoiner := o.history.older != nil && o.history.older.GetRecord(record.NodeID) == nil
-	return isJoiner && record.HasTypicalRates || o.context.IsConstrained(record)
+	return o.isUnmeasuredJoiner(record) || o.context.IsConstrained(record)
 }
 
 // seekFullSource lets a constrained member dial one during a round too. It has few other sources for that round.

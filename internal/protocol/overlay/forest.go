@@ -127,6 +127,7 @@ func (f forest) maintainMemberParent(own *membership.Record, tree assignment.Tre
 	}
 	switch kind, peer := f.classifyParent(own, record, tree), f.context.Peers.Get(record.NodeID); {
 	case kind >= current:
+	case peer == nil && current != parentNone && (f.context.Link.IsUplinkCongested() || f.isUnmeasuredJoiner(record)):
 	case peer == nil:
 		f.dialer.dial(record)
 	default:

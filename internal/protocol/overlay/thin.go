@@ -110,7 +110,7 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 		return
 	}
 	temporaryCustodians := o.plan.ListTemporaryCustodians(column)
-	if others := slices.DeleteFunc(slices.Clone(temporaryCustodians), o.context.IsConstrained); len(others) >= sourceTarget {
+	if others := slices.DeleteFunc(slices.Clone(temporaryCustodians), o.mayBeConstrained); len(others) >= sourceTarget {
 		temporaryCustodians = others
 	}
 	if len(temporaryCustodians) == 0 {

@@ -59,7 +59,10 @@ func checkTemporaryCustodianDials(t *testing.T, uplinkBitsPerSecond int64, maxLi
 	}
 	liveCount, sourceCount := 0, 0
 	for _, member := range network.Members {
-		if member.IsRunning() && !member.Machine.IsSelfConstrained() {
+		if member.IsRunning() && member.Machine.IsSelfConstrained() {
+			overlay := member.Machine.Overlay
+			require.True(t, len(overlay.ListCustodians(column)) > 0 || overlay.GetPublisher() != nil, "constrained member has no source")
+		} else if member.IsRunning() {
 			liveCount++
 			sourceCount += len(member.Machine.Overlay.ListCustodians(column))
 		}

@@ -3,6 +3,8 @@ package netmodel
 import (
 	"cmp"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/shaper"
 )
 
 const (
@@ -52,6 +54,9 @@ type endpoint struct {
 	// isStreamHeard is set by each QUIC packet, and cleared by ProbeStream.
 	isStreamHeard    bool
 	timerAt, heardAt time.Duration
+	// Until isValidated, the shaper may send allowanceBytes on an inbound connection.
+	isValidated    bool
+	allowanceBytes int32
 	// datagrams is nil unless the connection is open and has a datagram path.
 	datagrams *datagramDriver
 	sender
@@ -129,13 +134,16 @@ func (e *endpoint) receiveFlight(flight handshakeFlight, readyAt time.Duration) 
 		e.queueFlight(flight + 1)
 	}
 	if int(flight)+2 >= len(handshakeFlights) {
-		e.state = stateOpen
+		e.state, e.isValidated = stateOpen, true
 		e.connectDatagrams()
 		e.host.inbox.push(readyAt, notification{kind: notifyConnected, endpoint: e})
 	}
 }
 
 func (e *endpoint) receivePacket(received *packet, readyAt time.Duration) {
+	if !e.isValidated {
+		e.allowanceBytes += shaper.AmplificationRatio * int32(received.bytes)
+	}
 	switch {
 	case received.datagram != nil:
 		e.receiveDatagram(received.datagram, readyAt)

@@ -57,6 +57,12 @@ func (e *endpoint) writeQUICPacket(sent packet) {
 func (h *Host) sendShapedPackets() {
 	s := &h.shaper
 	for next, ok := s.Dequeue(h.now); ok; next, ok = s.Dequeue(h.now) {
+		if e := next.sender; e.isInbound && !e.isValidated {
+			if e.allowanceBytes < int32(next.bytes) {
+				continue
+			}
+			e.allowanceBytes -= int32(next.bytes)
+		}
 		h.enterUplink(next.sender, next.packet)
 	}
 	if deadline, ok := s.GetDeadline(); ok && (s.timerAt == 0 || deadline < s.timerAt) {
