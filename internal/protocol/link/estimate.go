@@ -24,7 +24,7 @@ const (
 	minSegmentCount    = 16
 	minProbeBytes      = 100 * minSegmentCount
 	maxProbeBytes      = wire.MaxProbeSegmentCount * wire.MaxProbeSegmentBytes
-	// Fewer bytes have too few packets to show that their spacing is regular.
+	// Fewer bytes have too few packets to show that their spacing is regular, unless they are a whole burst.
 	minTimedBytes = 6 * packetSegmentBytes
 	// Two rates agree if they differ by less than agreementRatio.
 	agreementRatio = 1.15
@@ -73,6 +73,8 @@ type estimate struct {
 	results    []int64
 	streak     streak
 	probeBytes int
+	// regularRate is that of the latest evenly spaced burst, or 0.
+	regularRate int64
 }
 
 // probeResult is a burst and the conditions that it met.
@@ -151,6 +153,16 @@ func (e *estimate) addOverflow(now time.Duration, rate int64, window time.Durati
 	}
 }
 
+// lowerUpperBound takes a guess, which unlike an overflow is no lower bound for the next one.
+func (e *estimate) lowerUpperBound(now time.Duration, rate int64, window time.Duration) {
+	if now-e.lower.at <= window {
+		rate = max(rate, e.lower.rate)
+	}
+	if !isAtLeast(rate, e.getRate(now)) {
+		e.upper, e.probeBytes = bound{rate, now}, min(e.probeBytes, getProbeBytes(2*rate))
+	}
+}
+
 func (e *estimate) raiseUpperBound(now time.Duration, rate int64) {
 	switch {
 	case e.upper.rate == 0:
@@ -166,6 +178,12 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	duration, rate := result.duration, clampRate(cmp.Or(result.rate, maxRate))
 	sentBytes, meanRate := e.probeBytes, clampRate(result.getMeanRate(result.arrivedBytes*(tailPercent-headPercent)/100))
 	isFastLink := result.span > targetDispersion && meanRate > core.InitialLinkRate
+	isWhole := result.arrivedBytes >= max(sentBytes, minTimedBytes/3) && result.span == duration
+	isTimed := (isWhole || result.arrivedBytes >= minTimedBytes) && duration >= minDispersion/3
+	if result.isRegular && isTimed && !result.hasLagged {
+		e.regularRate = rate
+		e.raiseUpperBound(now, rate)
+	}
 	// A shallow queue cuts every burst short, and the rest of it is sent again.
 	isShort := duration >= minDispersion/3 && duration < minDispersion
 	isCutShort := isShort && result.isRegular && result.span > 2*minDispersion
@@ -179,8 +197,6 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 			e.raiseUpperBound(now, e.streak.rate)
 		case e.streak.outlierCount > 0:
 			result.minRate = maxRate
-		case result.isRegular && result.arrivedBytes >= minTimedBytes:
-			e.raiseUpperBound(now, rate)
 		}
 		if isCutShort && (e.streak.count > 1 || isInAgreement(rate, e.getProbedRate())) {
 			e.probeBytes = getProbeBytes(rate * 2 / 3)

@@ -231,17 +231,21 @@ func (m *Meter) lowerAssumedUplink() {
 		ratio = slowBlockedRatio
 	}
 	if up := &m.directions[uplink]; !up.isMeasured() && assumed/ratio >= minAssumedUplink {
-		up.addOverflow(m.context.Now, assumed/ratio, 0)
+		up.addOverflow(m.context.Now, max(assumed/ratio, up.regularRate/slowBlockedRatio), 0)
 	}
 }
 
-// lowerMeasuredUplink halves a rate that losses keep contradicting, since they also make the probes fail.
+// lowerMeasuredUplink lowers a rate that losses keep contradicting, since they also make the probes fail.
 // It stays above the deliveries within window. A hub's losses may all be in its receivers' queues.
 func (m *Meter) lowerMeasuredUplink(isSaturated bool, window time.Duration) {
-	up, halved := &m.directions[uplink], m.context.Link.GetUplink()/slowBlockedRatio
-	isProven := m.congestion.isLossLasting() || isSaturated
-	if up.isMeasured() && !m.isHub() && isProven && halved >= minAssumedUplink {
-		up.addOverflow(m.context.Now, halved, window)
+	switch up, rate := &m.directions[uplink], m.context.Link.GetUplink(); {
+	case !up.isMeasured() || m.isHub():
+	case rate > maxShapingRate && isSaturated && m.congestion.lossCount >= fallingLossCount:
+		up.lowerUpperBound(m.context.Now, rate/blockedRatio, window)
+	case rate > maxShapingRate && isSaturated:
+		up.lowerUpperBound(m.context.Now, rate/slowBlockedRatio, window)
+	case (isSaturated || m.congestion.isLossLasting()) && rate/slowBlockedRatio >= minAssumedUplink:
+		up.addOverflow(m.context.Now, rate/slowBlockedRatio, window)
 	}
 }
 
@@ -407,6 +411,10 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	// Small probes confirm any low rate, and the whole network plans with that of a hub.
 	if 2*d.streak.rate < d.getProbedRate() || m.isHub() && d.streak.rate < core.InitialLinkRate {
 		d.probeBytes = max(d.probeBytes, d.streak.getProofBytes())
+	}
+	if finished.direction == uplink && finished.isQueued() && !d.isMeasured() {
+		// The queue's other packets spread a burst of the usual size.
+		d.probeBytes = max(d.probeBytes, getProbeBytes(2*d.regularRate))
 	}
 	if finished.isUplinkBlocked {
 		m.congestion.recordLoss()

@@ -133,3 +133,19 @@ func TestLastingLossLowersAMeasuredUplinkAndShapesIt(t *testing.T) {
 	require.Zero(t, (*notices)[len(*notices)-1].BitsPerSecond)
 	require.InEpsilon(t, 3e6, member.Machine.Link.GetUplink(), 0.3)
 }
+
+func TestSaturationLowersAFastUplinkWithinSeconds(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 8, 1)
+	member := network.Members[0]
+	setRates(member, core.LinkRates{Uplink: 100e6, Downlink: 100e6})
+	network.Run(time.Minute)
+	member.Host.SetPartition(1) // No probe can correct the estimate.
+	network.Run(protocoltest.Interval / 2)
+	notices := protocoltest.CollectNotices[core.ShapingChanged](member)
+	for range 3 {
+		member.Inject(core.LinkSampled{LinkSample: datagram.LinkSample{IsUplink: true, IsLossy: true, IsSaturated: true}})
+		network.Run(time.Second)
+	}
+	require.Less(t, member.Machine.Link.GetUplink(), int64(5e6))
+	require.NotEmpty(t, *notices)
+}

@@ -21,7 +21,7 @@ const (
 	temporaryCustodyRounds = 3
 	// temporaryDialSpread is the inverse of the share of a temporary custodian's handshake
 	// budget that members use. All members notice a thin column at the same time.
-	temporaryDialSpread = 4
+	temporaryDialSpread = 2
 	// expansionDialCount is the number of nodes of each kind that ExpandSources dials.
 	expansionDialCount = 3
 )
@@ -117,14 +117,18 @@ func (o *Overlay) dialTemporaryCustodian(column int) {
 		return
 	}
 	// A turn that passed long ago belongs to an earlier failure.
-	if isScheduled && o.context.Now < dialAt+o.context.Config.Interval {
+	isTurn := isScheduled && o.context.Now < dialAt+o.context.Config.Interval
+	if isTurn {
 		o.dialer.dialRandom(temporaryCustodians, 1, o.dialer.dial)
 	}
 	dialerCount := len(o.context.Directory.ListRecords()) / len(temporaryCustodians)
 	custodian := temporaryCustodians[o.context.Random.IntN(len(temporaryCustodians))]
 	handshakeTime := core.GetHandshakeTime(o.plan.GetUplink(custodian))
-	window := min(temporaryDialSpread*time.Duration(dialerCount)*handshakeTime, 2*o.context.Config.Interval)
-	o.thin.dialAt[column] = o.context.Now + time.Duration(o.context.Random.Float64()*float64(window))
+	period := min(temporaryDialSpread*time.Duration(dialerCount)*handshakeTime, o.context.Config.Interval*5/4)
+	if !isTurn { // Only the phase is random. Random periods would make the dials of all members peak.
+		period = time.Duration(o.context.Random.Float64() * float64(period))
+	}
+	o.thin.dialAt[column] = o.context.Now + period
 }
 
 // ExpandSources dials further holders of a column during a round, because the

@@ -15,7 +15,7 @@ import (
 
 func TestDialsToTemporaryCustodiansFitTheirLinks(t *testing.T) {
 	t.Run("delay follows the uplink rate", func(t *testing.T) { checkTemporaryCustodianDials(t, 1e6, 0.25) })
-	// The limit of two intervals reduces the delay by a factor of 1.6 at this rate.
+	// The limit of the period reduces the delay by a factor of up to 1.6 at this rate.
 	t.Run("delay is at its limit", func(t *testing.T) { checkTemporaryCustodianDials(t, 500e3, 1.6*0.25) })
 }
 
