@@ -19,6 +19,9 @@ Failures are too rare to show whether a change leaves any slack. So a scratch bu
 | 111580 | Retries restarted the pass over the holders before it could fail, so no rebuild began. | A pass ends before the next begins. Between passes only announcers are asked. |
 | 111719 | A superseded variant that nobody had took the gatherings of the current one, and kept the rebuilders busy with 150 requests a second. | Gatherings are counted by variant. A node that has none of its 16 columns asks no rebuilder. |
 | 110136 | A joiner with a directory of a few records rebuilt old rounds by itself, and its one due round queued behind them. | A joiner waits for its directory. A newer round's rebuild starts beside older ones. |
+| 121849 | Seven nodes were in reach, so most stripes had no rebuilder. Only the publisher served most of the 64 columns, and the survey ignores its word. | A node requests one row of each column that has no custodian in reach from the publisher, and counts what arrives. |
+| 1400761, 1402166 | A publisher's disk was full when it sampled its own round. The round then awaited a certificate that nothing stored, as in a term without seals. | Only the rounds of such terms wait. |
+| Near misses | After a partition, finding the previous header took up to 3 s, since most peers lacked it too. | Three members are asked for a recent header, and a recent parent is sought twice a second. |
 
 ## Noticing that a round has become recoverable
 
@@ -36,6 +39,10 @@ With 24 members and a round that had waited for five minutes, all had sampled it
 **Gathering.** A node that has waited for an interval, and has seen 64 columns announced, downloads those and rebuilds alone. That costs four times a round's download, so it stays the last resort.
 Without the survey, every member would pay it for every withheld round. A member that lies about the 64th column still causes it, at doubling distances.
 With rebuilders that never answer, 24 members sampled after about 14 s, and before not within eight minutes.
+
+Gatherings first had the priority of the node's own downloads. Columns that were announced meanwhile then waited 10 s behind them on a slow link, so they now have a lower one.
+Where all links are slow and no full-custody node is up, nearly every member gathers, and some miss the limit. Waiting twice the transfer time first was not kept:
+of ten such seeds, the same six failed either way, with 43 violations against 54.
 
 ## The order of work on a slow downlink
 
