@@ -26,6 +26,8 @@ which lost packets decided. It was kept because 4 of the 72 waits in the row bef
 I first took the losses for independent. But CUBIC overflows the queue for a whole round trip, and five packets within 0.17 s were lost together.
 Repeating the reservation in the protocol cannot work, because control messages are delivered in order.
 
+One run on real processes, with `sha256` on a host that was 68% to 99% busy, gave the 6 members a median of 1.16 s. But 7 of its 12 rounds had a wait above 2 s, the longest 7.0 s in the first round. Those were not traced.
+
 A threshold of 110 ms instead of 250 would also cover cable and VDSL queues. It took `home-links` from 91.6% to 93.6%, and with seed 2 from 92.3% to 92.5%.
 It was not kept: the gain is near the noise, and distant members or busy hosts would then all sample at the hubs.
 
@@ -41,6 +43,8 @@ so the router dropped 200 packets a round, and the relay hedged chunks that were
 | Temporary custodians get no reservations or hedges while hubs respond | | | | 0.11; 1.48 |
 | **No hedge while a slow downlink delivers, and no pull from a suspect source before its slot** | | | | 0.16; 1.16 |
 | At ef7182c, seeds 1 and 2 | 1.00; 1.07 | 0.72, 0.71; 1.07 | 0.38; 1.07 | 0.16; 1.13, 1.14 |
+
+One run each on real processes at 3eda20d gave 1.00 and 1.07 at load 0.7, and 0.16 and 1.14 at load 4.
 
 The third row changed only the p99, from 17.3 to 12.8 s in one build. Slots 15% longer than a chunk instead of 4% cost 0.02 at load 2 and gained nothing at load 4.
 Exact slots for every downlink changed nothing with 300 members and 8 hubs (0.858 s against 0.854), and cost a sort for each child. So they apply where a chunk takes over 20 ms.
@@ -69,7 +73,7 @@ The first source was typically a member with 11 Mbit/s, in a column without fibe
 | As built: A, C, and B at 1.3 times the uplinks' time | 92.9%, later 91.6%; 93.0%, later 92.3% with seed 2 | 3.6 to 3.8 |
 
 C has no measurable effect on the share by itself. It saves 6 of a member's 95 control messages. The smaller share for hubs was one run, and would exceed the members' budgets where all uplinks are equal.
-In `asymmetric` with 300 members, the p99 went from 2.01 to 1.85 s, and the duplicates from 5.0 to 7.1.
+With 1,000 members the share is 90.6% at 3eda20d, against 88% before. In `asymmetric` with 300 members, the p99 went from 2.01 to 1.85 s, and the duplicates from 5.0 to 7.1.
 
 | The member's own link during the round, seeds 1 and 2 | Waits | Late |
 |---|---|---|
@@ -83,6 +87,28 @@ In `asymmetric` with 300 members, the p99 went from 2.01 to 1.85 s, and the dupl
 So a round's first packets overflow it, and each repair takes 0.22 s, where the target leaves 0.12 s beyond the median. Redundant packets could avoid the repairs, at the household's cost, and were not tried.
 
 The household's ping rises by 2 to 3 ms at p95 over all members, but by 106 to 112 ms on ADSL. Excluding those members as header sources changed nothing.
+
+## Custody after all links fall
+
+Some sweep seeds from 1,000,000 on cut every member's link to a quarter, which is 750 kbit/s at scale 8, one second before a release. Members then missed the deadline for one to three custody columns.
+A list of each missing chunk's messages showed chunks that five peers had announced, and that were never requested. A full downlink forbade hedges while the first source was open, and the samples kept it full.
+At 12 s the round passed to backfill, which first yields to the next round.
+
+A custody chunk is now due a quarter of the interval after its expected time, or half on a full downlink. It is then pulled in any case, preferably from the publisher, until half an interval after the round's deadline.
+
+| Eight failing seeds at 002acf1 | Seeds that fail | Violations | Rounds stored later than 8 s, of 2,222 |
+|---|---|---|---|
+| The rule is off | 5 | 9 | 267 |
+| It is on | 6 | 10 | 222 |
+
+So the rule removes that cause, as in seed 1,301,154 (48 late rounds against 3), but **the class still fails**. Samples now also wait until backfill has the earlier custody, and not only the earlier samples. Of ten seeds that failed before that, eight still do.
+
+| Remaining cause | Seeds |
+|---|---|
+| A restarted member accepts 40 to 60 connections in 6 s, whose handshakes take a third to a half of its downlink | 1,401,279, 1,401,189 |
+| The next round's custody is pulled before backfill may fetch the earlier round's | 1,401,870 |
+| Backfill downloads whole columns of which most chunks are in memory | 1,400,673 |
+| Without hubs, and with 28 columns withheld, the traced members each download about 90 columns or more | 1,300,245, 1,300,609 |
 
 ## Figures that duplicates do not explain
 

@@ -155,7 +155,8 @@ func (c *Confirmer) requestReview(state *roundState) {
 // reviewFetches replaces the sources that failed and hedges those that are overdue.
 func (c *Confirmer) reviewFetches(state *roundState) {
 	state.isReviewUrgent = false
-	if state.awaitedCount == 0 || state.stage == stageEvicted || state.stage != stageActive && c.context.Equivocated[state.header.Number] || c.isPullOver(state) {
+	isAbandoned := state.stage != stageActive && c.context.Equivocated[state.header.Number]
+	if state.awaitedCount == 0 || state.stage == stageEvicted || isAbandoned || c.isPullOver(state) {
 		return
 	}
 	// An overloaded node pulls for the newest round first.

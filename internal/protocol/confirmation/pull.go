@@ -206,7 +206,8 @@ func (c *Confirmer) requestChunk(state *roundState, chunk *chunkState) bool {
 	if c.isCustodyDue(state, chunk) {
 		// The publisher announces only what its uplink can carry, and the members' uplinks may have fallen.
 		publisher := c.overlay.GetPublisher()
-		if slices.Contains(fetch.announcers, publisher) && !publisher.IsSuspect && !slices.Contains(fetch.tried, publisher) {
+		if slices.Contains(fetch.announcers, publisher) && !publisher.IsSuspect &&
+			!slices.Contains(fetch.tried, publisher) {
 			announcer = publisher
 		}
 	} else if fetch.kind != sourceNone {

@@ -104,7 +104,8 @@ func TestDueCustodyIsPulledOnAFullDownlinkAndAfterTheDeadline(t *testing.T) {
 	runWithFullDownlink(member.Machine.Config.GetVerdictTimeout() - time.Second/2)
 	require.Greater(t, len(announcement.Have), 1)
 
-	first := &wire.ChunkControl{Round: announcement.Round, HashPrefix: announcement.HashPrefix, Have: announcement.Have[:1]}
+	first := &wire.ChunkControl{Round: announcement.Round, HashPrefix: announcement.HashPrefix}
+	first.Have = announcement.Have[:1]
 	member.Inject(core.MessageReceived{Peer: hub.ID, Message: first})
 	runWithFullDownlink(time.Second)
 	require.Equal(t, 1, requestCount)
