@@ -109,13 +109,19 @@ func (s *Shaper[Key, Packet]) Enqueue(now time.Duration, key Key, class Class, p
 	}
 }
 
-// ensureFlow returns nil if there is no capacity for a new flow. Anyone can open the other
-// classes, so half of it is kept for ClassMember.
+// ensureFlow returns nil if there is no capacity for a new flow. Each class has its own, so that
+// none excludes another: twice maxFlowCount for ClassMember, and half for those that anyone can open.
 func (s *Shaper[Key, Packet]) ensureFlow(key Key, class Class) *flow[Key, Packet] {
 	if index := slices.IndexFunc(s.flows, func(f *flow[Key, Packet]) bool { return f.key == key }); index >= 0 {
 		return s.flows[index]
 	}
-	if len(s.flows) >= maxFlowCount || class != ClassMember && len(s.flows) >= maxFlowCount/2 {
+	count := 0
+	for _, f := range s.flows {
+		if f.class == class {
+			count++
+		}
+	}
+	if count >= 2*maxFlowCount || class != ClassMember && count >= maxFlowCount/2 {
 		return nil
 	}
 	s.flows = append(s.flows, &flow[Key, Packet]{key: key, class: class})

@@ -96,3 +96,12 @@ func TestInactiveShaperHoldsNothing(t *testing.T) {
 	f.enqueuePackets("after", ClassUrgent, 1, fullBytes)
 	require.Empty(t, f.dequeueAll())
 }
+
+func TestMembersCannotExhaustTheFlowsOfClients(t *testing.T) {
+	f := newFixture()
+	for index := range 3 * maxFlowCount {
+		f.enqueuePackets(fmt.Sprint("member", index), ClassMember, 1, fullBytes)
+	}
+	f.enqueuePackets("client", ClassUrgent, 1, fullBytes)
+	require.Contains(t, f.dequeueAll(), "client0")
+}
