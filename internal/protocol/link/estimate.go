@@ -144,6 +144,9 @@ func (e *estimate) addDelivery(now time.Duration, rate int64, window time.Durati
 
 // addOverflow takes the rate that the link carried while it dropped packets.
 func (e *estimate) addOverflow(now time.Duration, rate int64, window time.Duration) {
+	if 2*e.regularRate < e.getProbedRate() { // That burst came after the fall.
+		rate = max(rate, e.regularRate/2)
+	}
 	e.lower.recordRate(now, int64(float64(clampRate(rate))/agreementRatio), window)
 	highest := int64(agreementRatio * float64(e.lower.rate))
 	if !isAtLeast(highest, cmp.Or(e.getRate(now), core.InitialLinkRate)) {
@@ -178,24 +181,12 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 	duration, rate := result.duration, clampRate(cmp.Or(result.rate, maxRate))
 	sentBytes, meanRate := e.probeBytes, clampRate(result.getMeanRate(result.arrivedBytes*(tailPercent-headPercent)/100))
 	isFastLink := result.span > targetDispersion && meanRate > core.InitialLinkRate
-	isWhole := result.arrivedBytes >= max(sentBytes, minTimedBytes/3) && result.span == duration
-	isTimed := (isWhole || result.arrivedBytes >= minTimedBytes) && duration >= minDispersion/3
-	if result.isRegular && isTimed && !result.hasLagged {
-		e.regularRate = rate
-		e.raiseUpperBound(now, rate)
-	}
+	e.addRegularBurst(now, rate, result)
 	// A shallow queue cuts every burst short, and the rest of it is sent again.
 	isShort := duration >= minDispersion/3 && duration < minDispersion
 	isCutShort := isShort && result.isRegular && result.span > 2*minDispersion
 	if (duration >= minDispersion || isCutShort) && !result.hasLagged {
-		e.streak.addBurst(rate, sentBytes, result.dispersion)
-		if e.streak.isProof() && 2*e.streak.rate < cmp.Or(e.getProbedRate(), core.InitialLinkRate) {
-			e.results, e.upper = newEstimate(e.streak.rate).results, bound{}
-		}
-		switch {
-		case e.streak.isProof():
-			e.raiseUpperBound(now, e.streak.rate)
-		case e.streak.outlierCount > 0:
+		if e.extendStreak(now, rate, result.dispersion); e.streak.outlierCount > 0 {
 			result.minRate = maxRate
 		}
 		if isCutShort && (e.streak.count > 1 || isInAgreement(rate, e.getProbedRate())) {
@@ -232,6 +223,26 @@ func (e *estimate) addProbe(now time.Duration, result probeResult) outcome {
 		}
 	}
 	return e.addBurstRate(now, rate, result.minRate)
+}
+
+// addRegularBurst raises the upper bound to the rate of an evenly spaced burst, whatever else it met.
+func (e *estimate) addRegularBurst(now time.Duration, rate int64, result probeResult) {
+	isWhole := result.arrivedBytes >= max(e.probeBytes, minTimedBytes/3) && result.span == result.duration
+	isTimed := (isWhole || result.arrivedBytes >= minTimedBytes) && result.duration >= minDispersion/3
+	if result.isRegular && isTimed && !result.hasLagged {
+		e.regularRate = rate
+		e.raiseUpperBound(now, rate)
+	}
+}
+
+func (e *estimate) extendStreak(now time.Duration, rate int64, timed dispersion) {
+	if e.streak.addBurst(rate, e.probeBytes, timed); !e.streak.isProof() {
+		return
+	}
+	if 2*e.streak.rate < cmp.Or(e.getProbedRate(), core.InitialLinkRate) {
+		e.results, e.upper = newEstimate(e.streak.rate).results, bound{}
+	}
+	e.raiseUpperBound(now, e.streak.rate)
 }
 
 // addBurstRate takes the rate of a burst that filled the link. Below provableRate it lowers nothing.

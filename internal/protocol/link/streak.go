@@ -2,7 +2,8 @@ package link
 
 const (
 	streakRatio = 1.5
-	// Other traffic can halve the rate of a burst that is timed for less than maxOutlierDuration.
+	// Other traffic slows a burst that is timed for less than maxOutlierDuration by up to maxOutlierRatio.
+	maxOutlierRatio    = 3
 	maxOutlierDuration = burstTime * 5 / 4
 )
 
@@ -20,7 +21,8 @@ type streak struct {
 func (s *streak) addBurst(rate int64, sentBytes int, timed dispersion) {
 	if s.count == 0 || getRatio(rate, s.rate) >= streakRatio {
 		s.outlierCount++
-		if rate < s.rate && timed.duration < maxOutlierDuration && s.outlierCount < min(s.count, resultCount) {
+		isFall := maxOutlierRatio*rate < s.rate && 2*sentBytes > s.maxBytes
+		if rate < s.rate && !isFall && timed.duration < maxOutlierDuration && s.outlierCount < min(s.count, resultCount) {
 			return
 		}
 		*s = streak{minBytes: sentBytes}
