@@ -30,6 +30,12 @@ That of `asymmetric` rose from 1.8 to 2.4 and 2.7 s, because all its members cou
 
 Causes that remained: other members' uplink probes at a member whose record is stale, samples that are reserved before the fall is known, and backfill that starts with the oldest recent round.
 
+A full downlink also paused backfill's requests for due custody, for as long as the next round lasted. One at a time now passes.
+In 10 hard seeds, with other changes in between, the violations fell from 73 to 32, but 8 seeds failed against 7.
+Limiting a restarted node to six requests until replies arrive added nothing (39 violations in 7 seeds), and was not kept.
+
+Some seeds leave almost no capacity: in 1,400,320 a flood drops 90% to 100% of the packets for 10 s of the deadline, and in 1,400,434 a member has 32 columns on a flooded link of 455 kbit/s.
+
 ## Goodput
 
 `scenarios/links/load-*.toml`: 24 members, 48 rows, `sha256`, rates not configured. My guess was that loss limits the goodput. It was duplicates: the link was busy for the whole wait, with 21.6 chunks for 16.

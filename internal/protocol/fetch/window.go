@@ -37,6 +37,8 @@ type window struct {
 	// deliveryRate, in bytes per second, decays from deliveredAt on.
 	deliveryRate float64
 	deliveredAt  time.Duration
+	// chargedAt is the time of the last request.
+	chargedAt time.Duration
 	// linkFreeAt is when the replies to the paced requests so far have had their time. Each priority
 	// counts them at no less than its own rate, so a slowly paced request does not block a higher priority.
 	linkFreeAt [priorityCount]time.Duration
@@ -75,11 +77,15 @@ func (w *window) getSourceLimit() int {
 
 // getDelay returns how long the next request must wait for a round or the pacer.
 func (w *window) getDelay(priority Priority) (delay time.Duration) {
-	if priority.isPaced() {
+	switch {
+	case !priority.isPaced():
+	case !w.context.IsSlowDownlinkFull():
 		delay = max(w.linkFreeAt[priority]-burstDuration, w.context.Link.ProbedUntil) - w.context.Now
-	}
-	if priority.isPaced() && w.context.IsSlowDownlinkFull() {
-		delay = max(delay, DrainTime)
+	case priority == PriorityDue && w.loads[priority] == 0:
+		// The next round can keep the downlink full, so due custody gets one request at a time.
+		delay = w.chargedAt + DrainTime - w.context.Now
+	default:
+		delay = DrainTime
 	}
 	// Late rounds can follow each other for longer than a custodian has to store an earlier one.
 	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.context.Config.Interval/6) &&
@@ -118,7 +124,7 @@ func (w *window) charge(priority Priority, replyBytes int, duration time.Duratio
 		}
 	}
 	load := math.Ceil(float64(max(1, replyBytes)) / (duration + targetQueueDelay).Seconds())
-	w.loads[priority] += load
+	w.loads[priority], w.chargedAt = w.loads[priority]+load, w.context.Now
 	return load
 }
 
