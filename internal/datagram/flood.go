@@ -13,7 +13,8 @@ const (
 	floodRateDivisor = 2
 	// Congestion is reported from minLossyPeriodCount periods on, which exceed a burst of radio loss.
 	minLossyPeriodCount = 4
-	// Loss is widespread if minWidespreadCount peers, and 1/widespreadDivisor of the active ones, have it in spreadPeriod.
+	// Loss is widespread if minWidespreadCount peers, and 1/widespreadDivisor of the
+	// active ones, have it in spreadPeriod.
 	minWidespreadCount, widespreadDivisor = 8, 3
 	spreadPeriod                          = 2 * floodTimeout
 )

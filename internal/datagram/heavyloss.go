@@ -117,7 +117,8 @@ func (c *Connection) findRepeatable(minCopyCount uint8) *sentPacket {
 	}
 	for index := range c.inFlight {
 		sent := &c.inFlight[index]
-		if len(sent.spans) > 0 && sent.plannedCopyCount >= minCopyCount && sent.bytes <= c.sizer.bytes && sent.spans[0].message.canRepeat() {
+		if len(sent.spans) > 0 && sent.plannedCopyCount >= minCopyCount && sent.bytes <= c.sizer.bytes &&
+			sent.spans[0].message.canRepeat() {
 			return sent
 		}
 	}

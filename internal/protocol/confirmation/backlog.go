@@ -32,7 +32,9 @@ func (c *Confirmer) canDefer(state *roundState) bool {
 func (c *Confirmer) hasBacklog(state *roundState) bool {
 	hasMissedRound := state.header.Number > 1 && len(c.listVariants(state.header.Number-1)) == 0
 	return hasMissedRound || c.isBackfillBusy() ||
-		slices.ContainsFunc(c.rounds, func(other *roundState) bool { return other != state && c.isReceivingCustody(other) })
+		slices.ContainsFunc(c.rounds, func(other *roundState) bool {
+			return other != state && c.isReceivingCustody(other)
+		})
 }
 
 // isBackfillBusy reports whether backfill has fetched recent rounds within progressTimeout.
