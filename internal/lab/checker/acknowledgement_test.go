@@ -105,6 +105,12 @@ func TestAcknowledgementRules(t *testing.T) {
 		{"withheld round is certified", "fewer than 64", func(f *fixture) { f.Releases[8].Behavior = scenario.ReleaseWithhold }},
 		{"quorum never certifies", "no certificate", func(f *fixture) { f.extendRun(); f.refuseSubmission("not_certified", 136) }},
 		{"no certificate without a quorum", "", func(f *fixture) { f.extendRun(); f.refuseSubmission("not_certified", 136); f.killMembers(17) }},
+		{"wiped voters recovered before a certificate", "no certificate", wipeVotersBeforeCertificate},
+		{"voters were wiped while that certificate's publisher was paused", "", func(f *fixture) {
+			wipeVotersBeforeCertificate(f)
+			f.addFault(scenario.PublisherIndex, scenario.ActionPause, 85)
+			f.addFault(scenario.PublisherIndex, scenario.ActionResume, 107)
+		}},
 		{"rounds stop", "no round was released", func(f *fixture) { stopRounds(f, 13) }},
 		{"rounds stop without a quorum", "", func(f *fixture) { stopRounds(f, 14) }},
 		{"leader stops with a bare majority", "no round was released", func(f *fixture) {
@@ -157,4 +163,17 @@ func TestSupersededRoundRules(t *testing.T) {
 			f.addVerdict(memberIndex, 9, 120).HeaderHash = getHeaderHash(9, 2)
 		}},
 	})
+}
+
+// wipeVotersBeforeCertificate wipes most voters and kills one. Only a certificate at second 107 follows.
+func wipeVotersBeforeCertificate(f *fixture) {
+	f.extendRun()
+	f.refuseSubmission("not_certified", 136)
+	f.killMembers(1)
+	for index := memberIndex + 1; index <= memberIndex+20; index++ {
+		f.addFault(index, scenario.ActionKill, 86)
+		f.addFault(index, scenario.ActionWipeDisk, 86)
+		f.addFault(index, scenario.ActionStart, 87)
+	}
+	f.Certificates = []history.Certificate{{At: convertSecond(107), Round: 7, HeaderHash: getHeaderHash(7, 0)}}
 }

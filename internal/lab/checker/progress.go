@@ -142,7 +142,7 @@ func (m *model) canElect(period span) bool {
 func (m *model) countHealthyVoters(period span) (voters fraction) {
 	recoveredAt := minTime
 	for _, certificate := range m.Certificates {
-		if certificate.At <= period.start {
+		if certificate.At <= period.start && !m.isDelayedByPause(certificate) {
 			recoveredAt = certificate.At
 		}
 	}
@@ -169,4 +169,10 @@ func (m *model) countHealthyVoters(period span) (voters fraction) {
 		voters.matching = 0
 	}
 	return voters
+}
+
+// isDelayedByPause reports whether a publisher formed a certificate as it resumed. Its receipts then precede the pause.
+func (m *model) isDelayedByPause(certificate history.Certificate) bool {
+	resumedAt := m.nodes[certificate.Node].findLastFault(certificate.At, scenario.ActionResume)
+	return certificate.At <= resumedAt.Add(storageTime)
 }
