@@ -83,3 +83,9 @@ An empty disk cannot say that, so such an end now counts as a wipe.
 
 **A seal with 63 columns.** In seed 1,400,307 at 9778228, the publisher counted 67 held columns and the checker 63. The two tallies differed by two members whose stake had risen a minute earlier.
 They advertised and had stored the added columns. The checker left them out, because a partition had followed the rise, so they need not have known of it. It now counts a rise whose columns the node has all committed.
+
+**No round for 72 s.** In seed 140423 at 70b92ff, a term began while the publisher's clock was 30 days behind. The earliest release time, which only the lab sets, was compared with that clock.
+The publisher now converts it to the monotonic clock once.
+
+**No certificate.** In seed 141651, 48 of 98 voters had intact stores and two were down, so those with empty stores [could not vote yet](../docs/certificates.md#terms).
+The checker took them for recovered, because a certificate followed their start. But the publisher had been paused throughout, and formed it from earlier receipts as it resumed.

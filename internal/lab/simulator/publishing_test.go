@@ -59,6 +59,7 @@ func requireViolation(t *testing.T, violations []history.Violation, promise int,
 func TestScenariosOfPastFaultsKeepThePromises(t *testing.T) {
 	for _, name := range []string{
 		"publisher-acceptance", "first-acceptance", "slow-clock", "stale-custodians", "stalling-full-custody",
+		"new-term-with-slow-clock",
 		"withheld-reduced-seal",
 	} {
 		t.Run(name, func(t *testing.T) { simulateWithoutViolation(t, readScenario(t, name)) })

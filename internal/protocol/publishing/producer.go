@@ -57,7 +57,7 @@ func newProducer(owner *Publisher, grant core.TermStarted) *producer {
 		follower: owner.follower, startedAt: context.Now,
 		window: backpressure.NewWindow(context),
 	}
-	delay := max(p.getClosingLead(), owner.notBefore.Sub(context.Wall))
+	delay := max(p.getClosingLead(), owner.notBefore-context.Now)
 	if parent, interval := grant.Parent, context.Config.Interval; parent != nil {
 		if !parent.Term.IsZero() && parent.Term.Publisher != grant.Term.Publisher {
 			delay = max(delay, p.getClosingLead()+min(maxTakeoverDelay, interval/4))

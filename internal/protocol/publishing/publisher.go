@@ -37,8 +37,8 @@ type Publisher struct {
 	tokens   *tokens.Keeper
 	follower *follower
 	encoders *encoderPool
-	// notBefore and lastRound are those of QueueOpened.
-	notBefore time.Time
+	// notBefore, on the monotonic clock, and lastRound are those of QueueOpened.
+	notBefore time.Duration
 	lastRound round.Number
 
 	// grant is the current term, or nil. producer is nil until the encoder is loaded.
@@ -104,7 +104,7 @@ func (p *Publisher) HandleEvent(event core.Event) {
 }
 
 func (p *Publisher) openQueue(opened QueueOpened) {
-	p.notBefore, p.lastRound = opened.NotBefore, opened.LastRound
+	p.notBefore, p.lastRound = p.context.Now+max(0, opened.NotBefore.Sub(p.context.Wall)), opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, opened.OperatorToken)
 	p.follower = &follower{
