@@ -132,7 +132,7 @@ func (b *Backfiller) recordClaim(member *supplier, message *wire.ColumnsAvailabl
 // probePublishers adds to the claims those columns without a responsive custodian that a publisher serves.
 // A large network has no such columns, so its publishers get no requests.
 func (b *Backfiller) probePublishers(s *survey, header *round.Header) {
-	covered := s.getClaimedColumns().Union(b.table.GetAdvertisedColumns(s.number))
+	covered := s.getClaimedColumns().Union(s.stored).Union(b.table.GetAdvertisedColumns(s.number))
 	for _, member := range b.suppliers {
 		if !member.record.IsPublisher && b.engine.IsResponsive(member.peer) {
 			covered = covered.Union(member.record.GetColumns(s.number))

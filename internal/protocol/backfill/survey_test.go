@@ -135,6 +135,21 @@ func TestColumnsThatOnlyThePublisherServesCountTowardAGathering(t *testing.T) {
 	released := round.AllColumns().Subtract(last).Subtract(round.NewColumnSet(own.List()[0])).List()[:63]
 	network.StoreColumns(built, round.NewColumnSet(released...), network.Nodes...)
 	network.StoreColumns(built, last, network.Members...)
+	// A column that the member stores as a temporary custodian must not be requested.
+	uncovered := round.NewColumnSet(released...)
+	for _, other := range network.Members {
+		uncovered = uncovered.Subtract(other.Record.Columns)
+	}
+	temporary := uncovered.List()[0]
+	require.NoError(t, member.Store.Commit(built.GetBatch(round.NewColumnSet(temporary))))
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if request, isRequest := send.Message.(*wire.ColumnsRequest); isRequest {
+				require.False(t, round.DecodeColumnSet(request.Columns).Has(temporary))
+			}
+		}
+	}
 	restartWithOneFetcher(member, network.Nodes)
 	isSampled := func() bool { return protocoltest.IsAwaitingSeal(member, built.Header.ID) }
 	require.True(t, network.RunUntil(2*protocoltest.Interval, isSampled))
