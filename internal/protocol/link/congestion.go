@@ -10,6 +10,9 @@ import (
 const (
 	// lossMemory spans several rounds, because few packets between them can show a loss.
 	lossMemory = 40 * time.Second
+	// A node that is not constrained is shaped only after lasting losses, for a little over a round.
+	// The copies for its clients would otherwise overflow an uplink that each round fills.
+	lastingLossMemory = 14 * time.Second
 	// Losses in sustainedLossCount periods, at most maxLossSpacing apart, outlast any burst.
 	// A round's requests alone cause some on a slow uplink.
 	sustainedLossCount, slowSustainedLossCount = 3, 5
@@ -28,10 +31,12 @@ type uplinkQueueFull struct{ core.EventMarker }
 type congestion struct {
 	context *core.Context
 	// lossTimer is pending for lossMemory after a loss.
-	lossTimer   *core.Timer
-	lossAt      time.Duration
-	lossCount   int
-	shapingRate int64
+	lossTimer *core.Timer
+	// lastingTimer is pending for lastingLossMemory.
+	lastingTimer *core.Timer
+	lossAt       time.Duration
+	lossCount    int
+	shapingRate  int64
 }
 
 func (c *congestion) recordLoss() {
@@ -40,6 +45,14 @@ func (c *congestion) recordLoss() {
 	}
 	c.lossAt, c.lossCount = c.context.Now, c.lossCount+1
 	c.extendCongestion()
+	if c.lossCount >= fallingLossCount {
+		c.recordLastingLoss()
+	}
+}
+
+func (c *congestion) recordLastingLoss() {
+	c.lastingTimer.Stop()
+	c.lastingTimer = c.context.After(lastingLossMemory, c.updateShaping)
 }
 
 func (c *congestion) extendCongestion() {
@@ -63,14 +76,14 @@ func (c *congestion) updateShaping() {
 	link := c.context.Link
 	// The whole network would wait for a full-custody node that is shaped by a wrong guess.
 	isCredible := link.IsUplinkKnown() || c.context.Custody.GetCurrentCount() < round.ColumnCount
-	isShaped := c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink && isCredible
+	isLossy := c.lossTimer.IsPending() && link.GetUplink() < core.SlowUplink && isCredible
 	wasCongested := link.IsUplinkCongested()
-	link.SetUplinkCongested(isShaped && c.context.IsSelfConstrained())
+	link.SetUplinkCongested(isLossy && c.context.IsSelfConstrained())
 	var rate int64
 	// The estimate follows a fall only after seconds, in which clients already need the shaper's copies.
-	isFalling := c.lossTimer.IsPending() && c.lossCount >= fallingLossCount && link.GetUplink() < maxShapingRate
+	isFalling := c.lastingTimer.IsPending() && link.GetUplink() < maxShapingRate
 	// A publisher on a home link loses packets in every round, and its first copies would wait in the shaper.
-	if isShaped || isFalling && isCredible && !c.context.Config.IsPublisher {
+	if link.IsUplinkCongested() || isFalling && isCredible && !c.context.Config.IsPublisher {
 		rate = max(link.GetUplink(), minShapingRate)
 	}
 	if rate != c.shapingRate && !isInAgreement(rate, c.shapingRate) || link.IsUplinkCongested() != wasCongested {

@@ -119,6 +119,7 @@ func (m *Meter) HandleEvent(event core.Event) {
 	case core.RoundDelayed:
 		m.checkRates()
 	case uplinkQueueFull:
+		m.congestion.recordLastingLoss()
 		m.congestion.extendCongestion()
 		m.congestion.updateShaping()
 	case core.LinkSampled:
