@@ -5,7 +5,7 @@ Backfill, pulls and the datagram path changed in the same period, so only the fi
 
 ## The problem
 
-Of 768 sweep seeds with slow links, 96 failed at 875f754. In 73 the first violation was at a member of the slow class, mostly an unanswered read behind a TCP upload.
+Of 768 sweep seeds with slow links, 96 failed at 875f754. In 70 the first violation was at a member of the slow class, mostly an unanswered read behind a TCP upload.
 A count of such a member's packets by kind showed three things.
 
 - **It offered 1 to 5 times its 187 kbit/s.** Retransmitted handshakes took 30 to 600 kbit/s, directory summaries 35 to 45, and probes 15 to 75. Its own requests and acknowledgments need about 50.
@@ -54,6 +54,8 @@ The table counts the waits for custody among 450, in 45 such scenarios. Counts o
 | A chunk is sent again on a new connection, and a working parent is kept | 150 | 29 |
 
 The last line includes a plain bug. A parent that had pushed a chunk to a dead connection accepted the restarted member's request, and sent nothing.
+
+A congested member that others needed as their last resort still offered 1,050 kbit/s, mostly repeated chunks. One window of two packets for all its lossy peers cut that to about 300 in the same seed.
 
 Not kept: four copies of each request to a hub without bundling (201 and 49), and at most three first dials after a wiped disk (no change).
 Treating every lossy slow uplink as congested deferred all samples in the first round of `asymmetric`, whose p99 rose to 4.2 s.

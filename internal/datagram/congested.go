@@ -7,6 +7,8 @@ const (
 	maxBundleBytes = 400
 	// congestedCopyCount copies follow it within a round trip, unless a later one replaces it.
 	congestedCopyCount = 2
+	// Retransmissions are not paced, so all lossy peers together get this much bulk data in flight.
+	congestedWindowBytes = minWindowBytes
 )
 
 // SetUplinkCongested turns the redundancy of control packets on or off.

@@ -32,3 +32,28 @@ func TestCongestedUplinkRepairsControlMessagesWithoutATimeout(t *testing.T) {
 	network.runFor(5 * time.Second)
 	sender.checkDelivery()
 }
+
+func TestCongestedUplinkSharesOneSmallWindowAmongLossyPeers(t *testing.T) {
+	countPackets := func(isCongested bool) uint64 {
+		network, senders := connectPeers(t, 12)
+		endpoint, packetCount := senders[0].endpoint, 0
+		endpoint.SetUplinkCongested(isCongested)
+		for _, sender := range senders {
+			sender.dropPackets(func(*Packet) bool {
+				packetCount++
+				return packetCount%5 < 2
+			})
+			sender.sendMessages(LaneBulk, 1, 17_000)
+		}
+		network.runFor(time.Millisecond)
+		firstFlightCount := endpoint.Counters.SentPacketCount
+		network.runFor(150 * time.Millisecond)
+		repairCount := endpoint.Counters.SentPacketCount - firstFlightCount
+		network.runFor(time.Minute)
+		for _, sender := range senders {
+			sender.checkDelivery()
+		}
+		return repairCount
+	}
+	require.Less(t, 3*countPackets(true), 2*countPackets(false))
+}

@@ -80,7 +80,8 @@ func (e *Endpoint) GetDeadline() (deadline time.Duration, ok bool) {
 }
 
 func (e *Endpoint) hasCapacity(now time.Duration) bool {
-	return e.window.hasCapacity(now, e.flightBytes)
+	isFull := e.isUplinkCongested && e.flightBytes >= congestedWindowBytes
+	return !isFull && e.window.hasCapacity(now, e.flightBytes)
 }
 
 // updateEndpoint publishes the connection's deadline and bytes in flight.

@@ -112,7 +112,7 @@ func (c *Connection) planCriticalCopies(sent *sentPacket) {
 // at least minCopyCount further copies are planned, or nil. A congested uplink repeats only critical ones.
 func (c *Connection) findRepeatable(minCopyCount uint8) *sentPacket {
 	isCritical := minCopyCount > 0 && len(c.inFlight) > 0 && c.inFlight[0].sentAt < c.loss.criticalUntil
-	if c.isStalled() || !isCritical && (c.loss.floodedUntil == 0 || c.endpoint.window.bytes > 0) {
+	if c.isStalled() || !isCritical && (c.loss.floodedUntil == 0 || c.endpoint.window.bytes > 0 || c.endpoint.isUplinkCongested) {
 		return nil
 	}
 	for index := range c.inFlight {
