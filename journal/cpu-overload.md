@@ -88,3 +88,55 @@ On a later tree, switching off the lag, the budget and the early end of temporar
 - Free dials up to 48 connections did not shorten the recovery from a pause. Nor did that together with leaving old headers to backfill.
 - Delaying stragglers' hedges by four times the queueing delay saved 0.02 bytes per useful byte, and was slower in most rounds.
 - At load 1.4, goodput stayed 0 even with rounds of one row. In a profile without the postponed timeouts, the Go runtime's monitor thread took 27% and the event loop 7%. Smaller rounds do not lower such costs.
+
+# Starved nodes
+
+This continues the work above, from commit 875f754.
+
+## The problem
+
+On a calmer host, that commit kept its goodput at load 1.4, and had none at load 2, with 633 and 801 violations. A pause of half the members at load 1 left 100.
+The tools were `perf record -g` on the members' core, and a build that counted every timer, message, job and packet per interval.
+
+A healthy member used 65 ms per interval: 24 in the event loop, 14 reading packets, 9 in the scheduler, 5 in jobs, 3 in QUIC and 3 in the runtime's monitor thread.
+The lab's own parts were about 2 ms in the link emulator's code and 1.5 ms for its HTTP probes. The emulator also wakes a member a second time for each isolated packet, which was not measured.
+**Nominal load L leaves a member 100/L ms per interval, so that member's real load was 0.65 L.** The real-time process also cuts the rest into pieces: at load 4 a member runs
+for 0.5 ms about three times a second, each time with cold caches.
+
+## The loops
+
+A node with four separate stalls of over 100 ms within 15 s is now starved. The earlier flag decays with each timer, and was set in at most a seventh of the steps at load 0.53.
+Counts are per member and interval. Unless a row says otherwise, it compares single consecutive runs with a warm-up of 60 s, between which other rows changed too.
+Other work on the host moved a member's cost by a third from minute to minute, so the counts are better evidence than the times.
+
+| Loop | Change | Before | After |
+|---|---|---|---|
+| The monitor thread polls every 10 ms or less while a descheduled thread holds the processor, and preempts its goroutine each time. | A timer slack of 100 ms. Alone, at load 2. | 14 of 50 ms; p50 of the first round 66 s | 2.7 ms; 19 s |
+| | 600 ms. Alone, with 700 ms, in two simultaneous pairs at load 2.4. | Goodput 0.21, 0.02 | 0.50, 0.58 |
+| Hedges were free between two stalls. | The budget applies while starved. | 105 to 111 chunks for 96, at load 0.53 | 99 to 101, at load 0.7 |
+| The publisher repeats its requests for attestations, receipts and votes, and each costs signatures. | Retries follow the reported sampling time. A starved member answers one attestation request per interval. | 15 to 36 such requests at load 2 | 0 to 6, after the first round |
+| Probes on the stream wake QUIC, which retransmits them. | A starved node probes every 12 s, and skips the search for black holes. | 26 to 69 at load 2 | 1 to 11 at load 2.3 |
+| Peers retransmit to a paused member every second, and it reads all of that when it resumes. | A starved node backs off to 8 s. | 361 timeouts | 47 |
+| Peers close the paused members' connections, and then lack the time for handshakes. | A starved node waits for 80 s of silence. | 34 of 66 peers stay | 57 or more, before the transport's timeout was doubled too |
+| Each column that arrives after 2 s is stored by itself, with further jobs. | The delay grows with the stalls. | 67 to 75 jobs at load 2 | 44 to 51 |
+| The runtime collects after two minutes, which costs a starved member as much as a round. The budget refilled while the node did not run. | A memory limit replaces `GOGC` until the next collection. The budget refills by running time. With the 12 s above, simultaneous at load 2. | Goodput 0.08, 167 violations | 0.48, none |
+| API calls had one chance in three per turn of the event loop. | They go first. | 53 timeouts at load 2, 5 after a pause | None in the next runs |
+| Periodic timers were due again after every event. | Up to 32 waiting events overtake timers that are over 100 ms late. Measured with 64, at load 3. | 1 to 5 chunks handled | 8 to 26 |
+| Each step sent 10 ms of the uplink, however rarely steps ran. | 50 ms. Alone, simultaneous at load 1.6. | p99 5.5 to 11 s; 47 ms | 3.5 to 6.4 s; 36 ms |
+| A stalled member took its pauses for a withheld round, or reported after the publisher's decision. | It subtracts its stalls, reports earlier, and counts unfinished rounds. | 6, 6 and 6 rows at load 4 | 6, 1 and 1, or 6, 6 and 1 |
+
+The timer slack is set with `syscall.AllThreadsSyscall`, which needs no privilege but fails in a program that is linked with cgo. Releases are not.
+It is used only on one processor, and ends if the kernel reports no run delay, because an fsync then keeps the processor and causes stalls by itself.
+
+## The socket's lag
+
+No timer is due while a probe's burst arrives, so a stall then went unnoticed. The socket now reads the kernel's timestamps, and the wait of the oldest packet counts as lag.
+A probe that met any lag cannot give a low rate, not even as a first result. With load 1 from the launch, all 64 downlinks of 3.1 Mbit/s were estimated at 3.0 to 3.9, against 2.8 to 3.6 without that last rule.
+With load 1.4 from the launch, half stayed unmeasured either way, and the lowest estimate was 1.5 against 1.1. A late peer can still spread a first burst.
+
+## What failed
+
+- **Making the reader yield** while the socket had a backlog, as against receive livelock, was meant to shorten the API's waits. Unread acknowledgments then caused retransmissions, and some members never caught up: 89 violations after a pause instead of 4.
+- `SCHED_BATCH` and a time slice of 10 ms gained nothing, with or without the timer slack. A slice of 100 ms for the monitor thread alone saved 4 of its 14 ms.
+- Letting backfill run during a late round on an overloaded node delayed both: the missed rounds took 6 s longer after a pause.
+- The API's timeouts were first blamed on accepting the connection. Timestamps showed that this took under 2.5 s, and the wait for the event loop the rest.

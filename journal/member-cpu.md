@@ -165,3 +165,20 @@ QUIC's keep-alives are replaced by one check of all sessions every 5 s.
 
 A round has about 330 reads, 1,400 received and 1,100 sent packets, 330 writes and 390 steps. The simulator's costs are the
 profile's times divided by these counts: 55, 6, 3, 18 and 22 µs. It leaves out the idle wake-ups, which delay no chunk.
+
+## An interval without data
+
+An idle member's cost is its wake-ups, at 100 to 170 µs each with cold caches. Counts are per interval, for 64 members in the lab before the first round.
+
+| Change | Before | After |
+|---|---|---|
+| Periodic timers expire on one grid of 700 ms, and the driver's on whole seconds. | 66 wake-ups for the machine's timers | 24 |
+| A silent peer is pinged after two empty rounds instead of every 16 s, and all nodes do so right after the round. | 23 pings sent | 11 to 15, in a build that also did so before the first round |
+| The overlay does not run its maintenance for a column whose custodians are all connected. | 3 ms in a small network | Not measured by itself |
+
+A node that has found no NAT or firewall sends the transport's keep-alive after 25 to 30 s, so the ping replaces it. The others still send one after 15 to 20 s and gain nothing from rarer pings.
+The simulator keeps 15 s for every node, so it notices a restarted silent peer sooner than the product can.
+
+Pinging after two rounds with data too saved 0.005 bytes per useful byte. But in simulated `mass-failure` with 400 members at scale 8, the failure's round was slower in six of eight seeds,
+with a mean p99 of 0.955 s against 0.932. The cause was not found, so only starved nodes do that.
+Directory summaries still have their own messages: all of QUIC was 1.5 of 37 ms, and a summary outside the stream would lose its order.
