@@ -96,6 +96,8 @@ At 12 s the round passed to backfill, which first yields to the next round.
 
 A custody chunk is now due a quarter of the interval after its expected time, or half on a full downlink. It is then pulled in any case, preferably from the publisher, until half an interval after the round's deadline.
 
+At load 4, that made one seed in three fall behind for three rounds, with waits of up to 23 s against 12. So the delay is also at least the round's download time.
+
 | Eight failing seeds at 002acf1 | Seeds that fail | Violations | Rounds stored later than 8 s, of 2,222 |
 |---|---|---|---|
 | The rule is off | 5 | 9 | 267 |

@@ -31,6 +31,8 @@ func (c *Confirmer) isDueSince(state *roundState, startAt time.Duration) bool {
 	if c.context.IsSlowDownlinkFull() {
 		delay *= 2
 	}
+	// A link that a round fills for most of the interval would not recover from the duplicates.
+	delay = max(delay, c.getDownloadTime(state, state.getRequiredColumns().Len()*state.stripeCount))
 	return c.context.Now > max(startAt, state.startedAt+state.seedTime)+delay && !c.context.Load.IsStarved()
 }
 
