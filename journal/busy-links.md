@@ -26,6 +26,7 @@ which lost packets decided. It was kept because 4 of the 72 waits in the row bef
 I first took the losses for independent. But CUBIC overflows the queue for a whole round trip, and five packets within 0.17 s were lost together.
 Repeating the reservation in the protocol cannot work, because control messages are delivered in order.
 
+At 54a6d13, seeds 1 to 5 give 1.20 to 1.41 s, and 4 rounds of 60 have a wait above 2 s, of up to 3.3 s.
 One run on real processes, with `sha256` on a host that was 68% to 99% busy, gave the 6 members a median of 1.16 s. But 7 of its 12 rounds had a wait above 2 s, the longest 7.0 s in the first round. Those were not traced.
 
 A threshold of 110 ms instead of 250 would also cover cable and VDSL queues. It took `home-links` from 91.6% to 93.6%, and with seed 2 from 92.3% to 92.5%.
@@ -73,6 +74,7 @@ The first source was typically a member with 11 Mbit/s, in a column without fibe
 | As built: A, C, and B at 1.3 times the uplinks' time | 92.9%, later 91.6%; 93.0%, later 92.3% with seed 2 | 3.6 to 3.8 |
 
 C has no measurable effect on the share by itself. It saves 6 of a member's 95 control messages. The smaller share for hubs was one run, and would exceed the members' budgets where all uplinks are equal.
+At 54a6d13, seeds 1 to 3 give 79.3%, 93.0% and 92.0%. Seed 1 has 33% and 83% in its first two rounds, which was not traced.
 With 1,000 members the share is 90.6% at 3eda20d, against 88% before. In `asymmetric` with 300 members, the p99 went from 2.01 to 1.85 s, and the duplicates from 5.0 to 7.1.
 
 | The member's own link during the round, seeds 1 and 2 | Waits | Late |
@@ -116,6 +118,6 @@ So the rule removes that cause, as in seed 1,301,154 (48 late rounds against 3),
 
 - **`reference`, 1.13 bytes per useful byte** with 300 members at scale 1. Duplicates are 0.005 of that, and the link probes of the first minute 0.047. With `warm_up = "180s"` it is 1.08.
   At scale 8 it is 1.25 with 0.2 duplicates in 96 chunks, because headers and control messages do not shrink.
-- **`links/hot-column`, p99 1.8 s.** The late members are the column's six custodians. Each refuses about 950 handshakes a round, and receives 1.8 MB where its link carries 4.7. Handshakes do not shrink with the scale: with `--scale 1 --rounds 4` the p99 is 0.78 s.
+- **`links/hot-column`, p99 1.8 s, and 2.2 s at 54a6d13.** The late members are the column's six custodians. Each refuses about 950 handshakes a round, and receives 1.8 MB where its link carries 4.7. Handshakes do not shrink with the scale: with `--scale 1 --rounds 4` the p99 is 0.78 s.
 - **`fast-links`, p99 0.47 s** with 1,000 members at scale 1. The last sample has a p99 of 0.387 s. The median member has stored its custody at 0.312 s, and the seal follows 0.118 s later, after four network hops and one batch delay of 10 ms.
   No column is complete early, by design of the release order, so 0.40 s needs a shorter path for attestations and seals. None was built.
