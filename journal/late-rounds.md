@@ -21,6 +21,7 @@ Failures are too rare to show whether a change leaves any slack. So a scratch bu
 | 110136 | A joiner with a directory of a few records rebuilt old rounds by itself, and its one due round queued behind them. | A joiner waits for its directory. A newer round's rebuild starts beside older ones. |
 | 121849 | Seven nodes were in reach, so most stripes had no rebuilder. Only the publisher served most of the 64 columns, and the survey ignores its word. | A node requests one row of each column that has no custodian in reach from the publisher, and counts what arrives. |
 | 1400761, 1402166 | A publisher's disk was full when it sampled its own round. The round then awaited a certificate that nothing stored, as in a term without seals. | Only the rounds of such terms wait. |
+| Near misses 140542, 141207 | Announcements about one variant kept the task of a lost one asking at the highest priority, for 30 s. Eight of 11 near misses ended with this change. | Such a task loses its priority after one pass of refusals. |
 | Near misses | After a partition, finding the previous header took up to 3 s, since most peers lacked it too. | Three members are asked for a recent header, and a recent parent is sought twice a second. |
 
 ## Noticing that a round has become recoverable
@@ -81,3 +82,4 @@ These runs have 128 members, and the changes up to the first part of that table.
 - The first four seeds all restore the publisher from an old disk. That was unrelated.
 - The late custody after a partition looked like slow backfill. Backfill had not started.
 - The first survey took a round number for a round. Announcements name no variant, and two of the next five failures had two variants.
+- The first requests to the publisher included columns that the node stored as a temporary custodian. Five of 4,500 seeds reported them as repeated downloads.

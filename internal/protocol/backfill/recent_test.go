@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -87,4 +88,32 @@ func TestColumnWithoutASourceIsQueriedWhileTheSamplesAreStillArriving(t *testing
 	isQueried := false
 	protocoltest.OnFirstSend[*wire.ColumnsQuery](member, func() { isQueried = true })
 	require.True(t, network.RunUntil(protocoltest.Interval/2, func() bool { return isQueried }))
+}
+
+func TestUnobtainableVariantDoesNotStarveTheSamplesOfOtherRounds(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 64, 2)
+	lost, err := network.BuildRound(round.ID{}, 47, engine.StartTime)
+	require.NoError(t, err)
+	stored := network.AppendRound(1)
+	network.StoreColumns(stored, round.AllColumns(), network.Nodes...)
+	options := engine.NewNodeOptions(8)
+	options.GroupCount, options.Link.DownlinkBitsPerSecond = 32, 5e6
+	member := network.AddNode(options)
+	network.StoreColumns(lost, round.ColumnSet{}, member)
+	network.StoreColumns(stored, round.AllColumns(), member)
+	member.Start()
+	network.Run(protocoltest.Interval)
+	announcement := &wire.ColumnsAvailable{Round: 1}
+	announcement.AddRound(1, round.AllColumns())
+	for _, peer := range network.Members {
+		member.Inject(core.MessageReceived{Peer: peer.ID, Message: announcement})
+	}
+	next := network.AppendRound(1)
+	network.StoreColumns(next, round.AllColumns(), network.Nodes...)
+	push := &wire.HeaderPush{Header: network.AppendRound(0).Header.Encode()}
+	member.Inject(core.MessageReceived{Peer: network.FullNodes[0].ID, Message: push})
+	isSampled := func() bool {
+		return protocoltest.IsAwaitingSeal(member, next.Header.ID) || member.HasAccepted(next.Header.ID)
+	}
+	require.True(t, network.RunUntil(3*time.Second, isSampled))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -20,6 +21,8 @@ const (
 	// After maxFailureStreak background tasks in a row have failed, the queued rounds
 	// wait too: one query finds those among a thousand that a member can supply.
 	maxFailureStreak = 16
+	// maxRefusalsPerColumn is about one pass over the holders.
+	maxRefusalsPerColumn = 6
 )
 
 // task obtains the missing columns of one variant of a round.
@@ -43,6 +46,12 @@ type task struct {
 	// gathering is the last rebuild for which the task downloaded 64 columns, or nil.
 	gathering               *rebuild.Request
 	retryTimer, reviewTimer *core.Timer
+	// refusalCount counts the refusals since the last column.
+	refusalCount    int
+	hasOtherVariant bool
+	// isDemoted is set from maxRefusalsPerColumn on. Announcements name no variant, so those of
+	// another one would otherwise keep the task asking, ahead of all other downloads.
+	isDemoted bool
 	// hasFailed is set once no missing column had a responsive source.
 	hasFailed, hasObtained bool
 }
@@ -83,7 +92,7 @@ func (b *Backfiller) startTasks(loaded *load) {
 	b.tasks = append(b.tasks, started...)
 	b.deliverOffers(loaded.number)
 	for _, t := range b.listTasks(loaded.number) {
-		t.priority = min(t.priority, loaded.priority)
+		t.priority, t.hasOtherVariant = min(t.priority, loaded.priority), len(loaded.headers) > 1
 		b.applyPriority(t)
 		if loaded.priority != fetch.PriorityBackground || t.round.GetMissingColumns().IsEmpty() {
 			t.round.StartDeadline()
@@ -152,6 +161,8 @@ func (b *Backfiller) getDownloadPriority(t *task) fetch.Priority {
 	switch number := t.round.Header.Number; {
 	case !b.isRecent(number) && t.gathering == nil:
 		return t.getPriority()
+	case t.isDemoted:
+		return min(t.getPriority(), fetch.PriorityGathering)
 	case !b.isRecent(number) || number < b.firstDueRound:
 		return min(t.getPriority(), fetch.PriorityRecent)
 	default:
@@ -190,7 +201,7 @@ func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 	t.download = &fetch.Request{
 		Header: t.round.Header, Columns: missing, Priority: b.getDownloadPriority(t),
 		Samples:     missing.Subtract(b.table.GetAdvertisedColumns(t.round.Header.Number)),
-		OnUnsourced: advance, OnFinished: advance,
+		OnUnsourced: advance, OnFinished: advance, OnRefusal: func(wire.ColumnStatus) { b.countRefusal(t) },
 		OnColumn: func(chunks []commitment.VerifiedChunk) { b.addColumn(t, chunks) },
 		ListSources: func(column int, holders fetch.Sources) fetch.Sources {
 			return func(yield func([]*membership.Record, int) bool) {
@@ -201,6 +212,14 @@ func (b *Backfiller) startDownload(t *task, missing round.ColumnSet) {
 		},
 	}
 	b.engine.Start(t.download)
+}
+
+func (b *Backfiller) countRefusal(t *task) {
+	t.refusalCount++
+	if t.hasOtherVariant && t.refusalCount > maxRefusalsPerColumn*t.download.Columns.Len() {
+		t.isDemoted = true
+		b.applyPriority(t)
+	}
 }
 
 func (t *task) listAnnouncers(column int) (records []*membership.Record) {
@@ -214,7 +233,8 @@ func (t *task) listAnnouncers(column int) (records []*membership.Record) {
 
 // addColumn also passes a column of an active round to confirmation, which relays it.
 func (b *Backfiller) addColumn(t *task, chunks []commitment.VerifiedChunk) {
-	t.hasObtained = true
+	t.hasObtained, t.refusalCount, t.isDemoted = true, 0, false
+	b.applyPriority(t)
 	t.round.AddColumn(chunks, false)
 	if t.round.GetMissingColumns().IsEmpty() {
 		b.search.failureStreak = 0
