@@ -26,6 +26,8 @@ const (
 	maxProbeBytes      = wire.MaxProbeSegmentCount * wire.MaxProbeSegmentBytes
 	// Fewer bytes have too few packets to show that their spacing is regular, unless they are a whole burst.
 	minTimedBytes = 6 * packetSegmentBytes
+	// The link may have fallen since such a burst, so it counts only for regularLifetime.
+	regularLifetime = 8 * time.Second
 	// Two rates agree if they differ by less than agreementRatio.
 	agreementRatio = 1.15
 	// A rate has changed once it differs by changeRatio.
@@ -73,8 +75,8 @@ type estimate struct {
 	results    []int64
 	streak     streak
 	probeBytes int
-	// regularRate is that of the latest evenly spaced burst, or 0.
-	regularRate int64
+	// regular is the latest evenly spaced burst.
+	regular bound
 }
 
 // probeResult is a burst and the conditions that it met.
@@ -94,6 +96,14 @@ func newEstimate(storedRate int64) estimate {
 	}
 	rate := clampRate(storedRate)
 	return estimate{results: slices.Repeat([]int64{rate}, firstSeriesCount), probeBytes: getProbeBytes(rate)}
+}
+
+// getRegularRate returns the rate of a recent evenly spaced burst, or 0.
+func (e *estimate) getRegularRate(now time.Duration) int64 {
+	if now-e.regular.at > regularLifetime {
+		return 0
+	}
+	return e.regular.rate
 }
 
 func (e *estimate) isMeasured() bool { return len(e.results) >= resultCount }
@@ -144,8 +154,8 @@ func (e *estimate) addDelivery(now time.Duration, rate int64, window time.Durati
 
 // addOverflow takes the rate that the link carried while it dropped packets.
 func (e *estimate) addOverflow(now time.Duration, rate int64, window time.Duration) {
-	if 2*e.regularRate < e.getProbedRate() { // That burst came after the fall.
-		rate = max(rate, e.regularRate/2)
+	if regularRate := e.getRegularRate(now); 2*regularRate < e.getProbedRate() { // That burst came after the fall.
+		rate = max(rate, min(regularRate/2, e.getRate(now)))
 	}
 	e.lower.recordRate(now, int64(float64(clampRate(rate))/agreementRatio), window)
 	highest := int64(agreementRatio * float64(e.lower.rate))
@@ -230,7 +240,7 @@ func (e *estimate) addRegularBurst(now time.Duration, rate int64, result probeRe
 	isWhole := result.arrivedBytes >= max(e.probeBytes, minTimedBytes/3) && result.span == result.duration
 	isTimed := (isWhole || result.arrivedBytes >= minTimedBytes) && result.duration >= minDispersion/3
 	if result.isRegular && isTimed && !result.hasLagged {
-		e.regularRate = rate
+		e.regular = bound{rate, now}
 		e.raiseUpperBound(now, rate)
 	}
 }

@@ -112,3 +112,13 @@ func TestProbesOfAStableOrNoisyLinkStayWithinTheDailyBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestEarlierRegularBurstNeitherRaisesNorHoldsAnEstimate(t *testing.T) {
+	current := newEstimate(1.7e9)
+	current.regular = bound{290e6, time.Minute}
+	current.lowerUpperBound(time.Minute, 10e6, 0)
+	current.addOverflow(time.Minute+time.Second, 5e6, 0)
+	assert.Less(t, current.getRate(time.Minute+time.Second), int64(11e6))
+	current.addOverflow(2*time.Minute, 600e3, 0)
+	assert.InEpsilon(t, 600e3, current.getRate(2*time.Minute), 0.1)
+}

@@ -232,7 +232,8 @@ func (m *Meter) lowerAssumedUplink() {
 		ratio = slowBlockedRatio
 	}
 	if up := &m.directions[uplink]; !up.isMeasured() && assumed/ratio >= minAssumedUplink {
-		up.addOverflow(m.context.Now, max(assumed/ratio, up.regularRate/slowBlockedRatio), 0)
+		lowest := min(up.getRegularRate(m.context.Now)/slowBlockedRatio, assumed)
+		up.addOverflow(m.context.Now, max(assumed/ratio, lowest), 0)
 	}
 }
 
@@ -241,9 +242,10 @@ func (m *Meter) lowerAssumedUplink() {
 func (m *Meter) lowerMeasuredUplink(isSaturated bool, window time.Duration) {
 	switch up, rate := &m.directions[uplink], m.context.Link.GetUplink(); {
 	case !up.isMeasured() || m.isHub():
-	case rate > maxShapingRate && isSaturated && m.congestion.lossCount >= fallingLossCount:
+	case rate > maxShapingRate && isSaturated && m.congestion.lossCount >= fallingLossCount,
+		rate > blockedRatio*maxShapingRate && m.congestion.lossCount >= sustainedLossCount:
 		up.lowerUpperBound(m.context.Now, rate/blockedRatio, window)
-	case rate > maxShapingRate && isSaturated:
+	case rate > maxShapingRate && (isSaturated || m.congestion.isLossLasting()):
 		up.lowerUpperBound(m.context.Now, rate/slowBlockedRatio, window)
 	case (isSaturated || m.congestion.isLossLasting()) && rate/slowBlockedRatio >= minAssumedUplink:
 		up.addOverflow(m.context.Now, rate/slowBlockedRatio, window)
@@ -415,7 +417,7 @@ func (m *Meter) finishProbe(arrivals []arrival) {
 	}
 	if finished.direction == uplink && finished.isQueued() && !d.isMeasured() {
 		// The queue's other packets spread a burst of the usual size.
-		d.probeBytes = max(d.probeBytes, getProbeBytes(2*d.regularRate))
+		d.probeBytes = max(d.probeBytes, getProbeBytes(2*d.getRegularRate(now)))
 	}
 	if finished.isUplinkBlocked {
 		m.congestion.recordLoss()
