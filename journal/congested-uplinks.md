@@ -70,16 +70,18 @@ Six of 32 members fall from 25 to 4 Mbit/s in both directions, at full size, wit
 | TCP flow | 875f754 | Now |
 |---|---|---|
 | Download | 39 of 48 | 46 of 48 |
-| Upload | 10 of 48 | 32 of 48 |
+| Upload | 10 of 48 | 36 of 48 |
 
-**The target is missed beside an upload.** Eight uplinks stayed at 25 Mbit/s. In the traces of such members, a round took 8 s, and only four to seven probes fit into three rounds.
+**The target is missed beside an upload.** Six uplinks stayed at 25 Mbit/s. In the traces of such members, a round took 8 s, and only four to seven probes fit into three rounds.
 
-Two of these changes were wrong at first. Retransmitted bursts all gave the lowest rate, and so proved a downlink of 100 kbit/s. And each halving counted as a lower bound, which blocked the next for 6 s.
+Three of these changes were wrong at first. Retransmitted bursts all gave the lowest rate, and so proved a downlink of 100 kbit/s. Each halving counted as a lower bound, which blocked the next for 6 s.
+And an evenly spaced burst from before a fall was a floor without an age, which held a real member at 145 Mbit/s on a link of 600 kbit/s. Only runs on kernel queues showed the last two.
 
 ## Not solved
 
 - A member whose disk is wiped 3 s before a release, behind 187 kbit/s and a TCP flow, missed that round's custody deadline in 8 of 17 scenarios. It needs 4 to 6 s for its first connection and the directory.
 - A slow member that must gather 64 columns to rebuild a round samples it late.
 - Members that search for a missing round still dial constrained custodians, up to four a second.
+- Right after a deep fall, reads wait for the backlog in the router's queue to drain.
 - Acknowledgments are not batched. Under heavy loss they take up to 60 kbit/s.
 - The modeled TCP flow has no retransmission timeout. A real one probably yields more at these loss rates, which was not measured.
