@@ -1,6 +1,6 @@
-# Two ways in which a guessed rate stopped a node
+# What stopped a node after an outage
 
-Both were traced in simulated fault schedules, with 48 to 96 members at scale 8. Rates here are the scaled ones.
+All cases were traced in simulated fault schedules, with 48 to 96 members at scale 8. Rates here are the scaled ones.
 
 ## The end of a partition looked like a full uplink
 
@@ -24,6 +24,12 @@ Its downlink was unmeasured, so background requests and handshakes were paced at
 
 Each priority now has its own clock, which counts the others' bytes at no less than its own rate.
 Of 18 schedules with such a link that had failed in earlier sweeps, 6 failed just before this change and 4 with it, in one run each. Any change reorders a run, so that difference is within the noise.
+
+## A deferred round never stalled
+
+In seed 180354 at 9604c0d, a restarted member received a column before it had activated the round, and dropped it. Its source counted the chunks as sent, and ignored the later requests.
+Backfill repairs a stalled round, but a round that yields to a backlog counted as progressing for 9 s. It no longer does while it lacks custody and no live chunk has arrived for 2.5 s.
+With only that change, the same run stores the column 9.4 s after the release instead of 16.5 s. The early chunks are still dropped.
 
 ## What still fails beside a TCP download
 

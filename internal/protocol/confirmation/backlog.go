@@ -67,6 +67,22 @@ func (c *Confirmer) isReceivingCustody(state *roundState) bool {
 	return false
 }
 
+// isCustodyStalled reports whether a round lacks custody although no live chunk has arrived for
+// congestedProgressTimeout. Its sources may count a chunk as sent that this node dropped, so backfill must ask.
+func (c *Confirmer) isCustodyStalled(state *roundState) bool {
+	if slices.ContainsFunc(c.rounds, func(other *roundState) bool {
+		return c.context.Now-other.lastArrivalAt <= congestedProgressTimeout
+	}) {
+		return false
+	}
+	for chunk := range state.listChunks {
+		if !chunk.hasArrived && state.custody.Has(chunk.column) {
+			return true
+		}
+	}
+	return false
+}
+
 // reviewBacklog pauses backfill, or reserves the deferred samples. It reports whether a round may pull only custody.
 func (c *Confirmer) reviewBacklog(state *roundState) (isCustodyOnly bool) {
 	isCustodyOnly = c.canDefer(state) && c.isBackfillBusy()

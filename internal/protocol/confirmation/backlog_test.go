@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -68,4 +69,42 @@ func checkCustodyPrecedesSamples(t *testing.T, groupCount int, missesFirstRound 
 		requireAccepted(t, header, []*engine.Node{member})
 	}
 	require.Zero(t, earlySampleCount)
+}
+
+// liveColumnFilter hides the live chunks of one column from a machine.
+type liveColumnFilter struct {
+	*protocol.Machine
+	column int
+}
+
+func (f liveColumnFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	received, _ := event.(core.MessageReceived)
+	if chunk, isChunk := received.Message.(*wire.Chunk); isChunk && chunk.RequestId == 0 && int(chunk.Column) == f.column {
+		event = core.TimerExpired{}
+	}
+	return f.Machine.Step(clock, event)
+}
+
+func TestDroppedCustodyPassesToABusyBackfill(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 32, 2, func(options *engine.Options) {
+		options.Design = core.DesignPull
+		options.Parameters.MaxRows, options.Parameters.StripeRows = 6, 1
+	})
+	options := engine.NewNodeOptions(32)
+	options.Link.DownlinkBitsPerSecond = 2e6
+	member := network.AddNode(options)
+	member.Start()
+	network.Run(3 * warmUpTime)
+	network.RunRounds(1, 1)
+	column := member.Machine.GetCustodyColumns(1).List()[0]
+	member.Kill()
+	network.RunRounds(4, 6)
+	member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return liveColumnFilter{machine, column} }
+	member.Start()
+	network.Run(time.Second)
+	header, err := network.Release(6)
+	require.NoError(t, err)
+	require.True(t, network.RunUntil(protocoltest.Interval*3/4, func() bool {
+		return protocoltest.ListStoredColumns(member, header.ID).Has(column)
+	}))
 }

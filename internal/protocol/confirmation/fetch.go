@@ -165,7 +165,7 @@ func (c *Confirmer) reviewFetches(state *roundState) {
 		return
 	}
 	isCustodyOnly := c.isPastDeadline(state) || c.reviewBacklog(state)
-	if isCustodyOnly {
+	if isCustodyOnly && !c.isCustodyStalled(state) {
 		state.record.RecordProgress() // Backfill would fetch the other columns of a stalled round first.
 	}
 	status := c.getReviewStatus(state)
