@@ -21,6 +21,7 @@ Failures are too rare to show whether a change leaves any slack. So a scratch bu
 | 110136 | A joiner with a directory of a few records rebuilt old rounds by itself, and its one due round queued behind them. | A joiner waits for its directory. A newer round's rebuild starts beside older ones. |
 | 121849 | Seven nodes were in reach, so most stripes had no rebuilder. Only the publisher served most of the 64 columns, and the survey ignores its word. | A node requests one row of each column that has no custodian in reach from the publisher, and counts what arrives. |
 | 1400761, 1402166 | A publisher's disk was full when it sampled its own round. The round then awaited a certificate that nothing stored, as in a term without seals. | Only the rounds of such terms wait. |
+| 152197 | Backfill began 5.7 s after the release, and three of six rebuilders then took 4.5 to 8 s. One had not begun for 5 s, for a reason that was not traced. | A gathering adds another column as soon as one is delayed. The seed now passes by under 1.2 s. |
 | Near misses 140542, 141207 | Announcements about one variant kept the task of a lost one asking at the highest priority, for 30 s. Eight of 11 near misses ended with this change. | Such a task loses its priority after one pass of refusals. |
 | Near misses | After a partition, finding the previous header took up to 3 s, since most peers lacked it too. | Three members are asked for a recent header, and a recent parent is sought twice a second. |
 
@@ -76,6 +77,11 @@ These runs have 128 members, and the changes up to the first part of that table.
 | `thin-columns-rebuild` | 2.583 s | 2.514 s | 1.51 | 1.52 |
 | `rebuild` | 9.289 s | 9.207 s | 1.60 | 1.59 |
 | `holdout/thin-columns-churn` | 8.869 s | 7.864 s | 1.66 | 1.68 |
+
+## Not solved
+
+Of 5,049 new ordinary seeds at 9604c0d, two failed and two came within a fifth of a deadline. At 875f754, eight of 4,992 had been late.
+The least slack is in a round whose publisher fails during the release, without a full-custody node. The first stripe is requested after 6 to 7 s, and each slow rebuilder adds 3 s.
 
 ## Wrong guesses
 

@@ -249,3 +249,14 @@ func TestSourcesOfLowerPrioritiesDoNotHoldBackADueRequest(t *testing.T) {
 	s.startRequest(fetch.Request{Columns: round.NewColumnSet(5), Priority: fetch.PriorityDue})
 	require.Len(t, s.sent, sentCount+1)
 }
+
+func TestRebuildAddsAnotherColumnOnceASourceStalls(t *testing.T) {
+	s := newScript(t, 8)
+	s.startRequest(fetch.Request{Columns: round.AllColumns(), Mode: fetch.ModeRebuild})
+	for _, sent := range s.sent[1:] {
+		s.sendRows(sent, served, 0, 1)
+	}
+	s.wait(500 * time.Millisecond)
+	isOtherColumn := func(sent sentRequest) bool { return sent.column != s.sent[0].column }
+	require.True(t, slices.ContainsFunc(s.sent[round.DataColumnCount:], isOtherColumn))
+}

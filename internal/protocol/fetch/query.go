@@ -55,6 +55,9 @@ type Query struct {
 	dialedAt time.Duration
 	// openCount counts the attempts that have not stalled and the replies that are not rejected.
 	openCount int
+	// onDelayed, if not nil, reports once that a source has stalled, or that no dial has succeeded in time.
+	onDelayed  func()
+	delayTimer *core.Timer
 	// receivedBytes, if not nil, counts chunk data.
 	receivedBytes *int64
 	// The search for a source is not repeated before blockedUntil, unless a dial
@@ -150,6 +153,16 @@ func (q *Query) isBlocked() bool {
 	return e.context.Now < q.blockedUntil && e.peersChangedAt+pollPeriod <= q.blockedUntil && (q.busySource == nil || e.isBusy(q.busySource))
 }
 
+func (q *Query) reportDelayAfter(delay time.Duration) {
+	if q.onDelayed != nil && q.delayTimer == nil {
+		q.delayTimer = q.engine.context.After(delay, func() {
+			if !q.isDone && (delay == 0 || q.needsSource()) {
+				q.onDelayed()
+			}
+		})
+	}
+}
+
 func (q *Query) reportUnsourced() {
 	if !q.isDone && !q.isUnsourced && q.OnUnsourced != nil {
 		q.isUnsourced = true
@@ -172,6 +185,9 @@ func (e *Engine) assignSource(query *Query) bool {
 	peer, expectsSource := e.findSource(query)
 	if peer == nil {
 		query.blockedUntil = e.context.Now + pollPeriod
+		if query.busySource == nil {
+			query.reportDelayAfter(staleDialTime)
+		}
 		return expectsSource
 	}
 	target := e.getSource(peer)
@@ -209,6 +225,7 @@ func (e *Engine) checkProgress(checked *attempt) {
 	})
 	e.recordStall(target.peer, now-checked.expectedAt)
 	e.releaseLoad(checked)
+	query.reportDelayAfter(0)
 	e.enqueue(query)
 }
 

@@ -81,7 +81,7 @@ type Request struct {
 	state   requestState
 	queries [round.ColumnCount]*Query
 	// considered holds the columns that may be fetched: those that are unstarted,
-	// running or over. failing ones have had a refusal or no source, and do not count toward 64.
+	// running or over. failing ones have had a refusal, a delay or no source, and do not count toward 64.
 	considered, unstarted, running, failing round.ColumnSet
 	mayDialPublisher                        bool
 }
@@ -180,6 +180,12 @@ func (r *Request) startQuery(column int) {
 	query.OnFailed = func() {
 		r.stopQueries(round.NewColumnSet(column))
 		r.advance()
+	}
+	if r.Mode == ModeRebuild {
+		query.onDelayed = func() { // Any other column will do.
+			r.failing.Add(column)
+			r.advance()
+		}
 	}
 	if r.ListSources != nil {
 		query.Sources = r.ListSources(column, query.Sources)
