@@ -140,3 +140,58 @@ With load 1.4 from the launch, half stayed unmeasured either way, and the lowest
 - `SCHED_BATCH` and a time slice of 10 ms gained nothing, with or without the timer slack. A slice of 100 ms for the monitor thread alone saved 4 of its 14 ms.
 - Letting backfill run during a late round on an overloaded node delayed both: the missed rounds took 6 s longer after a pause.
 - The API's timeouts were first blamed on accepting the connection. Timestamps showed that this took under 2.5 s, and the wait for the event loop the rest.
+
+## The curve
+
+Commit 8248f18, built without cgo, ran against 0c6ec55 with the script's defaults: 64 members, a warm-up of 100 s and 8 rounds. Each case has three runs with different seeds, and
+both versions ran at the same time on neighboring cores. Up to 16 networks ran at once. Their labs, publishers and full-custody nodes shared four further cores, which were 80% busy in one sample.
+Other processes also used some of the cores during the first run of every case except load 0.53 and the pause at load 1, and for 35 s of the next batch.
+
+| Load | Version | Goodput | Bytes per useful byte | Violations | Worst p99, s | CPU per interval, ms |
+|---|---|---|---|---|---|---|
+| 0.27, on two cores | 0c6ec55 | 1.00, 1.00, 1.00 | 1.28, 1.20, 1.20 | 0, 0, 0 | 9.1, 1.5, 1.4 | 106, 83, 94 |
+|  | New | 1.00, 1.00, 1.00 | 1.30, 1.28, 1.26 | 0, 0, 0 | 1.4, 1.6, 1.4 | 81, 72, 79 |
+| 0.53 | 0c6ec55 | 1.00, 1.00, 1.00 | 1.33, 1.35, 1.34 | 0, 0, 0 | 6.0, 3.5, 4.7 | 88, 94, 97 |
+|  | New | 1.00, 1.00, 1.00 | 1.24, 1.24, 1.25 | 0, 0, 0 | 1.9, 1.9, 1.8 | 53, 54, 56 |
+| 0.7 | 0c6ec55 | 1.00, 1.00, 1.00 | 1.45, 1.38, 1.47 | 0, 0, 0 | 8.9, 4.7, 12 | 103, 90, 104 |
+|  | New | 1.00, 1.00, 1.00 | 1.23, 1.19, 1.19 | 0, 0, 0 | 3.9, 2.6, 2.2 | 60, 43, 46 |
+| 1 | 0c6ec55 | 0.35, 1.00, 0.67 | 2.33, 1.84, 1.94 | 187, 0, 81 | never, 11, never | 99, 96, 98 |
+|  | New | 1.00, 1.00, 1.00 | 1.20, 1.19, 1.19 | 0, 0, 0 | 4.8, 3.6, 3.9 | 53, 44, 44 |
+| 1.4 | 0c6ec55 | 0.00, 0.00, 0.00 | 2.09, 1.89, 1.67 | 763, 719, 736 | never, 134, never | 70, 71, 70 |
+|  | New | 1.00, 1.00, 1.00 | 1.22, 1.21, 1.22 | 0, 0, 0 | 16, 6.3, 6.3 | 51, 40, 43 |
+| 2 | 0c6ec55 | 0.00, 0.00, 0.00 | 0.82, 0.82, 0.81 | 768, 716, 803 | never, 125, 147 | 50, 50, 49 |
+|  | New | 0.41, 0.88, 1.00 | 1.41, 1.24, 1.24 | 11, 0, 0 | 38, 12, 8.6 | 46, 36, 40 |
+| 4 | 0c6ec55 | 0.00, 0.00, 0.00 | 0.11, 0.13, 0.10 | 731, 785, 769 | 126, 159, never | 25, 23, 24 |
+|  | New | 0.00, 0.00, 0.00 | 1.11, 0.99, 0.94 | 621, 612, 636 | never, never, never | 25, 23, 24 |
+
+| Fault of 30 s | Version | p99 of the round before, s | p99 of the three rounds after | Their rows | Violations |
+|---|---|---|---|---|---|
+| Load 4 | 0c6ec55 | 2.4 | 47, 22, 14 | 3, 1, 2 | 338 |
+|  | 0c6ec55 | 2.4 | 57, 46, 19 | 3, 1, 1 | 362 |
+|  | 0c6ec55 | 2.3 | 57, 46, 23 | 3, 1, 1 | 433 |
+|  | New | 1.6 | 0.9, 1.4, 2.0 | 2, 6, 6 | 5 |
+|  | New | 1.5 | 0.7, 1.5, 1.8 | 1, 6, 6 | 4 |
+|  | New | 1.4 | 0.6, 1.5, 1.5 | 1, 6, 6 | 1 |
+| Half pause at load 0.7 | 0c6ec55 | 8.6 | never, never, 60 | 6, 6, 6 | 247 |
+|  | 0c6ec55 | 3.0 | never, 60, 46 | 6, 6, 6 | 246 |
+|  | 0c6ec55 | 2.9 | 83, 70, 57 | 6, 6, 3 | 240 |
+|  | New | 2.7 | 9.8, 1.9, 1.9 | 6, 6, 6 | 0 |
+|  | New | 2.2 | 6.0, 1.8, 1.9 | 6, 6, 6 | 0 |
+|  | New | 1.7 | 6.6, 2.4, 2.0 | 6, 6, 6 | 0 |
+| Half pause at load 1 | 0c6ec55 | 26 | never, never, 67 | 2, 3, 4 | 302 |
+|  | 0c6ec55 | 14 | 97, 83, 72 | 6, 6, 3 | 359 |
+|  | 0c6ec55 | 3.4 | never, never, 26 | 6, 6, 6 | 177 |
+|  | New | 3.0 | 15, 2.3, 3.0 | 6, 1, 6 | 0 |
+|  | New | 2.5 | 22, 4.6, 3.3 | 6, 1, 3 | 0 |
+|  | New | 2.9 | 13, 1.0, 1.8 | 6, 1, 6 | 0 |
+
+The new version's violations after load 4 are all HTTP requests that exceeded 10 s. In five earlier runs of nearly the same code on a busier host, that case had 1 to 115 violations.
+At load 0.27 no member is starved for long, and the new version receives more bytes than 0c6ec55.
+
+## What remains
+
+- A member needs about 32 to 40 ms per interval with rounds of one row, including its votes and the lab's probes. **That fills the core at a nominal load of 2.5 to 3**, and goodput is zero from there on.
+  At load 2.4 it was between 0 and 0.58, depending on the host's other work. Only a longer interval would lower that cost.
+- Members now need about half of the nominal 100 ms, so the nominal load 2 is a real load of about 1. The range in which smaller rounds help is narrow, because a round of this scale has only 6 rows.
+- The round in which an overload begins has its full size, and can miss its deadlines.
+- After a pause at load 1, the next round but one has a single row, which is fewer than necessary.

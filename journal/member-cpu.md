@@ -182,3 +182,9 @@ The simulator keeps 15 s for every node, so it notices a restarted silent peer s
 Pinging after two rounds with data too saved 0.005 bytes per useful byte. But in simulated `mass-failure` with 400 members at scale 8, the failure's round was slower in six of eight seeds,
 with a mean p99 of 0.955 s against 0.932. The cause was not found, so only starved nodes do that.
 Directory summaries still have their own messages: all of QUIC was 1.5 of 37 ms, and a summary outside the stream would lose its order.
+
+`colonnade devnet --members 128 --blobs 0` measures the product without the lab. Each network had two cores and a memory file system, both ran at the same time, and the times
+are the kernel's for ten intervals after the first 150 s. In three runs, a member of 0c6ec55 used 44, 47 and 49 ms with about 640 context switches, and one of e9d857d
+**28, 30 and 32 ms** with about 350. The target is 30. It was not measured on separate machines, where 0c6ec55 used 100.
+
+A healthy round gains little. With 64 members at scale 8 with `kzg` on seven cores, the lab reported 0.100, 0.106, 0.102 core-seconds at 875f754, and 0.100, 0.099, 0.093 at 8248f18.
