@@ -357,3 +357,38 @@ A model that did not write 9891f9c reviewed it. **The fix is right:** a conflict
 
 **`TestIdempotencyKeyBelongsToItsBytesAndNamespaceUntilItExpires` is stricter.** Its old expectation was the fault itself. It now requires `ErrNotCertified` before the commit and `ErrKeyReused` after it, with the same totals, and fails when the fix is reverted.
 It has no deposed leader, so it tests the rule and not the whole failover. The comment on `ErrNotCertified` omits the new case, in which the submission is not queued.
+
+## Tests, rules and models that changed after 875f754
+
+A model that wrote none of these changes read every changed line of the existing tests, the checker, the simulator and the scenarios, up to the commit of the [sixth promise check](sixth-promise-check.md).
+No generator, workload, seed or deadline of the sweep changed. The verdicts come from reading, apart from one injected defect. Tests that were only added were not reviewed.
+
+| Objection | Why it was weaker | Outcome |
+|---|---|---|
+| `TestDialsToTemporaryCustodiansFitTheirLinks` left constrained members out of its mean, after that fell to 3.47 against a limit of 3.5. | It then required nothing of them, not even one source. | Fixed: each needs a custodian or the publisher. The others keep the old limit. |
+| The transport's keep-alive moved from 15–20 s to 25–30 s, and the model's stayed at 15 s. | A simulated node notices the restart of a silent peer about 10 s sooner than a real one, unless the protocol pings that peer. | Open for publicly reachable nodes. Clients and nodes behind NAT have the old period again. |
+
+| Change of the checker | Verdict |
+|---|---|
+| A reply counts for a new disk only if its request began after the disk loss. | The old rule was wrong. A new case shows that a later read still counts. |
+| A seal of reduced durability needs no 64 columns on ordinary members. | Weaker, and justified: the design allows that seal, and the liveness rule demands it. The checker must still find an uncovered column itself, and counts the majorities. The rule for certificates is unchanged. |
+| For such a seal, a publisher is down for the columns that it withholds. | Justified: a custodian that serves nothing is not up. |
+| A run may have no acceptance if too few honest custodians remain for any seal. | Justified by promise 1. Such a run still checks sampling, but says nothing about acceptance. |
+| A process that ends within 100 ms of its start on an empty disk counts as a wipe. On real processes that is 1 s. | Justified for the simulator: no implementation can remember a start that it could not write. The limit of 1 s is generous. |
+| A rise of custody counts toward a seal if the node has committed all its columns. | The old rule was wrong: it ignored real copies. A risen node that stored nothing still counts against the seal only if the publisher must know of it. |
+| A certificate that a publisher forms within 1 s of resuming is no evidence that wiped voters have recovered. | Justified: its receipts precede the pause. Any later certificate restores the demand. |
+| The ending repeats after a late acceptance or acknowledgement. | Stricter for that round, which was judged against an older inventory. **Slightly weaker for the others,** because the first inventory is discarded. Their deadlines have separate rules. |
+
+| Change of the model | Does the product do that? |
+|---|---|
+| A client waits 8 s for a handshake instead of 5 s. | Yes, by `clientHandshakeTimeout`. The read's limit stays at 10 s. Clients of earlier versions have neither this nor the repeater. |
+| The shaper, the repeater and the limit for unvalidated addresses | Yes. The first two are the product's own package. The model knows a dialer's class, while the product infers it from the connection ID, and so takes an older member's handshake for a client's. |
+| An answered handshake flight is not sent again, and a duplicate packet is ignored. | Yes, as QUIC requires. The old model was too pessimistic. |
+| The starved mode of the transport, deferred timers and the socket's lag | These exist only in the product's drivers, so no sweep exercises them. |
+
+| Change of a test | Verdict |
+|---|---|
+| `TestStripeRequestFromANonMemberIsIgnored` compares the bytes before and after the request. | As strict. It fails when the membership check is removed. |
+| `TestOnlyAnOverloadedNodeLimitsOptionalWork` runs for 8 s instead of 3 s. | As exact. The budget now refills by running time, on purpose. |
+| `TestControlMessagesPassBothWays` uses another control message. | As strict. The socket now consumes the timestamp itself. |
+| New tests of shaping, pings and timer slack changed with their mechanisms. | Each still has exact expectations. One tolerance of the shaper rose from 2 ms to 4 ms. |
