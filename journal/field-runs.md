@@ -38,3 +38,19 @@ A member's CPU time did not fall either. It receives 1 to 11% more chunk bytes, 
 Both builds are slower than 0c6ec55's earlier 0.76 to 0.85. These runs had two hubs at 830 Mbit/s, which is probably more than a machine's tunnel carries; [the earlier ones](machine-runs.md) had six.
 The new estimator also put the hubs' uplinks 16 to 25% and the publishers' up to 43% too high, and both hubs' downlinks at 0.6 of the truth after one of the late rounds.
 Either could cause the late custody chunks and the hedges that follow. No run separated them. The next one should use six hubs, and then configured rates.
+
+## Full size with six hubs
+
+The same 244 members, with six hubs at 277 Mbit/s on 4-core machines, and both builds without cgo. 0c6ec55 and 024a9ff alternated. No run had a violation.
+
+| Run | Build | p50 | p99 | Median host CPU during a round |
+|---|---|---|---|---|
+| 1 | 0c6ec55 | 0.786 | 0.977 | 65% |
+| 2 | 024a9ff | 0.700 | 0.794 | 51% |
+| 3 | 0c6ec55 | 0.695 | 0.795 | 52% |
+| 4 | 024a9ff | 0.695 | 0.781 | 50% |
+| 5 | 0c6ec55 | 0.742 | 1.030 | 59% |
+| 6 | 024a9ff | 0.764 | 0.895 | 66% |
+
+Run 1 started 40 s late, so its two measured rounds had only half a minute of warm-up. The waits follow the hosts' CPU use, which varied between runs for both builds.
+The new build is not slower here, as it seemed with two hubs; three runs do not show that it is faster. The seal's wait is at most 0.02 s at p99. Configured rates were not tried.

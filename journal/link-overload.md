@@ -90,3 +90,19 @@ The p99 still rises, to 1.1 to 1.4 s after the first round. The likely cause is 
 - Beside a TCP upload, requests for samples are lost or wait in the full queue, and other members with such an upload are slow sources.
 - In `home-links`, 62% of the waits are within the target, against 76% at full size before. The figure was 80% with these changes and before the repair of late chunks inside their trees.
 - Some sweep seeds from 1,000,000 on, which add slow links, fail. [Saturated slow links](saturated-links.md) has them, and later figures for `home-links` and loads 2 and 4. The 40 seeds from 770,000 pass.
+
+## The curve at a4e8a66
+
+This includes the changes of [busy links](busy-links.md) and [congested downlinks](congested-downlinks.md). The scenarios are those above, on real processes, with seeds 1 to 3.
+All 36 runs took place at the same time, each on a 4-core machine of its own. [overload.csv](overload.csv) has the medians.
+
+| Load | 0c6ec55: goodput | Bytes per useful byte | Violations | a4e8a66: goodput | Bytes per useful byte | Violations |
+|---|---|---|---|---|---|---|
+| 0.25 | 1.00, 1.00, 1.00 | 1.14, 1.15, 1.16 | 0, 0, 0 | 1.00, 1.00, 1.00 | 1.07, 1.12, 1.08 | 0, 0, 0 |
+| 0.5 | 0.17, 0.23, 0.18 | 1.74, 1.56, 1.69 | 170, 183, 164 | 1.00, 1.00, 1.00 | 1.07, 1.07, 1.07 | 0, 0, 0 |
+| 0.7 | 0.06, 0.02, 0.04 | 1.53, 1.74, 1.22 | 354, 405, 364 | 1.00, 1.00, 1.00 | 1.07, 1.07, 1.07 | 0, 0, 0 |
+| 1 | 0.01, 0.12, 0.00 | 1.13, 1.57, 1.22 | 583, 33, 693 | 0.70, 0.67, 0.72 | 1.07, 1.08, 1.07 | 0, 0, 0 |
+| 2 | 0.04, 0.00, 0.04 | 1.70, 1.11, 1.66 | 22, 679, 24 | 0.38, 0.37, 0.38 | 1.08, 1.08, 1.08 | 0, 0, 0 |
+| 4 | 0.01, 0.00, 0.00 | 1.90, 1.08, 1.27 | 114, 679, 697 | 0.17, 0.18, 0.16 | 1.13, 1.15, 1.19 | 0, 0, 19 |
+
+Every run meets its goodput target. The 19 violations of one run at load 4 were not traced, and its history was not kept.

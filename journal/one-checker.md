@@ -103,3 +103,25 @@ After the last fix (9891f9c), 2 of 800 seeds (80,001 on) failed. [Both were trac
 
 - **80477** reports an acknowledged submission of round 18 as lost, also at be5493c. That number has a superseded variant, and all 93 members accepted the other one, which seems to hold the submission. So it may be a checker error.
 - **80191:** a member that raised its count to 24 advertises 8 columns again, and answers `not_custodied`. The schedule wipes members and the publisher inside a partition soon after such a rise.
+
+## Sweeps after those
+
+The seeds above were traced next; see [late rounds](late-rounds.md) and the [review](test-reviews.md) of the corrected rules.
+80477 was an error of the lab: the round was released after the final inventory. 80191 was a fault of the product, which raised its custody while no peer could learn of it.
+
+Each row has new seeds, except that the first repeats 200 slow-link seeds. All but the last ended at a time limit, which dropped a few unfinished seeds.
+
+| Commit | Ordinary seeds that failed | Slow-link seeds that failed |
+|---|---|---|
+| 875f754 | 12 of about 4,990 | 95 of 768 |
+| f8b250f | 5 of 2,442 | 237 of 2,577 |
+| 3eda20d | Not run | 53 of 1,231 |
+| 9778228 | 2 of 2,623 | 73 of 2,807 |
+| 70b92ff | 7 of 4,503, five of them from one new fault | 51 of 2,018 |
+| 9604c0d | 2 of 4,936 | 27 of 1,232 |
+| a4e8a66 | **0 of 2,048**, from 900,001 | 12 of 512, from 9,000,001 |
+
+The last range was reserved beforehand and ran once. It bounds the failure rate at about 0.15% with 95% confidence, and does not show that it is zero.
+
+Its slow-link failures are not traced. Custody is late in 9000149, 9000181, 9000268, 9000307, 9000378, 9000387, 9000391, 9000501 and 9000508. Sampling is late in 9000251 and 9000335, and a read times out in 9000349.
+The rate stayed near 2.4% through the last four rows, although each fixed traced cases. [Busy links](busy-links.md) and [congested uplinks](congested-uplinks.md) describe what remains.
