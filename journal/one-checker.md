@@ -106,7 +106,7 @@ After the last fix (9891f9c), 2 of 800 seeds (80,001 on) failed. [Both were trac
 
 ## Sweeps after those
 
-The seeds above were traced next; see [late rounds](late-rounds.md) and the [review](test-reviews.md) of the corrected rules.
+The seeds above were traced next; see [wrong answers](sweep-findings-safety.md), [late rounds](late-rounds.md) and the [review](test-reviews.md) of the corrected rules.
 80477 was an error of the lab: the round was released after the final inventory. 80191 was a fault of the product, which raised its custody while no peer could learn of it.
 
 Each row has new seeds, except that the first repeats 200 slow-link seeds. All but the last ended at a time limit, which dropped a few unfinished seeds.

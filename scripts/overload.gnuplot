@@ -7,6 +7,7 @@ set logscale x 2
 set xrange [0.22:4.5]
 set xtics (0.25, 0.5, 0.7, 1, 2, 4)
 set grid
+set key above
 set style data linespoints
 do for [resource in "link cpu"] {
   set xlabel (resource eq "link" ? "Link load" : "CPU load")
