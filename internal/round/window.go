@@ -1,5 +1,22 @@
 package round
 
+import "time"
+
+// Window is the retention window. A round leaves it only when both its number and its
+// release time have, because round numbers do not measure time: token changes add rounds
+// between the scheduled ones, and a publisher can skip numbers.
+type Window struct {
+	// FirstRound is the lowest number that is retained whatever its release time.
+	FirstRound Number
+	// Cutoff is the earliest release time that is retained whatever the round's number.
+	Cutoff time.Time
+}
+
+// HasExpired reports whether a round is outside the window. It is false for the zero Window.
+func (w Window) HasExpired(number Number, releasedAt time.Time) bool {
+	return number < w.FirstRound && releasedAt.Before(w.Cutoff)
+}
+
 // updateDelayRounds allows for the rounds between the signing of an update and its arrival at a node.
 const updateDelayRounds = 64
 
