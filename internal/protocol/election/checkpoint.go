@@ -69,7 +69,7 @@ func (v *Voter) getCommittedContents(term round.Term) *checkpoint.Contents {
 	switch last := v.promised.CommittedRound; {
 	case newest != nil && newest.Term == term:
 		return &newest.Contents
-	case newest != proven && last != nil && (proven == nil || last.Number > proven.Round.Number):
+	case newest.IsNewerThan(proven) && last != nil && (proven == nil || last.Number > proven.Round.Number):
 		return new(newest.Truncate(*last))
 	case proven != nil:
 		return &proven.Contents

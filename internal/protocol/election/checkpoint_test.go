@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -104,4 +105,24 @@ func TestVoterRefusesAnOlderPublisherAfterItsFirstCheckpoint(t *testing.T) {
 	s.context.Now += getLeaseDuration(s.context.Config)
 	require.True(t, s.sendMessage(1, &wire.TermPoll{PollId: 1}).IsLeased)
 	s.requireGranted(7, claimUnsealedTerm(8))
+}
+
+func TestVoterAcceptsABaseBelowItsCommittedRound(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	ids := s.storeChain(term, round.ID{}, 4)
+	require.True(t, s.proposeRounds(term, ids[:3]...))
+	require.True(t, s.proposeRounds(term, ids...))
+	header, err := s.disk.ReadHeader(ids[0])
+	require.NoError(t, err)
+	base, err := checkpoint.Decode(s.encodeCheckpoint(term, ids[0]))
+	require.NoError(t, err)
+	s.File, err = s.File.SignUpdate(s.RegistryKey, network.Change{HasBase: true, BaseHeader: header.Encode(), BaseCheckpoint: base.EncodeContents()})
+	require.NoError(t, err)
+	s.startVoter()
+	term.Configuration = 1
+	signed := signClaim(s.getConfig(0), term)
+	s.sendMessage(0, &wire.TermClaim{Claim: signed[:]})
+	require.False(t, s.proposeRounds(term), "a retraction of the base")
+	require.True(t, s.proposeRounds(term, ids[0]))
 }
