@@ -71,8 +71,8 @@ func (j *registryJob) Run(r core.Resources) {
 		return
 	}
 	// After a crash between both writes, the node has no valid registry and downloads it again.
-	if j.isKeyReplaced && r.Store.WriteState(updatesKey, j.network.EncodeUpdates()) != nil {
-		return
+	if j.isKeyReplaced {
+		_ = r.Store.WriteState(updatesKey, j.network.EncodeUpdates()) // The updater repeats this write, and reports its error.
 	}
 	j.registry, j.difference = registry, registry.EncodeUpdate(j.current)
 	j.writeError = r.Store.WriteState(registryKey, registry.EncodeUpdate(nil))

@@ -108,14 +108,11 @@ func LoadInitialState(config *core.Config, s store.Store) (core.InitialState, er
 
 func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, error) {
 	encoded, err := readState(s, registryKey)
-	var stored *membership.Registry
-	if encoded != nil {
-		stored, err = config.Network.ApplyRegistryUpdate(nil, encoded)
-	}
-	// A registry of a replaced key counts as missing.
-	if err != nil && (encoded == nil || config.GetConfigurationVersion() == 0) {
+	if err != nil {
 		return nil, err
 	}
+	// A registry counts as missing if its key was replaced, or is named by an update that the store has lost.
+	stored, _ := config.Network.ApplyRegistryUpdate(nil, encoded)
 	supplied, err := config.Network.ReadRegistry()
 	if err != nil || !supplied.GetHead().Supersedes(stored.GetHead()) {
 		return stored, err

@@ -20,17 +20,22 @@ import (
 // An update that replaces the registry key is adopted only together with a
 // registry of the new key, whatever its version. Whoever stole the old key thus
 // cannot keep a registry in force by giving it a high version.
+//
+// An update whose write fails is adopted too, because a node frees space only as it
+// learns newer rounds. The write is repeated until it succeeds.
 type updater struct {
 	*exchange
 	downloader *configuration.Downloader
-	isWriting  bool
-	writeError error
+	// durableVersion is the configuration version that a restart would keep.
+	durableVersion uint64
+	isWriting      bool
+	writeError     error
 	// isServing holds the peers whose UpdatesReply has not been sent.
 	isServing map[identity.NodeID]bool
 }
 
 func newUpdater(e *exchange) *updater {
-	u := &updater{exchange: e, isServing: map[identity.NodeID]bool{}}
+	u := &updater{exchange: e, durableVersion: e.context.Config.GetConfigurationVersion(), isServing: map[identity.NodeID]bool{}}
 	u.downloader = configuration.NewDownloader(e.context, u.handleVerifiedUpdate)
 	return u
 }
@@ -55,27 +60,33 @@ func (u *updater) adoptNewest() {
 	switch {
 	case u.isAwaitingRegistry():
 		u.puller.startPull()
-	case !u.isWriting && newest != u.context.Config.Network:
+	case !u.isWriting && newest.GetConfigurationVersion() > u.durableVersion:
 		u.isWriting = true
 		u.context.WriteState(core.QueueBackground, updatesKey, func() ([]byte, error) { return newest.EncodeUpdates(), nil }, func(err error) {
 			u.isWriting, u.writeError = false, err
 			if err == nil {
-				u.setNetwork(newest)
+				u.durableVersion = newest.GetConfigurationVersion()
+			}
+			if u.setNetwork(newest) {
 				u.sendSummaryToAll()
+			} else if err == nil {
+				u.adoptNewest()
 			}
 		})
 	}
 }
 
-// setNetwork adopts file, whose updates are durable, unless it is not newer.
-func (u *updater) setNetwork(file *network.File) {
-	if file.GetConfigurationVersion() > u.context.Config.GetConfigurationVersion() {
-		u.context.SetNetwork(file)
-		u.dialer.loadBootstrapNodes()
-		u.puller.forgetPulls()
-		u.replica.publishDirectory()
+// setNetwork adopts file if it is newer, and reports whether it was.
+func (u *updater) setNetwork(file *network.File) bool {
+	if file.GetConfigurationVersion() <= u.context.Config.GetConfigurationVersion() {
+		return false
 	}
+	u.context.SetNetwork(file)
+	u.dialer.loadBootstrapNodes()
+	u.puller.forgetPulls()
+	u.replica.publishDirectory()
 	u.adoptNewest()
+	return true
 }
 
 func (u *updater) answerRequest(peer identity.NodeID, request *wire.UpdatesRequest) {
@@ -84,6 +95,8 @@ func (u *updater) answerRequest(peer identity.NodeID, request *wire.UpdatesReque
 	}
 	u.isServing[peer] = true
 	reply := configuration.NewReply(u.context.Config.Network, request)
+	// A key rotation takes this version as proof that the node signs no receipt of an earlier one.
+	reply.NewestVersion = min(reply.NewestVersion, u.durableVersion)
 	u.responder.scheduler.Enqueue(&upload.Item{Peer: peer, Class: upload.ClassBulk, Message: reply, OnSent: func() { delete(u.isServing, peer) }})
 }
 

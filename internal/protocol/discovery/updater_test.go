@@ -63,16 +63,68 @@ func TestUpdatesReachRunningStoppedAndEmptyNodesAndSurviveARestart(t *testing.T)
 	require.Equal(t, []any{64, 2 * interval}, []any{emptied.context.Config.MaxRows, emptied.context.Config.Interval})
 }
 
-func TestUpdateIsAdoptedOnlyOnceItIsDurable(t *testing.T) {
+// readReportedVersion returns the version that a key rotation would take as stored by n.
+func (n *testNode) readReportedVersion() uint64 {
+	const requestID = math.MaxUint64
+	var reply *wire.UpdatesReply
+	n.cluster.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if sent, _ := message.(*wire.UpdatesReply); sent.GetRequestId() == requestID {
+			reply = sent
+		}
+		return message
+	}
+	n.peers[0].sendMessage(n, &wire.UpdatesRequest{RequestId: requestID, KnownVersion: math.MaxUint64})
+	n.cluster.waitUntil("the reply", func() bool { return reply != nil })
+	return reply.NewestVersion
+}
+
+// rotateRegistryKey publishes an update with a new registry key, and a registry of that key.
+func (c *cluster) rotateRegistryKey() {
+	key := newKey(1)
+	registry, err := membership.SignRegistry(key, c.File.NetworkID, 2, c.Registry.ListMembers())
+	require.NoError(c.t, err)
+	c.Registry = registry
+	c.nodes[0].storeRegistry(registry)
+	c.publishUpdate(network.Change{RegistryKey: identity.GetPublicKey(key)})
+}
+
+func TestUpdateOnAFullDiskIsAdoptedButReportedOnlyOnceItIsDurable(t *testing.T) {
+	for name, publishUpdate := range map[string]func(*cluster){
+		"limit":        func(c *cluster) { c.publishUpdate(network.Change{MaxRows: 64}) },
+		"registry key": (*cluster).rotateRegistryKey,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 4, 1)
+			n := c.nodes[2]
+			n.store.SetWriteError(syscall.ENOSPC)
+			publishUpdate(c)
+			c.runFor(20 * time.Second)
+			require.EqualValues(t, 1, n.context.Config.GetConfigurationVersion())
+			require.Zero(t, n.readReportedVersion())
+			require.ErrorIs(t, n.service.GetStatus().StoreError, syscall.ENOSPC)
+
+			n.store.SetWriteError(nil)
+			c.waitUntil("the writes", func() bool { return n.service.GetStatus().StoreError == nil })
+			require.EqualValues(t, 1, n.readReportedVersion())
+			for _, other := range c.nodes {
+				other.stop()
+			}
+			startNodes(n)
+			require.EqualValues(t, 1, n.context.Config.GetConfigurationVersion())
+		})
+	}
+}
+
+func TestNodeThatLostItsUpdatesStartsAfterARegistryKeyRotation(t *testing.T) {
 	c := startCluster(t, 4, 1)
-	n := c.nodes[2]
-	n.store.SetWriteError(syscall.ENOSPC)
-	c.publishUpdate(network.Change{MaxRows: 64})
-	c.runFor(20 * time.Second)
-	require.Zero(t, n.context.Config.GetConfigurationVersion())
-	require.ErrorIs(t, n.service.GetStatus().StoreError, syscall.ENOSPC)
-	n.store.SetWriteError(nil)
+	c.rotateRegistryKey()
 	c.waitForConfiguration(1)
+	n := c.nodes[2]
+	n.stop()
+	require.NoError(t, n.store.WriteState("configuration-updates", nil))
+	startNodes(n)
+	c.waitForConfiguration(1)
+	require.EqualValues(t, 2, n.service.GetStatus().RegistryVersion)
 }
 
 func TestNewRegistryKeyReplacesAnyRegistryOfTheOldKey(t *testing.T) {
