@@ -19,9 +19,9 @@ func newRootCommand() *cobra.Command {
 		Short:   "Keep published data provably available without downloading all of it",
 		Version: version.Get(),
 	}
-	root.AddCommand(newDevnetCommand(), newNodeCommand(), newStatusCommand())
-	root.AddCommand(newPublishCommand(), newFetchCommand(), newSampleCommand(), newCertificateCommand(), newVerifyCommand(), newAuditCommand())
-	root.AddCommand(newListCommand(), newTokenCommand(), newAltDACommand())
-	root.AddCommand(newNetworkCommand(), newRegistryCommand(), newInitCommand(), newCustodyCommand())
+	root.AddCommand(newDevnetCommand(), newNodeCommand(), newAltDACommand(), newNetworkCommand())
+	root.AddCommand(cli.LimitShutdown(newPublishCommand(), newFetchCommand(), newSampleCommand(), newCertificateCommand(), newVerifyCommand())...)
+	root.AddCommand(cli.LimitShutdown(newAuditCommand(), newListCommand(), newTokenCommand(), newStatusCommand())...)
+	root.AddCommand(cli.LimitShutdown(newRegistryCommand(), newInitCommand(), newCustodyCommand())...)
 	return root
 }

@@ -101,6 +101,9 @@ func publishFile(command *cobra.Command, publisher client.Publisher, path string
 		}
 		input, progress.TotalBytes = file, info.Size()
 	}
+	if _, err := (progressReader{input, progress}).Seek(0, io.SeekCurrent); err != nil {
+		input = cli.NewPipeReader(command.Context(), input)
+	}
 	stopProgress := progress.Start(command.ErrOrStderr())
 	published, err := publisher.Submit(command.Context(), progressReader{input, progress}, options)
 	stopProgress()

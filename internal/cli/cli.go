@@ -54,6 +54,7 @@ func markStart(command *cobra.Command, hasStarted *bool) {
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		*hasStarted = true
+		defer enforceShutdownLimit(command)()
 		return run(command, arguments)
 	}
 	for _, child := range command.Commands() {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -8,14 +9,30 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"strconv"
 )
+
+// maxLinkCount is Linux's limit on the symbolic links in one path.
+const maxLinkCount = 40
+
+// descriptorPattern matches the path of an open descriptor. Its groups are the process ID, if any, and the descriptor.
+var descriptorPattern = regexp.MustCompile(`^(?:/|(?:\.\./)+)(?:dev|proc/(\d+)(?:/task/\d+)?)/fd/(\d+)$`)
 
 // WriteOutputFile gives the file at path the content that write produces, or
 // leaves path as it was if write fails. A device or pipe cannot be replaced, so
-// it is written directly.
+// it is written directly. So is an open descriptor, such as /dev/stdout.
 func WriteOutputFile(path string, write func(io.Writer) error) error {
-	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+	path, err := resolveOutputPath(path)
+	if err != nil {
+		return err
+	}
+	if descriptorPattern.MatchString(path) {
+		file, err := openDescriptor(path)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(file), file.Close())
 	}
 	existing, err := os.Stat(path)
 	switch {
@@ -31,6 +48,40 @@ func WriteOutputFile(path string, write func(io.Writer) error) error {
 		return err
 	}
 	return errors.Join(write(file), file.Close())
+}
+
+// resolveOutputPath follows symbolic links, also to a file that does not exist yet. It
+// stops at a descriptor, whose link only describes the open file.
+func resolveOutputPath(path string) (string, error) {
+	for range maxLinkCount {
+		directory, name := filepath.Split(path)
+		directory, err := filepath.EvalSymlinks(directory + ".")
+		if err != nil {
+			return "", fmt.Errorf("create %s: %w", path, cmp.Or(errors.Unwrap(err), err))
+		}
+		path = filepath.Join(directory, name)
+		switch target, _ := os.Readlink(path); { // It fails unless path is a link.
+		case target == "" || descriptorPattern.MatchString(path):
+			return path, nil
+		case filepath.IsAbs(target):
+			path = target
+		default:
+			path = directory + string(filepath.Separator) + target // Join would resolve ".." before links.
+		}
+	}
+	return "", fmt.Errorf("create %s: more than %d levels of symbolic links", path, maxLinkCount)
+}
+
+// openDescriptor opens a path that matches descriptorPattern. A descriptor of this
+// process is duplicated, so that it shares its offset with the shell's other commands.
+func openDescriptor(path string) (*os.File, error) {
+	match := descriptorPattern.FindStringSubmatch(path)
+	ownID, _ := os.Readlink("/proc/self") // Without /proc, no path has a process ID.
+	descriptor, err := strconv.Atoi(match[2])
+	if err != nil || match[1] != "" && match[1] != ownID {
+		return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	}
+	return duplicateDescriptor(descriptor, path)
 }
 
 func replaceFile(path string, mode fs.FileMode, write func(io.Writer) error) error {
