@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,8 +16,12 @@ import (
 )
 
 const (
-	// writeChunkBytes is the part of a response that must leave within the stall timeout.
+	// writeChunkBytes is the part of a response that must leave within the eviction age.
 	writeChunkBytes = 256 << 10
+	// writeAttemptCount is the number of attempts to write in each stall timeout.
+	writeAttemptCount = 10
+	// lingerDelay lets a client that is still uploading read the response before the connection is reset.
+	lingerDelay = time.Second
 	// evictionCheckCount is the number of checks for a stalled connection in each eviction age.
 	evictionCheckCount = 10
 )
@@ -121,35 +126,58 @@ type connection struct {
 	listener *evictingListener
 	// waitingSince is nil while a handler runs and neither reads the body nor writes.
 	waitingSince atomic.Pointer[time.Time]
+	// isUploadRefused is set if the last handler returned in the middle of its request's body.
+	isUploadRefused atomic.Bool
 }
 
 func (c *connection) serveRequest(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
 	c.waitingSince.Store(nil)
-	defer func() { c.waitingSince.Store(new(time.Now())) }()
+	body := &requestBody{ReadCloser: request.Body, connection: c}
+	c.isUploadRefused.Store(false)
+	defer func() {
+		c.waitingSince.Store(new(time.Now()))
+		c.isUploadRefused.Store(body.isPartlyRead.Load())
+	}()
 	if request.ContentLength != 0 {
 		_ = c.SetReadDeadline(time.Now().Add(c.listener.limits.unreadBodyTimeout)) // It fails only on a closed connection.
 		// net/http inspects the type of the original request's body.
 		request = request.WithContext(request.Context())
-		request.Body = requestBody{request.Body, c}
+		request.Body = body
 	}
 	handler.ServeHTTP(writer, request)
 }
 
-// waitForClient runs a read or a write with the stall timeout as its deadline.
-func (c *connection) waitForClient(setDeadline func(time.Time) error, transfer func([]byte) (int, error), buffer []byte) (int, error) {
+// waitForClient runs a read or a write, during which the connection can be evicted.
+func (c *connection) waitForClient(transfer func([]byte) (int, error), buffer []byte) (int, error) {
 	now := time.Now()
 	if c.waitingSince.CompareAndSwap(nil, &now) {
 		defer c.waitingSince.CompareAndSwap(&now, nil)
 	}
-	if err := setDeadline(now.Add(c.listener.limits.stallTimeout)); err != nil {
-		return 0, err
-	}
 	return transfer(buffer)
+}
+
+// writeChunk fails once the client has taken nothing for the stall timeout. It polls, because
+// the kernel wakes a blocked writer only when megabytes of the socket's buffer are free.
+func (c *connection) writeChunk(chunk []byte) (writtenBytes int, err error) {
+	for failureCount := 0; failureCount < writeAttemptCount; failureCount++ {
+		if err := c.SetWriteDeadline(time.Now().Add(c.listener.limits.stallTimeout / writeAttemptCount)); err != nil {
+			return writtenBytes, err
+		}
+		var count int
+		count, err = c.Conn.Write(chunk[writtenBytes:])
+		if writtenBytes += count; !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		}
+		if count > 0 {
+			failureCount = -1
+		}
+	}
+	return writtenBytes, err
 }
 
 func (c *connection) Write(data []byte) (writtenBytes int, err error) {
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
-		chunkBytes, err := c.waitForClient(c.SetWriteDeadline, c.Conn.Write, chunk)
+		chunkBytes, err := c.waitForClient(c.writeChunk, chunk)
 		writtenBytes += chunkBytes
 		if err != nil {
 			return writtenBytes, err
@@ -167,6 +195,10 @@ func (c *connection) CloseWrite() error {
 }
 
 func (c *connection) Close() error {
+	if c.isUploadRefused.Swap(false) {
+		time.AfterFunc(lingerDelay, func() { c.Close() })
+		return c.CloseWrite()
+	}
 	c.listener.mutex.Lock()
 	delete(c.listener.connections, c)
 	c.listener.mutex.Unlock()
@@ -180,11 +212,16 @@ func (c *connection) Close() error {
 // requestBody gives each read the stall timeout, so that a long upload has no overall deadline.
 type requestBody struct {
 	io.ReadCloser
-	connection *connection
+	connection   *connection
+	isPartlyRead atomic.Bool
 }
 
-func (b requestBody) Read(buffer []byte) (int, error) {
-	readBytes, err := b.connection.waitForClient(b.connection.SetReadDeadline, b.ReadCloser.Read, buffer)
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	if err := b.connection.SetReadDeadline(time.Now().Add(b.connection.listener.limits.stallTimeout)); err != nil {
+		return 0, err
+	}
+	readBytes, err := b.connection.waitForClient(b.ReadCloser.Read, buffer)
+	b.isPartlyRead.Store(err == nil)
 	if errors.Is(err, io.EOF) {
 		// A deadline left in place would cancel the request while it waits for its reply.
 		_ = b.connection.SetReadDeadline(time.Time{})

@@ -3,13 +3,18 @@ package api
 import (
 	"bufio"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/client"
 )
 
 // unlimited is a timeout that no test reaches.
@@ -113,4 +118,48 @@ func TestRequestThatWaitsForTheServerIsNeitherEvictedNorTimedOut(t *testing.T) {
 	second := send(formatRequest("/"))
 	require.Equal(t, "abc", readResponseBody(t, first))
 	require.Empty(t, readResponseBody(t, second))
+}
+
+// slowConn blocks as a full socket does: the kernel wakes a writer only once much of
+// the buffer is free, but a new write takes whatever the client has read meanwhile.
+type slowConn struct {
+	net.Conn
+	deadline, writtenAt time.Time
+}
+
+func (c *slowConn) SetWriteDeadline(deadline time.Time) error {
+	c.deadline = deadline
+	return nil
+}
+
+func (c *slowConn) Write(data []byte) (int, error) {
+	freeBytes := int(time.Since(c.writtenAt).Seconds() * 5000)
+	c.writtenAt = time.Now()
+	if len(data) <= freeBytes {
+		return len(data), nil
+	}
+	time.Sleep(time.Until(c.deadline))
+	return freeBytes, os.ErrDeadlineExceeded
+}
+
+func TestSteadySlowReaderIsNotDisconnected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := &connection{Conn: &slowConn{writtenAt: time.Now()}, listener: &evictingListener{limits: defaultConnectionLimits}}
+		writtenBytes, err := conn.Write(make([]byte, 1<<20))
+		require.NoError(t, err)
+		require.Equal(t, 1<<20, writtenBytes)
+	})
+}
+
+func TestRefusalDuringAnUploadReachesTheClient(t *testing.T) {
+	t.Parallel()
+	send := startLimitedServer(t, defaultConnectionLimits, func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = io.CopyN(io.Discard, request.Body, 1<<20)
+		writeError(writer, &http.MaxBytesError{Limit: 1 << 20})
+	})
+	publisher := client.Publisher{URL: "http://" + send("").RemoteAddr().String()}
+	for range 30 {
+		_, err := publisher.Publish(t.Context(), rand.NewChaCha8([32]byte{}))
+		require.ErrorContains(t, err, "too_large")
+	}
 }

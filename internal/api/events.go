@@ -45,6 +45,9 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	defer heartbeat.Stop()
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
+	if request.Method == http.MethodHead {
+		return nil // The body would be discarded, so no write could ever end the stream.
+	}
 	_, err := io.WriteString(writer, ": connected\n\n")
 	for err == nil {
 		if err := http.NewResponseController(writer).Flush(); err != nil {
