@@ -3,12 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"sync"
 	"time"
 
@@ -25,7 +23,8 @@ const (
 	stateRequestTimeout       = 5 * time.Second
 )
 
-// ErrNoActivePublisher reports that no URL led to a publisher with a term. A later call may succeed.
+// ErrNoActivePublisher reports that no URL led to a publisher with a term, or that the
+// publisher has stopped answering. A later call may succeed.
 var ErrNoActivePublisher = errors.New("no publisher is active")
 
 // activePublisher is a publisher that claims a term.
@@ -36,23 +35,30 @@ type activePublisher struct {
 
 // submitWithFailover submits to the active publisher, and again to its successors.
 func (p Publisher) submitWithFailover(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
-	source, start, release, err := makeSeekable(data)
+	source, start, release, err := makeSeekable(ctx, data)
 	if err != nil {
 		return Publication{}, err
 	}
 	defer release()
-	options.IdempotencyKey = cmp.Or(options.IdempotencyKey, rand.Text())
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
 	var target, failed *activePublisher
 	var lastFailure error
-	for deadline := time.Now().Add(timeout); ; {
+	// retryTime has been spent on further attempts in the term of failed. Each counts for at
+	// most half of the timeout, because a long one may have made progress until it failed.
+	var retryTime time.Duration
+	for {
+		startedAt := time.Now()
 		if target == nil {
-			searchContext, cancel := context.WithDeadline(ctx, deadline)
+			searchContext, cancel := context.WithTimeout(ctx, timeout)
 			target, err = p.findActive(searchContext, nil)
 			cancel()
 			if err != nil {
 				return Publication{}, cmp.Or(ctx.Err(), lastFailure, err)
 			}
+		}
+		isNewTerm := failed == nil || failed.term.Compare(target.term) < 0
+		if !isNewTerm && retryTime >= timeout {
+			return Publication{}, lastFailure
 		}
 		if _, err := source.Seek(start, io.SeekStart); err != nil {
 			return Publication{}, err
@@ -61,8 +67,10 @@ func (p Publisher) submitWithFailover(ctx context.Context, data io.Reader, optio
 		if !isRetryable(err) || ctx.Err() != nil {
 			return published, err
 		}
-		if failed == nil || failed.term.Compare(target.term) < 0 {
-			failed, deadline = target, time.Now().Add(timeout)
+		if isNewTerm {
+			failed, retryTime = target, 0
+		} else {
+			retryTime += min(time.Since(startedAt)+searchPeriod, timeout/2)
 		}
 		target, lastFailure = successor, err
 		if target == nil && !waitFor(ctx, searchPeriod) {
@@ -82,7 +90,7 @@ func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublis
 			successor, _ = p.findActive(ctx, target)
 		}
 	})
-	body := newHashingReader(data)
+	body := newHashingReader(ctx, data)
 	defer body.detachSource()
 	published, err := p.postData(ctx, target.url, body, options)
 	cancel()
@@ -94,7 +102,7 @@ func isRetryable(err error) bool {
 	if refusal, ok := errors.AsType[*APIError](err); ok {
 		return refusal.StatusCode > http.StatusNotImplemented && refusal.Code != "queue_full"
 	}
-	return err != nil && !errors.Is(err, errSource)
+	return err != nil && !errors.Is(err, errSource) && !errors.Is(err, ErrNoActivePublisher)
 }
 
 // findActive polls all publishers until one is active, in a higher term than
@@ -154,26 +162,4 @@ func waitFor(ctx context.Context, duration time.Duration) bool {
 	case <-ctx.Done():
 		return false
 	}
-}
-
-// makeSeekable returns data and its position, or else a temporary copy that release deletes.
-func makeSeekable(data io.Reader) (source io.ReadSeeker, start int64, release func(), err error) {
-	if seekable, ok := data.(io.ReadSeeker); ok {
-		if position, err := seekable.Seek(0, io.SeekCurrent); err == nil {
-			return seekable, position, func() {}, nil
-		}
-	}
-	file, err := os.CreateTemp("", "colonnade-upload-")
-	if err != nil {
-		return nil, 0, nil, err
-	}
-	release = func() {
-		file.Close()
-		os.Remove(file.Name())
-	}
-	if _, err := io.Copy(file, data); err != nil {
-		release()
-		return nil, 0, nil, err
-	}
-	return file, 0, release, nil
 }

@@ -96,3 +96,9 @@ func TestSubmitWithStandbysEndsInBoundedTime(t *testing.T) {
 	}
 	require.Empty(t, standby.keys)
 }
+
+func TestPublishFailsWithReducedDurability(t *testing.T) {
+	reference, err := client.Publisher{URL: startMockPublisher(t, 1, nil).url}.Publish(t.Context(), strings.NewReader("data"))
+	require.ErrorIs(t, err, client.ErrReducedDurability)
+	require.EqualValues(t, 4, reference.Length())
+}

@@ -3,11 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"hash"
 	"io"
 	"net/http"
 	"strings"
@@ -16,6 +15,10 @@ import (
 )
 
 const maxReplyBytes = 64 << 10
+
+// ErrReducedDurability reports data that was published with Publication.IsDurabilityReduced.
+// Repeating the call publishes it again, and succeeds once enough ordinary members are up.
+var ErrReducedDurability = errors.New("reduced durability: too few ordinary members hold the data, so it depends on the full-custody nodes")
 
 // errSource wraps an error of the caller's reader.
 var errSource = errors.New("read data")
@@ -28,13 +31,13 @@ type Publisher struct {
 	// goes to whichever is active, and is sent again after a failover. Data that
 	// is not an io.Seeker is then first copied to a temporary file.
 	StandbyURLs []string
-	// FailoverTimeout is how long a call with StandbyURLs continues after a failure
-	// without a new term. Zero means DefaultFailoverTimeout.
+	// FailoverTimeout is how long a call continues while no active publisher answers, or
+	// with StandbyURLs, while one keeps failing. Zero means DefaultFailoverTimeout.
 	FailoverTimeout time.Duration
 	// Token is a customer's token, or the operator's. It selects the namespace.
 	Token string
-	// HTTPClient defaults to http.DefaultClient. A timeout on it must allow one
-	// round interval for each round that the data fills.
+	// HTTPClient defaults to one that notices a dead connection within 30 s. A timeout
+	// on it must allow one round interval for each round that the data fills.
 	HTTPClient *http.Client
 }
 
@@ -43,6 +46,8 @@ type SubmitOptions struct {
 	// IdempotencyKey, if not empty, makes the publisher answer a call with the same
 	// key and data with the first call's reference, for an hour.
 	IdempotencyKey string
+
+	isKeyGenerated bool
 }
 
 // Publication is the acknowledgement of data whose rounds are all certified.
@@ -66,9 +71,13 @@ func (e *APIError) Error() string {
 	return fmt.Sprintf("publisher replied %d %s: %s", e.StatusCode, e.Code, e.Message)
 }
 
-// Publish is Submit with default options, and returns only the reference.
+// Publish is Submit with default options, and returns only the reference. If durability
+// is reduced, it returns the reference with ErrReducedDurability.
 func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, error) {
 	published, err := p.Submit(ctx, data, SubmitOptions{})
+	if err == nil && published.IsDurabilityReduced {
+		err = ErrReducedDurability
+	}
 	return published.Reference, err
 }
 
@@ -77,23 +86,38 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // within an hour then returns that copy's reference, unless the publisher had sent
 // a reply that was lost: options.IdempotencyKey covers that case too.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
+	if options.IdempotencyKey == "" {
+		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
+	}
 	if len(p.StandbyURLs) > 0 {
 		return p.submitWithFailover(ctx, data, options)
 	}
-	return p.postData(ctx, p.URL, newHashingReader(data), options)
+	return p.postData(ctx, p.URL, newHashingReader(ctx, data), options)
 }
 
 func (p Publisher) postData(ctx context.Context, url string, body *hashingReader, options SubmitOptions) (published Publication, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() { cancel(p.waitForSilence(ctx, url, body)) })
 	request, err := p.newRequest(ctx, http.MethodPost, url, "/v1/data", body)
+	if err == nil {
+		request.ContentLength, err = body.fixLength()
+	}
 	if err != nil {
 		return Publication{}, err
 	}
 	request.Header.Set("Content-Type", "application/octet-stream")
 	request.Header.Set("Expect", "100-continue") // A wrong token is refused before the upload.
-	if options.IdempotencyKey != "" {
-		request.Header.Set("Idempotency-Key", options.IdempotencyKey)
+	request.Header.Set("Idempotency-Key", options.IdempotencyKey)
+	if options.isKeyGenerated {
+		request.Header.Set("Idempotency-Key-Generated", "true")
 	}
 	if err := p.sendRequest(request, &published); err != nil {
+		if cause := context.Cause(ctx); errors.Is(cause, ErrNoActivePublisher) {
+			err = cause
+		}
 		return Publication{}, err
 	}
 	if length, digest := body.getSummary(); published.Reference.Length() != length || published.Reference.Digest() != digest {
@@ -113,7 +137,7 @@ func (p Publisher) newRequest(ctx context.Context, method, url, path string, bod
 
 // sendRequest decodes the reply into reply, or returns it as an *APIError.
 func (p Publisher) sendRequest(request *http.Request, reply any) error {
-	response, err := cmp.Or(p.HTTPClient, http.DefaultClient).Do(request)
+	response, err := cmp.Or(p.HTTPClient, defaultHTTPClient).Do(request)
 	if err != nil {
 		return err
 	}
@@ -126,45 +150,4 @@ func (p Publisher) sendRequest(request *http.Request, reply any) error {
 		return fmt.Errorf("%s %s: invalid reply with status %d: %w", request.Method, request.URL.Redacted(), response.StatusCode, err)
 	}
 	return err
-}
-
-// hashingReader has a mutex because net/http may read a body after Do returns.
-type hashingReader struct {
-	mutex sync.Mutex
-	// source is nil after detachSource.
-	source io.Reader
-	digest hash.Hash
-	length int64
-}
-
-func newHashingReader(source io.Reader) *hashingReader {
-	return &hashingReader{source: source, digest: sha256.New()}
-}
-
-func (r *hashingReader) Read(buffer []byte) (int, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.source == nil {
-		return 0, io.ErrClosedPipe
-	}
-	count, err := r.source.Read(buffer)
-	r.digest.Write(buffer[:count])
-	r.length += int64(count)
-	if err != nil && err != io.EOF { //nolint:errorlint // Only io.EOF itself ends a stream.
-		err = fmt.Errorf("%w: %w", errSource, err)
-	}
-	return count, err
-}
-
-// detachSource waits for a running Read, and makes later ones fail.
-func (r *hashingReader) detachSource() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.source = nil
-}
-
-func (r *hashingReader) getSummary() (length int64, digest [sha256.Size]byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.length, [sha256.Size]byte(r.digest.Sum(nil))
 }

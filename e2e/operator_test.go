@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -137,7 +138,7 @@ func (n *operatedNetwork) publishData(ctx context.Context, random *rand.ChaCha8,
 	urls := n.ListPublisherURLs()
 	publisher := client.Publisher{URL: urls[0], StandbyURLs: urls[1:], FailoverTimeout: devnettest.Timeout, Token: strings.TrimSpace(string(token))}
 	reference, err := publisher.Publish(ctx, bytes.NewReader(data))
-	if err != nil {
+	if err != nil && !errors.Is(err, client.ErrReducedDurability) {
 		return round.Reference{}, err
 	}
 	n.mutex.Lock()

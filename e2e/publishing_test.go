@@ -93,7 +93,7 @@ func TestCustomerPublishesAndFollowsThroughAFailover(t *testing.T) {
 	publishers := manifest.ListPublishers()
 	secret := requireSuccess(t, "token", "create", "rollup", "--api", publishers[0].APIURL, "--token-file", publishers[0].TokenFile)
 	customerFlags := []string{"--api", strings.Join(manifest.ListPublisherURLs(), ","), "--token-file", writeInputFile(t, []byte(secret))}
-	altDA := startAltDA(t, append(customerFlags, "--network", manifest.NetworkFile, "--timeout=10s")...)
+	altDA := startAltDA(t, append(customerFlags, "--network", manifest.NetworkFile, "--timeout=10s", "--alt-da-allow-reduced-durability")...)
 
 	reader, err := client.Open(manifest.NetworkFile, client.Options{})
 	require.NoError(t, err)

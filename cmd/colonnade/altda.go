@@ -21,6 +21,7 @@ func newAltDACommand() *cobra.Command {
 	var flags publisherFlags
 	var readerFlags *clientFlags
 	var address string
+	var backend altDABackend
 	command := &cobra.Command{
 		Use:   "alt-da --network PATH [--api URL --token-file PATH]",
 		Short: "Run an OP Stack alt-DA server without a node",
@@ -31,7 +32,7 @@ func newAltDACommand() *cobra.Command {
 			if parsed, _ := netip.ParseAddrPort(address); !parsed.Addr().IsLoopback() {
 				return cli.NewUsageError("--alt-da-address is %q, expected a loopback IP:PORT, because its client sends no token", address)
 			}
-			backend := altDABackend{logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))}
+			backend.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			if len(flags.urls) > 0 || flags.tokenPath != "" {
 				backend.publisher, err = flags.loadPublisher()
 			}
@@ -52,6 +53,7 @@ func newAltDACommand() *cobra.Command {
 	flags.addFlags(command)
 	readerFlags = addClientFlags(command, client.DefaultTimeout)
 	command.Flags().StringVar(&address, "alt-da-address", "127.0.0.1:3100", "loopback IP:PORT to listen on")
+	command.Flags().BoolVar(&backend.allowsReducedDurability, "alt-da-allow-reduced-durability", false, "acknowledge inputs that depend on the full-custody nodes")
 	return command
 }
 
@@ -59,8 +61,9 @@ func newAltDACommand() *cobra.Command {
 type altDABackend struct {
 	reader *client.Client
 	// publisher has no URL on a server that only reads.
-	publisher client.Publisher
-	logger    *slog.Logger
+	publisher               client.Publisher
+	logger                  *slog.Logger
+	allowsReducedDurability bool
 }
 
 func (b altDABackend) PublishInput(ctx context.Context, input io.Reader) (round.Reference, error) {
@@ -70,6 +73,9 @@ func (b altDABackend) PublishInput(ctx context.Context, input io.Reader) (round.
 	published, err := b.publisher.Submit(ctx, input, client.SubmitOptions{})
 	if err == nil {
 		b.logger.Info("published", "bytes", published.Reference.Length(), "reference", published.Reference, "is_durability_reduced", published.IsDurabilityReduced)
+		if published.IsDurabilityReduced && !b.allowsReducedDurability {
+			return round.Reference{}, api.ErrReducedDurability
+		}
 		return round.ParseReference(published.Reference.String())
 	}
 	b.logger.Warn("publishing failed", "error", err)

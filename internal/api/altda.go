@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/publisher"
@@ -26,6 +27,11 @@ const maxForwardedInputBytes = 64 << 20
 // the type of a generic commitment, and Colonnade's DA layer byte. Rollups store
 // commitments on their base chain, so it must never change.
 var commitmentPrefix = []byte{0x01, 0x43}
+
+// ErrReducedDurability answers an input with reduced durability, because the protocol has no warnings.
+var ErrReducedDurability = newError(http.StatusServiceUnavailable, "reduced_durability",
+	"too few ordinary members hold the input, so it could be lost with the full-custody nodes; retry once more are up, "+
+		"or start the server with --alt-da-allow-reduced-durability")
 
 // altDAServer serves the OP Stack's DA server protocol. Its client sends no token,
 // which is why the listener is confined to loopback.
@@ -55,6 +61,8 @@ func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend
 		},
 		writeInput: func(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
 			writer.Header().Set("Content-Type", contentTypeBytes)
+			// Under HTTP/1.0, only the length distinguishes an aborted response from a complete one.
+			writer.Header().Set("Content-Length", strconv.FormatInt(reference.Length, 10))
 			return backend.FetchInput(request.Context(), reference, writer)
 		},
 	}.serveInputs(ctx, listener)

@@ -23,7 +23,7 @@ var binaryContentType = []string{"Content-Type", "application/octet-stream"}
 // startAltDANode returns a description whose APIURL is that of the alt-DA server.
 func startAltDANode(network *devnettest.Network, index int) (server devnet.Node, stop func()) {
 	options := network.GetOptions(index)
-	options.Config.AltDAAddress = "127.0.0.1:0"
+	options.Config.AltDAAddress, options.Config.AltDAAllowsReduced = "127.0.0.1:0", true
 	running, stop := network.StartNode(options)
 	return devnet.Node{APIURL: running.API.GetAltDAURL()}, stop
 }
@@ -114,4 +114,26 @@ func TestAltDAAddressMustBeLoopback(t *testing.T) {
 		config.AltDAAddress = address
 		require.Equal(t, isValid, config.Validate() == nil, address)
 	}
+}
+
+func TestAltDARefusesReducedDurabilityUntilMembersCoverTheData(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 2, 1)
+	options := network.GetOptions(0)
+	options.Config.AltDAAddress = "127.0.0.1:0"
+	running, _ := network.StartNode(options)
+	server := devnet.Node{APIURL: running.API.GetAltDAURL()}
+	for index := 1; index < len(network.Nodes); index++ {
+		network.StartNode(network.GetOptions(index))
+	}
+	_, publication := network.Publish(1)
+	require.True(t, publication.IsDurabilityReduced)
+	requireRefusal(t, "503 reduced_durability", server, http.MethodPost, "/put", "frame", binaryContentType...)
+
+	member := network.Nodes[3]
+	devnettest.WaitUntil(t, "the retry succeeds", func() bool {
+		sendRequest(t, member, http.MethodPut, "/v1/custody", `{"group_count": 100}`, getAuthorization(t, member)...)
+		statusCode, _ := sendRequest(t, server, http.MethodPost, "/put", "frame", binaryContentType...)
+		return statusCode == http.StatusOK
+	})
 }

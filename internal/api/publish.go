@@ -54,6 +54,9 @@ func (s *Server) publishBody(
 
 func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
 	published, err := s.publishBody(writer, request, publisher.Request{})
+	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
+		err = ErrReducedDurability
+	}
 	return published.Reference, err
 }
 

@@ -23,7 +23,7 @@ func (s *supervisor) publishRandomRows(ctx context.Context, publisher client.Pub
 	submissions.SetLimit(maxPendingCount)
 	var isFailing atomic.Bool
 	submitRows := func() error {
-		_, err := publisher.Publish(ctx, io.LimitReader(rand.Reader, int64(s.RowCount*round.RowPayloadBytes-publishing.MaxOverheadBytes)))
+		_, err := publisher.Submit(ctx, io.LimitReader(rand.Reader, int64(s.RowCount*round.RowPayloadBytes-publishing.MaxOverheadBytes)), client.SubmitOptions{})
 		wasFailing := isFailing.Swap(err != nil)
 		if err != nil && !wasFailing && ctx.Err() == nil {
 			fmt.Fprintf(s.Progress, "Publishing random rows failed and will be retried: %v\n", err)

@@ -52,6 +52,7 @@ type Config struct {
 	APIAddress           string      `toml:"api_address" comment:"HOST:PORT of the HTTP API."`
 	APIAllowedHosts      []string    `toml:"api_allowed_hosts" comment:"Host names that the API answers to, besides localhost and IP addresses."`
 	AltDAAddress         string      `toml:"alt_da_address" comment:"Loopback IP:PORT of the OP Stack alt-DA server. Empty: off."`
+	AltDAAllowsReduced   bool        `toml:"alt_da_allow_reduced_durability" comment:"Let the alt-DA server acknowledge inputs that depend on the full-custody nodes."`
 	TokenFile            string      `toml:"token_file" comment:"Path of the API's bearer token, created on the first start."`
 	LogLevel             string      `toml:"log_level" comment:"Log level: debug, info, warn or error."`
 	LogFormat            string      `toml:"log_format" comment:"Log format: text or json."`

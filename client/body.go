@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"hash"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+)
+
+// minAnnouncedBytes is the least length that an upload announces. It is the lowest queue
+// limit, and above the false sizes of the files in /proc and /sys.
+const minAnnouncedBytes = 1 << 20
+
+// hashingReader has a mutex because net/http may read a body after Do returns.
+type hashingReader struct {
+	mutex sync.Mutex
+	// source is nil after detachSource.
+	source io.Reader
+	ctx    context.Context
+	digest hash.Hash
+	// length can be read while a Read blocks.
+	length atomic.Int64
+	// announcedLength is the result of fixLength.
+	announcedLength int64
+}
+
+func newHashingReader(ctx context.Context, source io.Reader) *hashingReader {
+	return &hashingReader{ctx: ctx, source: source, digest: sha256.New()}
+}
+
+// fixLength returns the length of a large file, and otherwise 0, so that the publisher can refuse
+// it before the upload. Bytes that are appended later are not read. It must precede Read.
+func (r *hashingReader) fixLength() (int64, error) {
+	seeker, start, isSeekable := getPosition(r.source)
+	if !isSeekable {
+		return 0, nil
+	}
+	if end, err := seeker.Seek(0, io.SeekEnd); err == nil && end-start >= minAnnouncedBytes {
+		r.source, r.announcedLength = io.LimitReader(seeker, end-start), end-start
+	}
+	_, err := seeker.Seek(start, io.SeekStart)
+	return r.announcedLength, err
+}
+
+func getPosition(data io.Reader) (seeker io.ReadSeeker, position int64, isSeekable bool) {
+	seeker, isSeekable = data.(io.ReadSeeker)
+	if !isSeekable {
+		return nil, 0, false
+	}
+	position, err := seeker.Seek(0, io.SeekCurrent)
+	return seeker, position, err == nil
+}
+
+func (r *hashingReader) Read(buffer []byte) (int, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.source == nil {
+		return 0, io.ErrClosedPipe
+	}
+	count, err := r.source.Read(buffer)
+	r.digest.Write(buffer[:count])
+	switch length := r.length.Add(int64(count)); {
+	case r.ctx.Err() != nil: // What canceled the call may also have ended the source early.
+		err = r.ctx.Err()
+	case err != nil && err != io.EOF: //nolint:errorlint // Only io.EOF itself ends a stream.
+		err = fmt.Errorf("%w: %w", errSource, err)
+	case err != nil && length < r.announcedLength:
+		err = fmt.Errorf("%w: it shrank from %d to %d bytes during the upload", errSource, r.announcedLength, length)
+	}
+	return count, err
+}
+
+// detachSource waits for a running Read, and makes later ones fail.
+func (r *hashingReader) detachSource() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.source = nil
+}
+
+func (r *hashingReader) getSummary() (length int64, digest [sha256.Size]byte) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.length.Load(), [sha256.Size]byte(r.digest.Sum(nil))
+}
+
+// makeSeekable returns data and its position, or else a temporary copy that release deletes.
+func makeSeekable(ctx context.Context, data io.Reader) (source io.ReadSeeker, start int64, release func(), err error) {
+	if seeker, position, isSeekable := getPosition(data); isSeekable {
+		return seeker, position, func() {}, nil
+	}
+	file, err := os.CreateTemp("", "colonnade-upload-")
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	// Where an open file can be deleted, a killed process leaves no copy behind.
+	isDeleted := os.Remove(file.Name()) == nil
+	release = func() {
+		file.Close()
+		if !isDeleted {
+			os.Remove(file.Name())
+		}
+	}
+	if _, err := io.Copy(file, newHashingReader(ctx, data)); err != nil {
+		release()
+		return nil, 0, nil, err
+	}
+	return file, 0, release, nil
+}

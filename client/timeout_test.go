@@ -1,0 +1,119 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// roundTripFunc is a publisher's API without sockets, for virtual time.
+type roundTripFunc func(*http.Request) (statusCode int, body string, err error)
+
+func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) {
+	statusCode, body, err := f(request)
+	if err != nil {
+		return nil, err
+	}
+	return &http.Response{StatusCode: statusCode, Body: io.NopCloser(strings.NewReader(body))}, nil
+}
+
+func submitInMemory(t *testing.T, standbyURLs []string, data io.Reader, handle roundTripFunc) error {
+	_, err := client.Publisher{URL: "http://first", StandbyURLs: standbyURLs, HTTPClient: &http.Client{Transport: handle}}.Publish(t.Context(), data)
+	return err
+}
+
+// answerAsActive answers any request as the active publisher of a term does.
+func answerAsActive(request *http.Request, termCounter int) (int, string, error) {
+	if request.Method == http.MethodGet {
+		return http.StatusOK, fmt.Sprintf(`{"state": "active", "term": {"counter": %d}}`, termCounter), nil
+	}
+	data, err := io.ReadAll(request.Body)
+	return http.StatusOK, fmt.Sprintf(`{"reference": %q}`, round.Reference{Round: round.ID{Number: 1}, Length: int64(len(data)), Digest: sha256.Sum256(data)}), err
+}
+
+// failAfter resets the connection of request after delay.
+func failAfter(request *http.Request, delay time.Duration) (int, string, error) {
+	select {
+	case <-time.After(delay):
+		return 0, "", syscall.ECONNRESET
+	case <-request.Context().Done():
+		return 0, "", request.Context().Err()
+	}
+}
+
+func TestEarlierRetryDoesNotShortenTheWaitForAFailover(t *testing.T) {
+	for _, crashDelay := range []time.Duration{50 * time.Second, 10 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			crashAt, uploadCount := time.Now().Add(crashDelay), 0
+			require.NoError(t, submitInMemory(t, []string{"http://second"}, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+				switch isFirst := request.URL.Host == "first"; {
+				case !isFirst && time.Since(crashAt) > 40*time.Second:
+					return answerAsActive(request, 2)
+				case !isFirst || time.Since(crashAt) >= 0:
+					return failAfter(request, 0)
+				case request.Method == http.MethodGet:
+					return answerAsActive(request, 1)
+				}
+				if uploadCount++; uploadCount == 1 {
+					return failAfter(request, 0)
+				}
+				return failAfter(request, time.Until(crashAt))
+			}))
+		})
+	}
+}
+
+func TestSubmitEndsAMinuteAfterThePublisherPauses(t *testing.T) {
+	for _, standbyURLs := range [][]string{nil, {"http://second"}} {
+		synctest.Test(t, func(t *testing.T) {
+			pauseAt := time.Now().Add(10 * time.Minute)
+			err := submitInMemory(t, standbyURLs, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+				if request.Method == http.MethodGet && request.URL.Host == "first" && time.Now().Before(pauseAt) {
+					return answerAsActive(request, 1)
+				}
+				return failAfter(request, time.Hour)
+			})
+			require.ErrorIs(t, err, client.ErrNoActivePublisher)
+			require.InDelta(t, client.DefaultFailoverTimeout, time.Since(pauseAt), float64(15*time.Second))
+		})
+	}
+}
+
+func TestUploadThatSaturatesTheLinkIsNotTakenForAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.NoError(t, submitInMemory(t, nil, strings.NewReader("sixteen bytes..."), func(request *http.Request) (int, string, error) {
+			if request.Method == http.MethodGet {
+				return failAfter(request, time.Hour)
+			}
+			var received bytes.Buffer
+			for err := error(nil); err == nil; time.Sleep(20 * time.Second) {
+				_, err = io.CopyN(&received, request.Body, 1)
+			}
+			statusCode, body, _ := answerAsActive(&http.Request{Body: io.NopCloser(&received)}, 1)
+			return statusCode, body, request.Context().Err()
+		}))
+	})
+}
+
+func TestLargeFileAnnouncesItsLength(t *testing.T) {
+	data := bytes.NewReader(make([]byte, 3<<20))
+	_, err := data.Seek(1<<20, io.SeekStart)
+	require.NoError(t, err)
+	require.NoError(t, submitInMemory(t, nil, data, func(request *http.Request) (int, string, error) {
+		assert.True(t, request.Method == http.MethodGet || request.ContentLength == 2<<20)
+		return answerAsActive(request, 1)
+	}))
+}
