@@ -28,6 +28,9 @@ func (m *InventoryRequest) Validate() error {
 func (m *InventoryReply) Validate() error {
 	var roundCount uint64
 	for _, run := range m.Runs {
+		if run.GetRoundCount() == 0 {
+			return errors.New("round_count of a run is 0")
+		}
 		roundCount += uint64(run.GetRoundCount())
 	}
 	return checkRange("round count", roundCount, 0, MaxInventoryRounds)

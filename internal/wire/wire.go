@@ -81,7 +81,10 @@ func Decode(frame []byte) (Message, error) {
 		return &Unknown{Type: uint32(frame[0])}, nil
 	}
 	message := constructors[frame[0]]()
-	err := proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(frame[1:], message)
+	err := checkEntryCount(frame[1:], message.ProtoReflect().Descriptor())
+	if err == nil {
+		err = proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(frame[1:], message)
+	}
 	if err == nil {
 		err = message.Validate()
 	}
