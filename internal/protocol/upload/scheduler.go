@@ -60,8 +60,10 @@ const (
 	// controller, so that a stalled peer does not consume the link's budget.
 	maxUnsentChunks = 2
 	// maxUnsentSeeds replaces that bound for ClassSeed, because a core.ChunkSent
-	// waits behind one event of every other peer.
-	maxUnsentSeeds = 32
+	// waits behind one event of every other peer. maxUnsentSeedBytes keeps
+	// large stripes well below the transport's limit, which ends a session.
+	maxUnsentSeeds     = 32
+	maxUnsentSeedBytes = 1 << 20
 	// No other class takes a share of the last maxExclusiveTime of ClassSeed's backlog.
 	maxExclusiveTime = 250 * time.Millisecond
 	// Each chunkEquivalentBytes of messages count as one such chunk. A message is
@@ -380,7 +382,8 @@ func (s *Scheduler) takeNextItem() (*peerQueue, *Item) {
 func (s *Scheduler) takeFromClass(class Class) (*peerQueue, *Item) {
 	maxUnsentCount := maxUnsentChunks
 	if class == ClassSeed {
-		maxUnsentCount = maxUnsentSeeds
+		chunkBytes := max(1, s.context.Config.GetChunkBytes(s.context.Config.StripeRows))
+		maxUnsentCount = max(maxUnsentChunks, min(maxUnsentSeeds, maxUnsentSeedBytes/chunkBytes))
 	}
 	for len(s.rotation[class]) > 0 {
 		queue := s.rotation[class][0]

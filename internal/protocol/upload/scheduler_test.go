@@ -220,3 +220,17 @@ func TestClientsYieldOnlyUntilAColumnTakesMaxColumnTime(t *testing.T) {
 	h.runUntilIdle()
 	require.InEpsilon(t, maxColumnTime, h.Now, 0.1)
 }
+
+func TestUnsentSeedsFitTheSendQueueOfASession(t *testing.T) {
+	const sendQueueBytes = 4 << 20
+	for _, stripeRows := range []int{1, 8, 64, 256} {
+		h := newHarness(t)
+		h.Config.MaxRows, h.Config.StripeRows, h.stalledPeer = 256, stripeRows, identity.NodeID{1}
+		for label := range uint64(round.ColumnCount) {
+			h.enqueue(1, ClassSeed, label)
+		}
+		h.runUntilIdle()
+		require.GreaterOrEqual(t, len(h.sent), maxUnsentChunks)
+		require.Less(t, len(h.sent)*h.Config.GetChunkBytes(stripeRows), sendQueueBytes/2, "stripeRows is %d", stripeRows)
+	}
+}
