@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -75,8 +76,27 @@ func (m *portMapper) requestMapping() error {
 	if err != nil {
 		return errors.Join(natPMPError, err)
 	}
+	if err := requestByUPnP(ctx, router, m.getPort()); err != nil {
+		return errors.Join(natPMPError, err, router.Close())
+	}
 	m.upnpRouter.Store(router)
-	return router.AddMapping(ctx, "udp", m.getPort())
+	return nil
+}
+
+type upnpMapper interface {
+	AddMapping(ctx context.Context, protocol string, port int) error
+	GetMapping(protocol string, port int) (netip.AddrPort, bool)
+}
+
+// requestByUPnP reads the mapping back, because AddMapping also returns nil for a refusal.
+func requestByUPnP(ctx context.Context, router upnpMapper, port int) error {
+	if err := router.AddMapping(ctx, "udp", port); err != nil {
+		return err
+	}
+	if _, isMapped := router.GetMapping("udp", port); !isMapped {
+		return fmt.Errorf("UPnP mapping of port %d was refused", port)
+	}
+	return nil
 }
 
 func (m *portMapper) requestByNATPMP() (netip.AddrPort, error) {
