@@ -53,10 +53,12 @@ func (s *session) getProbePeriod(roundTrip time.Duration) time.Duration {
 	return min(max(probePeriod, 2*roundTrip), maxProbePeriod)
 }
 
-// sendProbe sends a probe if nothing was acknowledged since the last message, or
+func (s *session) sendProbe() { s.sendProbeIfNeeded(s.connection.quic.ConnectionStats()) }
+
+// sendProbeIfNeeded sends a probe if nothing was acknowledged since the last message, or
 // if the round-trip estimate is inflated.
-func (s *session) sendProbe() {
-	p, stats := &s.prober, s.connection.quic.ConnectionStats()
+func (s *session) sendProbeIfNeeded(stats quic.ConnectionStats) {
+	p := &s.prober
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if stats.LatestRTT != p.roundTripSample && !hasInflatedRoundTrip(stats) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/quic-go/quic-go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
@@ -32,31 +33,47 @@ func countProbes(receiver *Transport) *atomic.Int32 {
 	return &probeCount
 }
 
+// waitUntilIdle counts polls instead of time, which also passes while the process is not scheduled.
+func waitUntilIdle(t *testing.T, connection *quic.Conn) {
+	var previous quic.ConnectionStats
+	idlePollCount := 0
+	waitUntil(t, "the connection is idle", func() bool {
+		idlePollCount++
+		if current := connection.ConnectionStats(); current != previous {
+			previous, idlePollCount = current, 0
+		}
+		return idlePollCount >= 50
+	})
+}
+
 func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 	receiverLink := listenOnLink(t, 0, link.Profile{})
 	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
 	receiver := openTestTransport(t, 2, Options{PacketConn: receiverLink})
 	connectPair(t, sender, receiver)
 	probeCount := countProbes(receiver)
-	checkProbes := func(description string) {
-		previousCount := probeCount.Load()
-		sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
-		// This packet reaches the sender, and acknowledges nothing.
-		receiver.Perform(core.Send{Peer: sender.nodeID, Message: &wire.Ping{Nonce: 2}})
-		waitUntil(t, description, func() bool { return probeCount.Load() > previousCount })
-	}
+	// An earlier acknowledgment that arrives after the message rightly ends its probes.
+	waitUntilIdle(t, sender.getReportedSession(receiver.nodeID).connection.quic)
 
 	// To the sender, late acknowledgments look like a pause of the receiver.
 	receiverLink.UpdateProfile(func(profile *link.Profile) {
 		profile.GetDelay = func(_, _ link.Position) time.Duration { return 2 * maxProbeTimeout }
 	})
-	time.Sleep(probePeriod / 4)
-	checkProbes("a probe follows a message that has no acknowledgment")
+	previousCount := probeCount.Load()
+	sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
+	// This packet reaches the sender, and acknowledges nothing.
+	receiver.Perform(core.Send{Peer: sender.nodeID, Message: &wire.Ping{Nonce: 2}})
+	waitUntil(t, "a probe follows a message that has no acknowledgment", func() bool { return probeCount.Load() > previousCount })
+}
 
-	connection := sender.getReportedSession(receiver.nodeID).connection.quic
-	waitUntil(t, "the round-trip estimate is inflated", func() bool { return hasInflatedRoundTrip(connection.ConnectionStats()) })
-	receiverLink.UpdateProfile(func(profile *link.Profile) { profile.GetDelay = nil })
-	checkProbes("a probe follows a message that is acknowledged")
+func TestProbeFollowsAnAcknowledgedMessageWhileTheRoundTripIsInflated(t *testing.T) {
+	sender, receiver := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
+	connectPair(t, sender, receiver)
+	probeCount := countProbes(receiver)
+	// A pause has left this estimate, and the new sample shows an acknowledgment.
+	stats := quic.ConnectionStats{LatestRTT: time.Millisecond, SmoothedRTT: time.Second, MeanDeviation: time.Second}
+	sender.getReportedSession(receiver.nodeID).sendProbeIfNeeded(stats)
+	waitUntil(t, "a probe follows", func() bool { return probeCount.Load() > 0 })
 }
 
 func TestNoProbeFollowsAnAcknowledgedMessage(t *testing.T) {
