@@ -23,7 +23,9 @@ func (s *session) handleReserveCall([]byte) (reply []byte, ok bool) {
 	if !t.isRelay.Load() || s.connection.isRelayed || !t.options.IsMember(s.state.id) || !t.relay.addReservation(s) {
 		return nil, false
 	}
-	context.AfterFunc(s.connection.quic.Context(), func() { t.relay.removeReservation(s) })
+	s.reservationCleanup.Do(func() {
+		context.AfterFunc(s.connection.quic.Context(), func() { t.relay.removeReservation(s) })
+	})
 	s.pin()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"sync"
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
@@ -46,6 +47,8 @@ type session struct {
 	liveness   liveness
 	// datagrams is nil unless both sides offered the datagram path.
 	datagrams *datagramSession
+	// reservationCleanup registers the removal of the peer's relay reservation.
+	reservationCleanup sync.Once
 
 	// The fields below are guarded by transport.mutex.
 	sendQueue      []queuedMessage
