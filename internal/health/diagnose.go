@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// connectGrace and inboundGrace keep a node that has just started from reporting problems.
-	connectGrace, inboundGrace = 10 * time.Second, 5 * time.Minute
+	// connectGrace keeps a node that has just started from reporting problems.
+	connectGrace = 10 * time.Second
+	// InboundGrace is how long a node may be without an inbound connection, and the period of Symptoms.HasInboundPeer.
+	InboundGrace = 5 * time.Minute
 	// maxStallTimeout and one default interval stay below a minute.
 	minStallTimeout, maxStallTimeout = 10 * time.Second, 30 * time.Second
 	// stallIntervalCount is the number of intervals without progress that is a problem.
@@ -126,8 +128,8 @@ func (s Symptoms) diagnoseConnection() (problems []Problem) {
 		problems = append(problems, AddressChanged.NewProblem("The public address changed from %s to %s, so others may not reach this node for up to a minute.", change.Previous, change.Current))
 	case s.IsRegistered && s.NeedsRelay:
 		problems = append(problems, Unreachable.NewProblem("This node is behind NAT or a firewall and no relay answers, so others cannot read its columns."))
-	case s.IsRegistered && !s.HasInboundPeer && hasUnconnectedMember && s.Uptime > inboundGrace:
-		problems = append(problems, Unreachable.NewProblem("No peer has opened a connection to this node, so others may be unable to read its columns."))
+	case s.IsRegistered && !s.HasInboundPeer && hasUnconnectedMember && s.Uptime > InboundGrace:
+		problems = append(problems, Unreachable.NewProblem("No peer has opened a connection to this node for 5 minutes, so others may be unable to read its columns."))
 	}
 	if s.ClockOffset.Abs() > maxClockOffset {
 		direction := "behind"

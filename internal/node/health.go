@@ -58,7 +58,7 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 
 // diagnoseNode adds the symptoms from outside the machine, and sets the health and problems of status.
 func (n *Node) diagnoseNode(status *Status, symptoms health.Symptoms, connections transport.Status) {
-	symptoms.HasInboundPeer = connections.InboundMemberCount+connections.InboundClientCount > 0
+	symptoms.HasInboundPeer = n.Transport.HadInboundPeerWithin(health.InboundGrace)
 	symptoms.HasParameterMismatch = connections.ParameterMismatchCount > 0
 	symptoms.ProtocolVersion, symptoms.IncompatibleVersion = transport.ProtocolVersion, connections.IncompatibleVersion
 	symptoms.MissingFamily = connections.MissingFamily

@@ -56,6 +56,11 @@ func (t *Transport) SetClientLoad(isHigh bool) {
 	clients.limit = t.options.Limits.GetClientLimit(isHigh)
 }
 
+// HadInboundPeerWithin reports whether a connection that a peer dialed was open during the last period.
+func (t *Transport) HadInboundPeerWithin(period time.Duration) bool {
+	return t.admission.members.wasUsedWithin(period) || t.admission.clients.wasUsedWithin(period)
+}
+
 // getPublicSubnet returns an IPv4 address or an IPv6 /56, or the zero value unless address is public.
 func getPublicSubnet(address netip.Addr) netip.Prefix {
 	if !isPublicAddress(address) {
@@ -73,6 +78,7 @@ type quota struct {
 	usedCount    int
 	refusedCount uint64
 	bySubnet     map[netip.Prefix]int
+	releasedAt   time.Time
 }
 
 // acquire takes one unit. release may be called more than once.
@@ -92,12 +98,19 @@ func (q *quota) acquire(address netip.Addr) (release func(), err error) {
 	return sync.OnceFunc(func() {
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
+		q.releasedAt = time.Now()
 		q.usedCount--
 		q.bySubnet[subnet]--
 		if q.bySubnet[subnet] == 0 {
 			delete(q.bySubnet, subnet)
 		}
 	}), nil
+}
+
+func (q *quota) wasUsedWithin(period time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.usedCount > 0 || time.Since(q.releasedAt) < period
 }
 
 func (q *quota) getCounts() (usedCount int, refusedCount uint64) {

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/stretchr/testify/require"
@@ -103,4 +104,17 @@ func TestClosedConnectionCountsUntilItsEventsAreConsumed(t *testing.T) {
 	expectEvent[core.MessageReceived](t, node)
 	expectEvent[core.PeerDisconnected](t, node)
 	connectPair(t, openTestTransport(t, 3, Options{IsDialOnly: true}), node)
+}
+
+func TestInboundPeerIsRememberedAfterItDisconnects(t *testing.T) {
+	client, node := openTestTransport(t, 1, Options{IsDialOnly: true}), openTestTransport(t, 2, Options{})
+	require.False(t, node.HadInboundPeerWithin(time.Hour))
+	connectPair(t, client, node)
+	require.True(t, node.HadInboundPeerWithin(0))
+	require.False(t, client.HadInboundPeerWithin(time.Hour))
+
+	require.NoError(t, client.Close())
+	expectEvent[core.PeerDisconnected](t, node)
+	waitUntil(t, "the connection is released", func() bool { return !node.HadInboundPeerWithin(0) })
+	require.True(t, node.HadInboundPeerWithin(time.Hour))
 }
