@@ -28,6 +28,11 @@ type receivedPackets struct {
 	isInBurst       bool
 }
 
+// HasReceived reports whether the acknowledgment covers packet number.
+func (a Ack) HasReceived(number uint32) bool {
+	return number <= a.Largest && ^a.Missing>>(a.Largest-number)&1 != 0
+}
+
 func (r *receivedPackets) isNew(number uint32) bool {
 	return number > r.ack.Largest || r.ack.Missing>>(r.ack.Largest-number)&1 != 0
 }

@@ -22,6 +22,16 @@ type Counters struct {
 	FallbackCount uint64 `json:"fallback_count"`
 }
 
+// Add returns the sums of c and other.
+func (c Counters) Add(other Counters) Counters {
+	c.SentPacketCount += other.SentPacketCount
+	c.ReceivedPacketCount += other.ReceivedPacketCount
+	c.LostPacketCount += other.LostPacketCount
+	c.TimeoutCount += other.TimeoutCount
+	c.FallbackCount += other.FallbackCount
+	return c
+}
+
 // Endpoint schedules the connections of one node. The zero value is ready.
 type Endpoint struct {
 	Counters Counters

@@ -91,7 +91,7 @@ func (c *Connection) receiveAck(now time.Duration, ack Ack) {
 	var newest sentPacket
 	index := 0
 	for ; index < len(c.inFlight) && c.inFlight[index].number <= ack.Largest; index++ {
-		if sent := &c.inFlight[index]; !sent.isResolved && ^ack.Missing>>(ack.Largest-sent.number)&1 != 0 {
+		if sent := &c.inFlight[index]; !sent.isResolved && ack.HasReceived(sent.number) {
 			newest = *sent
 			c.resolveAcked(now, sent)
 		} else if sent.overtakenAt == 0 {
@@ -181,6 +181,8 @@ func (c *Connection) resolveLosses(now time.Duration, priorFlightBytes int) {
 		c.requeueSpans(sent)
 	}
 	c.inFlight = dropFront(c.inFlight, resolvedCount)
+	// A stalled connection sends no bulk data, so only a packet in flight gives it a deadline.
+	c.isPingDue = c.isPingDue || c.isStalled() && len(c.inFlight) == 0
 }
 
 // getLossTime returns when an unresolved packet counts as lost, or never.

@@ -46,12 +46,17 @@ type datagramPath struct {
 	// mutex guards the fields below and every datagramSession. It is locked before Transport.mutex.
 	mutex    sync.Mutex
 	endpoint datagram.Endpoint
+	// untrustedEndpoint has the peers that are not known as members. Anyone can report losses and delays
+	// at will, so theirs must not reach the estimates and the window that the members' connections share.
+	untrustedEndpoint datagram.Endpoint
 	// sessions is keyed by the connection ID of received packets.
 	sessions map[uint32]*datagramSession
 	received datagram.Packet
 	// burst holds the sealed packets to burstSession that are not yet written.
 	burst        udp.Burst
 	burstSession *datagramSession
+	// The packets in burst are numbered from firstBurstNumber to lastBurstNumber.
+	firstBurstNumber, lastBurstNumber uint32
 	// timer expires at timerAt, or is stopped if that is 0.
 	timer   timerfd.Timer
 	timerAt time.Duration
@@ -88,13 +93,13 @@ func (t *Transport) SetStarved(isStarved bool) {
 	path := t.endpoint.datagrams
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
-	path.endpoint.IsStarved = isStarved
+	path.endpoint.IsStarved, path.untrustedEndpoint.IsStarved = isStarved, isStarved
 }
 
 func (p *datagramPath) getCounters() datagram.Counters {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.endpoint.Counters
+	return p.endpoint.Counters.Add(p.untrustedEndpoint.Counters)
 }
 
 // receivePackets handles those of messages that are authentic packets of a session.
@@ -133,9 +138,14 @@ func (p *datagramPath) receivePackets(messages []ipv4.Message) {
 func (p *datagramPath) flushLocked() {
 	now := time.Since(p.origin)
 	p.endpoint.Flush(now)
+	p.untrustedEndpoint.Flush(now)
 	p.writeBurst()
 	p.hasNewEvents = false
-	switch deadline, ok := p.endpoint.GetDeadline(); {
+	deadline, ok := p.endpoint.GetDeadline()
+	if other, hasOther := p.untrustedEndpoint.GetDeadline(); hasOther && (!ok || other < deadline) {
+		deadline, ok = other, true
+	}
+	switch {
 	case p.isTimerPostponed || deadline == p.timerAt:
 	case ok:
 		p.timerAt = deadline
@@ -163,6 +173,7 @@ func (p *datagramPath) handleTimer() {
 	}
 	p.timerAt = 0
 	p.endpoint.HandleDeadlines(now)
+	p.untrustedEndpoint.HandleDeadlines(now)
 	p.flushLocked()
 }
 
@@ -180,10 +191,10 @@ func (p *datagramPath) addPacket(s *datagramSession, packet *datagram.Packet) {
 	burst, packetBytes := &p.burst, packet.CountBytes()
 	if s != p.burstSession || packetBytes > burst.SegmentBytes {
 		p.writeBurst()
-		p.burstSession, burst.SegmentBytes = s, packetBytes
+		p.burstSession, burst.SegmentBytes, p.firstBurstNumber = s, packetBytes, packet.Number
 	}
-	burst.Payload = s.sealer.SealPacket(burst.Payload, packet)
-	if packetBytes < burst.SegmentBytes || len(burst.Payload) == datagram.MaxBurstPackets*burst.SegmentBytes {
+	burst.Payload, p.lastBurstNumber = s.sealer.SealPacket(burst.Payload, packet), packet.Number
+	if packetBytes < burst.SegmentBytes || len(burst.Payload) >= s.segmentation.getMaxPacketCount()*burst.SegmentBytes {
 		p.writeBurst()
 	}
 }
@@ -193,6 +204,7 @@ func (p *datagramPath) writeBurst() {
 	if s := p.burstSession; s != nil {
 		p.burst.Address, p.burst.Control = s.session.connection.quic.RemoteAddr().(*net.UDPAddr), s.sourceControl
 		p.writer.WriteBurst(p.burst)
+		s.segmentation.recordWrite(p.firstBurstNumber, p.lastBurstNumber)
 		p.burstSession, p.burst.Payload = nil, p.burst.Payload[:0]
 	}
 }

@@ -41,6 +41,7 @@ type datagramSession struct {
 	receivedControl, sourceControl []byte
 	// streamPacketCount is the number of QUIC packets received at the last ProbeStream.
 	streamPacketCount uint64
+	segmentation      segmentationMonitor
 }
 
 // openSession derives the keys of s and begins to accept its packets.
@@ -61,9 +62,9 @@ func (p *datagramPath) openSession(s *session) (*datagramSession, error) {
 		d.sealer, d.opener = server, client
 		d.sourceControl = s.transport.endpoint.encodeSourceIP(s.connection.getLocalIP())
 	}
-	bufferBytes := datagram.UntrustedBufferBytes
+	endpoint, bufferBytes := &p.untrustedEndpoint, datagram.UntrustedBufferBytes
 	if getConnectionState(conn).isTrusted.Load() {
-		bufferBytes = datagram.TrustedBufferBytes
+		endpoint, bufferBytes = &p.endpoint, datagram.TrustedBufferBytes
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -71,7 +72,7 @@ func (p *datagramPath) openSession(s *session) (*datagramSession, error) {
 		return nil, errConnectionIDInUse
 	}
 	p.sessions[d.opener.ConnectionID] = d
-	d.connection = p.endpoint.Connect(d, conn.ConnectionStats().MinRTT, bufferBytes)
+	d.connection = endpoint.Connect(d, conn.ConnectionStats().MinRTT, bufferBytes)
 	return d, nil
 }
 
@@ -110,6 +111,7 @@ func (d *datagramSession) receivePacket(now time.Duration, packet *datagram.Pack
 		return
 	}
 	s.liveness.datagramCount.Add(1)
+	d.segmentation.recordAck(now, packet.Ack)
 	if d.isServer && !bytes.Equal(control, d.receivedControl) {
 		d.receivedControl, d.sourceControl = bytes.Clone(control), encodeSourceAddress(control)
 	}
@@ -180,8 +182,11 @@ func (d *datagramSession) ReportSent() {
 	}
 }
 
-// ReportLink implements datagram.Driver. A full event queue drops the sample.
+// ReportLink implements datagram.Driver. It drops the samples of untrusted peers, and all if the event queue is full.
 func (d *datagramSession) ReportLink(sample datagram.LinkSample) {
+	if !getConnectionState(d.session.connection.quic).isTrusted.Load() {
+		return
+	}
 	t := d.session.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

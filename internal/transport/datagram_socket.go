@@ -1,7 +1,11 @@
 package transport
 
 import (
+	"errors"
+	"log/slog"
 	"net"
+	"os"
+	"time"
 
 	"github.com/quic-go/quic-go"
 	"golang.org/x/net/ipv4"
@@ -9,11 +13,14 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/datagram"
 )
 
+// readRetryDelay separates the failed reads of the socket, and readErrorLogPeriod their log entries.
+const readRetryDelay, readErrorLogPeriod = 10 * time.Millisecond, time.Minute
+
 // shareSocket returns the socket as QUIC sees it: its reads pass the datagram path's
 // packets to it, on QUIC's reading goroutine, and return the others. quic-go's
 // ReadNonQUICPacket would add a hand-off for each packet, through a queue of 32. Its writes pass the shaper.
-func shareSocket(socket net.PacketConn, e *endpoint) net.PacketConn {
-	plain := &sharedSocket{PacketConn: socket, path: e.datagrams, shaper: &e.shaper, repeater: e.repeater}
+func shareSocket(socket net.PacketConn, e *endpoint, logger *slog.Logger) net.PacketConn {
+	plain := &sharedSocket{PacketConn: socket, path: e.datagrams, shaper: &e.shaper, repeater: e.repeater, logger: logger}
 	capable, isCapable := socket.(capableSocket)
 	reader, isBatchReader := socket.(batchReader)
 	if udpConn, isUDPConn := socket.(*net.UDPConn); isUDPConn {
@@ -40,12 +47,32 @@ type sharedSocket struct {
 	path     *datagramPath
 	shaper   *socketShaper
 	repeater *socketRepeater
+	logger   *slog.Logger
+	// errorLoggedAt belongs to the reading goroutine.
+	errorLoggedAt time.Time
+}
+
+// prepareReadRetry reports whether a read that failed with err is to be repeated, and waits for that.
+// quic-go closes its transport for good after any error, so only Close and the deadline may reach it.
+func (s *sharedSocket) prepareReadRetry(err error) bool {
+	if err == nil || errors.Is(err, net.ErrClosed) || errors.Is(err, os.ErrDeadlineExceeded) {
+		return false
+	}
+	if time.Since(s.errorLoggedAt) >= readErrorLogPeriod {
+		s.errorLoggedAt = time.Now()
+		s.logger.Warn("cannot read the UDP socket; retrying", "error", err)
+	}
+	time.Sleep(readRetryDelay)
+	return true
 }
 
 // ReadFrom implements net.PacketConn.
 func (s *sharedSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 	for {
 		payloadBytes, source, err := s.PacketConn.ReadFrom(payload)
+		if s.prepareReadRetry(err) {
+			continue
+		}
 		if err != nil {
 			return payloadBytes, source, err
 		}
@@ -73,6 +100,9 @@ func (s *sharedBatchSocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 func (s *sharedBatchSocket) ReadBatch(messages []ipv4.Message, flags int) (keptCount int, _ error) {
 	for keptCount == 0 {
 		messageCount, err := s.reader.ReadBatch(messages, flags)
+		if s.plain.prepareReadRetry(err) {
+			continue
+		}
 		if err != nil {
 			return 0, err
 		}

@@ -98,7 +98,7 @@ func (t *Transport) openEndpoint() (*endpoint, error) {
 		e.handshakeTimeout, e.repeater = clientHandshakeTimeout, newSocketRepeater(socket)
 	}
 	e.relaySocket = newRelaySocket(e)
-	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e)), e.newQUICTransport(e.relaySocket)
+	e.Transport, e.relayed = e.newQUICTransport(shareSocket(socket, e, options.Logger)), e.newQUICTransport(e.relaySocket)
 	if !options.IsDialOnly {
 		e.ConnectionIDLength = memberConnectionIDBytes
 	}

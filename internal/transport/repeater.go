@@ -34,7 +34,7 @@ func newSocketRepeater(socket net.PacketConn) *socketRepeater {
 
 // recordWrite takes a write of QUIC, which may use segmentation offload.
 func (r *socketRepeater) recordWrite(payload []byte, to net.Addr) {
-	if r == nil || len(payload) < shaper.MinRepeatedBytes || payload[0]&quicHeaderBits == 0 {
+	if r == nil || len(payload) < shaper.MinRepeatedBytes || !isQUICPacket(payload) {
 		return
 	}
 	r.mutex.Lock()

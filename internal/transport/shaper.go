@@ -60,6 +60,7 @@ func (t *Transport) SetUplinkCongested(isCongested bool) {
 	path.mutex.Lock()
 	defer path.mutex.Unlock()
 	path.endpoint.SetUplinkCongested(isCongested)
+	path.untrustedEndpoint.SetUplinkCongested(isCongested)
 }
 
 // addInbound classifies the packets to address by state, until ctx ends.
@@ -120,8 +121,10 @@ func (s *socketShaper) getClass(address netip.AddrPort, packet []byte) shaper.Cl
 	}
 }
 
+func isQUICPacket(payload []byte) bool { return len(payload) > 0 && payload[0]&quicHeaderBits != 0 }
+
 func (s *socketShaper) isShaped(payload []byte) bool {
-	return s.isActive.Load() && len(payload) > 0 && payload[0]&quicHeaderBits != 0
+	return s.isActive.Load() && isQUICPacket(payload)
 }
 
 // enqueuePackets splits a write with segmentation offload, and calls write for each packet when it is due.
@@ -172,11 +175,20 @@ func (s *sharedBatchSocket) WriteTo(payload []byte, address net.Addr) (int, erro
 	return s.plain.WriteTo(payload, address)
 }
 
-// WriteMsgUDP implements quic.OOBCapablePacketConn.
+// WriteMsgUDP implements quic.OOBCapablePacketConn. It splits a segmented write (GSO), because some
+// network drivers lose those without an error, and quic-go would segment their retransmissions too.
 func (s *sharedBatchSocket) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (int, int, error) {
+	if !isQUICPacket(payload) {
+		return s.capableSocket.WriteMsgUDP(payload, control, address)
+	}
 	s.plain.repeater.recordWrite(payload, address)
 	if !s.plain.shaper.isShaped(payload) {
-		return s.capableSocket.WriteMsgUDP(payload, control, address)
+		for packet := range slices.Chunk(payload, minPacketBytes) {
+			if _, _, err := s.capableSocket.WriteMsgUDP(packet, control, address); err != nil {
+				return 0, 0, err
+			}
+		}
+		return len(payload), len(control), nil
 	}
 	kept := bytes.Clone(control)
 	s.plain.shaper.enqueuePackets(payload, address, func(packet []byte) {
