@@ -128,7 +128,7 @@ func TestRecoveryFromAMisusedPublisherKey(t *testing.T) {
 	devnettest.WaitUntil(t, "the forged round has spread", func() bool { return waitForStatus(t, member).LatestRound == 1<<40 })
 
 	requireFailure(t, "--base-round", "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
-	n.updateNetwork("--rotate-publisher-key", "--base-round", fmt.Sprint(last))
+	n.updateNetwork("--rotate-publisher-key", "--base-round", fmt.Sprint(last), "--yes")
 	next := n.requirePublication(1000).Round.Number
 	require.Less(t, next, last+1000)
 	forged := []round.ID{n.sendHeader(leakedKey, last-1), n.sendHeader(leakedKey, next+1)}
@@ -181,9 +181,9 @@ func TestReplacementOfALostCommittee(t *testing.T) {
 	n.stopNode(n.Nodes[0], syscall.SIGKILL)
 	n.startNode(n.Nodes[0], executable)
 
-	requireFailure(t, "3 of the 7 current voters answered", "network", "update", "--network", n.operatorFile, "--replace-committee")
+	requireFailure(t, "3 of the 7 current voters answered", "network", "update", "--network", n.operatorFile, "--replace-committee", "--yes")
 	require.False(t, n.Nodes[0].IsActivePublisher(t.Context()))
-	n.updateNetwork("--replace-committee", "--yes")
+	n.updateNetwork(append(n.listNodeIDs(n.Nodes[4:]...), "--replace-committee", "--yes")...)
 	n.requirePublication(1000)
 	n.verifyAcknowledged()
 }

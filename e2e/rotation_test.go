@@ -103,9 +103,10 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 func TestNetworkWithoutARoundRotatesItsKey(t *testing.T) {
 	n := startOperatedNetwork(t, time.Second)
 	n.restartNodes(n.Nodes[1:8], n.Nodes)
-	requireFailure(t, "The newest reported round is 0. Rounds that only silent members know become invalid for good.",
-		"network", "update", "--network", n.operatorFile, "--rotate-publisher-key", "--replace-committee")
-	n.updateNetwork("--rotate-publisher-key", "--replace-committee", "--yes")
+	// No record shows that the silent seats are publishers.
+	arguments := append(n.listNodeIDs(n.ListPublishers()...), "--rotate-publisher-key", "--replace-committee")
+	n.requireRefusal("The newest reported round is 0. Rounds that only silent members know become invalid for good.", arguments...)
+	n.updateNetwork(append(arguments, "--yes")...)
 	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
 	for _, described := range n.ListPublishers() {
 		n.startNode(described, executable)

@@ -30,14 +30,26 @@ type updateFlags struct {
 func newNetworkUpdateCommand() *cobra.Command {
 	var f updateFlags
 	command := &cobra.Command{
-		Use:   "update --network PATH",
+		Use:   "update --network PATH [--replace-committee [LOST_NODE_ID...]]",
 		Short: "Change a key, a limit, the bootstrap list or the committee of a running network",
 		Long: `Sign a configuration update with the registry key, append it to updates.bin beside
 the network file, and send it. Nodes and clients learn it from each other, and keep
 their network files. Without a change, the command prints the current configuration
-and sends any update that was signed but not sent.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return f.runUpdate(command) },
+and sends any update that was signed but not sent.
+
+The node IDs after --replace-committee name members that are gone for good, and
+remove them. The command refuses while other silent members may be cut off with
+acknowledged rounds, or would keep rounds from being sealed.`,
+		Args: cobra.ArbitraryArgs,
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			if len(arguments) > 0 && !f.update.ReplacesCommittee {
+				return cli.NewUsageError("argument %q needs --replace-committee", arguments[0])
+			}
+			if f.update.LostMembers, err = parseNodeIDs(arguments); err != nil {
+				return err
+			}
+			return f.runUpdate(command)
+		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.networkPath, "network", "", "Path of the network file.")
@@ -53,7 +65,7 @@ and sends any update that was signed but not sent.`,
 	flags.StringArrayVar(&f.addedBootstrap, "add-bootstrap", nil, "PUBLIC_KEY=HOST:PORT[,HOST:PORT...] of a bootstrap node to add or move. May be repeated.")
 	flags.StringArrayVar(&f.removedBootstrap, "remove-bootstrap", nil, "Public key of a bootstrap node to remove. May be repeated.")
 	flags.BoolVar(&f.update.IsDryRun, "dry-run", false, "Print the limits and the disk use that would result, and change nothing.")
-	flags.BoolVar(&f.isConfirmed, "yes", false, "Replace the committee without asking.")
+	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask before a step that may lose rounds or stop publishing.")
 	flags.BoolVar(&f.isJSON, "json", false, "Print JSON.")
 	return command
 }
@@ -68,10 +80,12 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 	}
 	f.update.Confirm = func(warning string) bool {
 		command.PrintErrln(warning)
-		return f.isConfirmed || cli.AskConfirmation(command.Context(), command.InOrStdin(), command.ErrOrStderr(), "Replace the committee?")
+		return f.isConfirmed || cli.AskConfirmation(command.Context(), command.InOrStdin(), command.ErrOrStderr(), "Sign the update?")
 	}
 	file, err := opened.UpdateConfiguration(command.Context(), f.update)
-	if err != nil {
+	if errors.Is(err, registrar.ErrNotConfirmed) {
+		return fmt.Errorf("%w; pass --yes to apply it", err)
+	} else if err != nil {
 		return err
 	}
 	// A new user's first contact is the list in the file.

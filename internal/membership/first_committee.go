@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -40,6 +41,8 @@ func (r *Registry) inheritFirstCommittee(key ed25519.PrivateKey, networkID round
 	isNew := previous.head.Version == 1 && len(previous.members) == 0
 	if r.committee != nil && (isNew || r.firstCommittee != nil && len(r.firstCommittee.Seats) == 1) {
 		r.firstCommittee, err = signCommitteeList(key, networkID, 1, r.committee.Seats)
+	} else if first := previous.GetFirstCommittee(); first != nil && first.Verify(networkID, identity.GetPublicKey(key)) != nil {
+		r.firstCommittee, err = signCommitteeList(key, networkID, 1, first.Seats) // The key was rotated.
 	}
 	return err
 }

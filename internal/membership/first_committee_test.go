@@ -41,6 +41,19 @@ func TestLaterRegistriesCarryTheFirstCommittee(t *testing.T) {
 	}
 }
 
+func TestNewRegistryKeySignsTheFirstCommitteeAgain(t *testing.T) {
+	key := ed25519.NewKeyFromSeed(append(make([]byte, ed25519.SeedSize-1), 1))
+	for _, memberCounts := range [][]int{{3}, {0, 3, 9}} {
+		previous := signVersions(t, memberCounts...)
+		signed, err := membership.SignSeatedRegistry(key, round.Hash{}, 9, previous.ListMembers(), nil, previous)
+		require.NoError(t, err)
+		received, err := membership.ApplyRegistryUpdate(round.Hash{}, identity.GetPublicKey(key), nil, signed.EncodeUpdate(nil))
+		require.NoError(t, err)
+		require.True(t, received.GetFirstCommittee().IsFirst(), memberCounts)
+		require.Equal(t, previous.GetFirstCommittee().Seats, received.GetFirstCommittee().Seats)
+	}
+}
+
 func TestRegistryOfAnOlderNetworkKeepsItsEncoding(t *testing.T) {
 	registry := signVersions(t, 3, 9)
 	require.Nil(t, registry.GetFirstCommittee())

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -16,8 +17,8 @@ import (
 )
 
 const (
-	// MaxUpdateBytes bounds one encoded configuration update.
-	MaxUpdateBytes = 128 << 10
+	// MaxUpdateBytes bounds one encoded configuration update. The largest base checkpoint takes half of it.
+	MaxUpdateBytes = 512 << 10
 
 	updateDomain      = "colonnade/configuration/v1"
 	updatePrefixBytes = 8 + 4
@@ -52,6 +53,9 @@ type Change struct {
 	// BaseCheckpoint is the encoded contents of the checkpoint from which the chain
 	// continues, if the network has one. It requires HasBase.
 	BaseCheckpoint []byte `json:"base_checkpoint,omitempty"`
+	// Anchors has the concatenated IDs of accepted, superseded headers. They have neither
+	// a certificate nor a descendant that could prove them once their key is revoked.
+	Anchors []byte `json:"anchors,omitempty"`
 }
 
 // updateBody is the signed content of an update.
@@ -234,7 +238,12 @@ func (f *File) applyKeys(change Change) error {
 	if len(change.PublisherKey) == 0 {
 		return nil
 	}
-	f.PublisherKey = change.PublisherKey
+	isAnchor := map[round.ID]bool{}
+	maps.Copy(isAnchor, f.IsAnchor)
+	for _, id := range round.DecodeIDs(change.Anchors) {
+		isAnchor[id] = true
+	}
+	f.PublisherKey, f.IsAnchor = change.PublisherKey, isAnchor
 	for version := range f.EarlierConfigurations {
 		if earlier := &f.EarlierConfigurations[version]; !earlier.IsRevoked {
 			earlier.IsRevoked, earlier.LastHeader = true, f.Base.Header

@@ -14,7 +14,7 @@ import (
 const maxProvenHeaders = 1 << 17
 
 // Whoever has a revoked key can sign any header for an old round number. Such a
-// header counts only if it is certified, is the last that the revocation names, or
+// header counts only if it is certified, is one that the revocation names, or
 // is an ancestor of a header that counts.
 
 // findHeaders is SearchHeaders without the unproven headers of a revoked key.
@@ -40,7 +40,8 @@ func (r *Reader) findHeaders(ctx context.Context, first round.Number, count int,
 }
 
 func (r *Reader) isUnproven(header *round.Header) bool {
-	return r.GetNetwork().IsKeyRevoked(header.Term.Configuration) && !r.proven.Contains(header.ID)
+	file := r.GetNetwork()
+	return file.IsKeyRevoked(header.Term.Configuration) && !file.IsAnchor[header.ID] && !r.proven.Contains(header.ID)
 }
 
 // proveHeaders adds to Reader.proven those of headers that count. It reads later
@@ -57,7 +58,8 @@ func (r *Reader) proveHeaders(ctx context.Context, headers []*round.Header) (err
 		isDecided := false
 		for _, header := range page {
 			if !r.isUnproven(header) || r.isAnchor(ctx, header) {
-				isDecided = isDecided || header.Number >= highest
+				// An anchor is superseded, so the chain's header of its round may still need a descendant.
+				isDecided = isDecided || header.Number >= highest && !r.GetNetwork().IsAnchor[header.ID]
 				r.markProven(header.ID, parents)
 			}
 		}

@@ -15,8 +15,8 @@ import (
 )
 
 // openAfterRevocation returns a reader for which last is the last valid header of the publisher key.
-func openAfterRevocation(t *testing.T, n *readertest.Network, last *round.Header) *reader.Reader {
-	updated, err := n.File.SignUpdate(n.RegistryKey, network.Change{PublisherKey: identity.GetPublicKey(n.Nodes[0].PrivateKey), HasBase: true, BaseHeader: last.Encode()})
+func openAfterRevocation(t *testing.T, n *readertest.Network, last *round.Header, anchors ...byte) *reader.Reader {
+	updated, err := n.File.SignUpdate(n.RegistryKey, network.Change{PublisherKey: identity.GetPublicKey(n.Nodes[0].PrivateKey), HasBase: true, BaseHeader: last.Encode(), Anchors: anchors})
 	require.NoError(t, err)
 	r, err := reader.Open(reader.Options{Network: updated})
 	require.NoError(t, err)
@@ -54,4 +54,26 @@ func TestCertificateProvesAHeaderOfARevokedKeyWithoutItsDescendants(t *testing.T
 	r := openAfterRevocation(t, n, n.ReleaseInTerm(round.ID{Number: 10}, header.Term))
 	_, err := r.ReadHeader(t.Context(), header.ID)
 	require.NoError(t, err)
+}
+
+func TestAnchorsOfARevokedKeyStayReadableBesideTheChain(t *testing.T) {
+	n := startNetwork(t, round.ColumnCount)
+	var anchors []byte
+	var superseded, chain []*round.Header
+	for parent := (round.ID{}); len(superseded) < 4; parent = n.GetNewestRound() {
+		superseded = append(superseded, n.ReleaseInTerm(parent, round.Term{Counter: 1}))
+	}
+	for parent := (round.ID{}); len(chain) < 2; parent = n.GetNewestRound() {
+		chain = append(chain, n.ReleaseInTerm(parent, round.Term{Counter: 2}))
+	}
+	for _, header := range superseded[:3] {
+		anchors = round.AppendID(anchors, header.ID)
+	}
+	r := openAfterRevocation(t, n, chain[1], anchors...)
+	for _, header := range append(chain, superseded[:3]...) {
+		_, err := r.ReadHeader(t.Context(), header.ID)
+		require.NoError(t, err, "round %d of term %s", header.Number, header.Term)
+	}
+	_, err := r.ReadHeader(t.Context(), superseded[3].ID)
+	require.ErrorIs(t, err, reader.ErrUnavailable)
 }

@@ -32,7 +32,11 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 		if certified != nil {
 			certifying = certified.Committee
 		}
-		for _, committee := range s.checkpoints.listCommittees(tip, certifying, s.registry.GetCommittee()) {
+		committees := s.checkpoints.listCommittees(tip, certifying, s.registry.GetCommittee())
+		if tip != nil && s.isCommitteeReplaced(tip.Term) {
+			committees = s.listConsentingCommittees()
+		}
+		for _, committee := range committees {
 			if cause := s.checkAnswers(committee); cause != nil {
 				err, ids = cause, committee.ListVoters(s.directory)
 			}
@@ -72,6 +76,11 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 			others = append(others, header)
 		}
 	}
+	// The last base has given up the later rounds of earlier configurations.
+	others = slices.DeleteFunc(others, func(other *round.Header) bool {
+		base := s.file.Base
+		return other.Term.Configuration < base.Version && (base.Header == nil || other.Number > base.Header.Number)
+	})
 	// The chain may have grown since the poll.
 	slices.SortFunc(others, func(a, b *round.Header) int { return cmp.Or(cmp.Compare(a.Number, b.Number), b.Term.Compare(a.Term)) })
 	for _, other := range others {

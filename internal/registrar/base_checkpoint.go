@@ -1,9 +1,13 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -16,8 +20,8 @@ type checkpointReports struct {
 	proof *checkpoint.Proof
 	// grantedTerm is the highest term that a member has granted.
 	grantedTerm round.Term
-	// signed holds those that voters have signed. Any of them may have a proof elsewhere.
-	signed []*checkpoint.Checkpoint
+	// signed holds the one that each member claims to have signed. Any of them may have a proof elsewhere.
+	signed map[identity.NodeID]*checkpoint.Checkpoint
 }
 
 // pollCheckpoints records the newest proof of a member, and the newest checkpoint that it has signed.
@@ -37,9 +41,11 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	var signed *checkpoint.Checkpoint
 	if err == nil && len(reply.GetProof()) > 0 {
 		proof, err = checkpoint.VerifyProof(s.file, reply.Proof)
+		err = ignoreReplaced(err)
 	}
 	if err == nil && len(reply.GetSignedCheckpoint()) > 0 {
 		signed, err = checkpoint.Verify(s.file, reply.SignedCheckpoint)
+		err = ignoreReplaced(err)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -50,7 +56,15 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 		s.checkpoints.grantedTerm = granted
 	}
 	if signed != nil {
-		s.checkpoints.signed = append(s.checkpoints.signed, signed)
+		s.checkpoints.signed[record.NodeID] = signed
+	}
+	return err
+}
+
+// ignoreReplaced excuses the checkpoint of a member that lacks the newest update.
+func ignoreReplaced(err error) error {
+	if errors.Is(err, checkpoint.ErrReplaced) {
+		return nil
 	}
 	return err
 }
@@ -73,36 +87,93 @@ func (r checkpointReports) listCommittees(
 	}
 }
 
-// selectNewest returns the newest checkpoint that may be committed, or nil. Whoever stole
-// the publisher key can sign any checkpoint, so it must keep the decisions that are proven.
-func (r checkpointReports) selectNewest(file *network.File) *checkpoint.Checkpoint {
-	proven := checkpoint.SelectNewest(checkpoint.GetBase(file), r.proof.GetCheckpoint())
-	newest := proven
-	for _, signed := range r.signed {
-		if signed.IsNewerThan(newest) && (proven == nil || signed.Extends(file.Parameters, proven.Contents)) {
-			newest = signed
-		}
-	}
-	return newest
+// getProven returns the newest checkpoint that is known to be committed, or nil.
+func (r checkpointReports) getProven(file *network.File) *checkpoint.Checkpoint {
+	return checkpoint.SelectNewest(checkpoint.GetBase(file), r.proof.GetCheckpoint())
 }
 
-// encodeBase returns network.Change.BaseCheckpoint for the base header, which may be
-// nil: the newest checkpoint without the rounds that base revokes.
+// listCandidates returns the signed checkpoints after proven that may be committed, the most credible first.
+func (r checkpointReports) listCandidates(proven *checkpoint.Checkpoint, base *round.Header) (candidates []*checkpoint.Checkpoint) {
+	reportCounts := map[round.Hash]int{}
+	for _, signed := range r.signed {
+		reportCounts[signed.Hash]++
+		if reportCounts[signed.Hash] == 1 && signed.IsNewerThan(proven) {
+			candidates = append(candidates, signed)
+		}
+	}
+	// From the term of base on, genuine checkpoints never conflict, so the most voters are right.
+	// Of earlier terms, only the newest checkpoint may be committed.
+	getWeight := func(candidate *checkpoint.Checkpoint) int {
+		if candidate.Term.Compare(base.Term) < 0 {
+			return 0
+		}
+		return reportCounts[candidate.Hash]
+	}
+	slices.SortFunc(candidates, func(a, b *checkpoint.Checkpoint) int {
+		return cmp.Or(cmp.Compare(getWeight(b), getWeight(a)), b.Term.Compare(a.Term), cmp.Compare(b.Round.Number, a.Round.Number),
+			slices.Compare(a.Hash[:], b.Hash[:]))
+	})
+	return candidates
+}
+
+// encodeBase returns network.Change.BaseCheckpoint for the base header, which may be nil: the
+// decisions that may be committed, without the rounds that base revokes. Whoever stole the publisher key can sign
+// any checkpoint, so one without a proof counts only as far as base, and only if it keeps the more credible decisions.
 func (r checkpointReports) encodeBase(
 	file *network.File, base *round.Header, readHeader func(round.ID) (*round.Header, error),
 ) []byte {
-	newest := r.selectNewest(file)
-	if newest == nil || base == nil || newest.IsAbandonedBy(base) {
+	if base == nil {
 		return nil
 	}
+	proven := r.getProven(file)
+	var selected *checkpoint.Contents
+	if proven != nil && !proven.IsAbandonedBy(base) {
+		selected = new(proven.Truncate(findAncestor(base, proven.Round, readHeader)))
+		// Revoked round numbers must not have made earlier decisions expire.
+		if proven.Round.Number > base.Number && len(proven.Gaps) < checkpoint.MaxGapCount {
+			selected.FirstRound = min(selected.FirstRound, getFirstDescribedRound(file, base.Number))
+		}
+	}
+	for _, signed := range r.listCandidates(proven, base) {
+		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
+		if signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader) {
+			continue
+		}
+		isOutdated := selected != nil && signed.Term.Compare(base.Term) < 0 && signed.Term.Compare(selected.Term) < 0
+		if selected == nil || !isOutdated && candidate.Round != selected.Round && candidate.Extends(file.Parameters, *selected) {
+			selected = &candidate
+		}
+	}
+	if selected == nil {
+		return nil
+	}
+	return selected.EncodeContents()
+}
+
+// isLinkedTo reports whether the recent rounds that contents names by hash are ancestors of base. Readers follow those hashes.
+func isLinkedTo(base *round.Header, contents checkpoint.Contents, readHeader func(round.ID) (*round.Header, error)) bool {
+	isForeign := func(id round.ID) bool {
+		return id.Number <= base.Number && id.Number+maxUncertifiedRounds >= base.Number && findAncestor(base, id, readHeader) != id
+	}
+	return !isForeign(contents.Round) && !slices.ContainsFunc(contents.Gaps, func(gap checkpoint.Gap) bool { return isForeign(gap.Previous) })
+}
+
+// getFirstDescribedRound returns the first round whose decision has not expired when newest is the newest.
+func getFirstDescribedRound(file *network.File, newest round.Number) round.Number {
+	return newest - min(newest, 2*file.GetWindowRounds(newest)) + 1
+}
+
+// findAncestor returns the ancestor of base with the number of id, or base if id is higher.
+// It returns id if the headers between both are too many or unreadable.
+func findAncestor(base *round.Header, id round.ID, readHeader func(round.ID) (*round.Header, error)) round.ID {
 	ancestor := base.ID
-	for count := 0; ancestor.Number > newest.Round.Number; count++ {
+	for count := 0; ancestor.Number > id.Number; count++ {
 		header, err := readHeader(ancestor)
 		// Headers that no checkpoint counts may be lost. Only an operator chooses a base of another branch.
 		if err != nil || count == maxUncertifiedRounds {
-			return newest.EncodeContents()
+			return id
 		}
 		ancestor = header.GetParentID()
 	}
-	return newest.Truncate(ancestor).EncodeContents()
+	return ancestor
 }

@@ -1,11 +1,13 @@
 package registrar
 
 import (
+	"crypto/sha256"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -20,29 +22,65 @@ func TestBaseNeedsTheNextCommitteeOnceATermOfItIsGranted(t *testing.T) {
 	require.Equal(t, []*membership.Committee{acting, next}, reports.listCommittees(tip, acting, next))
 }
 
+var (
+	testFile = &network.File{Parameters: round.Parameters{RetentionRounds: 100}}
+	testTerm = round.Term{Counter: 1, Nonce: round.NewSealingNonce(1)}
+)
+
+func getHeader(number round.Number) *round.Header {
+	id := round.ID{Number: number, Hash: round.Hash{byte(number)}}
+	return &round.Header{ID: id, ParentHash: round.Hash{byte(number - 1)}, Term: testTerm}
+}
+
+func countRounds(numbers ...round.Number) *checkpoint.Checkpoint {
+	contents := checkpoint.Contents{Term: testTerm, FirstRound: 1, FirstSealedRound: 1}
+	for _, number := range numbers {
+		contents = contents.AddRound(testFile.Parameters, getHeader(number).ID)
+	}
+	return &checkpoint.Checkpoint{Contents: contents, Hash: sha256.Sum256(contents.EncodeContents())}
+}
+
+// encodeTestBase returns the base checkpoint after one member each has reported signed. proven may be nil.
+func encodeTestBase(base round.Number, proven *checkpoint.Checkpoint, signed ...*checkpoint.Checkpoint) []byte {
+	reports := checkpointReports{proof: &checkpoint.Proof{Checkpoint: proven}, signed: map[identity.NodeID]*checkpoint.Checkpoint{}}
+	for index, reported := range signed {
+		reports.signed[identity.NodeID{byte(index)}] = reported
+	}
+	return reports.encodeBase(testFile, getHeader(base), func(id round.ID) (*round.Header, error) { return getHeader(id.Number), nil })
+}
+
 func TestBaseNamesTheNewestCheckpointThatMayBeCommitted(t *testing.T) {
-	file := &network.File{Parameters: round.Parameters{RetentionRounds: 100}}
-	term := round.Term{Counter: 1, Nonce: round.NewSealingNonce(1)}
-	getHeader := func(number byte) *round.Header {
-		id := round.ID{Number: uint64(number), Hash: round.Hash{number}}
-		return &round.Header{ID: id, ParentHash: round.Hash{number - 1}, Term: term}
-	}
-	readHeader := func(id round.ID) (*round.Header, error) { return getHeader(byte(id.Number)), nil }
-	countRounds := func(numbers ...byte) *checkpoint.Checkpoint {
-		contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1}
-		for _, number := range numbers {
-			contents = contents.AddRound(file.Parameters, getHeader(number).ID)
-		}
-		return &checkpoint.Checkpoint{Contents: contents}
-	}
 	genuine, forged := countRounds(1, 2, 4, 5), countRounds(1, 4, 5, 6)
-	reports := checkpointReports{
-		proof: &checkpoint.Proof{Checkpoint: countRounds(1, 2)}, signed: []*checkpoint.Checkpoint{genuine, forged},
-	}
-	for base, expected := range map[byte]*checkpoint.Checkpoint{
+	for base, expected := range map[round.Number]*checkpoint.Checkpoint{
 		7: genuine, 4: countRounds(1, 2, 4), 3: countRounds(1, 2),
 	} {
-		require.Equal(t, expected.EncodeContents(), reports.encodeBase(file, getHeader(base), readHeader), base)
+		require.Equal(t, expected.EncodeContents(), encodeTestBase(base, countRounds(1, 2), genuine, forged), base)
 	}
-	require.Nil(t, checkpointReports{}.encodeBase(file, getHeader(7), readHeader))
+	require.Nil(t, encodeTestBase(7, nil))
+}
+
+func TestForgedCheckpointRetractsNoDecision(t *testing.T) {
+	genuine := countRounds(1, 2, 3, 4)
+	for name, forged := range map[string]*checkpoint.Checkpoint{
+		"expiry by a far higher round":    {Contents: checkpoint.Contents{Term: testTerm, Round: getHeader(1000).ID, FirstRound: 800, FirstSealedRound: 1}},
+		"gap over rounds without a proof": countRounds(1, 2, 5),
+	} {
+		t.Run(name, func(t *testing.T) {
+			require.Equal(t, genuine.EncodeContents(), encodeTestBase(5, countRounds(1, 2), genuine, forged, genuine))
+			require.Equal(t, genuine.EncodeContents(), encodeTestBase(5, genuine, forged))
+			require.Equal(t, genuine.EncodeContents(), encodeTestBase(5, nil, genuine, forged, genuine))
+		})
+	}
+}
+
+func TestForgedGapCannotLinkToAnotherHistory(t *testing.T) {
+	proven, forged := countRounds(1, 2), countRounds(1, 2, 4)
+	forged.Gaps[0].Previous.Hash = round.Hash{0xff}
+	require.Equal(t, proven.EncodeContents(), encodeTestBase(4, proven, forged))
+}
+
+func TestBaseBelowAThiefsCommittedCheckpointCountsTheEarlierRounds(t *testing.T) {
+	stolen := countRounds()
+	stolen.Round, stolen.FirstRound = getHeader(1000).ID, 800
+	require.Equal(t, countRounds(1, 2, 3).EncodeContents(), encodeTestBase(3, stolen))
 }

@@ -28,6 +28,8 @@ type Registrar struct {
 
 	// dialError is set once no bootstrap node was reachable, to save a second timeout.
 	dialError error
+	// sentVersion is the highest configuration version that a bootstrap node has reported.
+	sentVersion uint64
 }
 
 func (r *Registrar) isOnline() bool { return !r.IsOffline && len(r.Network.Bootstrap) > 0 }
@@ -64,6 +66,11 @@ func (r *Registrar) newMissingRegistryError() error {
 // returns the newest registry of the current key that a node has, or nil.
 func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Registry, err error) {
 	err = remote.VisitBootstrapNodes(ctx, r.Network, func(ctx context.Context, connection remote.Connection) error {
+		version, err := remote.ReadConfigurationVersion(ctx, connection)
+		if err != nil {
+			return err
+		}
+		r.sentVersion = max(r.sentVersion, version)
 		updated, err := remote.DownloadConfiguration(ctx, connection, r.Network)
 		if err != nil {
 			return err

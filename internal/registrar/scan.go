@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -27,6 +28,8 @@ const (
 	pollTimeout   = 3 * time.Second
 	quorumTimeout = 30 * time.Second
 	pollInterval  = 100 * time.Millisecond
+	// slowMemberTimeout bounds the wait for members that may be up but busy.
+	slowMemberTimeout = 10 * time.Second
 	// maxConcurrentPolls bounds the handshakes on the operator's link.
 	maxConcurrentPolls = 32
 	// maxUncertifiedRounds bounds the rounds from the last certified one to the newest.
@@ -42,16 +45,21 @@ type memberScan struct {
 	file      *network.File
 	registry  *membership.Registry
 	directory *membership.Directory
+	// acting is the committee whose consent the next term needs. It is nil if the network has none.
+	acting *membership.Committee
 
 	mutex sync.Mutex
 	// newestHeaders has an entry for each member that answered. It is nil without a round.
 	newestHeaders map[identity.NodeID]*round.Header
 	// isVoteIntact holds those of them that have lost no receipt with their disks.
 	isVoteIntact map[identity.NodeID]bool
-	checkpoints  checkpointReports
+	oldestRounds map[identity.NodeID]round.Number
+	// earlierHeader is the newest header of the answers that repeatPoll has replaced, or nil.
+	earlierHeader *round.Header
+	checkpoints   checkpointReports
 }
 
-// newMemberScan polls the committee, the full-custody nodes and the publishers.
+// newMemberScan polls the committees, the full-custody nodes and the publishers.
 func newMemberScan(ctx context.Context, source *reader.Reader, file *network.File, registry *membership.Registry) (*memberScan, error) {
 	directory, err := source.GetDirectory(ctx)
 	if err != nil {
@@ -60,6 +68,7 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 	s := &memberScan{
 		source: source, file: file, registry: registry, directory: directory,
 		newestHeaders: map[identity.NodeID]*round.Header{}, isVoteIntact: map[identity.NodeID]bool{},
+		oldestRounds: map[identity.NodeID]round.Number{}, checkpoints: checkpointReports{signed: map[identity.NodeID]*checkpoint.Checkpoint{}},
 	}
 	var ids []identity.NodeID
 	for _, record := range directory.ListRecords() {
@@ -71,7 +80,30 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 	if len(s.newestHeaders) == 0 {
 		return nil, cmp.Or(ctx.Err(), errors.New("no member reported its newest round"))
 	}
-	return s, nil
+	s.acting = s.findActingCommittee(ctx)
+	s.pollMembers(ctx, slices.DeleteFunc(s.acting.ListVoters(directory), func(id identity.NodeID) bool { return slices.Contains(ids, id) }), 0)
+	return s, ctx.Err()
+}
+
+func (s *memberScan) findActingCommittee(ctx context.Context) *membership.Committee {
+	tip, registered := s.getNewestHeader(), s.registry.GetCommittee()
+	replacement, _ := membership.DecodeCommittee(s.file.CommitteeReplacement.Committee) // It is nil without a replacement.
+	switch proof := s.checkpoints.proof; {
+	case proof != nil && !s.isCommitteeReplaced(proof.Checkpoint.Term):
+		return proof.Committee
+	case tip == nil:
+		return cmp.Or(replacement, s.registry.GetFirstCommittee(), registered)
+	case s.isCommitteeReplaced(tip.Term):
+		return replacement
+	case tip.Term.IsZero() || registered != nil && registered.Hash == tip.Term.Committee:
+		return registered
+	}
+	committees, _ := s.source.ReadCommittees(ctx) // After an error, Acting is nil.
+	return cmp.Or(committees.Acting, registered)
+}
+
+func (s *memberScan) isCommitteeReplaced(term round.Term) bool {
+	return term.Configuration < s.file.CommitteeReplacement.Version
 }
 
 // pollMembers records the newest header that each member has once it has stored a
@@ -111,6 +143,7 @@ func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, 
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.newestHeaders[record.NodeID], s.isVoteIntact[record.NodeID] = newest, reply.IsVoteIntact
+		s.oldestRounds[record.NodeID] = reply.OldestRound
 	}
 	return err
 }
@@ -121,7 +154,7 @@ func (s *memberScan) hasAnswered(id identity.NodeID) bool {
 }
 
 func (s *memberScan) getNewestHeader() *round.Header {
-	return round.SelectNewest(slices.Collect(maps.Values(s.newestHeaders)))
+	return s.file.Base.SelectParent(round.SelectNewest(slices.AppendSeq([]*round.Header{s.earlierHeader}, maps.Values(s.newestHeaders))))
 }
 
 func (s *memberScan) getNewestRound() round.Number {
@@ -164,15 +197,19 @@ func (s *memberScan) forgetAnswers() []identity.NodeID {
 }
 
 // repeatPoll replaces the answers by those that the same members give once they have stored version.
-func (s *memberScan) repeatPoll(ctx context.Context, version uint64) error {
+// After slowMemberTimeout it does without the remaining members, if checkAnswers accepts that.
+func (s *memberScan) repeatPoll(ctx context.Context, version uint64, checkAnswers func() error) error {
+	s.earlierHeader = s.getNewestHeader()
 	ids := s.forgetAnswers()
-	for deadline := time.Now().Add(quorumTimeout); len(s.newestHeaders) < len(ids); time.Sleep(pollInterval) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return cmp.Or(ctx.Err(), fmt.Errorf("%d of %d members have stopped answering", len(ids)-len(s.newestHeaders), len(ids)))
+	for startedAt := time.Now(); len(s.newestHeaders) < len(ids) && ctx.Err() == nil; time.Sleep(pollInterval) {
+		if err := checkAnswers(); err == nil && time.Since(startedAt) > slowMemberTimeout {
+			break
+		} else if time.Since(startedAt) > quorumTimeout {
+			return fmt.Errorf("%d of %d members have stopped answering: %w", len(ids)-len(s.newestHeaders), len(ids), err)
 		}
 		s.pollMembers(ctx, ids, version)
 	}
-	return nil
+	return ctx.Err()
 }
 
 // seatLiveMembers returns the committee that key chooses among the members that answer.

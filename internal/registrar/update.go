@@ -16,7 +16,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
+
+// maxRequestedBytes bounds an update without its base. The rest of network.MaxUpdateBytes
+// holds the largest base, so that no update is found too large during a suspension.
+const maxRequestedBytes = 128 << 10
 
 // Update is a request for a configuration update. If it changes nothing, the
 // local updates are sent again, and a suspension ends.
@@ -27,11 +32,13 @@ type Update struct {
 	// Base is the operator's choice of the last valid round. If its Number is 0, the
 	// committee is asked. Its Hash is needed only if the round has several headers.
 	Base round.ID
+	// LostMembers are gone for good, by the operator's word. ReplacesCommittee removes them.
+	LostMembers []identity.NodeID
 	// KeepsLocalRegistry makes a new registry key sign the local registry file
 	// although the network has a newer version.
 	KeepsLocalRegistry bool
 	IsDryRun           bool
-	// Confirm is called with a warning before the committee is replaced. Nil refuses.
+	// Confirm is called with a warning before a step that may lose rounds or stop publishing. Nil refuses.
 	Confirm func(warning string) bool
 }
 
@@ -57,6 +64,9 @@ func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*ne
 	preview, err := r.Network.SignUpdate(u.key, update.Change)
 	if err == nil && len(preview.Bootstrap) == 0 {
 		err = errors.New("the update would leave no bootstrap node")
+	}
+	if err == nil && len(preview.ListUpdatesAfter(r.Network.GetConfigurationVersion())[0]) > maxRequestedBytes {
+		err = fmt.Errorf("the changes of the bootstrap list exceed %d bytes; split them among several updates", maxRequestedBytes)
 	}
 	if err != nil || update.IsDryRun {
 		return preview, err
@@ -135,20 +145,29 @@ func (u *updater) signRegistryIfStale() error {
 	if u.registry.GetHead().Verify(u.Network.NetworkID, identity.GetPublicKey(u.key)) == nil {
 		return nil
 	}
+	members := u.registry.ListMembers()
 	if committee := u.registry.GetCommittee(); committee.IsList() {
-		return u.signRegistry(committee.Seats)
+		return u.signRegistry(members, committee.Seats)
 	}
-	return u.signRegistry(membership.ChooseSeats(u.key, u.registry, u.registry.ListMembers(), nil))
+	return u.signRegistry(members, membership.ChooseSeats(u.key, u.registry, members, nil))
 }
 
-func (u *updater) signRegistry(seats []identity.NodeID) (err error) {
+func (u *updater) signRegistry(members []membership.Member, seats []identity.NodeID) (err error) {
 	u.registryVersion++
-	u.registry, err = membership.SignSeatedRegistry(u.key, u.Network.NetworkID, u.registryVersion, u.registry.ListMembers(), seats, nil)
+	u.registry, err = membership.SignSeatedRegistry(u.key, u.Network.NetworkID, u.registryVersion, members, seats, u.registry)
 	return err
 }
 
+func (u *updater) confirmHazard(format string, arguments ...any) error {
+	if u.Confirm == nil || !u.Confirm(fmt.Sprintf(format, arguments...)) {
+		return ErrNotConfirmed
+	}
+	return nil
+}
+
 func (u *updater) applyUpdate(ctx context.Context) error {
-	if u.downloaded == nil { // An interrupted call has signed a new registry key and not sent it.
+	// An interrupted call may have stored an update without sending it.
+	if u.downloaded == nil || u.sentVersion < u.Network.GetConfigurationVersion() {
 		if err := u.sendUpdate(ctx); err != nil {
 			return err
 		}
@@ -163,88 +182,66 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 		return err
 	}
 	u.Change.NewestRound = members.getNewestRound()
-	// A longer interval means a window of fewer rounds, so a NewestRound that is too low would prune early.
-	if u.Change.Interval > u.Network.Interval && !u.needsBase() {
-		if err := members.checkAnswers(u.registry.GetCommittee()); err != nil {
-			return fmt.Errorf("a longer --round-interval needs the network's newest round, but %w", err)
-		}
+	seats, err := u.checkUpdate(ctx, members)
+	if err == nil && u.needsBase() {
+		err = u.setBase(ctx, members, seats)
 	}
-	var seats []identity.NodeID
-	if u.ReplacesCommittee {
-		seats, err = u.chooseReplacement(ctx, members)
-		if err != nil {
-			return err
-		}
-	}
-	if u.needsBase() {
-		if err := u.setBase(ctx, members); err != nil {
-			return err
-		}
+	if err != nil {
+		return err
 	}
 	signingKey := u.key
 	if err := u.prepareKeys(); err != nil {
 		return err
 	}
-	if u.ReplacesCommittee {
-		if err := u.signRegistry(seats); err != nil {
+	if seats != nil {
+		if err := u.signRegistry(u.listRemainingMembers(members.directory), seats); err != nil {
 			return err
 		}
+	}
+	if u.ReplacesCommittee {
 		u.Change.Committee = u.registry.GetCommittee().Encode()
 	}
 	return u.signUpdate(ctx, signingKey, u.Change)
 }
 
-func (u *updater) chooseReplacement(ctx context.Context, members *memberScan) ([]identity.NodeID, error) {
-	seats, current := members.seatLiveMembers(ctx, u.key), members.getQuorumStatus(u.registry.GetCommittee())
-	var columns round.ColumnSet
-	for _, id := range seats {
-		columns = columns.Union(members.directory.GetRecord(id).Columns)
+// checkUpdate refuses, or asks about, an update that may lose rounds or stop publishing.
+// It returns the seats of the next registry, or nil if they do not change.
+func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats []identity.NodeID, err error) {
+	// A longer interval means a window of fewer rounds, so a NewestRound that is too low would prune early.
+	if u.Change.Interval > u.Network.Interval && !u.needsBase() {
+		if err := members.checkAnswers(u.registry.GetCommittee()); err != nil {
+			return nil, fmt.Errorf("a longer --round-interval needs the network's newest round, but %w", err)
+		}
 	}
-	if columns.Len() < round.DataColumnCount {
-		return nil, fmt.Errorf("the %d members that answered keep %d columns, and a certificate needs %d", len(seats), columns.Len(), round.DataColumnCount)
+	if u.Base.Number > 0 {
+		if err := u.confirmBase(members); err != nil {
+			return nil, err
+		}
 	}
-	consequence := "are superseded"
-	if u.RotatesPublisherKey {
-		consequence = "become invalid for good"
+	switch {
+	case u.ReplacesCommittee:
+		seats, err = u.chooseReplacement(ctx, members)
+	case u.RotatesRegistryKey:
+		err = u.confirmElection(ctx, members)
+		seats = members.chooseRotatedSeats()
+	case u.Base.Number > 0, !u.RotatesPublisherKey && !u.Network.IsSuspended: // Otherwise setBase checks the voters, or no term runs.
+		err = u.confirmElection(ctx, members)
 	}
-	warning := fmt.Sprintf("%d of the %d current voters answered, %d with a stored vote, and a quorum is %d. They are replaced by %d members that answered. "+
-		"The newest reported round is %d. Rounds that only silent members know %s.",
-		current.LiveCount, current.VoterCount, members.countIntactVoters(u.registry.GetCommittee()), current.Quorum, len(seats), members.getNewestRound(), consequence)
-	if u.Confirm == nil || !u.Confirm(warning) {
-		return nil, ErrNotConfirmed
-	}
-	return seats, nil
+	return seats, err
 }
 
-// setBase chooses the last valid header. A running publisher could have a later
-// round acknowledged before the update arrives, so publishing is suspended first.
-func (u *updater) setBase(ctx context.Context, members *memberScan) (err error) {
-	// Even if the registry's committee has no quorum, an earlier one may still certify rounds.
-	if u.ReplacesCommittee && u.Base.Number == 0 {
-		if err := u.suspendPublishing(ctx); err != nil {
-			return err
-		}
-		if err := members.repeatPoll(ctx, u.Network.GetConfigurationVersion()); err != nil {
-			return err
-		}
+// setBase chooses the last valid header, and what stays valid with it. seats are those of a replacement.
+func (u *updater) setBase(ctx context.Context, members *memberScan, seats []identity.NodeID) error {
+	// What would fail during the suspension should fail before it.
+	base, err := u.findBase(ctx, members, 0)
+	if err == nil && u.RotatesPublisherKey && base != nil && base.Term.IsSealing() {
+		err = u.setAnchors(ctx, members, base)
 	}
-	var base *round.Header
-	switch {
-	case u.Base.Number > 0:
-		base, err = members.readChosenHeader(ctx, u.Base)
-	case !u.RotatesPublisherKey:
-		base = members.getNewestHeader()
-	case u.ReplacesCommittee:
-		base, _, err = members.findAuthenticTip(ctx)
-	default:
-		// What would fail during the suspension should fail before it.
-		if _, err := members.findFinalHeader(ctx, 0); err != nil {
-			return err
-		}
-		if err := u.suspendPublishing(ctx); err != nil {
-			return err
-		}
-		base, err = members.findFinalHeader(ctx, u.Network.GetConfigurationVersion())
+	if err == nil && u.Base.Number == 0 {
+		base, err = u.findBaseDuringSuspension(ctx, members, seats)
+	}
+	if err != nil {
+		return err
 	}
 	u.Change.HasBase, u.Change.NewestRound = true, 0
 	if base != nil {
@@ -253,7 +250,65 @@ func (u *updater) setBase(ctx context.Context, members *memberScan) (err error) 
 	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, func(id round.ID) (*round.Header, error) {
 		return members.source.ReadHeader(ctx, id)
 	})
-	return err
+	return ctx.Err() // Canceled requests look like silent members.
+}
+
+// findBase returns the base header, or nil, by the answers of members that have stored version.
+func (u *updater) findBase(ctx context.Context, members *memberScan, version uint64) (base *round.Header, err error) {
+	switch {
+	case u.Base.Number > 0:
+		base, err = members.readChosenHeader(ctx, u.Base)
+	case !u.RotatesPublisherKey:
+		base = members.getNewestHeader()
+	case u.ReplacesCommittee:
+		base, _, err = members.findAuthenticTip(ctx)
+	default:
+		base, err = members.findFinalHeader(ctx, version)
+	}
+	return base, err
+}
+
+// findBaseDuringSuspension suspends publishing first, because a running publisher could
+// have a later round acknowledged before the update arrives.
+func (u *updater) findBaseDuringSuspension(ctx context.Context, members *memberScan, seats []identity.NodeID) (*round.Header, error) {
+	err := u.suspendPublishing(ctx)
+	if err == nil && u.ReplacesCommittee {
+		err = members.repeatPoll(ctx, u.Network.GetConfigurationVersion(), func() error {
+			return cmp.Or(members.checkSilentVoters(u.LostMembers), members.checkSeats(seats))
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return u.findBase(ctx, members, u.Network.GetConfigurationVersion())
+}
+
+// confirmBase names the acknowledged rounds that the operator's base gives up.
+func (u *updater) confirmBase(members *memberScan) error {
+	consequence := "leave every list"
+	if u.RotatesPublisherKey {
+		consequence = "become invalid for good"
+	}
+	if proven := members.checkpoints.getProven(u.Network); proven != nil && proven.Round.Number > u.Base.Number {
+		return u.confirmHazard("Rounds %d to %d are committed, so their submissions were acknowledged. They and all later rounds %s.",
+			u.Base.Number+1, proven.Round.Number, consequence)
+	}
+	return u.confirmHazard("No member reported a committed round after round %d. Rounds that are acknowledged before the update arrives %s.", u.Base.Number, consequence)
+}
+
+// setAnchors keeps accepted rounds valid that a failover has superseded.
+func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *round.Header) error {
+	// A deposed publisher may have been ahead of its successor.
+	last := cmp.Or(u.Base.Number, base.Number+wire.MaxInventoryRounds)
+	anchors := members.listAnchors(ctx, getFirstDescribedRound(u.Network, base.Number), last)
+	for _, id := range anchors[:min(len(anchors), maxAnchorCount)] {
+		u.Change.Anchors = round.AppendID(u.Change.Anchors, id)
+	}
+	if len(anchors) > maxAnchorCount {
+		return u.confirmHazard("Members have accepted %d superseded rounds, and an update holds %d. Those up to round %d become unreadable unless they are certified.",
+			len(anchors), maxAnchorCount, anchors[maxAnchorCount].Number)
+	}
+	return nil
 }
 
 func (u *updater) suspendPublishing(ctx context.Context) error {

@@ -57,13 +57,13 @@ func (p Parameters) IsKeyRevoked(version uint64) bool {
 }
 
 // IsHeaderRevoked reports whether header has a revoked key, and is neither the last
-// valid header of that key nor before it.
+// valid header of that key, nor before it, nor an anchor.
 func (p Parameters) IsHeaderRevoked(header *Header) bool {
 	if !p.IsKeyRevoked(header.Term.Configuration) {
 		return false
 	}
 	last := p.EarlierConfigurations[header.Term.Configuration].LastHeader
-	return last == nil || header.ID != last.ID && (header.Number >= last.Number || header.IsNewerThan(last))
+	return last == nil || header.ID != last.ID && (header.Number >= last.Number && !p.IsAnchor[header.ID] || header.IsNewerThan(last))
 }
 
 // GetWindowRounds returns the length of the retention window that ends at newest.

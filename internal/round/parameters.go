@@ -45,6 +45,8 @@ type Parameters struct {
 	RetentionRounds uint64
 	// EarlierConfigurations has one entry for each superseded configuration version.
 	EarlierConfigurations []Configuration
+	// IsAnchor holds the superseded headers that stay valid although their key is revoked.
+	IsAnchor map[ID]bool
 }
 
 // CountStripes returns the number of stripes in a round of rowCount rows.

@@ -53,11 +53,11 @@ func (s *Seal) GetRound() round.ID { return decodeRoundID(s[:]) }
 func (s *Seal) IsDurabilityReduced() bool { return s[roundIDBytes]&reducedDurabilityFlag != 0 }
 
 // Verify checks the signature. A revoked key's seal stays valid for the rounds up to that
-// key's last header. An error wraps either ErrInvalid or round.ErrUnverifiable.
+// key's last header, and for anchors. An error wraps either ErrInvalid or round.ErrUnverifiable.
 func (s *Seal) Verify(parameters round.Parameters) error {
 	number := s.GetRound().Number
 	err := verifyTrailer(s[:], sealDomain, parameters, func(last *round.Header) bool {
-		return last != nil && number <= last.Number
+		return last != nil && number <= last.Number || parameters.IsAnchor[s.GetRound()]
 	})
 	if err != nil {
 		return fmt.Errorf("seal of round %d: %w", number, err)

@@ -145,9 +145,13 @@ type InventoryReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The runs cover the requested rounds, in order.
-	Runs          []*InventoryRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Runs []*InventoryRun `protobuf:"bytes,2,rep,name=runs,proto3" json:"runs,omitempty"`
+	// The superseded headers with rows, each as its round number (8 bytes) and hash (32):
+	// those that the sender has accepted or has a seal of, and the others.
+	SealedSuperseded   []byte `protobuf:"bytes,3,opt,name=sealed_superseded,json=sealedSuperseded,proto3" json:"sealed_superseded,omitempty"`
+	UnsealedSuperseded []byte `protobuf:"bytes,4,opt,name=unsealed_superseded,json=unsealedSuperseded,proto3" json:"unsealed_superseded,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InventoryReply) Reset() {
@@ -194,6 +198,20 @@ func (x *InventoryReply) GetRuns() []*InventoryRun {
 	return nil
 }
 
+func (x *InventoryReply) GetSealedSuperseded() []byte {
+	if x != nil {
+		return x.SealedSuperseded
+	}
+	return nil
+}
+
+func (x *InventoryReply) GetUnsealedSuperseded() []byte {
+	if x != nil {
+		return x.UnsealedSuperseded
+	}
+	return nil
+}
+
 var File_inventory_proto protoreflect.FileDescriptor
 
 const file_inventory_proto_rawDesc = "" +
@@ -209,11 +227,13 @@ const file_inventory_proto_rawDesc = "" +
 	"\fInventoryRun\x12\x1f\n" +
 	"\vround_count\x18\x01 \x01(\rR\n" +
 	"roundCount\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\fR\acolumns\"_\n" +
+	"\acolumns\x18\x02 \x01(\fR\acolumns\"\xbd\x01\n" +
 	"\x0eInventoryReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1a.colonnade.v1.InventoryRunR\x04runsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\x04runs\x18\x02 \x03(\v2\x1a.colonnade.v1.InventoryRunR\x04runs\x12+\n" +
+	"\x11sealed_superseded\x18\x03 \x01(\fR\x10sealedSuperseded\x12/\n" +
+	"\x13unsealed_superseded\x18\x04 \x01(\fR\x12unsealedSupersededB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_inventory_proto_rawDescOnce sync.Once

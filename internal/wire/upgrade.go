@@ -1,7 +1,7 @@
 package wire
 
 // MaxUpdatesBytes bounds the updates of an UpdatesReply.
-const MaxUpdatesBytes = 128 << 10
+const MaxUpdatesBytes = 512 << 10
 
 // Capabilities is the set of optional features that a peer announces in its
 // hello. A feature is used only toward peers that have its bit. Unknown bits are

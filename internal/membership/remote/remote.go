@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -44,6 +45,15 @@ func receiveMessage[T wire.Message](ctx context.Context, connection Connection) 
 			return typed, err
 		}
 	}
+}
+
+// ReadConfigurationVersion returns the version that the node claims to have stored.
+func ReadConfigurationVersion(ctx context.Context, connection Connection) (uint64, error) {
+	if err := connection.Send(ctx, &wire.UpdatesRequest{RequestId: RequestID, KnownVersion: math.MaxUint64}); err != nil {
+		return 0, err
+	}
+	reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
+	return reply.GetNewestVersion(), err
 }
 
 // DownloadConfiguration returns file with the node's configuration updates, or file

@@ -18,13 +18,15 @@ const (
 	// Old rounds name no newer configuration, so it would not learn of a revocation otherwise.
 	pollCount    = 3
 	pollInterval = time.Minute
+	// maxBatchBytes bounds a reply with several updates. Nodes of earlier versions accept no larger one.
+	maxBatchBytes = 128 << 10
 )
 
 // NewReply returns the answer to request from the updates of file.
 func NewReply(file *network.File, request *wire.UpdatesRequest) *wire.UpdatesReply {
 	reply := &wire.UpdatesReply{RequestId: request.RequestId, NewestVersion: file.GetConfigurationVersion()}
 	for _, update := range file.ListUpdatesAfter(request.KnownVersion) {
-		if len(reply.Updates)+len(update) > wire.MaxUpdatesBytes {
+		if len(reply.Updates) > 0 && len(reply.Updates)+len(update) > maxBatchBytes {
 			break
 		}
 		reply.Updates = append(reply.Updates, update...)

@@ -10,7 +10,7 @@ import (
 )
 
 // ConfigurationChanged reports that Context.Config was replaced: after a
-// configuration update, which is durable on a node, or for a new publisher key.
+// configuration update, or for a new publisher key.
 type ConfigurationChanged struct{ Config *Config }
 
 // NewerConfigurationSeen reports that Peer sent something that needs a

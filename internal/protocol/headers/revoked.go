@@ -9,7 +9,7 @@ import (
 )
 
 // Whoever has a revoked key can sign any header for an old round number. Such a
-// header is therefore stored only as the last one that the revocation names, as the
+// header is therefore stored only as one that the revocation names, as the
 // parent of a stored one, or with its certificate. The latter lets backfill pass a
 // round whose header nobody has.
 
@@ -18,7 +18,8 @@ func (s *Syncer) listUnanchored(headers []*round.Header) map[round.ID]bool {
 	unanchored := map[round.ID]bool{}
 	for _, header := range headers {
 		configuration, _ := s.context.Config.GetConfiguration(header.Term.Configuration) // The header is verified.
-		if last := configuration.LastHeader; configuration.IsRevoked && (last == nil || last.ID != header.ID) {
+		if last := configuration.LastHeader; configuration.IsRevoked && (last == nil || last.ID != header.ID) &&
+			!s.context.Config.IsAnchor[header.ID] {
 			unanchored[header.ID] = true
 		}
 	}

@@ -40,6 +40,19 @@ func (j *inventoryJob) Run(resources core.Resources) {
 		}
 		columns = getInventoryColumns(variants, columns)
 		j.reply.AddRound(columns)
+		j.addSuperseded(number, variants)
+	}
+}
+
+func (j *inventoryJob) addSuperseded(number round.Number, variants []store.Variant) {
+	for _, variant := range variants {
+		ids := &j.reply.UnsealedSuperseded
+		if variant.IsSealed || variant.IsAccepted {
+			ids = &j.reply.SealedSuperseded
+		}
+		if variant.IsSuperseded && variant.RowCount > 0 && len(*ids) < wire.MaxInventoryRounds*round.IDBytes {
+			*ids = round.AppendID(*ids, round.ID{Number: number, Hash: variant.Hash})
+		}
 	}
 }
 

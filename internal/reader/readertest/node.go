@@ -54,6 +54,8 @@ type Node struct {
 	Proof atomic.Pointer[checkpoint.Proof]
 	// Seal, if set, is part of every CertificateReply.
 	Seal atomic.Pointer[seal.Seal]
+	// Superseded, if set, has the superseded headers of every InventoryReply.
+	Superseded atomic.Pointer[wire.InventoryReply]
 
 	network   *Network
 	transport *transport.Transport
@@ -139,6 +141,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		replies = append(replies, reply)
 	case *wire.InventoryRequest:
 		reply := &wire.InventoryReply{RequestId: request.RequestId}
+		reply.SealedSuperseded, reply.UnsealedSuperseded = n.Superseded.Load().GetSealedSuperseded(), n.Superseded.Load().GetUnsealedSuperseded()
 		for offset := range uint64(request.RoundCount) {
 			var columns round.ColumnSet
 			if len(n.listRounds(request.FirstRound+offset, 1)) > 0 {

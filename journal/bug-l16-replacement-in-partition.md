@@ -1,0 +1,13 @@
+# L16: a committee replacement or a low base superseded acknowledged rounds
+
+**Found by** a model that listed the documented limits. `--replace-committee` on the small side of a partition superseded what the other side had acknowledged, behind one prompt that `--yes` skips. A low `--base-round` did so without any prompt.
+
+**Cause.** The command took silent voters for lost ones.
+
+**Fix.** The command polls the acting committee, which need not be the registry's. It proceeds if half of those voters answer with intact disks, before and during the suspension, because they intersect every quorum. Otherwise it refuses, even with `--yes`, until the operator names each silent voter as lost. It refuses a name that answers. `--base-round` names the committed rounds that it gives up, and asks.
+
+**Limit.** A dead voter cannot be told from one beyond a partition. An operator who names living voters as lost still supersedes the rounds that only they know. Refusing that too would leave a network that has really lost its majority stopped for good.
+
+**Cost.** The procedure for a lost majority needs the lost members' node IDs. The refusal prints those of all silent members.
+
+**Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix.
