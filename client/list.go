@@ -20,7 +20,7 @@ type Entry struct {
 }
 
 // LostRoundError names a Round that may hold acknowledged submissions, and whose header
-// or index no reachable node supplied. It wraps ErrUnavailable.
+// or index no reachable node supplied, or whose index is malformed. It wraps ErrUnavailable.
 type LostRoundError = listing.LostRoundError
 
 // ListOptions configure List and Follow. The zero value is valid.

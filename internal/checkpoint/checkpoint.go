@@ -120,10 +120,22 @@ func (c Contents) AddRound(parameters round.Parameters, id round.ID) Contents {
 
 // PruneGaps returns c without the gaps that have expired or exceed MaxGapCount.
 func (c Contents) PruneGaps(parameters round.Parameters) Contents {
-	for len(c.Gaps) > MaxGapCount || len(c.Gaps) > 0 && c.isExpired(parameters, c.Gaps[0].Last) {
+	for len(c.Gaps) > MaxGapCount || len(c.Gaps) > 0 && c.canDeleteOldestGap(parameters) {
 		c.FirstRound, c.Gaps = c.Gaps[0].Last+1, c.Gaps[1:]
 	}
 	return c
+}
+
+// canDeleteOldestGap also requires a window of counted rounds after the gap, because skipped numbers take no time.
+func (c Contents) canDeleteOldestGap(parameters round.Parameters) bool {
+	if !c.isExpired(parameters, c.Gaps[0].Last) {
+		return false
+	}
+	countedCount := c.Round.Number - c.Gaps[0].Last
+	for _, gap := range c.Gaps[1:] {
+		countedCount -= gap.Last - gap.Previous.Number
+	}
+	return countedCount >= parameters.GetWindowRounds(c.Round.Number)
 }
 
 // isExpired allows a second retention window, because nodes prune late and a

@@ -82,3 +82,9 @@ func TestCheckpointsAreOrderedByTheirOwnTermFirst(t *testing.T) {
 	short.Term.Counter = 1
 	require.Same(t, short, checkpoint.SelectNewest(long, short, nil))
 }
+
+func TestSkippedNumbersExpireNoEarlierDecision(t *testing.T) {
+	contents := countRounds(1, 3, 10*file.RetentionRounds)
+	require.True(t, contents.CountsRound(1))
+	require.True(t, contents.Extends(file.Parameters, countRounds(1, 3)))
+}

@@ -62,10 +62,17 @@ func (l *Lister) readChain(ctx context.Context, first round.Number, last round.I
 	id := last
 	for ; id.Number >= first; id = l.committed.SkipGap(id) {
 		next := countedRound{ID: id}
-		next.header, next.err = l.findHeader(ctx, id, variants[id.Number])
+		if known := variants[id.Number]; len(known) == 1 && known[0].ID == id {
+			next.header = known[0]
+		} else {
+			next.err = l.Source.ConfirmAbsence(ctx, func() (err error) {
+				next.header, err = l.findHeader(ctx, id, known)
+				return err
+			})
+		}
 		if next.err == nil {
 			id = next.header.GetParentID()
-		} else if id = (round.ID{Number: id.Number - 1}); !l.isMissing(ctx, next.err) {
+		} else if id = (round.ID{Number: id.Number - 1}); !isMissing(next.err) {
 			return nil, last, next.err
 		}
 		rounds = append(rounds, next)
@@ -88,8 +95,11 @@ func (l *Lister) readPages(ctx context.Context, first, last round.Number) (map[r
 	pages := make([][]*round.Header, len(starts))
 	err := l.Source.RunConcurrently(ctx, len(starts), concurrentPageCount, func(ctx context.Context, index int) (err error) {
 		count := int(min(wire.MaxRoundsPerRequest, last-starts[index]+1))
-		pages[index], err = l.Source.SearchHeaders(ctx, starts[index], count, func(*round.Header) bool { return true })
-		if l.isMissing(ctx, err) {
+		err = l.Source.ConfirmAbsence(ctx, func() (err error) {
+			pages[index], err = l.Source.SearchHeaders(ctx, starts[index], count, func(*round.Header) bool { return true })
+			return err
+		})
+		if isMissing(err) {
 			return nil
 		}
 		return err
@@ -118,10 +128,6 @@ func (l *Lister) findHeader(ctx context.Context, id round.ID, variants []*round.
 }
 
 // isMissing reports whether err concerns the data that was requested, and not this client's connections.
-func (l *Lister) isMissing(ctx context.Context, err error) bool {
-	if !errors.Is(err, reader.ErrUnavailable) {
-		return errors.Is(err, reader.ErrExpired)
-	}
-	_, err = l.Source.ReadNewestHeader(ctx)
-	return err == nil
+func isMissing(err error) bool {
+	return errors.Is(err, reader.ErrAbsent) || errors.Is(err, reader.ErrExpired) || errors.Is(err, errMalformedIndex)
 }

@@ -24,7 +24,10 @@ const (
 	batchRoundCount     = 128
 )
 
-// LostRoundError reports a round that counts, and whose header or index no reachable node supplied.
+var errMalformedIndex = fmt.Errorf("%w: the publisher signed a malformed index", reader.ErrUnavailable)
+
+// LostRoundError reports a round that counts, and whose header or index no reachable node
+// supplied, or whose index is malformed.
 type LostRoundError struct {
 	Round round.Number
 	// Err wraps reader.ErrUnavailable.
@@ -58,9 +61,9 @@ type Lister struct {
 	segmentEnds []round.ID
 	// listed is the last counted round before NextRound, once that has advanced.
 	listed round.ID
-	// isAtWindowStart is set until a list from the oldest round has its first entry. Rounds
-	// that expire meanwhile are no error.
-	isAtWindowStart bool
+	// Until a list from the oldest round has its first entry, the rounds up to lastExpirableRound,
+	// that of its first checkpoint, may expire without an error.
+	lastExpirableRound round.Number
 }
 
 // ListRounds lists the committed rounds from NextRound on, and advances NextRound.
@@ -83,8 +86,9 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		return err
 	}
 	if l.NextRound == 0 {
-		l.NextRound = max(l.committed.FirstRound, l.Source.GetOldestRound(l.committed.Round.Number))
-		l.isAtWindowStart = true
+		if err := l.moveToWindowStart(ctx); err != nil {
+			return err
+		}
 	}
 	if l.NextRound < l.committed.FirstRound {
 		return fmt.Errorf("%w: round %d is before round %d, the first that the checkpoint describes",
@@ -94,6 +98,20 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 		l.segmentEnds = []round.ID{l.committed.Round}
 	}
 	return l.listSegments(ctx)
+}
+
+func (l *Lister) moveToWindowStart(ctx context.Context) error {
+	window, err := l.Source.ReadWindow(ctx, l.committed.Round.Number)
+	if err != nil {
+		return err
+	}
+	// A round whose header is absent is part of the list, which then names it as lost.
+	start, err := l.Source.FindWindowStart(ctx, l.committed.Contents, window)
+	if err != nil && !errors.Is(err, reader.ErrAbsent) {
+		return err
+	}
+	l.NextRound, l.lastExpirableRound = start, l.committed.Round.Number
+	return nil
 }
 
 // checkDescribed fails if the checkpoint has dropped retained rounds that the list would cover.
@@ -117,7 +135,7 @@ func (l *Lister) listSegments(ctx context.Context) error {
 				return err
 			}
 			for _, counted := range batch {
-				if err := l.emitRound(ctx, counted); err != nil {
+				if err := l.emitRound(counted); err != nil {
 					return err
 				}
 			}
@@ -134,7 +152,7 @@ func (l *Lister) readIndexes(ctx context.Context, rounds []countedRound) error {
 	return l.Source.RunConcurrently(ctx, len(rounds), concurrentReadCount, func(ctx context.Context, index int) error {
 		if counted := &rounds[index]; counted.header != nil && int64(index) < failedIndex.Load() {
 			counted.references, counted.err = l.readReferences(ctx, counted.header)
-			if l.OnLost == nil && errors.Is(counted.err, reader.ErrUnavailable) {
+			if (l.OnLost == nil || !isMissing(counted.err)) && errors.Is(counted.err, reader.ErrUnavailable) {
 				failedIndex.Store(int64(index))
 			}
 		}
@@ -146,11 +164,18 @@ func (l *Lister) readReferences(ctx context.Context, header *round.Header) (refe
 	if header.IndexBytes == 0 {
 		return nil, nil
 	}
-	index, err := l.Source.ReadPayload(ctx, header, header.GetIndexExtent())
+	var index []byte
+	err := l.Source.ConfirmAbsence(ctx, func() (err error) {
+		index, err = l.Source.ReadPayload(ctx, header, header.GetIndexExtent())
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
 	entries, err := header.DecodeIndex(index)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errMalformedIndex, err)
+	}
 	for _, entry := range entries {
 		if entry.Namespace != l.Namespace {
 			continue
@@ -161,18 +186,21 @@ func (l *Lister) readReferences(ctx context.Context, header *round.Header) (refe
 			references = append(references, entry.Reference)
 		}
 	}
-	return references, err
+	return references, nil
 }
 
 // emitRound passes on the entries of counted, and advances NextRound beyond it.
-func (l *Lister) emitRound(ctx context.Context, counted countedRound) error {
+func (l *Lister) emitRound(counted countedRound) error {
 	isExpired := errors.Is(counted.err, reader.ErrExpired)
+	if !isExpired { // A publisher can skip any count of numbers, so only a window of them is reported.
+		l.NextRound = max(l.NextRound, l.Source.GetOldestRound(counted.Number))
+	}
 	for ; l.NextRound < counted.Number && !isExpired; l.NextRound++ {
 		l.OnSkipped(l.NextRound)
 	}
 	switch lost := (&LostRoundError{Round: counted.Number, Err: counted.err}); {
-	case counted.err == nil, isExpired && l.isAtWindowStart:
-	case isExpired || !l.isMissing(ctx, counted.err):
+	case counted.err == nil, isExpired && counted.Number <= l.lastExpirableRound:
+	case isExpired || !isMissing(counted.err):
 		return counted.err
 	case l.OnLost == nil:
 		return lost
@@ -180,7 +208,7 @@ func (l *Lister) emitRound(ctx context.Context, counted countedRound) error {
 		l.OnLost(lost)
 	}
 	for _, reference := range counted.references {
-		l.isAtWindowStart = false
+		l.lastExpirableRound = 0
 		if err := l.OnEntry(reference, counted.Number); err != nil {
 			return err
 		}

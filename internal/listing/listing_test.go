@@ -184,3 +184,24 @@ func TestRetainedRoundsBeforeTheOldestGapAreNamed(t *testing.T) {
 	n.resetLister(3)
 	n.requireListed(last.Number)
 }
+
+func TestFollowerWithoutAnEntryReportsExpiredRounds(t *testing.T) {
+	n := newNetwork(t)
+	n.releaseRound(true)
+	n.requireListed()
+	n.releaseRound(true, "own")
+	n.oldestRound = n.releaseRound(true).Number
+	require.ErrorIs(t, n.lister.ListRounds(t.Context()), reader.ErrExpired)
+}
+
+func TestMalformedIndexIsALostRound(t *testing.T) {
+	n := newNetwork(t)
+	n.releaseRound(true, "own")
+	n.indexes[n.releaseRound(true, "other").ID][0] = 0xff
+	n.releaseRound(true, "own")
+	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "round 2 is lost")
+	var lostRounds []round.Number
+	n.lister.OnLost = func(lost *listing.LostRoundError) { lostRounds = append(lostRounds, lost.Round) }
+	n.requireListed(1, 3)
+	require.Equal(t, []round.Number{2}, lostRounds)
+}

@@ -3,6 +3,7 @@ package listing_test
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 
@@ -105,11 +106,20 @@ func (n *network) PollCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, e
 	return n.ReadCheckpoint(ctx)
 }
 
-func (n *network) ReadNewestHeader(context.Context) (*round.Header, error) {
-	if n.isCutOff {
-		return nil, reader.ErrUnavailable
+func (n *network) ConfirmAbsence(_ context.Context, read func() error) error {
+	err := read()
+	if errors.Is(err, reader.ErrUnavailable) && !n.isCutOff {
+		return errors.Join(err, reader.ErrAbsent)
 	}
-	return n.tip, nil
+	return err
+}
+
+func (*network) ReadWindow(context.Context, round.Number) (round.Window, error) {
+	return round.Window{}, nil
+}
+
+func (*network) FindWindowStart(_ context.Context, committed checkpoint.Contents, _ round.Window) (round.Number, error) {
+	return committed.FirstRound, nil
 }
 
 func (n *network) SearchHeaders(

@@ -2,6 +2,7 @@ package listing
 
 import (
 	"context"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
@@ -13,12 +14,14 @@ import (
 type Source interface {
 	ReadCheckpoint(context.Context) (*checkpoint.Checkpoint, error)
 	PollCheckpoint(context.Context) (*checkpoint.Checkpoint, error)
-	ReadNewestHeader(context.Context) (*round.Header, error)
+	ConfirmAbsence(ctx context.Context, read func() error) error
 	SearchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error)
 	ReadCertificate(context.Context, *round.Header) (*certificate.Certificate, error)
 	ReadPayload(context.Context, *round.Header, round.Extent) ([]byte, error)
 	RunConcurrently(ctx context.Context, count, workerCount int, run func(ctx context.Context, index int) error) error
-	// GetOldestRound returns the first round of the retention window that ends at newest.
+	ReadWindow(ctx context.Context, last round.Number) (round.Window, error)
+	FindWindowStart(context.Context, checkpoint.Contents, round.Window) (round.Number, error)
+	// GetOldestRound returns the round.Window.FirstRound of the window that ends at newest.
 	GetOldestRound(newest round.Number) round.Number
 }
 
@@ -27,5 +30,5 @@ type ReaderSource struct{ *reader.Reader }
 
 // GetOldestRound implements Source.
 func (s ReaderSource) GetOldestRound(newest round.Number) round.Number {
-	return newest - min(newest, s.GetNetwork().GetWindowRounds(newest)) + 1
+	return s.GetNetwork().GetWindow(newest, time.Time{}).FirstRound
 }

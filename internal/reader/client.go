@@ -51,10 +51,12 @@ type client struct {
 type clientMachine struct {
 	context *core.Context
 	network atomic.Pointer[network.File]
+	link    *linkMonitor
 }
 
-func newClientMachine(config *core.Config) *clientMachine {
+func newClientMachine(config *core.Config, timeout time.Duration) *clientMachine {
 	c := &clientMachine{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(nil)})}
+	c.link = newLinkMonitor(cmp.Or(timeout, DefaultTimeout))
 	c.network.Store(config.Network)
 	c.context.AddComponents(c, configuration.NewFollower(c.context), fetch.NewEngine(c.context))
 	return c
@@ -69,7 +71,7 @@ func Open(options Options) (*Reader, error) {
 	}
 	config := &core.Config{Parameters: file.Parameters, Network: file, ProofBytes: codec.ProofBytes(), CoreCount: runtime.GOMAXPROCS(0)}
 	rand.Read(config.Seed[:])
-	c := &client{clientMachine: newClientMachine(config), inbox: make(chan core.Event), stopped: make(chan struct{})}
+	c := &client{clientMachine: newClientMachine(config, options.Timeout), inbox: make(chan core.Event), stopped: make(chan struct{})}
 	c.transport, err = transport.Open(transport.Options{
 		NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), IsDialOnly: true, Logger: options.Logger,
 		PacketConn: options.PacketConn, ListenAddress: chooseListenAddress(file),
@@ -79,7 +81,7 @@ func Open(options Options) (*Reader, error) {
 		return nil, fmt.Errorf("open transport: %w", err)
 	}
 	r := Attach(Host{Inject: c.injectEvent, GetNetwork: c.network.Load, Codec: codec})
-	r.client, r.timeout = c, cmp.Or(options.Timeout, DefaultTimeout)
+	r.client, r.link, r.timeout = c, c.link, cmp.Or(options.Timeout, DefaultTimeout)
 	go c.runLoop(r.lifetime, core.Resources{Codec: codec})
 	return r, nil
 }
@@ -145,12 +147,13 @@ func (c *clientMachine) HandleEvent(event core.Event) {
 	case core.ConfigurationChanged:
 		c.network.Store(event.Config.Network)
 	case core.MessageReceived:
+		c.link.recordMessage(c.context.Wall)
 		if ping, isPing := event.Message.(*wire.Ping); isPing {
 			c.context.Send(event.Peer, &wire.Pong{Nonce: ping.Nonce})
 		}
 	case core.DialFailed:
 		// A node's backoff would outlast a call.
-		c.context.After(DefaultTimeout/3, func() { peers.ResetDialBackoff(event.Peer) })
+		c.context.After(dialRetryDelay, func() { peers.ResetDialBackoff(event.Peer) })
 	case core.PeerConnected:
 		open := slices.DeleteFunc(slices.Clone(peers.List()), func(peer *core.Peer) bool { return !peers.IsOpen(peer) })
 		if len(open) > maxConnections {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,7 @@ func TestDirectoryIsDownloadedOnlyAfterAFailure(t *testing.T) {
 type memoryNetwork struct {
 	lastPort int
 	sockets  sync.Map
+	isDown   atomic.Bool
 }
 
 type memoryPacket struct {
@@ -72,7 +74,7 @@ func (s *memorySocket) ReadFrom(buffer []byte) (int, net.Addr, error) {
 }
 
 func (s *memorySocket) WriteTo(payload []byte, address net.Addr) (int, error) {
-	if destination, isOpen := s.network.sockets.Load(address.(*net.UDPAddr).Port); isOpen {
+	if destination, isOpen := s.network.sockets.Load(address.(*net.UDPAddr).Port); isOpen && !s.network.isDown.Load() {
 		select {
 		case destination.(*memorySocket).received <- memoryPacket{s.address, bytes.Clone(payload)}:
 		default:

@@ -74,7 +74,9 @@ func (r *Reader) tryPeers(ctx context.Context, listPeers func() []*membership.Re
 		switch {
 		case err == nil:
 			return nil
-		case ctx.Err() != nil || errors.Is(err, ErrClosed):
+		case errors.Is(err, ErrClosed):
+		case ctx.Err() != nil:
+			err = context.Cause(ctx)
 		case sender != identity.NodeID{}:
 			remaining, lastError, err = removeNode(remaining, sender), fmt.Errorf("node %.10s: %w", sender, err), nil
 		case len(r.listKnownNodes()) == 0:

@@ -61,6 +61,7 @@ type Reader struct {
 	client    *client
 	timeout   time.Duration
 	scheduler scheduler
+	link      *linkMonitor
 	// lifetime ends, with cause ErrClosed, when the reader closes.
 	lifetime context.Context
 	stop     context.CancelCauseFunc
@@ -75,7 +76,7 @@ type Reader struct {
 
 // Attach returns a reader that uses a node's identity, connections and store.
 func Attach(host Host) *Reader {
-	r := &Reader{host: host, timeout: DefaultTimeout, scheduler: systemScheduler{}}
+	r := &Reader{host: host, timeout: DefaultTimeout, scheduler: systemScheduler{}, link: newLinkMonitor(DefaultTimeout)}
 	scale := int64(1)
 	if host.Store == nil {
 		scale = clientBudgetScale

@@ -39,10 +39,10 @@ type task struct {
 
 // NewSteppedClient returns a client that awaits core.Started. timeout is Options.Timeout.
 func NewSteppedClient(config *core.Config, codec commitment.Codec, timeout time.Duration) *SteppedClient {
-	machine := newClientMachine(config)
+	machine := newClientMachine(config, timeout)
 	c := &SteppedClient{Context: machine.context}
 	c.Reader = Attach(Host{GetNetwork: machine.network.Load, Codec: codec, Inject: c.injectEvent})
-	c.Reader.scheduler, c.Reader.timeout = c, cmp.Or(timeout, DefaultTimeout)
+	c.Reader.scheduler, c.Reader.link, c.Reader.timeout = c, machine.link, cmp.Or(timeout, DefaultTimeout)
 	return c
 }
 

@@ -101,11 +101,15 @@ func (n *Network) Release(parent round.ID, payload []byte) *round.Header {
 
 // ReleaseInTerm is Release for a round of term.
 func (n *Network) ReleaseInTerm(parent round.ID, term round.Term, payload ...byte) *round.Header {
+	return n.ReleaseFields(round.HeaderFields{Parent: parent, Term: term}, payload)
+}
+
+// ReleaseFields is Release for any header. It sets the network ID and the commitments.
+func (n *Network) ReleaseFields(fields round.HeaderFields, payload []byte) *round.Header {
 	rows, err := n.codec.EncodeRows(round.PackRows(payload))
 	require.NoError(n.t, err)
-	header, err := round.HeaderFields{
-		NetworkID: n.File.NetworkID, Parent: parent, Term: term, Commitments: commitment.ListCommitments(rows),
-	}.Sign(n.PublisherKey)
+	fields.NetworkID, fields.Commitments = n.File.NetworkID, commitment.ListCommitments(rows)
+	header, err := fields.Sign(n.PublisherKey)
 	require.NoError(n.t, err)
 	columns, err := n.codec.AssembleColumns(header, rows)
 	require.NoError(n.t, err)

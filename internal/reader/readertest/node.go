@@ -1,6 +1,7 @@
 package readertest
 
 import (
+	"cmp"
 	"net"
 	"slices"
 	"sync"
@@ -37,6 +38,8 @@ const (
 	FaultNoRounds
 	// FaultOwnRecordOnly omits all other members from the directory.
 	FaultOwnRecordOnly
+	// FaultAllPruned is FaultOwnRecordOnly, and also claims to have pruned every round but the newest.
+	FaultAllPruned
 )
 
 // Node is one mock node.
@@ -56,6 +59,10 @@ type Node struct {
 	Seal atomic.Pointer[seal.Seal]
 	// Superseded, if set, has the superseded headers of every InventoryReply.
 	Superseded atomic.Pointer[wire.InventoryReply]
+	// Missing has the round.ID of each round that the node lacks as a key.
+	Missing sync.Map
+	// Omitted, if set, is left out of the node's directory.
+	Omitted atomic.Pointer[membership.Record]
 
 	network   *Network
 	transport *transport.Transport
@@ -65,7 +72,7 @@ type Node struct {
 // SetFault replaces the node's fault.
 func (n *Node) SetFault(fault Fault) { n.fault.Store(int32(fault)) }
 
-func (n *Node) hasFault(fault Fault) bool { return Fault(n.fault.Load()) == fault }
+func (n *Node) hasFault(faults ...Fault) bool { return slices.Contains(faults, Fault(n.fault.Load())) }
 
 func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 	endpoint, err := transport.Open(transport.Options{
@@ -110,17 +117,14 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	case *wire.RecordsRequest:
 		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
 		for _, record := range n.network.Records {
-			if !n.hasFault(FaultOwnRecordOnly) || record == n.Record {
+			if record != n.Omitted.Load() && (!n.hasFault(FaultOwnRecordOnly, FaultAllPruned) || record == n.Record) {
 				page.Records = append(page.Records, record.Encode())
 			}
 		}
 		replies = append(replies, page)
 	case *wire.HeadersRequest:
 		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: 1 + n.network.newest.Number - min(n.network.newest.Number, n.network.File.RetentionRounds)}
-		first := request.FirstRound
-		if first == 0 {
-			first = n.network.newest.Number
-		}
+		first := cmp.Or(request.FirstRound, n.getNewestRound())
 		for _, stored := range n.listRounds(first, request.RoundCount) {
 			reply.Headers = append(reply.Headers, stored.Header.Encode())
 		}
@@ -143,11 +147,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		reply := &wire.InventoryReply{RequestId: request.RequestId}
 		reply.SealedSuperseded, reply.UnsealedSuperseded = n.Superseded.Load().GetSealedSuperseded(), n.Superseded.Load().GetUnsealedSuperseded()
 		for offset := range uint64(request.RoundCount) {
-			var columns round.ColumnSet
-			if len(n.listRounds(request.FirstRound+offset, 1)) > 0 {
-				columns = n.Record.Columns.Subtract(n.network.withheld)
-			}
-			reply.AddRound(columns)
+			reply.AddRound(n.getClaimedColumns(request.FirstRound + offset))
 		}
 		replies = append(replies, reply)
 	case *wire.ColumnsRequest:
@@ -161,11 +161,30 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	}
 }
 
+func (n *Node) getClaimedColumns(number round.Number) (columns round.ColumnSet) {
+	if len(n.listRounds(number, 1)) > 0 {
+		return n.Record.Columns.Subtract(n.network.withheld)
+	}
+	return columns
+}
+
+func (n *Node) getNewestRound() round.Number {
+	for _, stored := range slices.Backward(n.network.rounds) {
+		if _, isMissing := n.Missing.Load(stored.Header.ID); !isMissing {
+			return stored.Header.Number
+		}
+	}
+	return 0
+}
+
 // listRounds returns the retained rounds in a range.
 func (n *Node) listRounds(first round.Number, count uint32) []commitmenttest.Round {
 	return slices.DeleteFunc(slices.Clone(n.network.rounds), func(stored commitmenttest.Round) bool {
 		number := stored.Header.Number
-		return n.hasFault(FaultNoRounds) || number < first || number >= first+uint64(count) || number+n.network.File.RetentionRounds <= n.network.newest.Number
+		_, isMissing := n.Missing.Load(stored.Header.ID)
+		isMissing = isMissing || n.hasFault(FaultAllPruned) && number < n.network.newest.Number
+		return isMissing || n.hasFault(FaultNoRounds) || number < first || number >= first+uint64(count) ||
+			n.network.File.GetWindow(n.network.newest.Number, time.Now()).HasExpired(number, stored.Header.ReleasedAt)
 	})
 }
 

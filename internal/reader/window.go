@@ -1,0 +1,78 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// FindWindowStart returns the first round of window that committed describes. That is below
+// window.FirstRound if earlier rounds count, and are retained by their release times. With
+// ErrAbsent, it returns the round before those, whose age is unknown.
+func (r *Reader) FindWindowStart(ctx context.Context, committed checkpoint.Contents, window round.Window) (round.Number, error) {
+	start := max(committed.FirstRound, window.FirstRound)
+	// The first retainedCount counted rounds below window.FirstRound are retained, and the one
+	// at endOffset is not. The step doubles, since there are usually few.
+	var absentRound round.Number
+	var absence error
+	for retainedCount, endOffset := uint64(0), start; retainedCount < endOffset; {
+		offset := min(2*retainedCount, retainedCount+(endOffset-retainedCount)/2)
+		number := findCountedRound(committed, window.FirstRound-1, offset)
+		switch err := r.checkRetained(ctx, window, number); {
+		case err == nil:
+			start, retainedCount = number, offset+1
+		case errors.Is(err, ErrExpired):
+			endOffset, absentRound, absence = offset, 0, nil
+		case errors.Is(err, ErrAbsent):
+			endOffset, absentRound, absence = offset, number, err
+		default:
+			return 0, err
+		}
+	}
+	return cmp.Or(absentRound, start), absence
+}
+
+// findCountedRound skips offset counted rounds from last downward, and returns the next one, or 0.
+func findCountedRound(committed checkpoint.Contents, last round.Number, offset uint64) round.Number {
+	last = min(last, committed.Round.Number)
+	for _, gap := range slices.Backward(committed.Gaps) {
+		countedCount := last - min(last, gap.Last)
+		if offset < countedCount {
+			break
+		}
+		last, offset = min(last, gap.Previous.Number), offset-countedCount
+	}
+	if last < committed.FirstRound+offset {
+		return 0
+	}
+	return last - offset
+}
+
+// checkRetained returns ErrExpired if number is 0, or that of a round outside window.
+func (r *Reader) checkRetained(ctx context.Context, window round.Window, number round.Number) error {
+	if number == 0 {
+		return ErrExpired
+	}
+	return r.ConfirmAbsence(ctx, func() error {
+		variants, err := r.ReadHeaders(ctx, number, 1)
+		if err == nil && !slices.ContainsFunc(variants, func(header *round.Header) bool { return !window.HasExpired(number, header.ReleasedAt) }) {
+			return ErrExpired
+		}
+		return err
+	})
+}
+
+// ReadWindow returns the retention window that ends at round last. Its time is the newest
+// header's, or the local one if that is earlier, so that neither alone can shorten it.
+func (r *Reader) ReadWindow(ctx context.Context, last round.Number) (round.Window, error) {
+	newest, err := r.ReadNewestHeader(ctx)
+	if err != nil {
+		return round.Window{}, err
+	}
+	return r.GetNetwork().GetWindow(last, slices.MinFunc([]time.Time{newest.ReleasedAt, r.scheduler.getTime()}, time.Time.Compare)), nil
+}
