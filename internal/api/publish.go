@@ -41,6 +41,7 @@ func (s *Server) publishBody(
 	}
 	body := limitBody(writer, request, maxBytes)
 	submission.IdempotencyKey = getIdempotencyKey(request)
+	submission.IsKeyGenerated = request.Header.Get("Idempotency-Key-Generated") == "true"
 	published, err := s.node.Publish(request.Context(), submission, body)
 	if errors.Is(err, tokens.ErrRevoked) {
 		err = refuseToken(writer)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,9 +31,11 @@ type frontend struct {
 // Server is the HTTP API of one node.
 type Server struct {
 	frontend
-	node     *node.Node
-	token    string
-	listener net.Listener
+	node      *node.Node
+	tokenPath string
+	// tokenMutex serializes replaceRevokedToken.
+	tokenMutex sync.Mutex
+	listener   net.Listener
 	// altDAListener is nil unless alt_da_address is set.
 	altDAListener net.Listener
 }
@@ -40,7 +43,8 @@ type Server struct {
 // Listen binds the node's API and alt-DA addresses and loads its token, which it
 // creates on the first start. The caller must call Serve.
 func Listen(served *node.Node) (*Server, error) {
-	token, err := loadOrCreateToken(node.ResolvePath(served.DataDirectory, served.Config.TokenFile))
+	tokenPath := node.ResolvePath(served.DataDirectory, served.Config.TokenFile)
+	token, err := loadOrCreateToken(tokenPath, "")
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +62,7 @@ func Listen(served *node.Node) (*Server, error) {
 	}
 	return &Server{
 		frontend: frontend{served.Logger, served.Config.APIAllowedHosts},
-		node:     served, token: token, listener: listener, altDAListener: altDAListener,
+		node:     served, tokenPath: tokenPath, listener: listener, altDAListener: altDAListener,
 	}, nil
 }
 
@@ -77,6 +81,10 @@ func (s *Server) GetAltDAURL() string {
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.serveListener(ctx, s.listener, s.newHandler(s.listRoutes(), s.checkToken)) })
+	group.Go(func() error {
+		s.watchToken(ctx)
+		return nil
+	})
 	if s.altDAListener != nil {
 		group.Go(func() error {
 			return altDAServer{s.frontend, s.publishInput, s.writeData}.serveInputs(ctx, s.altDAListener)

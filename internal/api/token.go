@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"errors"
@@ -9,13 +10,17 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
-const minTokenLength = 16
+const (
+	minTokenLength   = 16
+	tokenCheckPeriod = time.Second
+)
 
 // ReadToken returns the bearer token in a token file.
 func ReadToken(path string) (string, error) {
@@ -30,13 +35,46 @@ func ReadToken(path string) (string, error) {
 	return token, nil
 }
 
-func loadOrCreateToken(path string) (string, error) {
+// loadOrCreateToken writes a new token if the file is missing or holds revokedToken, which may be empty.
+func loadOrCreateToken(path, revokedToken string) (string, error) {
 	token, err := ReadToken(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) || err == nil && token == revokedToken {
 		token = rand.Text()
 		err = vfs.WriteFile(vfs.OS, path, []byte(token+"\n"))
 	}
 	return token, err
+}
+
+// replaceRevokedToken gives a publisher a new token once the chain has revoked the one in its token file.
+func (s *Server) replaceRevokedToken(ctx context.Context) error {
+	s.tokenMutex.Lock()
+	defer s.tokenMutex.Unlock()
+	secret, own := s.node.GetOperatorToken()
+	if !own.IsRevoked {
+		return nil
+	}
+	secret, err := loadOrCreateToken(s.tokenPath, secret)
+	if err != nil {
+		return err
+	}
+	s.logger.Warn("operator token is revoked; the token file has a new one", "token_file", s.tokenPath)
+	return s.node.ReplaceOperatorToken(ctx, secret)
+}
+
+func (s *Server) watchToken(ctx context.Context) {
+	var previous error
+	for ticks := time.Tick(tokenCheckPeriod); s.node.Config.PublisherKeyFile != ""; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		err := s.replaceRevokedToken(ctx)
+		if err != nil && previous == nil && ctx.Err() == nil {
+			s.logger.Error("operator token is revoked; write a new one into the token file", "token_file", s.tokenPath, "error", err)
+		}
+		previous = err
+	}
 }
 
 // checkToken admits the operator's token to every route, and a customer's to one.
@@ -48,12 +86,12 @@ func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) e
 	return err
 }
 
-// authenticateBearer returns the request's token. That of this node's token file has no Hash.
+// authenticateBearer returns the request's token.
 func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Request) (tokens.Token, error) {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	if strings.EqualFold(scheme, "Bearer") && len(token) >= minTokenLength {
-		if subtle.ConstantTimeCompare([]byte(token), []byte(s.token)) == 1 {
-			return tokens.Token{Name: round.DefaultNamespace}, nil
+		if secret, own := s.node.GetOperatorToken(); subtle.ConstantTimeCompare([]byte(token), []byte(secret)) == 1 && !own.IsRevoked {
+			return own, nil
 		}
 		found, err := s.node.FindToken(request.Context(), token)
 		if !errors.Is(err, tokens.ErrUnknown) && !errors.Is(err, tokens.ErrRevoked) {

@@ -69,15 +69,17 @@ type Node struct {
 	machine  *protocol.Machine
 	observed observations
 
-	loop        *eventLoop
-	pools       [core.QueueCount]*jobPool
-	gossip      *gossip.Service
-	publisher   *publisher.Publisher
-	registry    atomic.Pointer[membership.Registry]
-	directory   atomic.Pointer[membership.Directory]
-	feed        noticeFeed
-	load        loadView
-	instruments *instruments
+	loop      *eventLoop
+	pools     [core.QueueCount]*jobPool
+	gossip    *gossip.Service
+	publisher *publisher.Publisher
+	// authenticator is safe for concurrent use.
+	authenticator authenticator
+	registry      atomic.Pointer[membership.Registry]
+	directory     atomic.Pointer[membership.Directory]
+	feed          noticeFeed
+	load          loadView
+	instruments   *instruments
 	// columnReads is a semaphore, so that API clients leave disk capacity for peers.
 	columnReads chan struct{}
 	closers     []func() error

@@ -31,32 +31,6 @@ type TokenStatus struct {
 	QueuedBytes    int64 `json:"queued_bytes"`
 }
 
-// SetOperatorToken makes the other publishers admit this node's API token too. It must precede Run.
-func (n *Node) SetOperatorToken(secret string) {
-	if n.publisher != nil {
-		n.publisher.SetOperatorToken(secret)
-	}
-}
-
-// FindToken returns the token with this secret, which is a customer's or
-// the operator's token of another publisher. Only tokens.ErrUnknown and tokens.ErrRevoked
-// say that the secret is invalid. One that was valid when last known waits for an election.
-func (n *Node) FindToken(ctx context.Context, secret string) (token tokens.Token, _ error) {
-	if n.publisher == nil {
-		return token, tokens.ErrUnknown
-	}
-	if err := n.publisher.WaitForStart(); err != nil {
-		return token, err
-	}
-	err := n.repeatUntilReady(ctx, func() (isRetryable bool, refusal error) {
-		err := n.Inspect(ctx, func(machine *protocol.Machine) {
-			token, refusal = machine.Publishing.FindToken(secret)
-		})
-		return token.Name != "", cmp.Or(err, refusal)
-	})
-	return token, err
-}
-
 // repeatUntilReady calls attempt until its error is not publishing.ErrNotReady,
 // isRetryable is false, or a submitter's timeout has passed.
 func (n *Node) repeatUntilReady(ctx context.Context, attempt func() (isRetryable bool, _ error)) error {
@@ -80,18 +54,18 @@ func (n *Node) repeatUntilReady(ctx context.Context, attempt func() (isRetryable
 }
 
 // CreateToken returns the secret of a new token for the namespace name, once it is committed.
-func (n *Node) CreateToken(ctx context.Context, name string) (secret string, err error) {
+func (n *Node) CreateToken(ctx context.Context, name string, requesterID tokens.ID) (secret string, err error) {
 	if err := round.CheckNamespace(name); err != nil {
 		return "", err
 	}
 	secret = rand.Text()
-	return secret, n.changeToken(ctx, tokens.Change{Name: name, Hash: tokens.HashSecret(secret)})
+	return secret, n.changeToken(ctx, tokens.Change{Name: name, Hash: tokens.HashSecret(secret), RequesterID: requesterID})
 }
 
 // RevokeToken returns once the revocation of a namespace's token is committed. What it
 // queued is published only if packing has begun.
-func (n *Node) RevokeToken(ctx context.Context, name string) error {
-	return n.changeToken(ctx, tokens.Change{Name: name})
+func (n *Node) RevokeToken(ctx context.Context, name string, requesterID tokens.ID) error {
+	return n.changeToken(ctx, tokens.Change{Name: name, RequesterID: requesterID})
 }
 
 func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -9,6 +10,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 
 func TestStoredTokenIsAdmittedWhileThePublisherStarts(t *testing.T) {
@@ -16,8 +19,13 @@ func TestStoredTokenIsAdmittedWhileThePublisherStarts(t *testing.T) {
 	network := devnettest.Create(t, 1, 0)
 	network.StartNode(network.GetOptions(1))
 	active, stop := network.StartNode(network.GetOptions(0))
-	secret, err := active.CreateToken(t.Context(), "rollup")
-	require.NoError(t, err)
+	var name, secret string
+	devnettest.WaitUntil(t, "a token is committed", func() bool {
+		var err error
+		name += "a" // A creation that has timed out may still take its name.
+		secret, err = active.CreateToken(t.Context(), name, 0)
+		return err == nil
+	})
 	network.Publish(1) // The table is stored before this acknowledgement.
 	stop()
 
@@ -26,10 +34,15 @@ func TestStoredTokenIsAdmittedWhileThePublisherStarts(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	time.AfterFunc(100*time.Millisecond, func() { stopped <- restarted.Run(ctx) })
-	token, err := restarted.FindToken(ctx, secret)
+	var token tokens.Token
+	devnettest.WaitUntil(t, "the token is admitted, or refused before the timeout", func() bool {
+		startedAt := time.Now()
+		token, err = restarted.FindToken(ctx, secret)
+		return !errors.Is(err, publishing.ErrNotReady) || time.Since(startedAt) < publishing.GetTimeout(time.Second)
+	})
 	cancel()
 	require.NoError(t, <-stopped)
 	require.NoError(t, restarted.Close())
 	require.NoError(t, err)
-	require.Equal(t, "rollup", token.Name)
+	require.Equal(t, name, token.Name)
 }

@@ -98,7 +98,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(m.Overlay, m.Confirmation)
 	context.AddComponents(m.Headers, m.Serving, m.Fetch, m.Rounds, m.Backfill, m.Retention, m.Audit)
 	context.AddComponents(backfill.NewAnnouncer(context), rebuild.NewServer(context, scheduler, m.Fetch))
-	m.Publishing = publishing.NewPublisher(context, publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers})
+	m.Publishing = publishing.NewPublisher(context, publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers, Membership: m.Discovery})
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler)
 	m.Sealing = sealing.NewService(context, m.Overlay, m.Rounds, m.Candidate, m.Discovery)

@@ -3,6 +3,7 @@ package publisher
 import (
 	"fmt"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/units"
@@ -62,8 +63,10 @@ func (p *Publisher) GetUsage() map[string]Usage {
 func (p *Publisher) SetParameters(parameters round.Parameters) {
 	maxBytes, roundBytes := p.options.MaxQueueBytes, int64(parameters.MaxRows)*round.RowPayloadBytes
 	p.roundBytes.Store(roundBytes)
-	if parameters.RetentionRounds <= uint64(maxBytes/roundBytes) {
-		maxBytes = int64(parameters.RetentionRounds) * roundBytes
+	p.timeout.Store(int64(publishing.GetTimeout(parameters.Interval)))
+	// A full queue drains within publishing.GetMaxRoundCount, even if rounds shrink by a third.
+	if roundCount := max(1, parameters.RetentionRounds/2); roundCount <= uint64(maxBytes/roundBytes) {
+		maxBytes = int64(roundCount) * roundBytes
 	}
 	p.maxBytes.Store(maxBytes)
 }
@@ -72,20 +75,58 @@ func (p *Publisher) SetParameters(parameters round.Parameters) {
 func (p *Publisher) SetCommittedRound(number round.Number) { p.committedRound.Store(number) }
 
 // SetTokens replaces the customers, who share the queue with the operator.
-func (p *Publisher) SetTokens(table tokens.Table) { p.tokens.Store(&table) }
+func (p *Publisher) SetTokens(table tokens.Table) {
+	p.tokens.Store(&table)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.customers = table.GetCustomerNames()
+}
+
+// hasSameShare needs p.mutex. The namespaces without a customer's token all use the operator's share.
+func (p *Publisher) hasSameShare(namespace, other string) bool {
+	return namespace == other || !p.customers[namespace] && !p.customers[other]
+}
+
+// isAdmitted needs p.mutex. Any namespace may use the whole limit, but that never
+// keeps out one that stays within its equal share.
+func (p *Publisher) isAdmitted(total, own, limit Volume) bool {
+	return total.fitsShare(limit, 1) || own.fitsShare(limit, 1+len(p.customers))
+}
+
+// addWaiter needs p.mutex. Retries hold no allocation, but each occupies a connection.
+func (p *Publisher) addWaiter(namespace string) error {
+	total, own := Volume{SubmissionCount: 1}, Volume{SubmissionCount: 1}
+	for other, count := range p.waiterCounts {
+		total.SubmissionCount += count
+		if p.hasSameShare(namespace, other) {
+			own.SubmissionCount += count
+		}
+	}
+	if !p.isAdmitted(total, own, Volume{SubmissionCount: MaxSubmissionCount}) || total.SubmissionCount > 2*MaxSubmissionCount {
+		return fmt.Errorf("%w: %d requests are waiting; try again after the next round", ErrQueueFull, total.SubmissionCount-1)
+	}
+	p.waiterCounts[namespace]++
+	return nil
+}
+
+func (p *Publisher) removeWaiter(namespace string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.waiterCounts[namespace]--; p.waiterCounts[namespace] == 0 {
+		delete(p.waiterCounts, namespace)
+	}
+}
 
 // GetTokens returns the table of the last SetTokens.
 func (p *Publisher) GetTokens() tokens.Table { return *p.tokens.Load() }
 
-// extendAllocation adds bytes to a new or existing allocation, or refuses and
-// releases it. Any namespace may fill the queue, but that never
-// keeps out one that stays within its equal share.
+// extendAllocation adds bytes to a new or existing allocation, or refuses and releases it.
 func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err error) {
 	freeBytes, err := p.options.FS.GetFreeBytes(p.options.Directory)
 	if err != nil {
 		return err
 	}
-	limit, shareCount := Volume{MaxSubmissionCount, p.maxBytes.Load()}, 1+p.GetTokens().CountCustomers()
+	limit := Volume{MaxSubmissionCount, p.maxBytes.Load()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	defer func() {
@@ -98,12 +139,12 @@ func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err err
 	var unpackedBytes int64
 	for held := range p.allocations {
 		total.addSubmission(held.bytes)
-		if held.namespace == extended.namespace {
+		if p.hasSameShare(held.namespace, extended.namespace) {
 			own.addSubmission(held.bytes)
 		}
 		unpackedBytes += held.bytes - held.packedBytes
 	}
-	if !total.fitsShare(limit, 1) && !own.fitsShare(limit, shareCount) {
+	if !p.isAdmitted(total, own, limit) {
 		return fmt.Errorf("%w: its limits are %d bytes and %d submissions; try again after the next round", ErrQueueFull, limit.Bytes, limit.SubmissionCount)
 	}
 	// A submission stays on disk until its acknowledgement.

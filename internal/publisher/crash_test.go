@@ -16,6 +16,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
@@ -114,7 +115,7 @@ func TestUncertifiedSubmissionStartsAgainInTheNextTerm(t *testing.T) {
 				require.NoError(t, h.openPublisher())
 				content := generateContent(1, 2*roundBytes+1)
 				small := h.startSubmission([]byte{1})
-				h.startSubmission(content)
+				h.abandonRequest(publisher.Request{}, content)
 				h.startTerm()
 				time.Sleep(interval + interval/2)
 				changeTerm(h)

@@ -1,7 +1,6 @@
 package publisher_test
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"hash/crc32"
@@ -52,11 +51,14 @@ func TestSuccessorWithAnEmptyDiskAnswersRetriesFromTheChain(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
 		large := generateContent(1, 2*roundBytes)
-		expected := []round.Reference{
-			h.publishKeyed("a", large...), h.publishKeyed("b", 2), h.publishKeyed("", 3), h.publishKeyed(rand.Text(), 4),
-		}
-		time.Sleep(publishing.RetryWindow - 5*interval)
+		h.publishKeyed("a", large...)
+		h.publishKeyed("b", 2)
+		h.abandonRequest(publisher.Request{}, []byte{3})
+		h.abandonRequest(publisher.Request{IdempotencyKey: generateKey(), IsKeyGenerated: true}, []byte{4})
+		time.Sleep(publishing.RetryWindow - 3*interval)
 		h.stop()
+		expected := h.network.listCounted()
+		require.Len(t, expected, 4)
 
 		// These arrive before the successor has read anything.
 		h = h.newSuccessor()
@@ -67,7 +69,7 @@ func TestSuccessorWithAnEmptyDiskAnswersRetriesFromTheChain(t *testing.T) {
 		require.ErrorIs(t, (<-reuse).err, publishing.ErrKeyReused)
 
 		require.Equal(t, expected[2], h.publishKeyed("", 3))
-		require.Equal(t, expected[3], h.publishKeyed(rand.Text(), 4))
+		require.Equal(t, expected[3], h.publishKeyed(generateKey(), 4))
 		expected = append(expected, h.publishKeyed("new key", 2), h.publishKeyed("", 3))
 		require.Equal(t, expected, h.network.listReferences(round.DefaultNamespace))
 	})
@@ -196,6 +198,8 @@ func TestNothingIsPackedWhileARoundIsUnreadable(t *testing.T) {
 			require.True(t, h.isStalled())
 			if isLost {
 				time.Sleep(3 * interval)
+				require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotReady)
+				time.Sleep(publishing.RetryWindow)
 			} else {
 				h.network.unreadable.Clear()
 			}
@@ -303,5 +307,51 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 		require.ErrorIs(t, (<-wiped.startKeyedSubmission("2", []byte{9})).err, publishing.ErrKeyReused)
 		time.Sleep(2 * interval)
 		require.Len(t, h.network.listReferences(round.ReservedNamespace), recordCount)
+	})
+}
+
+func TestRetryIsPublishedAgainIfOnlyItsLastRoundWasCutOff(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			content := generateContent(1, roundBytes+1)
+			cut := h.publishKeyed("key", content...)
+			h.endTerm()
+			if isRestarted {
+				require.NoError(t, h.openPublisher())
+			}
+			h.network.committed = h.network.committed.Truncate(cut.Round)
+			retry := h.startKeyedSubmission("key", content)
+			h.startTerm()
+			reference := h.requirePublished(retry, content)
+			require.Equal(t, []round.Reference{reference}, h.network.listCounted())
+		})
+	}
+}
+
+func TestOldQueueIsNotPublishedAgainOnAQuietNetwork(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.Interval = time.Minute
+		h.startPublisher()
+		h.publishKeyed("", 1)
+		h.abandonRequest(publisher.Request{}, []byte{2})
+		restored := h.copyQueue()
+		time.Sleep(2 * publishing.RetryWindow)
+		h.stop()
+		restored.startPublisher()
+		restored.publishKeyed("", 3)
+		require.Len(t, h.network.listCounted(), 3)
+	})
+}
+
+func TestRetryIsRecognizedAfterAWindowOfRoundNumbersWithinTheRetention(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.RetentionRounds, h.network.isPruningDisabled = 20, true
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		for index := range 25 {
+			h.createToken(fmt.Sprint(index))
+		}
+		require.Equal(t, reference, h.failOver().publishKeyed("key", 1))
 	})
 }

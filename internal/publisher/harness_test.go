@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -21,8 +23,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -56,6 +60,8 @@ type network struct {
 	// getCertificateDelay returns the time from a release to its certificate.
 	getCertificateDelay func(*round.Header) time.Duration
 	discardsPayloads    bool
+	isPruningDisabled   bool
+	registry            *membership.Registry
 
 	mutex        sync.Mutex
 	term         round.Term
@@ -107,7 +113,12 @@ type source struct {
 
 const readTime = time.Millisecond
 
+func (s source) GetRegistry() *membership.Registry { return s.registry }
+
 func (s source) GetFloorRound() round.Number {
+	if s.isPruningDisabled {
+		return 1
+	}
 	newest := uint64(len(s.listHeaders()))
 	return newest - min(newest, s.machine.Config.RetentionRounds) + 1
 }
@@ -227,7 +238,7 @@ type host struct {
 	initial       core.InitialState
 	codec         commitment.Codec
 	options       publisher.Options
-	operatorToken string
+	operatorToken tokens.Credential
 	// onRelease, if not nil, runs on the event loop.
 	onRelease func(*round.Header)
 
@@ -269,6 +280,7 @@ func (h *host) openPublisher() (err error) {
 		case <-ctx.Done():
 		}
 	}
+	h.config.Network = &networkfile.File{Parameters: h.config.Parameters}
 	h.options.Store, h.options.Parameters = disk, h.config.Parameters
 	h.options.Inject = func(_ context.Context, event core.Event) error {
 		post(event)
@@ -294,12 +306,13 @@ func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post fun
 			machine.After(0, func() { call.function(machine, component) })
 		}
 		for _, action := range machine.Step(core.Clock{Now: time.Since(origin), Wall: h.options.Now()}, event) {
+			notice, _ := action.(core.Notice)
 			if job, ok := action.(core.RunJob); ok {
 				running.Go(func() {
 					job.Job.Run(resources)
 					post(core.JobFinished{ID: job.ID})
 				})
-			} else if released, ok := action.(core.Notice).Event.(core.RoundReleased); ok {
+			} else if released, ok := notice.Event.(core.RoundReleased); ok {
 				h.network.recordRelease(released.Header, released.Columns)
 				if h.onRelease != nil {
 					h.onRelease(released.Header)
@@ -307,7 +320,7 @@ func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post fun
 				time.AfterFunc(h.network.getCertificateDelay(released.Header), func() {
 					post(h.newCertification(core.RoundCertified{Header: released.Header}))
 				})
-			} else if committed, ok := action.(core.Notice).Event.(core.CheckpointCommitted); ok {
+			} else if committed, ok := notice.Event.(core.CheckpointCommitted); ok {
 				h.SetCommittedRound(committed.Checkpoint.Round.Number)
 			}
 		}
@@ -382,8 +395,12 @@ func (h *host) startCustomerSubmission(namespace string, content []byte) <-chan 
 	return h.startRequest(context.Background(), publisher.Request{Namespace: namespace}, content)
 }
 
+const generatedKeyPrefix = "generated-"
+
+func generateKey() string { return generatedKeyPrefix + rand.Text() }
+
 func (h *host) startKeyedSubmission(key string, content []byte) <-chan result {
-	return h.startRequest(context.Background(), publisher.Request{IdempotencyKey: key}, content)
+	return h.startRequest(context.Background(), publisher.Request{IdempotencyKey: key, IsKeyGenerated: strings.HasPrefix(key, generatedKeyPrefix)}, content)
 }
 
 func (h *host) requirePublished(finished <-chan result, content []byte) round.Reference {

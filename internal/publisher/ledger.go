@@ -2,6 +2,7 @@ package publisher
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,6 +36,8 @@ type ledgerLine struct {
 	// Totals replaces what earlier lines say of these namespaces. The first line of
 	// a segment has all of them.
 	Totals map[string]Volume `json:"totals"`
+	// Undeleted names the files that have left the queue, but whose deletion has failed so far.
+	Undeleted []string `json:"undeleted,omitempty"`
 }
 
 type segment struct {
@@ -52,6 +56,7 @@ type ledger struct {
 	// writtenBytes is the size of the last segment, or 0 if a new one is due.
 	writtenBytes int64
 	unwritten    []publishing.Acknowledgement
+	undeleted    []string
 }
 
 // openLedger reads the segments among entries and returns their lines.
@@ -103,8 +108,32 @@ func (l *ledger) appendRecords(records []publishing.Acknowledgement, finished []
 	if len(l.unwritten) == 0 {
 		return nil
 	}
+	return l.appendLine(finished)
+}
+
+// deleteFiles deletes the named queue files, and those whose deletion failed earlier. It
+// records the ones that remain, so that no start queues them again.
+func (l *ledger) deleteFiles(names []string) (err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.undeleted = append(l.undeleted, names...)
+	remaining := slices.DeleteFunc(slices.Clone(l.undeleted), func(name string) bool {
+		removeError := vfs.RemoveIfExists(l.options.FS, filepath.Join(l.options.Directory, name))
+		err = cmp.Or(err, removeError)
+		return removeError == nil
+	})
+	if syncError := l.options.FS.SyncDirectory(l.options.Directory); syncError != nil {
+		return errors.Join(err, syncError)
+	}
+	if l.undeleted = remaining; err != nil {
+		err = errors.Join(err, l.appendLine(nil))
+	}
+	return err
+}
+
+func (l *ledger) appendLine(finished []publishing.Submission) error {
 	totals := maps.Clone(l.getTotals())
-	line := ledgerLine{WrittenAt: l.options.Now(), Records: l.unwritten, Totals: map[string]Volume{}}
+	line := ledgerLine{WrittenAt: l.options.Now(), Records: l.unwritten, Totals: map[string]Volume{}, Undeleted: l.undeleted}
 	for _, submission := range finished {
 		total := totals[submission.Namespace]
 		total.addSubmission(submission.Length)

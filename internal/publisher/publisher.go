@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,7 +29,7 @@ import (
 const (
 	// DefaultMaxQueueBytes is the default of Options.MaxQueueBytes.
 	DefaultMaxQueueBytes = 1 << 30
-	// MaxSubmissionCount bounds the submissions that are uploading or queued.
+	// MaxSubmissionCount bounds the submissions that are uploading or queued, and the calls of Submit that wait for one.
 	MaxSubmissionCount = 1024
 )
 
@@ -58,7 +57,7 @@ type Options struct {
 	// ProofBytes is the proof size of the commitment scheme.
 	ProofBytes int
 	// MaxQueueBytes bounds the submissions that are uploading or queued. 0 means
-	// DefaultMaxQueueBytes. It is lowered to the payload of one retention window.
+	// DefaultMaxQueueBytes. It is lowered to the payload of half a retention window.
 	MaxQueueBytes int64
 	Parameters    round.Parameters
 	// Now is the wall clock. nil means time.Now.
@@ -75,6 +74,8 @@ type Publisher struct {
 	maxBytes, roundBytes atomic.Int64
 	committedRound       atomic.Uint64
 	tokens               atomic.Pointer[tokens.Table]
+	// timeout is the time.Duration for which a submitter waits without progress.
+	timeout atomic.Int64
 	// recovered is what Open found, until Run passes it on.
 	recovered *publishing.QueueOpened
 	// started and stopped are closed by Run.
@@ -85,6 +86,12 @@ type Publisher struct {
 	files        map[uint64]*queueFile
 	// allocations holds those of the submissions that are uploading or queued.
 	allocations map[*allocation]struct{}
+	// customers holds the namespaces that have a share of their own.
+	customers map[string]bool
+	// waiterCounts has the number of calls of Submit whose upload has ended, by namespace.
+	waiterCounts map[string]int
+	// lastUploads has the upload.injected of each namespace's newest upload, until that is closed.
+	lastUploads map[string]chan struct{}
 }
 
 // Open recovers the queue. It starts no goroutine.
@@ -96,6 +103,7 @@ func Open(options Options) (*Publisher, error) {
 	p := &Publisher{
 		options: options, started: make(chan struct{}), stopped: make(chan struct{}),
 		files: map[uint64]*queueFile{}, allocations: map[*allocation]struct{}{},
+		waiterCounts: map[string]int{}, lastUploads: map[string]chan struct{}{},
 	}
 	p.SetParameters(options.Parameters)
 	stored, storedRound, err := tokens.LoadTable(options.Store)
@@ -111,7 +119,9 @@ func Open(options Options) (*Publisher, error) {
 }
 
 // SetOperatorToken sets publishing.QueueOpened.OperatorToken. It must precede Run.
-func (p *Publisher) SetOperatorToken(secret string) { p.recovered.OperatorToken = secret }
+func (p *Publisher) SetOperatorToken(operator tokens.Credential) {
+	p.recovered.OperatorToken, p.recovered.OperatorHash = operator.Secret, operator.OperatorHash
+}
 
 // Run gives the queue to the machine, and takes submissions until ctx ends. It
 // must be called at most once.
@@ -138,10 +148,6 @@ func (p *Publisher) WaitForStart() error {
 	}
 }
 
-// generatedKeyPattern matches crypto/rand.Text, with which the Go client and the publish
-// command make up a key for each call that has none.
-var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
-
 // Request describes a submission. The zero value is valid.
 type Request struct {
 	// Namespace defaults to round.DefaultNamespace.
@@ -149,6 +155,8 @@ type Request struct {
 	// IdempotencyKey, if not empty, makes a later request with the same key and
 	// namespace a retry, for publishing.RetryWindow.
 	IdempotencyKey string
+	// IsKeyGenerated is that of publishing.Submission.
+	IsKeyGenerated bool
 	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
 	TokenID tokens.ID
 }
@@ -156,9 +164,9 @@ type Request struct {
 // Submit queues the content of source and returns once a committed checkpoint
 // counts it. Memory use does not depend on the size.
 //
-// Once source is read to its end the submission is durable, and is published even
-// if ctx ends or the process dies. Until a call has returned its acknowledgement,
-// the same bytes in the same namespace are a retry, also while the queue is full,
+// Once source is read to its end the submission is durable, and stays queued even
+// if ctx ends or the process dies. After a call has ended without its acknowledgement,
+// the next with the same bytes in the same namespace is a retry, also while the queue is full,
 // unless the caller has chosen a new key.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
 	described := publishing.Submission{
@@ -169,47 +177,47 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	}
 	if request.IdempotencyKey != "" {
 		described.Key = sha256.Sum256([]byte(request.IdempotencyKey))
-		described.IsKeyGenerated = generatedKeyPattern.MatchString(request.IdempotencyKey)
+		described.IsKeyGenerated = request.IsKeyGenerated
 	}
 	if err := p.WaitForStart(); err != nil {
 		return publishing.Acknowledgement{}, err
 	}
-	received, err := p.receiveUpload(ctx, described, source)
-	if err != nil {
-		return publishing.Acknowledgement{}, err
-	}
-	result, err := p.waitForResult(ctx, publishing.Submitted{
-		Submission: received.Submission, IsRetryOnly: received.refusal != nil, DiskError: received.diskError,
+	received := p.newUpload(described)
+	defer received.releaseWaiter()
+	var result publishing.Acknowledgement
+	var isDelivered atomic.Bool
+	finished := make(chan error, 1)
+	err := received.submitContent(ctx, source, publishing.Submitted{
+		IsAbandoned: func() bool { return ctx.Err() != nil && !isDelivered.Load() },
+		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
+			result = acknowledgement
+			finished <- err
+		},
 	})
-	if errors.Is(err, publishing.ErrNotRetry) {
-		err = received.refusal
+	if err == nil {
+		err = p.waitForResult(ctx, finished)
 	}
-	return result, err
+	switch {
+	case errors.Is(err, publishing.ErrNotRetry):
+		err = received.refusal
+	case errors.Is(err, publishing.ErrTooSlow):
+		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
+	case err == nil:
+		isDelivered.Store(true)
+		// This fails only if the machine has stopped. The same bytes then remain a retry.
+		_ = p.options.Inject(context.WithoutCancel(ctx), publishing.Delivered{Acknowledgement: result})
+		return result, nil
+	}
+	return publishing.Acknowledgement{}, err
 }
 
-func (p *Publisher) waitForResult(ctx context.Context, event publishing.Submitted) (publishing.Acknowledgement, error) {
-	var result publishing.Acknowledgement
-	finished := make(chan error, 1)
-	event.OnFinished = func(acknowledgement publishing.Acknowledgement, err error) {
-		result = acknowledgement
-		finished <- err
-	}
-	// The machine must learn of a durable submission even if its submitter is gone.
-	if err := p.options.Inject(context.WithoutCancel(ctx), event); err != nil {
-		return publishing.Acknowledgement{}, err
-	}
-	var cause error
+// waitForResult never succeeds after ctx has ended, because the acknowledgement may then have gone to a retry.
+func (p *Publisher) waitForResult(ctx context.Context, finished <-chan error) error {
 	select {
 	case err := <-finished:
-		if err == nil && ctx.Err() == nil {
-			// If this fails, the same bytes only remain a retry for longer.
-			_ = p.options.Inject(ctx, publishing.Delivered{Acknowledgement: result})
-		}
-		return result, err
+		return cmp.Or(ctx.Err(), err)
 	case <-ctx.Done():
-		cause = ctx.Err()
 	case <-p.stopped:
-		cause = ErrStopped
 	}
-	return publishing.Acknowledgement{}, fmt.Errorf("%w; the submission stays queued", cause)
+	return fmt.Errorf("%w; the submission stays queued", cmp.Or(ctx.Err(), ErrStopped))
 }

@@ -70,16 +70,17 @@ func TestPacksSubmissionsIntoAndAcrossRounds(t *testing.T) {
 		contents := [][]byte{{1}, bytes.Repeat([]byte{0xff}, 1000), generateContent(1, 3*(roundBytes-entryBytes)-1001), generateContent(2, roundBytes), {2}}
 		var submissions []<-chan result
 		for _, content := range contents {
+			h.abandonRequest(publisher.Request{}, content)
+		}
+		for _, content := range contents {
 			submissions = append(submissions, h.startSubmission(content))
 		}
-		retry := h.startSubmission(contents[2])
 		h.startTerm()
 		var references []round.Reference
 		for index, expected := range [][2]int{{1, 0}, {1, 1}, {1, 1001}, {4, 0}, {5, 1}} {
 			references = append(references, h.requirePublished(submissions[index], contents[index]))
 			require.Equal(t, expected, [2]int{int(references[index].Round.Number), references[index].Offset})
 		}
-		require.Equal(t, references[2], h.requirePublished(retry, contents[2]))
 		require.Equal(t, references, h.network.listReferences(round.DefaultNamespace))
 		require.Equal(t, []int{2, 2, 2, 2, 1}, h.network.listRowCounts())
 		synctest.Wait()
@@ -183,14 +184,15 @@ func TestSubmitRefusals(t *testing.T) {
 		require.Empty(t, h.listQueueFiles())
 
 		content := generateContent(1, 100_000)
-		submission := h.startSubmission(content)
+		h.abandonRequest(publisher.Request{}, content)
 		require.ErrorIs(t, (<-h.startSubmission([]byte{1})).err, publisher.ErrQueueFull)
 		retry := h.startSubmission(content)
 		h.startTerm()
-		require.Equal(t, h.requirePublished(submission, content), h.requirePublished(retry, content))
+		reference := h.requirePublished(retry, content)
+		require.Equal(t, []round.Reference{reference}, h.network.listCounted())
 		h.requirePublished(h.startSubmission([]byte{1}), []byte{1})
 
-		submission = h.startSubmission([]byte{2})
+		submission := h.startSubmission([]byte{2})
 		h.stop()
 		require.ErrorIs(t, (<-submission).err, publisher.ErrStopped)
 		require.ErrorIs(t, (<-h.startSubmission([]byte{3})).err, publisher.ErrStopped)

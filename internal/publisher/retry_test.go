@@ -2,13 +2,14 @@ package publisher_test
 
 import (
 	"context"
-	"crypto/rand"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
@@ -25,8 +26,8 @@ func (h *host) abandonRequest(request publisher.Request, content []byte) {
 func TestBytesWithoutAReplyAreARetryForAnHourAndAcrossRestarts(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		content, first, second := []byte("content"), rand.Text(), rand.Text()
-		h.abandonRequest(publisher.Request{IdempotencyKey: first}, content)
+		content, first, second := []byte("content"), generateKey(), generateKey()
+		h.abandonRequest(publisher.Request{IdempotencyKey: first, IsKeyGenerated: true}, content)
 		time.Sleep(2 * interval)
 		h.stop()
 		time.Sleep(publishing.RetryWindow)
@@ -128,4 +129,17 @@ func TestQueueIsDroppedForAnotherPublishersTermAtAnyClockOffset(t *testing.T) {
 			require.Empty(t, h.listQueueFiles())
 		})
 	}
+}
+
+func TestRetryWithoutAnObtainableSealReportsReducedDurability(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.initial.Directory = membership.NewDirectory([]*membership.Record{
+			membership.NewRecord(testParameters.PublisherKey, nil, 1, custody.NewHistory(round.DataColumnCount)),
+		})
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		retry := <-h.failOver().startKeyedSubmission("key", []byte{1})
+		require.Equal(t, reference, retry.Reference)
+		require.True(t, retry.IsDurabilityReduced)
+	})
 }

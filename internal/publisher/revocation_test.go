@@ -81,9 +81,118 @@ func TestLostRoundDoesNotUndoARevocation(t *testing.T) {
 				require.ErrorIs(t, standby.checkToken("former"), tokens.ErrRevoked, name)
 				require.ErrorIs(t, standby.checkToken("other"), test.expected, name)
 				require.Equal(t, test.hasLaterRecord, standby.checkToken("later") == nil, name)
+				time.Sleep(publishing.RetryWindow)
 				standby.publishKeyed("key", 2)
 				standby = standby.failOver()
 			}
 		})
 	}
+}
+
+func TestDeposedPublisherAnswersNoTokenChangeFromItsStaleTable(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("valid")
+		h.createToken("revoked")
+		require.NoError(t, h.changeToken(tokens.Change{Name: "revoked"}))
+		changes := map[tokens.Change]error{
+			{Name: "revoked"}: nil, {Name: "unknown"}: tokens.ErrNotFound, {Name: "valid", Hash: tokens.HashSecret("other")}: tokens.ErrExists,
+		}
+		for change, expected := range changes {
+			require.ErrorIs(t, h.changeToken(change), expected)
+		}
+		h.inspectMachine(func(*core.Context, *publishing.Publisher) { h.network.delayCommits(never) })
+		for change := range changes {
+			require.ErrorIs(t, h.changeToken(change), tokens.ErrNotCommitted)
+		}
+	})
+}
+
+func TestRevocationCoversATokenWhoseCreationHasTimedOut(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.delayCommits(4 * interval)
+		h.startPublisher()
+		require.ErrorIs(t, h.changeToken(tokens.Change{Name: "rollup", Hash: tokens.HashSecret("rollup")}), tokens.ErrNotCommitted)
+		require.NoError(t, h.changeToken(tokens.Change{Name: "rollup"}))
+		require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
+	})
+}
+
+// learnCheckpoint passes h the network's checkpoint, as a member would.
+func (h *host) learnCheckpoint(committed *checkpoint.Checkpoint) {
+	h.injectEvent(core.CheckpointLearned{Proof: &checkpoint.Proof{Checkpoint: committed}})
+	time.Sleep(time.Second)
+}
+
+func TestExpiredRoundsRevokeOnlyTheTokensThatNoLaterRoundConfirms(t *testing.T) {
+	const retentionRounds = 20
+	for name, test := range map[string]struct {
+		hasOutage, hasFailover bool
+		expected               error
+	}{
+		"a standby returns after an outage":    {hasOutage: true, hasFailover: true, expected: tokens.ErrRevoked},
+		"a standby returns":                    {hasFailover: true},
+		"the publisher restarts in the outage": {hasOutage: true},
+	} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.config.RetentionRounds = retentionRounds
+			h.startPublisher()
+			h.createToken("other")
+			h.createToken("former")
+			standby := h.newSuccessor()
+			require.NoError(t, standby.openPublisher())
+			standby.learnCheckpoint(h.network.getCheckpoint())
+			standby.stop()
+			require.NoError(t, h.changeToken(tokens.Change{Name: "former"}))
+			time.Sleep(4*interval + 2*time.Second)
+			stale := h.network.getCheckpoint()
+			if test.hasOutage {
+				h.inspectMachine(func(*core.Context, *publishing.Publisher) { h.network.delayCommits(never) })
+			}
+			time.Sleep(2 * retentionRounds * interval)
+			h.stop()
+			h.network.delayCommits(0)
+			if test.hasFailover {
+				h = standby
+			}
+			require.NoError(t, h.openPublisher())
+			h.learnCheckpoint(stale)
+			h.startTerm()
+			time.Sleep(interval)
+			require.ErrorIs(t, h.checkToken("former"), tokens.ErrRevoked, name)
+			require.ErrorIs(t, h.checkToken("other"), test.expected, name)
+		})
+	}
+}
+
+func TestUnknownTokenIsRefusedOnlyWhileNoSuccessorCanExist(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.publishKeyed("", 1)
+		require.ErrorIs(t, h.checkToken("unknown"), tokens.ErrUnknown)
+		// A lease of 15 s, from a heartbeat 5 s before the release, has now ended.
+		time.Sleep(10 * time.Second)
+		query := &publishing.TokenQuery{Credential: tokens.Credential{Secret: "unknown"}}
+		require.ErrorIs(t, h.queryToken(query), publishing.ErrNotReady)
+		time.Sleep(interval)
+		require.ErrorIs(t, h.queryToken(query), tokens.ErrUnknown, "a round after the request is committed")
+	})
+}
+
+func TestReturningRoundDoesNotReviveATokenWhoseRevocationIsStillLost(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("former")
+		creationRound := h.network.getCheckpoint().Round.Number
+		require.NoError(t, h.changeToken(tokens.Change{Name: "former"}))
+		h.network.unreadable.Store(creationRound, true)
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		h = h.failOver()
+		time.Sleep(publishing.LossTimeout + 3*interval)
+		h.createToken("later")
+		h.network.unreadable.Delete(creationRound)
+		time.Sleep(publishing.LossTimeout + 3*interval)
+		require.ErrorIs(t, h.checkToken("former"), tokens.ErrRevoked)
+		require.NoError(t, h.checkToken("later"))
+	})
 }

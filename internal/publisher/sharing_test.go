@@ -118,3 +118,67 @@ func TestSubmissionWhoseRoundsExceedTheFreeSpaceIsRefused(t *testing.T) {
 		require.ErrorContains(t, (<-h.startSubmission(make([]byte, 1_000_001))).err, "publisher's disk")
 	})
 }
+
+func TestReturningNamespacesDoNotStarveALargerSubmission(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		large := h.startCustomerSubmission("archive", generateContent(1, 2*roundBytes))
+		time.Sleep(2 * time.Second)
+		for number := range byte(8) {
+			for index := range 64 {
+				if name := fmt.Sprint("customer-", index); h.GetUsage()[name].Queued.SubmissionCount == 0 {
+					h.startCustomerSubmission(name, []byte{number})
+				}
+			}
+			time.Sleep(interval)
+		}
+		require.Len(t, large, 1)
+		require.NoError(t, (<-large).err)
+	})
+}
+
+func TestOperatorsNamespacesHaveOneShare(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.options.MaxQueueBytes = 90_000
+		require.NoError(t, h.openPublisher())
+		require.Empty(t, h.startCustomerSubmission("first", make([]byte, 90_000)))
+		require.ErrorIs(t, (<-h.startCustomerSubmission("second", []byte{1})).err, publisher.ErrQueueFull)
+	})
+}
+
+func TestWaitingRetriesAreBoundedForEachCustomer(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.options.MaxQueueBytes = 3
+		require.NoError(t, h.openPublisher())
+		h.SetTokens(tokens.Table{{Name: "other"}})
+		content := []byte{1, 2, 3}
+		for range publisher.MaxSubmissionCount {
+			require.Empty(t, h.startKeyedSubmission("key", content))
+		}
+		require.ErrorIs(t, (<-h.startKeyedSubmission("key", content)).err, publisher.ErrQueueFull)
+		other := h.startCustomerSubmission("other", []byte{1})
+		h.startTerm()
+		h.requirePublished(other, []byte{1})
+		time.Sleep(time.Second)
+		h.publishKeyed("key", content...)
+	})
+}
+
+func TestSubmissionIsRefusedBeforeItsFirstRoundExpires(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.RetentionRounds = 12
+		h.startPublisher()
+		h.SetTokens(tokens.Table{{Name: "b"}, {Name: "c"}})
+		content := generateContent(1, 5*roundBytes)
+		slow := h.startSubmission(content)
+		for number := byte(2); len(slow) == 0; number++ {
+			h.startCustomerSubmission("b", generateContent(number, roundBytes))
+			h.startCustomerSubmission("c", generateContent(number, roundBytes))
+			time.Sleep(interval)
+		}
+		require.ErrorIs(t, (<-slow).err, publisher.ErrQueueFull)
+		time.Sleep(6 * interval)
+		reference := h.publishKeyed("", content...)
+		require.Equal(t, []round.Reference{reference}, h.network.listReferences(round.DefaultNamespace))
+	})
+}

@@ -1,7 +1,6 @@
 package publisher
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -36,6 +35,10 @@ func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 	p.ledger, p.nextSequence = recovered, legacy.End.Sequence+1
 	acknowledged := map[uint64]round.Hash{}
 	for _, line := range lines {
+		for _, name := range line.Undeleted {
+			removed, _ := parseFileName(name, 0) // Each name is that of a queued file.
+			acknowledged[removed.Sequence], p.nextSequence = removed.Digest, max(p.nextSequence, removed.Sequence+1)
+		}
 		for _, record := range line.Records {
 			p.nextSequence = max(p.nextSequence, record.Sequence+1)
 			if record.EndsSubmission() {
@@ -107,16 +110,16 @@ func (p *Publisher) Record(records []publishing.Acknowledgement) error {
 }
 
 // Remove implements publishing.Spool.
-func (p *Publisher) Remove(sequences []uint64) (err error) {
+func (p *Publisher) Remove(sequences []uint64) error {
+	var names []string
+	p.mutex.Lock()
 	for _, sequence := range sequences {
-		p.mutex.Lock()
-		file := p.files[sequence]
-		delete(p.files, sequence)
-		p.mutex.Unlock()
-		if file != nil {
-			p.releaseAllocation(file.allocation)
-			err = errors.Join(err, vfs.RemoveIfExists(p.options.FS, file.path))
+		if file := p.files[sequence]; file != nil {
+			names = append(names, filepath.Base(file.path))
+			delete(p.files, sequence)
+			delete(p.allocations, file.allocation)
 		}
 	}
-	return errors.Join(err, p.options.FS.SyncDirectory(p.options.Directory))
+	p.mutex.Unlock()
+	return p.ledger.deleteFiles(names)
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -34,9 +35,33 @@ func (h *host) createToken(name string) {
 	require.NoError(h.network.t, h.changeToken(tokens.Change{Name: name, Hash: tokens.HashSecret(name)}))
 }
 
-func (h *host) checkToken(secret string) (err error) {
-	h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) { _, err = component.FindToken(secret) })
+func newOperatorCredential(secret string) tokens.Credential {
+	return tokens.Credential{Secret: secret, OperatorHash: tokens.HashOperatorSecret(testParameters.NetworkID, secret)}
+}
+
+func (h *host) queryToken(query *publishing.TokenQuery) (err error) {
+	h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) { _, err = component.FindToken(query) })
 	return err
+}
+
+func (h *host) checkToken(secret string) error {
+	err := h.queryToken(&publishing.TokenQuery{Credential: tokens.Credential{Secret: secret}})
+	if errors.Is(err, tokens.ErrOperatorHashRequired) {
+		return h.queryToken(&publishing.TokenQuery{Credential: newOperatorCredential(secret)})
+	}
+	return err
+}
+
+func (h *host) getKeyedHash(secret string) round.Hash {
+	digest := hmac.New(sha256.New, h.config.PublisherPrivateKey)
+	digest.Write([]byte("colonnade/operator-token/v1" + secret))
+	return round.Hash(digest.Sum(nil))
+}
+
+// announceToken passes h the announcement of another publisher's operator token.
+func (h *host) announceToken(sender identity.NodeID, secret string) {
+	keyedHash, credential := h.getKeyedHash(secret), newOperatorCredential(secret)
+	h.injectEvent(core.MessageReceived{Peer: sender, Message: &wire.OperatorToken{Hash: keyedHash[:], SecretHash: credential.OperatorHash[:]}})
 }
 
 // storeTokens stores the tokens "0", "1" and so on in format version 2. The first is revoked.
@@ -155,7 +180,7 @@ func TestOperatorTokenWorksAtTheOtherPublisherUntilItIsReplaced(t *testing.T) {
 		second := first.newSuccessor()
 		first.config.NodeID, second.config.NodeID = records[0].NodeID, records[1].NodeID
 		for _, secret := range []string{"original", "replacement"} {
-			first.operatorToken = secret
+			first.operatorToken = newOperatorCredential(secret)
 			for _, h := range []*host{first, second} {
 				first.stop()
 				second.stop()
@@ -168,16 +193,13 @@ func TestOperatorTokenWorksAtTheOtherPublisherUntilItIsReplaced(t *testing.T) {
 
 		// A standby announces its new token.
 		second.injectEvent(core.PeerConnected{Peer: first.config.NodeID})
-		digest := hmac.New(sha256.New, testKey)
-		digest.Write([]byte("colonnade/operator-token/v1" + "announced"))
-		announcement := &wire.OperatorToken{Hash: digest.Sum(nil)}
 		for _, peer := range []identity.NodeID{records[2].NodeID, {9}} {
 			second.injectEvent(core.PeerConnected{Peer: peer})
-			second.injectEvent(core.MessageReceived{Peer: peer, Message: announcement})
+			second.announceToken(peer, "announced")
 		}
 		time.Sleep(interval + time.Second)
 		require.ErrorIs(t, second.checkToken("announced"), tokens.ErrUnknown, "from a member or a client")
-		second.injectEvent(core.MessageReceived{Peer: first.config.NodeID, Message: announcement})
+		second.announceToken(first.config.NodeID, "announced")
 		time.Sleep(interval + time.Second)
 		require.ErrorIs(t, second.checkToken("replacement"), tokens.ErrRevoked)
 		require.NoError(t, second.checkToken("announced"))

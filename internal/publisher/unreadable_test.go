@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -58,6 +59,8 @@ func TestManyLostRoundsShareOneLossTimeout(t *testing.T) {
 		}
 		h = h.failOver()
 		time.Sleep(publishing.LossTimeout + interval)
+		require.True(t, h.getStatus().IsReady)
+		time.Sleep(publishing.RetryWindow)
 		h.publishKeyed("key", 1)
 		require.Len(t, h.network.listCounted(), 71)
 	})
@@ -97,4 +100,61 @@ func TestTimeWithCertificatesButNoSealsDoesNotShortenTheRetryWindow(t *testing.T
 		time.Sleep(publishing.RetryWindow - 5*interval)
 		require.Equal(t, reference, h.failOver().publishKeyed("key", 1))
 	})
+}
+
+func TestAnotherPublishersCommitsDoNotEndTheLossTimeout(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		reference, standby := h.publishKeyed("key", 1), h.newSuccessor()
+		require.NoError(t, standby.openPublisher())
+		h.network.unreadable.Store(reference.Round.Number, true)
+		for range 2 * publishing.LossTimeout / time.Second {
+			standby.learnCheckpoint(h.network.getCheckpoint())
+		}
+		h.network.unreadable.Clear()
+		h.stop()
+		standby.startTerm()
+		require.Equal(t, reference, standby.publishKeyed("key", 1))
+		require.NoError(t, standby.checkToken("rollup"))
+	})
+}
+
+func TestLostRoundHoldsBackSubmissionsUntilItReturns(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		readable := h.publishKeyed("readable", 2)
+		h.createToken("rollup")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		lost := h.publishKeyed("key", 1)
+		h.network.unreadable.Store(lost.Round.Number, true)
+		h = h.failOver()
+		h.startKeyedSubmission("key", []byte{1})
+		time.Sleep(publishing.RetryWindow / 2)
+		require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotReady)
+		require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
+		require.Equal(t, readable, h.publishKeyed("readable", 2))
+		require.Contains(t, h.getStatus().StallDetail, "until a node that has the round is started")
+		require.True(t, h.isStalled())
+
+		h.network.unreadable.Clear()
+		time.Sleep(interval)
+		require.Equal(t, lost, h.publishKeyed("key", 1))
+		require.NoError(t, h.checkToken("rollup"))
+		expected := []round.Reference{readable, lost, h.publishKeyed("", 3)}
+		require.Equal(t, expected, h.network.listCounted())
+	})
+}
+
+func TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk(t *testing.T) {
+	var err error
+	runOnHost(t, func(_ *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		h = h.failOver()
+		time.Sleep(2 * publishing.RetryWindow)
+		err = h.checkToken("rollup")
+	})
+	knownbug.ExpectFailure(t, "W32", func(t testing.TB) { require.NoError(t, err) })
 }

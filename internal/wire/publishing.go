@@ -9,14 +9,19 @@ import (
 // MaxTokenEntries bounds a token table.
 const MaxTokenEntries = 8192
 
+// MaxUnwrittenCount bounds the tokens, and the keys, of an UnwrittenRecords.
+const MaxUnwrittenCount = 128
+
 // Types 96 to 98 are retired.
 func init() {
 	register[OperatorToken](99)
 	register[SamplingReport](100)
+	register[UnwrittenRecords](101)
 }
 
-func (*OperatorToken) isControl()  {}
-func (*SamplingReport) isControl() {}
+func (*OperatorToken) isControl()    {}
+func (*SamplingReport) isControl()   {}
+func (*UnwrittenRecords) isControl() {}
 
 // Validate implements Message.
 func (m *SamplingReport) Validate() error {
@@ -24,7 +29,23 @@ func (m *SamplingReport) Validate() error {
 }
 
 // Validate implements Message.
-func (m *OperatorToken) Validate() error { return checkLength("hash", m.Hash, len(round.Hash{})) }
+func (m *OperatorToken) Validate() error {
+	err := checkLength("hash", m.Hash, len(round.Hash{}))
+	if err == nil && len(m.SecretHash) > 0 {
+		err = checkLength("secret_hash", m.SecretHash, len(round.Hash{}))
+	}
+	return err
+}
+
+// Validate implements Message.
+func (m *UnwrittenRecords) Validate() error {
+	for _, key := range m.Keys {
+		if err := errors.Join(checkLength("hash", key.Hash, len(round.Hash{})), checkRoundID(key.Round, key.HeaderHash)); err != nil {
+			return err
+		}
+	}
+	return errors.Join(checkRange("entry count", max(len(m.Tokens), len(m.Keys)), 0, MaxUnwrittenCount), checkTokens(m.Tokens))
+}
 
 // Validate implements Message.
 func (m *TokenList) Validate() error { return checkTokens(m.Entries) }

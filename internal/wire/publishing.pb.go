@@ -103,14 +103,19 @@ func (x *ReservedRecord) GetInheritedKeys() []*InheritedKey {
 	return nil
 }
 
-// InheritedKey is the idempotency key of a submission from before rounds had records.
+// InheritedKey adds to a submission of an earlier round what its own record lacks: a key from
+// before rounds had records, the generated key of a retry, or the delivery of its acknowledgement.
 type InheritedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round and the offset at which the submission starts.
 	Round  uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	// The SHA-256 of the key.
-	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The SHA-256 of the key, or zeros.
+	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Set if the acknowledgement has reached a submitter.
+	IsDelivered bool `protobuf:"varint,4,opt,name=is_delivered,json=isDelivered,proto3" json:"is_delivered,omitempty"`
+	// The hash of the round's header. Only UnwrittenRecords has it.
+	HeaderHash    []byte `protobuf:"bytes,5,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,6 +171,82 @@ func (x *InheritedKey) GetHash() []byte {
 	return nil
 }
 
+func (x *InheritedKey) GetIsDelivered() bool {
+	if x != nil {
+		return x.IsDelivered
+	}
+	return false
+}
+
+func (x *InheritedKey) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
+}
+
+// UnwrittenRecords gives another publisher what the sender has and the chain lacks.
+type UnwrittenRecords struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Tokens []*TokenEntry          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Keys   []*InheritedKey        `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The sender has read the chain up to this round.
+	AppliedRound  uint64 `protobuf:"varint,3,opt,name=applied_round,json=appliedRound,proto3" json:"applied_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnwrittenRecords) Reset() {
+	*x = UnwrittenRecords{}
+	mi := &file_publishing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnwrittenRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnwrittenRecords) ProtoMessage() {}
+
+func (x *UnwrittenRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_publishing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnwrittenRecords.ProtoReflect.Descriptor instead.
+func (*UnwrittenRecords) Descriptor() ([]byte, []int) {
+	return file_publishing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UnwrittenRecords) GetTokens() []*TokenEntry {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *UnwrittenRecords) GetKeys() []*InheritedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *UnwrittenRecords) GetAppliedRound() uint64 {
+	if x != nil {
+		return x.AppliedRound
+	}
+	return 0
+}
+
 // RetryKey is the idempotency key of a submission that ends in the record's round.
 type RetryKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -179,7 +260,7 @@ type RetryKey struct {
 
 func (x *RetryKey) Reset() {
 	*x = RetryKey{}
-	mi := &file_publishing_proto_msgTypes[2]
+	mi := &file_publishing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -191,7 +272,7 @@ func (x *RetryKey) String() string {
 func (*RetryKey) ProtoMessage() {}
 
 func (x *RetryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[2]
+	mi := &file_publishing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -204,7 +285,7 @@ func (x *RetryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryKey.ProtoReflect.Descriptor instead.
 func (*RetryKey) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{2}
+	return file_publishing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RetryKey) GetEntryIndex() uint32 {
@@ -233,7 +314,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_publishing_proto_msgTypes[3]
+	mi := &file_publishing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +326,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[3]
+	mi := &file_publishing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +339,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{3}
+	return file_publishing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenList) GetEntries() []*TokenEntry {
@@ -278,7 +359,7 @@ func (x *TokenList) GetRound() uint64 {
 type TokenEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// The SHA-256 of a customer's secret, or the HMAC of an operator's.
+	// The SHA-256 of a customer's secret, or a salted hash of an operator's.
 	Hash                 []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	CreatedAtUnixSeconds int64  `protobuf:"varint,3,opt,name=created_at_unix_seconds,json=createdAtUnixSeconds,proto3" json:"created_at_unix_seconds,omitempty"`
 	IsRevoked            bool   `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
@@ -290,7 +371,7 @@ type TokenEntry struct {
 
 func (x *TokenEntry) Reset() {
 	*x = TokenEntry{}
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +383,7 @@ func (x *TokenEntry) String() string {
 func (*TokenEntry) ProtoMessage() {}
 
 func (x *TokenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +396,7 @@ func (x *TokenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenEntry.ProtoReflect.Descriptor instead.
 func (*TokenEntry) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{4}
+	return file_publishing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TokenEntry) GetName() string {
@@ -355,15 +436,18 @@ func (x *TokenEntry) GetPublisher() []byte {
 
 // OperatorToken asks the active publisher to put the sender's operator token into the table.
 type OperatorToken struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The hash of the sender's entry in the table or, if it has none, the HMAC of the secret under the publisher key.
+	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The Argon2id hash of the secret. It is empty if the sender knows only HMACs.
+	SecretHash    []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorToken) Reset() {
 	*x = OperatorToken{}
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +459,7 @@ func (x *OperatorToken) String() string {
 func (*OperatorToken) ProtoMessage() {}
 
 func (x *OperatorToken) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,12 +472,19 @@ func (x *OperatorToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorToken.ProtoReflect.Descriptor instead.
 func (*OperatorToken) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{5}
+	return file_publishing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OperatorToken) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *OperatorToken) GetSecretHash() []byte {
+	if x != nil {
+		return x.SecretHash
 	}
 	return nil
 }
@@ -411,7 +502,7 @@ type SamplingReport struct {
 
 func (x *SamplingReport) Reset() {
 	*x = SamplingReport{}
-	mi := &file_publishing_proto_msgTypes[6]
+	mi := &file_publishing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +514,7 @@ func (x *SamplingReport) String() string {
 func (*SamplingReport) ProtoMessage() {}
 
 func (x *SamplingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[6]
+	mi := &file_publishing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +527,7 @@ func (x *SamplingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplingReport.ProtoReflect.Descriptor instead.
 func (*SamplingReport) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{6}
+	return file_publishing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SamplingReport) GetRowCount() uint32 {
@@ -463,11 +554,18 @@ const file_publishing_proto_rawDesc = "" +
 	"\x06tokens\x18\x02 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12*\n" +
 	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12#\n" +
 	"\rrevoked_count\x18\x04 \x01(\rR\frevokedCount\x12A\n" +
-	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\"P\n" +
+	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\"\x94\x01\n" +
 	"\fInheritedKey\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\"?\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
+	"\fis_delivered\x18\x04 \x01(\bR\visDelivered\x12\x1f\n" +
+	"\vheader_hash\x18\x05 \x01(\fR\n" +
+	"headerHash\"\x99\x01\n" +
+	"\x10UnwrittenRecords\x120\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12.\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12#\n" +
+	"\rapplied_round\x18\x03 \x01(\x04R\fappliedRound\"?\n" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
@@ -482,9 +580,11 @@ const file_publishing_proto_rawDesc = "" +
 	"\x17created_at_unix_seconds\x18\x03 \x01(\x03R\x14createdAtUnixSeconds\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x04 \x01(\bR\tisRevoked\x12\x1c\n" +
-	"\tpublisher\x18\x05 \x01(\fR\tpublisher\"#\n" +
+	"\tpublisher\x18\x05 \x01(\fR\tpublisher\"D\n" +
 	"\rOperatorToken\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"Q\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
+	"\vsecret_hash\x18\x02 \x01(\fR\n" +
+	"secretHash\"Q\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
@@ -501,26 +601,29 @@ func file_publishing_proto_rawDescGZIP() []byte {
 	return file_publishing_proto_rawDescData
 }
 
-var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_publishing_proto_goTypes = []any{
-	(*ReservedRecord)(nil), // 0: colonnade.v1.ReservedRecord
-	(*InheritedKey)(nil),   // 1: colonnade.v1.InheritedKey
-	(*RetryKey)(nil),       // 2: colonnade.v1.RetryKey
-	(*TokenList)(nil),      // 3: colonnade.v1.TokenList
-	(*TokenEntry)(nil),     // 4: colonnade.v1.TokenEntry
-	(*OperatorToken)(nil),  // 5: colonnade.v1.OperatorToken
-	(*SamplingReport)(nil), // 6: colonnade.v1.SamplingReport
+	(*ReservedRecord)(nil),   // 0: colonnade.v1.ReservedRecord
+	(*InheritedKey)(nil),     // 1: colonnade.v1.InheritedKey
+	(*UnwrittenRecords)(nil), // 2: colonnade.v1.UnwrittenRecords
+	(*RetryKey)(nil),         // 3: colonnade.v1.RetryKey
+	(*TokenList)(nil),        // 4: colonnade.v1.TokenList
+	(*TokenEntry)(nil),       // 5: colonnade.v1.TokenEntry
+	(*OperatorToken)(nil),    // 6: colonnade.v1.OperatorToken
+	(*SamplingReport)(nil),   // 7: colonnade.v1.SamplingReport
 }
 var file_publishing_proto_depIdxs = []int32{
-	2, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
-	4, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
+	3, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
+	5, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
 	1, // 2: colonnade.v1.ReservedRecord.inherited_keys:type_name -> colonnade.v1.InheritedKey
-	4, // 3: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	5, // 3: colonnade.v1.UnwrittenRecords.tokens:type_name -> colonnade.v1.TokenEntry
+	1, // 4: colonnade.v1.UnwrittenRecords.keys:type_name -> colonnade.v1.InheritedKey
+	5, // 5: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_publishing_proto_init() }
@@ -534,7 +637,7 @@ func file_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_publishing_proto_rawDesc), len(file_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

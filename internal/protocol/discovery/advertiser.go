@@ -268,6 +268,11 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	var publisherKey ed25519.PrivateKey
 	if config.HasPublisherKey() {
 		publisherKey, record.IsPublisher, record.KeyConfiguration = config.PublisherPrivateKey, true, config.GetConfigurationVersion()
+	} else if version := slices.IndexFunc(config.EarlierConfigurations, func(earlier round.Configuration) bool {
+		return config.PublisherPrivateKey != nil && earlier.PublisherKey.Equal(config.PublisherPrivateKey.Public())
+	}); version >= 0 {
+		// A revoked key grants nothing, but distinguishes a publisher that awaits the new key from a former one.
+		publisherKey, record.IsPublisher, record.KeyConfiguration = config.PublisherPrivateKey, true, uint64(version)
 	}
 	if previous != nil {
 		record.Sequence, record.CustodySequence = previous.Sequence+1, previous.CustodySequence

@@ -1,34 +1,71 @@
 package publishing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// FindToken returns the token with this secret. tokens.ErrRevoked
+// ErrTermUnconfirmed is the ErrNotReady that ends with the next commit of the current term.
+var ErrTermUnconfirmed = fmt.Errorf("%w: the token is unknown here, but no round has been committed lately", ErrNotReady)
+
+// TokenQuery is one request's search for its token, which may take several calls of FindToken.
+type TokenQuery struct {
+	tokens.Credential
+	startedAt time.Duration
+}
+
+// TokenQueried is the event that calls FindToken. Unlike an inspection it has the current time, also after a pause.
+type TokenQueried struct {
+	core.EventMarker
+	Query *TokenQuery
+	// OnFinished is called during the step. It must not block.
+	OnFinished func(tokens.Token, error)
+}
+
+// FindToken returns the token of query. tokens.ErrRevoked
 // and tokens.ErrUnknown are definitive. With ErrNotReady, token is what the table
 // says so far, and may be zero.
-func (p *Publisher) FindToken(secret string) (token tokens.Token, err error) {
+func (p *Publisher) FindToken(query *TokenQuery) (token tokens.Token, err error) {
 	if p.tokens == nil {
 		return token, ErrNotReady
 	}
-	switch token, err = p.tokens.FindToken(secret); {
-	case errors.Is(err, tokens.ErrRevoked):
-	case p.grant == nil || !p.follower.isCurrent(p.grant.Term):
+	query.startedAt = cmp.Or(query.startedAt, p.context.Now)
+	switch token, err = p.tokens.FindToken(query.Credential); {
+	case errors.Is(err, tokens.ErrRevoked) || errors.Is(err, tokens.ErrOperatorHashRequired):
+	case !p.isReady():
 		err = ErrNotReady
-	case err != nil && p.mayHaveSuccessor():
-		err = fmt.Errorf("%w: the token is unknown here, but no round has been committed lately", ErrNotReady)
+	case err != nil && query.startedAt >= p.exclusiveUntil:
+		err = ErrTermUnconfirmed // A successor may have created the token.
+	case err != nil:
+		err = cmp.Or(p.follower.checkLostRounds(), err)
 	}
 	return token, err
 }
 
-// mayHaveSuccessor reports whether the term has gone unconfirmed for long enough that
-// another publisher could have been elected and have created a token.
-func (p *Publisher) mayHaveSuccessor() bool {
-	return p.context.Now-p.follower.targetSeenAt > max(2*time.Second, p.context.Config.Interval*5/4)
+// getRemainingLease returns how long a voter that has just heard from this publisher supports no other.
+func (p *Publisher) getRemainingLease() time.Duration {
+	lease := election.GetMinRemainingLease(p.context.Config)
+	if p.stalledAt > 0 && p.context.Now-p.stalledAt < 2*lease {
+		return 0
+	}
+	return lease
+}
+
+// confirmTerm handles the commit of a round, which a quorum has received after its release.
+func (p *Publisher) confirmTerm(committed round.ID) {
+	if p.producer == nil {
+		return
+	}
+	if signed := p.producer.observeRound(committed, false); signed != nil {
+		p.exclusiveUntil = max(p.exclusiveUntil, signed.releaseAt+p.getRemainingLease())
+	}
 }
 
 func (p *Publisher) changeToken(event TokenChangeRequested) {
@@ -36,6 +73,6 @@ func (p *Publisher) changeToken(event TokenChangeRequested) {
 		event.OnFinished(ErrNotReady)
 		return
 	}
-	p.tokens.RequestChange(event.Change, GetTimeout(p.context.Config.Interval), event.OnFinished)
+	p.tokens.RequestChange(event.Change, p.producer.tip.Number+1, GetTimeout(p.context.Config.Interval), event.OnFinished)
 	p.producer.advance()
 }

@@ -22,12 +22,14 @@ var (
 	ErrNotRetry = errors.New("the submission is not a retry")
 	// ErrDiskFailure reports that the Spool could not store or read the bytes. They are not published.
 	ErrDiskFailure = errors.New("the publisher's disk has failed")
+	// ErrTooSlow reports a submission that was given up because its first round would expire too soon.
+	ErrTooSlow = errors.New("the start of the data would expire too soon after its end is published")
 
 	errUnreadable = fmt.Errorf("%w to read queued data", ErrDiskFailure)
 )
 
 // ErrNotReady reports that the publisher has no term, or has not read the chain to its end.
-var ErrNotReady = errors.New("this publisher does not know the current tokens yet")
+var ErrNotReady = errors.New("this publisher does not know the current tokens and retry keys yet")
 
 // Submission describes bytes in the Spool.
 type Submission struct {
@@ -43,7 +45,7 @@ type Submission struct {
 	IsKeyGenerated bool `json:"-"`
 	// AfterRound was committed before the upload, so no round up to it holds the bytes. It may be 0.
 	AfterRound round.Number `json:"-"`
-	// TokenID names the token that admitted the upload. It is 0 for this publisher's own.
+	// TokenID names the token that admitted the upload. It is 0 if there was none.
 	TokenID tokens.ID `json:"-"`
 }
 
@@ -55,6 +57,10 @@ type Acknowledgement struct {
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
 	// IsDelivered is set after Delivered. Only Key then identifies a retry.
 	IsDelivered bool `json:"is_delivered,omitzero"`
+	// DeliveredRound is at least the round that was committed at the delivery.
+	DeliveredRound round.Number `json:"delivered_round,omitzero"`
+	// UncheckedRound is the submission's last round while IsDurabilityReduced awaits the seals, and otherwise zero.
+	UncheckedRound round.ID `json:"unchecked_round,omitzero"`
 	// IsRetry is set if Reference is that of an earlier submission, which this one repeated.
 	IsRetry bool `json:"is_retry,omitzero"`
 	// PendingRounds is set only in a tentative record. Format version 2 stored one for
@@ -123,6 +129,8 @@ type QueueOpened struct {
 	TokensRound round.Number
 	// OperatorToken, if not empty, is a secret that the other publishers should admit too.
 	OperatorToken string
+	// OperatorHash is its tokens.HashOperatorSecret.
+	OperatorHash round.Hash
 	// Submissions are those that Spool holds, in ascending Sequence.
 	Submissions []Submission
 	// Acknowledgements are those that Spool recorded within RetryWindow, and the
@@ -144,6 +152,8 @@ type Submitted struct {
 	DiskError error
 	// OnFinished, if not nil, is called once, during a step. It must not block.
 	OnFinished func(Acknowledgement, error)
+	// IsAbandoned, if not nil, reports whether the submitter has left without an acknowledgement. It must not block.
+	IsAbandoned func() bool
 }
 
 // TokenChangeRequested is the event that creates or revokes a token.

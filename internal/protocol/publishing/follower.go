@@ -11,18 +11,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// LossTimeout is how long new rounds must be committed while an old one stays unreadable
-// before that is given up. Their seals show that most custodians are reachable, so it is lost.
-const LossTimeout = 2 * time.Minute
-
 // follower keeps the retry table and the token table in step with the committed chain.
 // It reads every round that this process has not itself decided, on a standby too.
 type follower struct {
-	context   *core.Context
-	source    Source
-	queue     *queue
-	tokens    *tokens.Keeper
-	inherited inheritedKeys
+	context *core.Context
+	source  Source
+	queue   *queue
+	tokens  *tokens.Keeper
 	// onCurrent is called whenever a scan has reached target.
 	onCurrent func()
 
@@ -35,6 +30,10 @@ type follower struct {
 	// storedRounds holds the rounds whose acknowledgements and token changes this publisher's
 	// disk had at the start. A disk that was wiped or restored lacks some of its own terms.
 	storedRounds map[round.ID]bool
+	// isReconciled is set once reconcileTables has followed the last scan.
+	isReconciled bool
+	lostRounds   []lostRound
+	isProbing    bool
 }
 
 // isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
@@ -50,13 +49,13 @@ func (f *follower) markApplied(committed *checkpoint.Checkpoint) {
 // discardRounds forgets the tokens and keys that were packed for the rounds from first on.
 func (f *follower) discardRounds(first round.Number) {
 	f.tokens.DiscardRounds(first)
-	f.inherited.discardRounds(first, math.MaxUint64)
+	f.queue.retries.inherited.discardRounds(first, math.MaxUint64)
 }
 
-// readUpTo raises target to committed, which may be nil.
-func (f *follower) readUpTo(committed *checkpoint.Checkpoint) {
+// readUpTo raises target to committed, which may be nil. isOwn is set if this publisher has just committed it.
+func (f *follower) readUpTo(committed *checkpoint.Checkpoint, isOwn bool) {
 	if committed.IsNewerThan(f.target) {
-		if f.scan != nil && committed.Round.Number > f.target.Round.Number {
+		if isOwn && f.scan != nil && committed.Round.Number > f.target.Round.Number {
 			// The rounds of an outage are committed together, and say nothing about the time before.
 			f.scan.commitTime += min(f.context.Now-f.targetSeenAt, f.context.Config.Interval)
 		}
@@ -88,59 +87,100 @@ func (f *follower) applyScan() {
 	scan := f.scan
 	if scan.base == (round.ID{}) {
 		f.tokens.ForgetRounds()
-		f.deleteUncountedRecords(scan)
+		f.queue.retries.forgetRounds()
+		f.lostRounds = nil
 	}
+	f.lostRounds = append(f.lostRounds, scan.timedOutRounds...)
 	f.applyTokens(scan)
-	for _, counted := range slices.Backward(scan.rounds) {
-		if counted.age < entryLifetime {
-			f.addSubmissions(scan.target, counted)
-		}
-	}
-	f.inherited.applyScan(scan, f.queue.retries)
-	f.queue.answerRetries()
-	if count := len(scan.rounds); count > 0 && !scan.hasReachedUnsealed {
-		if unread := scan.target.SkipGap(scan.child.GetParentID()); unread != scan.base {
-			f.queue.dropUnverifiable(unread.Number)
-		}
-	}
-	f.scan, f.applied = nil, scan.target
+	f.applySubmissions(scan)
+	f.scan, f.applied, f.isReconciled = nil, scan.target, false
 	f.startScan()
 	if f.scan == nil {
 		f.onCurrent()
 	}
 }
 
-func (f *follower) applyTokens(scan *chainScan) {
-	revokedOperatorCount, revokedCount := f.tokens.CountRevokedOperators(), math.MaxInt
-	for _, counted := range slices.Backward(scan.rounds) {
-		f.tokens.AddRound(counted.id.Number, tokens.DecodeEntries(counted.record.GetTokens()))
-		if counted.isRead && counted.id.Number > scan.lostRound {
-			revokedCount = int(counted.record.GetRevokedCount())
+// reconcileTables takes the steps that rest on what the chain lacks. The follower must be current
+// in the publisher's own term, because any other checkpoint may be stale or cut off.
+func (f *follower) reconcileTables() {
+	if f.isReconciled {
+		return
+	}
+	f.isReconciled = true
+	f.tokens.RevokeUnconfirmed()
+	f.queue.dropRevoked(f.tokens)
+	f.queue.retries.deleteUncounted()
+	f.queue.answerRetries(true)
+	if err := f.checkLostRounds(); err != nil {
+		for _, queued := range f.queue.listSubmissions() {
+			f.queue.dropSubmission(queued, err)
 		}
 	}
-	f.tokens.RevokeUnconfirmed(scan.lostRound, revokedCount)
-	if f.tokens.CountRevokedOperators() > revokedOperatorCount {
-		f.tokens.CancelRequests("another publisher has revoked an operator's token since the request")
+}
+
+func (f *follower) applyTokens(scan *chainScan) {
+	newest := &countedRound{}
+	for _, counted := range slices.Backward(scan.rounds) {
+		f.tokens.AddRound(counted.id.Number, tokens.DecodeEntries(counted.record.GetTokens()))
+		if counted.isRead {
+			newest = counted
+		}
 	}
-	if hasIndex := scan.lostRound > 0 || revokedCount < math.MaxInt; hasIndex && !f.tokens.IsEmpty() {
+	unreadRound := max(scan.lostRound, scan.getUnscannedRound())
+	if unreadRound < scan.target.FirstSealedRound {
+		unreadRound = 0 // Those rounds have no records.
+	}
+	f.tokens.MarkUnread(unreadRound)
+	f.tokens.CheckRecord(newest.id.Number, newest.record)
+	if !f.tokens.IsEmpty() {
 		f.tokens.StoreTable(scan.target.Round.Number)
 	}
 }
 
-// deleteUncountedRecords deletes the acknowledgements that the chain contradicts,
-// as after a configuration update that has cut it back.
-func (f *follower) deleteUncountedRecords(scan *chainScan) {
+func (f *follower) applySubmissions(scan *chainScan) {
+	retries, unappliedRound := f.queue.retries, scan.getUnscannedRound()
+	var added []*retryEntry
+	for _, counted := range slices.Backward(scan.rounds) {
+		if counted.age < entryLifetime {
+			added = append(added, f.addSubmissions(scan.target, counted)...)
+		} else {
+			unappliedRound = counted.id.Number
+		}
+	}
+	f.confirmUnreadableRecords(scan)
+	retries.applyInherited(scan)
+	for _, entry := range added {
+		retries.inherited.addEntry(entry)
+	}
+	f.queue.answerRetries(false)
+	if unappliedRound >= scan.target.FirstSealedRound {
+		f.queue.dropUnverifiable(unappliedRound)
+	}
+	if len(f.queue.namespaces) == 0 {
+		retries.deleteExpired()
+	}
+}
+
+// confirmUnreadableRecords keeps the acknowledgements whose index entry may be in an
+// unreadable round, unless the chain contradicts their first round.
+func (f *follower) confirmUnreadableRecords(scan *chainScan) {
+	if scan.lostRound == 0 {
+		return
+	}
 	hashes := map[round.Number]round.Hash{}
 	for _, counted := range scan.rounds {
 		hashes[counted.id.Number] = counted.id.Hash
 	}
-	f.queue.retries.deleteEntries(func(first round.ID) bool {
+	for _, entry := range f.queue.retries.history {
+		first := entry.Reference.Round
 		hash, isScanned := hashes[first.Number]
-		return !scan.target.CountsRound(first.Number) || isScanned && hash != first.Hash
-	})
+		if first.Number <= scan.lostRound && scan.target.CountsRound(first.Number) && (!isScanned || hash == first.Hash) {
+			f.queue.retries.markCounted(entry)
+		}
+	}
 }
 
-func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) {
+func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) (added []*retryEntry) {
 	keys := make([]round.Hash, len(counted.entries))
 	for _, key := range counted.record.GetKeys() {
 		keys[key.EntryIndex] = round.Hash(key.Hash)
@@ -150,12 +190,13 @@ func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *cou
 		if !committed.CountsRange(reference.Round.Number, counted.id.Number) {
 			continue
 		}
-		f.queue.retries.mergeCounted(Acknowledgement{
+		added = append(added, f.queue.retries.mergeCounted(Acknowledgement{
 			Submission: Submission{
 				Namespace: entry.Namespace, Length: reference.Length, Digest: reference.Digest, Key: keys[index],
 			},
-			Reference: reference, IsDurabilityReduced: counted.isDurabilityReduced, IsForeign: true,
-		}, entryLifetime-counted.age)
+			Reference: reference, UncheckedRound: counted.id, IsForeign: true,
+		}, entryLifetime-counted.age))
 		f.queue.lastAcknowledgedRound, f.queue.lastAcknowledgedAt = counted.id.Number, counted.releasedAt
 	}
+	return added
 }

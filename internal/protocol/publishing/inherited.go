@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
@@ -9,7 +10,10 @@ import (
 )
 
 // inheritedKeyBytes bounds what a wire.InheritedKey adds to a record.
-const inheritedKeyBytes = 53
+const inheritedKeyBytes = 55
+
+// maxUnwrittenKeyCount bounds the backlog to which a delivery is added. Without it, the same bytes only remain a retry for longer.
+const maxUnwrittenKeyCount = 4096
 
 // position is where a submission starts. It identifies one that counts.
 type position struct {
@@ -21,65 +25,113 @@ func getPosition(reference round.Reference) position {
 	return position{reference.Round.Number, reference.Offset}
 }
 
-// inheritedKey is an idempotency key of a round from before checkpoints, which has no record.
+// inheritedKey is a wire.InheritedKey.
 type inheritedKey struct {
-	position
+	entry *retryEntry
+	// hash is zero for the delivery of entry.
 	hash round.Hash
 	// packedRound is the undecided round that holds the key, or 0.
 	packedRound round.Number
+	// sendCount is how often the other publishers were sent the key.
+	sendCount int
 }
 
-// inheritedKeys holds the keys that only the Spool has, until a counted round holds them.
-type inheritedKeys struct{ keys []inheritedKey }
+func (k inheritedKey) isDelivery() bool { return k.hash == round.Hash{} }
 
-// applyScan adds the inherited keys of the scanned rounds to retries, which must have
-// their submissions, and finds those of retries that the chain lacks.
-func (i *inheritedKeys) applyScan(scan *chainScan, retries *retryTable) {
-	written := map[position][]round.Hash{}
-	for _, counted := range scan.rounds {
-		for _, key := range counted.record.GetInheritedKeys() {
-			start := position{key.Round, int(key.Offset)}
-			written[start] = appendKey(written[start], round.Hash(key.Hash))
-		}
-	}
-	isFullScan := scan.base == round.ID{}
-	if isFullScan {
-		i.keys = nil
-	} else if len(written) == 0 {
+func (k inheritedKey) encodeKey() *wire.InheritedKey {
+	start := getPosition(k.entry.Reference)
+	return &wire.InheritedKey{Round: start.number, Offset: uint32(start.offset), Hash: k.hash[:], IsDelivered: k.isDelivery()}
+}
+
+// inheritedKeys holds the keys and deliveries that the chain lacks, until a counted round holds them.
+type inheritedKeys struct {
+	keys []*inheritedKey
+	// firstSealedRound is the first round that can have a record.
+	firstSealedRound round.Number
+}
+
+// addEntry adds what the chain lacks of entry. The keys come first, because only they identify a retry after the delivery.
+func (i *inheritedKeys) addEntry(entry *retryEntry) {
+	if !entry.isCounted {
 		return
 	}
-	for _, entry := range slices.Clone(retries.history) {
-		start := getPosition(entry.Reference)
-		if start.number >= scan.target.FirstSealedRound || retries.byReference[entry.Reference] != entry {
-			continue
+	for _, hash := range entry.keys {
+		if !slices.Contains(entry.sharedKeys, hash) {
+			entry.sharedKeys, i.keys = append(entry.sharedKeys, hash), append(i.keys, &inheritedKey{entry: entry, hash: hash})
 		}
-		retries.addKeys(entry, written[start])
-		if isFullScan {
-			for _, hash := range entry.keys {
-				i.keys = append(i.keys, inheritedKey{position: start, hash: hash})
+	}
+	if entry.IsDelivered && !entry.isDeliveryShared && len(i.keys) < maxUnwrittenKeyCount {
+		entry.isDeliveryShared, i.keys = true, append(i.keys, &inheritedKey{entry: entry})
+	}
+}
+
+// mergeInherited adds key, which was known by round newest, to entry.
+func (t *retryTable) mergeInherited(entry *retryEntry, key *wire.InheritedKey, newest round.Number) {
+	t.addKeys(entry, round.Hash(key.Hash))
+	if key.IsDelivered && !entry.IsDelivered {
+		t.setDelivered(entry, newest)
+	}
+}
+
+// applyInherited merges the inherited keys of the scanned rounds, whose submissions the table must have.
+func (t *retryTable) applyInherited(scan *chainScan) {
+	isWritten := map[inheritedKey]bool{}
+	for _, counted := range slices.Backward(scan.rounds) {
+		for _, key := range counted.record.GetInheritedKeys() {
+			if entry := t.byPosition[position{key.Round, int(key.Offset)}]; entry != nil {
+				t.mergeInherited(entry, key, counted.id.Number)
+				entry.sharedKeys, entry.isDeliveryShared = appendKey(entry.sharedKeys, round.Hash(key.Hash)), entry.isDeliveryShared || key.IsDelivered
+				isWritten[inheritedKey{entry: entry, hash: round.Hash(key.Hash)}] = true
 			}
 		}
 	}
-	i.keys = slices.DeleteFunc(i.keys, func(key inheritedKey) bool {
-		return slices.Contains(written[key.position], key.hash)
+	t.inherited.firstSealedRound = scan.target.FirstSealedRound
+	t.inherited.keys = slices.DeleteFunc(t.inherited.keys, func(key *inheritedKey) bool {
+		return !key.entry.isCounted || isWritten[inheritedKey{entry: key.entry, hash: key.hash}]
 	})
 }
 
-func (i *inheritedKeys) getReservedBytes() (byteCount int) {
-	for _, key := range i.keys {
-		if key.packedRound == 0 {
-			byteCount += inheritedKeyBytes
+// mergeUnwritten merges the result of another publisher's listUnwritten.
+func (t *retryTable) mergeUnwritten(keys []*wire.InheritedKey, newest round.Number) {
+	for _, key := range keys {
+		if entry := t.byPosition[position{key.Round, int(key.Offset)}]; entry != nil && entry.Reference.Round.Hash == round.Hash(key.HeaderHash) {
+			t.mergeInherited(entry, key, newest)
+			t.inherited.addEntry(entry)
 		}
 	}
-	return byteCount
+}
+
+// listUnwritten returns the keys of one wire.UnwrittenRecords, the least often sent first.
+func (i *inheritedKeys) listUnwritten() (listed []*wire.InheritedKey) {
+	sorted := slices.SortedStableFunc(slices.Values(i.keys), func(a, b *inheritedKey) int { return cmp.Compare(a.sendCount, b.sendCount) })
+	for _, key := range sorted[:min(len(sorted), wire.MaxUnwrittenCount)] {
+		encoded := key.encodeKey()
+		encoded.HeaderHash = slices.Clone(key.entry.Reference.Round.Hash[:])
+		listed, key.sendCount = append(listed, encoded), key.sendCount+1
+	}
+	return listed
+}
+
+// countUnpackedBytes returns the size of the keys from before records, for which a round gets
+// rows if it has none, and that of the others, which wait for a round with data.
+func (i *inheritedKeys) countUnpackedBytes() (requiredBytes, optionalBytes int) {
+	for _, key := range i.keys {
+		switch {
+		case key.packedRound != 0:
+		case key.entry.Reference.Round.Number < i.firstSealedRound && !key.isDelivery():
+			requiredBytes += inheritedKeyBytes
+		default:
+			optionalBytes += inheritedKeyBytes
+		}
+	}
+	return requiredBytes, optionalBytes
 }
 
 // packKeys returns up to maxBytes of keys for round number.
 func (i *inheritedKeys) packKeys(number round.Number, maxBytes int) (packed []*wire.InheritedKey) {
-	for index, key := range i.keys {
+	for _, key := range i.keys {
 		if key.packedRound == 0 && len(packed) < maxBytes/inheritedKeyBytes {
-			i.keys[index].packedRound = number
-			packed = append(packed, &wire.InheritedKey{Round: key.number, Offset: uint32(key.offset), Hash: key.hash[:]})
+			key.packedRound, packed = number, append(packed, key.encodeKey())
 		}
 	}
 	return packed
@@ -87,9 +139,9 @@ func (i *inheritedKeys) packKeys(number round.Number, maxBytes int) (packed []*w
 
 // discardRounds undoes packKeys for the rounds from first to last.
 func (i *inheritedKeys) discardRounds(first, last round.Number) {
-	for index, key := range i.keys {
+	for _, key := range i.keys {
 		if first <= key.packedRound && key.packedRound <= last {
-			i.keys[index].packedRound = 0
+			key.packedRound = 0
 		}
 	}
 }
@@ -97,8 +149,8 @@ func (i *inheritedKeys) discardRounds(first, last round.Number) {
 // decideRounds removes the keys whose rounds count, and lets those of the other decided rounds be packed again.
 func (i *inheritedKeys) decideRounds(committed *checkpoint.Checkpoint) {
 	last := committed.Round.Number
-	i.keys = slices.DeleteFunc(i.keys, func(key inheritedKey) bool {
-		return key.packedRound > 0 && key.packedRound <= last && committed.CountsRound(key.packedRound)
+	i.keys = slices.DeleteFunc(i.keys, func(key *inheritedKey) bool {
+		return !key.entry.isCounted || key.packedRound > 0 && key.packedRound <= last && committed.CountsRound(key.packedRound)
 	})
 	i.discardRounds(0, last)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/backpressure"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -86,6 +87,7 @@ func (p *producer) getPackingLead() time.Duration {
 // advance takes every step that is due, and sets the timer for the next one.
 func (p *producer) advance() {
 	if p.follower.isCurrent(p.term) && !p.isStopped {
+		p.follower.reconcileTables()
 		p.queue.dropRevoked(p.follower.tokens)
 	}
 	p.timer.Stop()
@@ -146,7 +148,7 @@ func (p *producer) postponeFirstRound() bool {
 func (p *producer) needsExtraRound() bool {
 	isIdle := p.closed == nil && len(p.open.pieces) == 0 && p.queue.committedRound == p.tip.Number
 	return isIdle && p.context.Now+extraRoundTime < p.open.releaseAt-p.getPackingLead() &&
-		p.follower.isCurrent(p.term) && p.follower.tokens.HasUnpackedRequest()
+		p.follower.isCurrent(p.term) && p.follower.tokens.HasUnpackedRequest(p.tip.Number)
 }
 
 // countBatchRows returns the size of a batch that ends before the open draft is signed.
@@ -186,10 +188,12 @@ func (p *producer) countEncodableRows() int {
 // getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.
 func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
 	keeper := p.follower.tokens
-	dueBytes := keeper.GetReservedBytes(p.tip.Number+1) + p.follower.inherited.getReservedBytes()
+	requiredBytes, optionalBytes := p.queue.retries.inherited.countUnpackedBytes()
+	dueBytes := keeper.GetReservedBytes(p.tip.Number+1) + requiredBytes
 	if dueBytes == 0 && keeper.IsEmpty() && !slices.ContainsFunc(p.queue.listSubmissions(), (*submission).hasKey) {
 		return 0
 	}
+	dueBytes = max(dueBytes, min(dueBytes+optionalBytes, tokens.ReservedBytes))
 	return min(emptyRecordBytes+min(dueBytes, capacityBytes/2), max(0, capacityBytes-target.dataBytes-target.entryBytes))
 }
 
@@ -204,7 +208,7 @@ func (p *producer) encodeLastRows(target *draft, reservedBytes int) {
 
 // closeDraft packs the last rows of the open draft. It stays empty while the chain is being read.
 func (p *producer) closeDraft() {
-	target, number := p.open, p.tip.Number+1
+	target := p.open
 	if p.follower.isCurrent(p.term) || len(target.pieces) > 0 {
 		capacityBytes := p.countEncodableRows() * round.RowPayloadBytes
 		reservedBytes := p.getReservedBytes(target, capacityBytes)
@@ -212,9 +216,10 @@ func (p *producer) closeDraft() {
 		p.encodeLastRows(target, reservedBytes)
 	}
 	p.firstReleaseDeadline = 0
+	p.queue.closedRoundCount++
 	for _, owner := range p.queue.namespaces {
 		if usedBytes := target.usedBytes[owner.name]; usedBytes > 0 {
-			owner.lastRound, owner.lastRoundBytes = number, usedBytes
+			owner.lastRound, owner.lastRoundBytes = p.queue.closedRoundCount, usedBytes
 		}
 	}
 	p.closed, p.open = target, newDraft(target.releaseAt+p.context.Config.Interval)

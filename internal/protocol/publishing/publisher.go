@@ -26,6 +26,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // Publisher is the core.Component that publishes rounds.
@@ -49,6 +50,10 @@ type Publisher struct {
 	// lastTerm is the last term of this process that has ended.
 	lastTerm round.Term
 	failure  localFailure
+	// exclusiveUntil is a time before which no other publisher can have replaced this one.
+	exclusiveUntil time.Duration
+	// stalledAt is the last time at which the publisher was stalled, and so did not renew its lease, or 0.
+	stalledAt time.Duration
 }
 
 // NewPublisher returns a component that does nothing until QueueOpened.
@@ -69,10 +74,12 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.openQueue(event)
 	case Submitted:
 		p.recordUpload(event)
-		p.queue.addSubmission(event)
+		p.addSubmission(event)
 		p.advanceProducer()
 	case Delivered:
-		p.queue.retries.markDelivered(event.Acknowledgement)
+		p.queue.retries.markDelivered(event.Acknowledgement, p.getNewestRound())
+	case TokenQueried:
+		event.OnFinished(p.FindToken(event.Query))
 	case TokenChangeRequested:
 		p.changeToken(event)
 	case EncodingFailed:
@@ -80,33 +87,63 @@ func (p *Publisher) HandleEvent(event core.Event) {
 	case SubmissionDropped:
 		p.recordDrop(event)
 	case core.TermStarted:
-		p.grant = &event
-		p.followCheckpoint(event.Checkpoint)
+		// The voters have just committed the checkpoint. Half of their lease allows for its delay.
+		p.grant, p.exclusiveUntil = &event, p.context.Now+p.getRemainingLease()/2
+		p.followCheckpoint(event.Checkpoint, false)
 		p.startProducer()
 	case core.TermEnded:
 		p.grant, p.lastTerm, p.failure = nil, event.Term, localFailure{}
 		p.stopProducer()
 		p.reportStall()
 	case core.CheckpointCommitted:
+		p.confirmTerm(event.Checkpoint.Round)
 		if p.isReady() {
 			p.follower.markApplied(event.Checkpoint)
 			p.producer.applyCheckpoint(event)
 		} else {
-			p.followCheckpoint(event.Checkpoint)
+			p.followCheckpoint(event.Checkpoint, true)
 		}
 	case core.CheckpointLearned:
 		if p.grant == nil || event.Proof.Checkpoint.Term != p.grant.Term {
-			p.followCheckpoint(event.Proof.Checkpoint)
+			p.followCheckpoint(event.Proof.Checkpoint, false)
 		}
 	case core.HeaderVerified:
 		p.observeHeader(event.Header)
+	case core.MessageReceived:
+		p.handleMessage(event)
 	}
+}
+
+func (p *Publisher) handleMessage(event core.MessageReceived) {
+	if p.queue == nil {
+		return
+	}
+	switch message := event.Message.(type) {
+	case *wire.Seals:
+		p.queue.seals.handleSeals(event.Peer, message)
+	case *wire.UnwrittenRecords:
+		p.handleUnwritten(event.Peer, message)
+	}
+}
+
+func (p *Publisher) addSubmission(event Submitted) {
+	var refusal error
+	if p.isReady() {
+		refusal = p.follower.checkLostRounds()
+	}
+	p.queue.addSubmission(event, p.isReady(), refusal)
+}
+
+// getNewestRound returns a number that no committed round known to this node exceeds.
+func (p *Publisher) getNewestRound() round.Number {
+	return max(p.context.NewestRound, p.queue.committedRound)
 }
 
 func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = p.context.Now+max(0, opened.NotBefore.Sub(p.context.Wall)), opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
-	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, opened.OperatorToken)
+	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash}
+	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, operator, p.source.GetRegistry)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
 		storedRounds: map[round.ID]bool{},
@@ -117,15 +154,17 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 		}
 	}
 	p.observeHeader(p.context.NewestHeader)
-	p.followCheckpoint(p.committed)
+	p.followCheckpoint(p.committed, false)
 	p.encoders.loadEncoder(p.startProducer)
 	p.context.Every(stallCheckPeriod, p.reportStall)
+	p.context.Every(readRetryDelay, p.follower.probeLostRounds)
+	p.context.Every(exchangePeriod, p.sendUnwritten)
 }
 
-func (p *Publisher) followCheckpoint(committed *checkpoint.Checkpoint) {
+func (p *Publisher) followCheckpoint(committed *checkpoint.Checkpoint, isOwn bool) {
 	p.committed = checkpoint.SelectNewest(p.committed, committed)
 	if p.follower != nil {
-		p.follower.readUpTo(p.committed)
+		p.follower.readUpTo(p.committed, isOwn)
 	}
 }
 
@@ -151,6 +190,7 @@ func (p *Publisher) stopProducer() {
 	}
 	p.producer.isStopped, p.producer = true, nil
 	p.follower.discardRounds(0)
+	p.tokens.CancelRequests(fmt.Errorf("%w: its term ended before the change was committed", ErrNotReady))
 	for _, queued := range p.queue.listSubmissions() {
 		queued.progress, queued.hasOutlivedTerm = progress{}, true
 	}
@@ -166,7 +206,7 @@ func (p *Publisher) observeHeader(header *round.Header) {
 		return
 	}
 	for _, queued := range p.queue.listSubmissions() {
-		if queued.hasOutlivedTerm || len(queued.waiters) == 0 {
+		if queued.hasOutlivedTerm || !queued.isAwaited() {
 			p.queue.dropSubmission(queued, fmt.Errorf("%w: another publisher holds term %s", ErrNotCertified, header.Term))
 		}
 	}

@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -22,6 +21,12 @@ const (
 // GetTimeout returns how long a request waits while the publisher makes no progress.
 func GetTimeout(interval time.Duration) time.Duration {
 	return max(minTimeout, timeoutIntervalCount*interval)
+}
+
+// GetMaxRoundCount returns how many rounds a submission may span. It leaves a quarter of
+// the retention window in which all of it can be read.
+func GetMaxRoundCount(parameters round.Parameters) uint64 {
+	return parameters.RetentionRounds - parameters.RetentionRounds/4
 }
 
 // submission is a Submission that is not acknowledged.
@@ -45,6 +50,7 @@ type progress struct {
 	// The other fields are set once signedBytes is positive. Every round from firstRound
 	// to lastRound must count, whether or not it has bytes of the submission.
 	firstRound          round.ID
+	firstReleasedAt     time.Time
 	firstOffset         int
 	lastRound           round.Number
 	isDurabilityReduced bool
@@ -52,24 +58,12 @@ type progress struct {
 
 func (s *submission) isPartlySigned() bool { return s.signedBytes > 0 && s.signedBytes < s.Length }
 
-type waiter struct {
-	onFinished func(Acknowledgement, error)
-	timer      *core.Timer
-}
-
-func (s *submission) finishWaiters(result Acknowledgement, err error) {
-	for _, waiting := range s.waiters {
-		waiting.timer.Stop()
-		waiting.onFinished(result, err)
-	}
-	s.waiters = nil
-}
-
 // namespace holds one customer's submissions. They are packed and acknowledged in order.
 type namespace struct {
 	name        string
 	submissions []*submission
-	// lastRound is the newest closed round with its data, and lastRoundBytes its part of that.
+	// lastRound is queue.closedRoundCount as of the newest round with its data, or else as of
+	// its first submission. lastRoundBytes is its part of that round.
 	lastRound      round.Number
 	lastRoundBytes int
 }
@@ -79,6 +73,9 @@ type queue struct {
 	context *core.Context
 	spool   Spool
 	retries *retryTable
+	seals   *sealReader
+	// closedRoundCount counts the closed drafts. Unlike round numbers, it never falls.
+	closedRoundCount uint64
 	// namespaces holds those with submissions.
 	namespaces []*namespace
 	// committedRound is the newest round that a checkpoint of the current term has
@@ -90,9 +87,9 @@ type queue struct {
 }
 
 func newQueue(context *core.Context, source Source, opened QueueOpened) *queue {
-	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened)}
+	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened), seals: newSealReader(context, source)}
 	for _, recovered := range opened.Submissions {
-		q.addSubmission(Submitted{Submission: recovered})
+		q.addSubmission(Submitted{Submission: recovered}, false, nil)
 	}
 	return q
 }
@@ -115,89 +112,17 @@ func (q *queue) listSubmissions() (all []*submission) {
 	return all
 }
 
-// addSubmission queues a submission, or joins it to the one that it repeats.
-func (q *queue) addSubmission(event Submitted) {
-	queued, answered, err := q.findOriginal(event.Submission)
-	switch isNew := queued == nil && answered == nil; {
-	case isNew && event.IsRetryOnly:
-		err = ErrNotRetry
-	case isNew:
-		queued = q.appendSubmission(event.Submission)
-	case !event.IsRetryOnly:
-		q.removeBytes(event.Sequence)
-	}
-	onFinished := event.OnFinished
-	switch {
-	case err == nil && queued != nil:
-		queued.keys = appendKey(queued.keys, event.Key)
-		if !slices.Contains(queued.tokenIDs, event.TokenID) {
-			queued.tokenIDs = append(queued.tokenIDs, event.TokenID)
-		}
-		q.addWaiter(queued, onFinished)
-	case onFinished == nil:
-	case err != nil:
-		onFinished(Acknowledgement{}, err)
-	default:
-		if len(appendKey(answered.keys, event.Key)) > len(answered.keys) {
-			q.retries.addRecord(answered.Acknowledgement, event.Key)
-		}
-		q.retries.flushRecords(func() { onFinished(answered.Acknowledgement, nil) })
-	}
-}
-
-// findOriginal returns the queued or the answered submission that retry repeats, if any.
-func (q *queue) findOriginal(retry Submission) (*submission, *retryEntry, error) {
-	var sameContent *submission
-	for _, queued := range cmp.Or(q.findNamespace(retry.Namespace), &namespace{}).submissions {
-		if slices.Contains(queued.keys, retry.Key) {
-			if queued.checkContent(retry) != nil {
-				// Only a commit binds a key. A successor may have committed it with the bytes of retry.
-				return queued, nil, fmt.Errorf("%w: other data with this idempotency key is queued", ErrNotCertified)
-			}
-			return queued, nil, nil
-		}
-		if queued.Digest == retry.Digest && retry.isMatchedByContent() {
-			sameContent = queued
-		}
-	}
-	if answered, err := q.retries.findOriginal(retry); answered != nil {
-		return nil, answered, err
-	}
-	return sameContent, nil, nil
-}
-
-func (q *queue) appendSubmission(added Submission) *submission {
-	owner, queued := q.findNamespace(added.Namespace), &submission{Submission: added, queuedAt: q.context.Now}
+func (q *queue) appendSubmission(added *submission) {
+	owner := q.findNamespace(added.Namespace)
 	if owner == nil {
-		owner = &namespace{name: added.Namespace}
+		owner = &namespace{name: added.Namespace, lastRound: q.closedRoundCount}
 		q.namespaces = append(q.namespaces, owner)
 	}
-	owner.submissions = append(owner.submissions, queued)
-	return queued
+	owner.submissions = append(owner.submissions, added)
 }
 
 func (q *queue) removeBytes(sequences ...uint64) {
 	startWrite(q.context, func(core.Resources) error { return q.spool.Remove(sequences) }, nil)
-}
-
-// addWaiter fails onFinished, which may be nil, once no round was committed for a whole timeout.
-func (q *queue) addWaiter(queued *submission, onFinished func(Acknowledgement, error)) {
-	if onFinished == nil {
-		return
-	}
-	waiting, timeout := &waiter{onFinished: onFinished}, GetTimeout(q.context.Config.Interval)
-	var checkProgress func()
-	checkProgress = func() {
-		if remaining := q.lastCommittedAt + timeout - q.context.Now; remaining > 0 {
-			waiting.timer = q.context.After(remaining, checkProgress)
-			return
-		}
-		queued.waiters = slices.DeleteFunc(queued.waiters, func(other *waiter) bool { return other == waiting })
-		onFinished(Acknowledgement{}, fmt.Errorf(
-			"%w: no round was committed for %s; the data stays queued, and a retry does not publish it twice",
-			ErrNotCertified, timeout))
-	}
-	waiting.timer, queued.waiters = q.context.After(timeout, checkProgress), append(queued.waiters, waiting)
 }
 
 // dropSubmission gives up a submission, unless it has left the queue.
@@ -222,7 +147,7 @@ func (q *queue) removeSubmission(removed *submission) {
 // queue that was restored from an old backup, unless a submitter still waits.
 func (q *queue) dropUnverifiable(lastUnread round.Number) {
 	for _, queued := range q.listSubmissions() {
-		if queued.AfterRound < lastUnread && len(queued.waiters) == 0 && queued.packedBytes == 0 {
+		if queued.AfterRound < lastUnread && !queued.isAwaited() && queued.packedBytes == 0 {
 			q.dropSubmission(queued, fmt.Errorf("it was uploaded after round %d, more than the retry window of %s ago, "+
 				"and may have been published since", queued.AfterRound, RetryWindow))
 		}
@@ -240,23 +165,6 @@ func (q *queue) dropRevoked(keeper *tokens.Keeper) {
 	}
 }
 
-// answerRetries answers the queued submissions that the retry table has learned of since their upload.
-func (q *queue) answerRetries() {
-	var answers []answer
-	for _, queued := range q.listSubmissions() {
-		switch original, err := q.retries.findOriginal(queued.Submission); {
-		case original == nil || queued.packedBytes > 0:
-		case err != nil:
-			q.dropSubmission(queued, err)
-		default:
-			repeated := queued.newAnswer(original.Reference, original.IsDurabilityReduced)
-			repeated.result.IsRetry = true
-			answers = append(answers, repeated)
-		}
-	}
-	q.acknowledgeSubmissions(answers)
-}
-
 // restartUncounted starts the submissions again of which committed gives up a round,
 // and reports whether there were any. The caller must then discard all drafts.
 func (q *queue) restartUncounted(committed *checkpoint.Checkpoint) (hasRestarted bool) {
@@ -267,6 +175,25 @@ func (q *queue) restartUncounted(committed *checkpoint.Checkpoint) (hasRestarted
 		}
 	}
 	return hasRestarted
+}
+
+// dropExpiring drops the submissions whose first round has expired by round newest, and the unfinished
+// ones that have used up GetMaxRoundCount. It reports whether there were any. The caller must then discard all drafts.
+func (q *queue) dropExpiring(newest round.Number) (hasDropped bool) {
+	config := q.context.Config
+	for _, queued := range q.listSubmissions() {
+		var marginRounds uint64
+		if queued.isPartlySigned() {
+			marginRounds = config.RetentionRounds - GetMaxRoundCount(config.Parameters)
+		}
+		window := config.Network.GetWindow(newest+marginRounds, q.context.Wall.Add(time.Duration(marginRounds)*config.Interval))
+		if queued.signedBytes > 0 && window.HasExpired(queued.firstRound.Number, queued.firstReleasedAt) {
+			hasDropped = true
+			q.dropSubmission(queued, fmt.Errorf("%w: %d of %d bytes were released since round %d; submit smaller parts, or try again later",
+				ErrTooSlow, queued.signedBytes, queued.Length, queued.firstRound.Number))
+		}
+	}
+	return hasDropped
 }
 
 // markDurabilityReduced marks the submissions that depend on a round.
@@ -289,7 +216,10 @@ func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
 		reference := round.Reference{
 			Round: queued.firstRound, Offset: queued.firstOffset, Length: queued.Length, Digest: queued.Digest,
 		}
-		answers = append(answers, queued.newAnswer(reference, queued.isDurabilityReduced || event.IsDurabilityReduced))
+		result := Acknowledgement{Submission: queued.Submission, Reference: reference, IsDurabilityReduced: queued.isDurabilityReduced || event.IsDurabilityReduced}
+		q.retries.mergeCounted(result, entryLifetime).addRecipients(queued)
+		q.removeSubmission(queued)
+		answers = append(answers, answer{queued, result})
 		q.lastAcknowledgedRound, q.lastAcknowledgedAt = max(q.lastAcknowledgedRound, queued.lastRound), q.context.Wall
 	}
 	q.acknowledgeSubmissions(answers)
@@ -301,18 +231,13 @@ type answer struct {
 	result Acknowledgement
 }
 
-func (s *submission) newAnswer(reference round.Reference, isReduced bool) answer {
-	return answer{s, Acknowledgement{Submission: s.Submission, Reference: reference, IsDurabilityReduced: isReduced}}
-}
-
-// acknowledgeSubmissions takes submissions out of the queue, and records and returns their
-// results. The chain holds their data and their keys, so a failed write stops nothing.
+// acknowledgeSubmissions records and returns the results of submissions that have left the
+// queue. The chain holds their data and their keys, so a failed write stops nothing.
 func (q *queue) acknowledgeSubmissions(answers []answer) {
 	if len(answers) == 0 {
 		return
 	}
 	for _, finished := range answers {
-		q.removeSubmission(finished.queued)
 		q.retries.addRecord(finished.result, finished.queued.keys...)
 	}
 	q.retries.flushRecords(func() {

@@ -49,7 +49,7 @@ func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedByt
 	usedBytes := d.dataBytes + d.entryBytes
 	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes
 	packed, firstRound := tables.tokens.PackTokens(number, freeBytes)
-	record.InheritedKeys = tables.inherited.packKeys(number, freeBytes-packed.GetEncodedBytes())
+	record.InheritedKeys = tables.queue.retries.inherited.packKeys(number, freeBytes-packed.GetEncodedBytes())
 	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 {
 		record.Tokens, record.FirstTokenRound = packed.EncodeEntries(), firstRound
 		record.RevokedCount = uint32(tables.tokens.CountRevoked())

@@ -38,7 +38,7 @@ func (p *producer) signRound() {
 	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
-			packed.source.firstRound, packed.source.firstOffset = header.ID, packed.Offset
+			packed.source.firstRound, packed.source.firstReleasedAt, packed.source.firstOffset = header.ID, header.ReleasedAt, packed.Offset
 		}
 		packed.source.signedBytes += int64(packed.Length)
 		packed.source.lastRound = header.Number
@@ -166,12 +166,12 @@ func (p *producer) findUndecidedRound() *signedRound {
 func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed := event.Checkpoint
 	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
-	p.follower.inherited.decideRounds(committed)
-	if p.queue.restartUncounted(committed) {
+	p.queue.retries.inherited.decideRounds(committed)
+	if hasRestarted := p.queue.restartUncounted(committed); p.queue.dropExpiring(p.tip.Number) || hasRestarted {
 		p.discardDrafts(0)
 	}
 	previousRound := p.queue.committedRound
-	if p.queue.acknowledgeCommitted(event); p.queue.lastAcknowledgedRound > previousRound {
+	if p.queue.acknowledgeCommitted(event); p.queue.lastAcknowledgedRound > previousRound || !p.follower.tokens.IsEmpty() {
 		p.follower.tokens.StoreTable(committed.Round.Number)
 	}
 	p.advance()

@@ -53,17 +53,56 @@ type retryEntry struct {
 	Acknowledgement
 	keys      []round.Hash
 	expiresAt time.Duration
+	// isCounted is set once the chain has confirmed the entry. One from the Spool may have been cut off since.
+	isCounted bool
+	// recipients are the submitters to whom the acknowledgement is being sent.
+	recipients []*waiter
+	// sharedKeys and isDeliveryShared say what the chain has, or inheritedKeys will add to it.
+	sharedKeys       []round.Hash
+	isDeliveryShared bool
+}
+
+// isRepeatedBy reports whether retry, which has the same content and no key of e, repeats e.
+//
+// A submitter that waits takes an acknowledgement that no other has got. An upload without a
+// submitter has failed, so it is obsolete if the same bytes may have been acknowledged since.
+func (e *retryEntry) isRepeatedBy(retry *submission) bool {
+	if retry.isAwaited() {
+		return !e.IsDelivered && !slices.ContainsFunc(e.recipients, (*waiter).isPresent)
+	}
+	return !e.IsDelivered || retry.AfterRound <= max(e.DeliveredRound, e.Reference.Round.Number)
+}
+
+// entryIndex holds all entries under each key, in the order of their insertion.
+type entryIndex map[retryKey][]*retryEntry
+
+func (i entryIndex) insertEntry(entry *retryEntry, hash round.Hash) {
+	lookup := retryKey{entry.Namespace, hash}
+	i[lookup] = append(i[lookup], entry)
+}
+
+func (i entryIndex) removeEntry(entry *retryEntry, hash round.Hash) {
+	i.removeEntries(retryKey{entry.Namespace, hash}, func(other *retryEntry) bool { return other == entry })
+}
+
+func (i entryIndex) removeEntries(lookup retryKey, isSelected func(*retryEntry) bool) {
+	if i[lookup] = slices.DeleteFunc(i[lookup], isSelected); len(i[lookup]) == 0 {
+		delete(i, lookup)
+	}
 }
 
 // retryTable recognizes a retry by its idempotency key or, until an acknowledgement
 // is delivered, by its content. The chain supplies the references and their first
-// keys. Only the Spool has the deliveries, so without it more submissions are retries.
+// keys. It has the deliveries only later, so without the Spool more submissions are retries.
 type retryTable struct {
 	context         *core.Context
 	spool           Spool
 	source          Source
-	byKey, byDigest map[retryKey]*retryEntry
+	byKey, byDigest entryIndex
 	byReference     map[round.Reference]*retryEntry
+	// byPosition holds the entries that the chain has confirmed.
+	byPosition map[position]*retryEntry
+	inherited  inheritedKeys
 	// history holds what was added to byReference, in order.
 	history []*retryEntry
 	// tentativeKeys holds the keys of the Spool's tentative records.
@@ -75,7 +114,7 @@ type retryTable struct {
 func newRetryTable(context *core.Context, source Source, opened QueueOpened) *retryTable {
 	t := &retryTable{
 		context: context, spool: opened.Spool, source: source,
-		byKey: map[retryKey]*retryEntry{}, byDigest: map[retryKey]*retryEntry{},
+		byKey: entryIndex{}, byDigest: entryIndex{}, byPosition: map[position]*retryEntry{},
 		byReference: map[round.Reference]*retryEntry{}, tentativeKeys: map[round.Reference][]round.Hash{},
 	}
 	for _, record := range opened.Acknowledgements {
@@ -88,54 +127,83 @@ func newRetryTable(context *core.Context, source Source, opened QueueOpened) *re
 	return t
 }
 
-// findEntry returns the entry under hash in table, unless its data has expired.
-func (t *retryTable) findEntry(table map[retryKey]*retryEntry, namespace string, hash round.Hash) *retryEntry {
-	t.deleteExpired()
-	if found := table[retryKey{namespace, hash}]; found != nil && found.Reference.Round.Number >= t.source.GetFloorRound() {
-		return found
+// findEntry returns the last of entries that is selected, and whose data has not expired.
+func (t *retryTable) findEntry(entries []*retryEntry, isSelected func(*retryEntry) bool) *retryEntry {
+	for _, entry := range slices.Backward(entries) {
+		if isSelected(entry) && entry.Reference.Round.Number >= t.source.GetFloorRound() {
+			return entry
+		}
 	}
 	return nil
 }
 
 // findOriginal returns the entry that retry repeats, or nil.
-func (t *retryTable) findOriginal(retry Submission) (*retryEntry, error) {
-	if found := t.findEntry(t.byKey, retry.Namespace, retry.Key); found != nil {
-		return found, found.checkContent(retry)
+func (t *retryTable) findOriginal(retry *submission) (*retryEntry, error) {
+	for _, key := range retry.keys {
+		if found := t.findEntry(t.byKey[retryKey{retry.Namespace, key}], func(*retryEntry) bool { return true }); found != nil {
+			return found, found.checkContent(retry.Submission)
+		}
 	}
 	if !retry.isMatchedByContent() {
 		return nil, nil
 	}
-	return t.findEntry(t.byDigest, retry.Namespace, retry.Digest), nil
+	return t.findEntry(t.byDigest[retryKey{retry.Namespace, retry.Digest}], func(entry *retryEntry) bool { return entry.isRepeatedBy(retry) }), nil
 }
 
-// mergeCounted adds a submission that was read from the chain.
-func (t *retryTable) mergeCounted(record Acknowledgement, lifetime time.Duration) {
-	t.mergeRecord(record, lifetime, appendKey(t.tentativeKeys[record.Reference], record.Key)...)
+// mergeCounted adds a submission that the chain counts, with the key that its round has.
+func (t *retryTable) mergeCounted(record Acknowledgement, lifetime time.Duration) *retryEntry {
+	entry := t.mergeRecord(record, lifetime, appendKey(t.tentativeKeys[record.Reference], record.Key)...)
+	entry.sharedKeys = appendKey(entry.sharedKeys, record.Key)
+	t.markCounted(entry)
+	return entry
+}
+
+func (t *retryTable) markCounted(entry *retryEntry) {
+	entry.isCounted, t.byPosition[getPosition(entry.Reference)] = true, entry
+}
+
+// forgetRounds undoes every markCounted, before the chain is read again.
+func (t *retryTable) forgetRounds() {
+	clear(t.byPosition)
+	t.inherited.keys = nil
+	for _, entry := range t.history {
+		entry.isCounted, entry.sharedKeys, entry.isDeliveryShared = false, nil, false
+	}
 }
 
 // mergeRecord adds record and keys to the entry of its reference. Records may come in any order.
-func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration, keys ...round.Hash) {
-	t.deleteExpired()
+func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration, keys ...round.Hash) *retryEntry {
 	entry := t.byReference[record.Reference]
 	if entry == nil {
 		entry = &retryEntry{Acknowledgement: record, expiresAt: t.context.Now + lifetime}
 		t.byReference[record.Reference], t.history = entry, append(t.history, entry)
-		insertEntry(t.byDigest, entry, entry.Digest)
+		t.byDigest.insertEntry(entry, entry.Digest)
 	}
-	t.addKeys(entry, keys)
+	t.addKeys(entry, keys...)
 	if record.IsDelivered {
-		entry.IsDelivered = true
-		removeEntry(t.byDigest, entry, entry.Digest)
+		t.setDelivered(entry, record.DeliveredRound)
 	}
+	return entry
 }
 
-func (t *retryTable) addKeys(entry *retryEntry, keys []round.Hash) {
+// setDelivered also removes the earlier deliveries of the same bytes from byDigest, since entry matches whatever they do.
+func (t *retryTable) setDelivered(entry *retryEntry, number round.Number) {
+	entry.IsDelivered, entry.DeliveredRound, entry.recipients = true, max(entry.DeliveredRound, number), nil
+	t.byDigest.removeEntries(retryKey{entry.Namespace, entry.Digest}, func(other *retryEntry) bool {
+		return other.IsDelivered && other.DeliveredRound < entry.DeliveredRound
+	})
+}
+
+// addKeys reports whether any of keys was new to entry.
+func (t *retryTable) addKeys(entry *retryEntry, keys ...round.Hash) bool {
+	knownCount := len(entry.keys)
 	for _, key := range keys {
 		entry.keys = appendKey(entry.keys, key)
 	}
-	for _, key := range entry.keys {
-		insertEntry(t.byKey, entry, key)
+	for _, key := range entry.keys[knownCount:] {
+		t.byKey.insertEntry(entry, key)
 	}
+	return len(entry.keys) > knownCount
 }
 
 // addRecord merges a record of this publisher. The next flush stores it.
@@ -150,12 +218,15 @@ func (t *retryTable) addRecord(record Acknowledgement, keys ...round.Hash) {
 	}
 }
 
-func (t *retryTable) markDelivered(delivered Acknowledgement) {
-	if found := t.byReference[delivered.Reference]; found == nil || found.IsDelivered {
+// markDelivered sets Acknowledgement.DeliveredRound to newest.
+func (t *retryTable) markDelivered(delivered Acknowledgement, newest round.Number) {
+	entry := t.byReference[delivered.Reference]
+	if entry == nil || entry.IsDelivered {
 		return
 	}
-	delivered.IsDelivered = true
+	delivered.IsDelivered, delivered.DeliveredRound = true, newest
 	t.addRecord(delivered)
+	t.context.After(deliveryRecordDelay, func() { t.inherited.addEntry(entry) })
 	if !t.flushTimer.IsPending() {
 		t.flushTimer = t.context.After(deliveryRecordDelay, func() { t.flushRecords(nil) })
 	}
@@ -170,6 +241,7 @@ func (t *retryTable) flushRecords(onFinished func()) {
 	}
 }
 
+// deleteExpired must not be called while a queued submission is still to be matched.
 func (t *retryTable) deleteExpired() {
 	for len(t.history) > 0 && t.history[0].expiresAt < t.context.Now {
 		t.deleteEntry(t.history[0])
@@ -178,36 +250,24 @@ func (t *retryTable) deleteExpired() {
 	}
 }
 
-// deleteEntries deletes the entries whose first round is selected.
-func (t *retryTable) deleteEntries(isSelected func(round.ID) bool) {
-	for _, entry := range t.history {
-		if isSelected(entry.Reference.Round) {
+// deleteUncounted deletes the entries that the chain lacks, as after a configuration update that has cut it back.
+func (t *retryTable) deleteUncounted() {
+	t.history = slices.DeleteFunc(t.history, func(entry *retryEntry) bool {
+		if !entry.isCounted {
 			t.deleteEntry(entry)
 		}
-	}
+		return !entry.isCounted
+	})
 }
 
 func (t *retryTable) deleteEntry(entry *retryEntry) {
-	if t.byReference[entry.Reference] == entry {
-		delete(t.byReference, entry.Reference)
+	delete(t.byReference, entry.Reference)
+	if entry.isCounted {
+		entry.isCounted = false
+		delete(t.byPosition, getPosition(entry.Reference))
 	}
-	removeEntry(t.byDigest, entry, entry.Digest)
+	t.byDigest.removeEntry(entry, entry.Digest)
 	for _, key := range entry.keys {
-		removeEntry(t.byKey, entry, key)
-	}
-}
-
-// insertEntry makes hash name entry in table, unless it names one of a later round.
-func insertEntry(table map[retryKey]*retryEntry, entry *retryEntry, hash round.Hash) {
-	lookup := retryKey{entry.Namespace, hash}
-	if other := table[lookup]; other == nil || other.Reference.Round.Number <= entry.Reference.Round.Number {
-		table[lookup] = entry
-	}
-}
-
-// removeEntry deletes hash from table, unless it now names another entry.
-func removeEntry(table map[retryKey]*retryEntry, entry *retryEntry, hash round.Hash) {
-	if lookup := (retryKey{entry.Namespace, hash}); table[lookup] == entry {
-		delete(table, lookup)
+		t.byKey.removeEntry(entry, key)
 	}
 }

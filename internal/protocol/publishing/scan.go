@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -30,8 +30,7 @@ type countedRound struct {
 	age     time.Duration
 	entries []round.IndexEntry
 	// record is nil if the round has none.
-	record              *wire.ReservedRecord
-	isDurabilityReduced bool
+	record *wire.ReservedRecord
 	// isRead is set once entries and record are those of the round's index.
 	isRead bool
 }
@@ -61,22 +60,44 @@ type chainScan struct {
 	isLoadingHeaders bool
 	// hasReachedUnsealed is set at a round from before checkpoints, which has no record.
 	hasReachedUnsealed bool
-	// commitTime is how long new rounds have been committed during the scan. failingSince
+	// commitTime is how long this publisher has committed new rounds during the scan. failingSince
 	// holds its value at the first failed read of each round.
 	commitTime   time.Duration
 	failingSince map[round.Number]time.Duration
 	// hasTimedOut is set once a round has exceeded LossTimeout. No other is awaited after that.
 	hasTimedOut bool
-	// lostRound is the newest round that was given up, or 0.
+	// lostRound is the newest round whose read was given up, or 0.
 	lostRound round.Number
+	// timedOutRounds are those that were given up because of LossTimeout.
+	timedOutRounds []lostRound
 	// lastFailure is the error of the latest failed attempt.
 	lastFailure error
 }
 
 func (s *chainScan) getOldestRound() round.Number {
-	newest := s.target.Round.Number
-	windowStart := newest - min(newest, s.context.Config.GetWindowRounds(newest)) + 1
-	return max(s.target.FirstRound, s.source.GetFloorRound(), windowStart)
+	return max(1, s.target.FirstRound, s.source.GetFloorRound())
+}
+
+// hasExpired reports whether round number is outside the retention window that ends at newest.
+// header is that round's, a descendant's or nil.
+func (s *chainScan) hasExpired(number, newest round.Number, header *round.Header) bool {
+	return number < s.getOldestRound() ||
+		header != nil && s.context.Config.Network.GetWindow(newest, s.context.Wall).HasExpired(number, header.ReleasedAt)
+}
+
+func (s *chainScan) findNextHeader() *round.Header {
+	if index := slices.IndexFunc(s.headers, func(header *round.Header) bool { return header.ID == s.next }); index >= 0 {
+		return s.headers[index]
+	}
+	return nil
+}
+
+// getUnscannedRound returns the newest counted round that neither this finished scan nor the one before has reached, or 0.
+func (s *chainScan) getUnscannedRound() round.Number {
+	if s.next == s.base {
+		return 0
+	}
+	return s.next.Number
 }
 
 // advanceScan starts every read that is due, and ends the scan when none is left.
@@ -92,9 +113,8 @@ func (s *chainScan) advanceScan() {
 			}
 			return
 		}
-		index := slices.IndexFunc(s.headers, func(header *round.Header) bool { return header.ID == s.next })
-		if index >= 0 {
-			s.addRound(s.headers[index])
+		if header := s.findNextHeader(); header != nil {
+			s.addRound(header)
 		} else {
 			s.loadHeaders()
 		}
@@ -102,7 +122,8 @@ func (s *chainScan) advanceScan() {
 }
 
 func (s *chainScan) needsNextRound() bool {
-	if s.next == s.base || s.next.Number < s.getOldestRound() || s.child != nil && s.child.Term.IsZero() {
+	if s.next == s.base || s.child != nil && s.child.Term.IsZero() ||
+		s.hasExpired(s.next.Number, s.target.Round.Number, cmp.Or(s.findNextHeader(), s.child)) {
 		return false
 	}
 	if s.age < entryLifetime {
@@ -119,11 +140,14 @@ func (s *chainScan) needsNextRound() bool {
 
 func (s *chainScan) loadHeaders() {
 	s.isLoadingHeaders = true
-	first := min(s.next.Number, max(s.base.Number+1, s.getOldestRound()))
-	s.source.ReadHeaders(s.next, first, func(headers []*round.Header) {
+	next, first := s.next, min(s.next.Number, max(s.base.Number+1, s.getOldestRound()))
+	repeatRead := func(onFinished func(bool)) {
+		s.source.ReadHeaders(next, next.Number, func(headers []*round.Header) { onFinished(len(headers) > 0) })
+	}
+	s.source.ReadHeaders(next, first, func(headers []*round.Header) {
 		if len(headers) == 0 {
 			err := fmt.Errorf("the header of round %d: %w", s.next.Number, errUnavailable)
-			if s.scheduleRetry(s.next.Number, nil, err, s.loadHeaders) {
+			if s.scheduleRetry(s.newLostRound(next.Number, s.age, repeatRead), nil, err, s.loadHeaders) {
 				return
 			}
 			s.next = s.base // Nothing links the earlier rounds to the checkpoint.
@@ -148,16 +172,19 @@ func (s *chainScan) addRound(header *round.Header) {
 	}
 }
 
-// readRound reads the index, the record and the seal of a round, in that order.
+// readRound reads the index and then the record of a round.
 func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 	finish := func() {
 		s.readingCount--
 		s.advanceScan()
 	}
 	read := func(extent round.Extent, parse func([]byte) error) {
+		repeatRead := func(onFinished func(bool)) {
+			s.source.ReadPayload(header, extent, func(_ []byte, err error) { onFinished(err == nil) })
+		}
 		s.source.ReadPayload(header, extent, func(payload []byte, err error) {
 			if err != nil {
-				if !s.scheduleRetry(header.Number, header, err, func() { s.readRound(header, counted) }) {
+				if !s.scheduleRetry(s.newLostRound(header.Number, counted.age, repeatRead), header, err, func() { s.readRound(header, counted) }) {
 					finish()
 				}
 			} else if err := parse(payload); err != nil {
@@ -170,11 +197,13 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 		entries, recordExtent, err := splitIndex(header, index)
 		counted.entries = entries
 		if err == nil && recordExtent.Length == 0 {
-			s.readSeal(counted, finish)
+			counted.isRead = true
+			finish()
 		} else if err == nil {
 			read(recordExtent, func(encoded []byte) (err error) {
 				if counted.record, err = decodeRecord(encoded, len(entries)); err == nil {
-					s.readSeal(counted, finish)
+					counted.isRead = true
+					finish()
 				}
 				return err
 			})
@@ -183,41 +212,31 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 	})
 }
 
-// readSeal completes counted. If the store lacks the seal, the directory decides the durability.
-func (s *chainScan) readSeal(counted *countedRound, onFinished func()) {
-	id, directory, isReduced := counted.id, s.context.Directory, false
-	s.context.RunFunction(core.QueueRead, func(resources core.Resources) {
-		if encoded, err := resources.Store.ReadSeal(id); err == nil && len(encoded) == seal.Bytes {
-			isReduced = (*seal.Seal)(encoded).IsDurabilityReduced()
-			return
-		}
-		coveredCount := 0
-		for column := range round.ColumnCount {
-			coveredCount += min(1, len(directory.ListCustodians(column)))
-		}
-		isReduced = coveredCount < round.DataColumnCount
-	}, func() {
-		counted.isRead, counted.isDurabilityReduced = true, isReduced
-		onFinished()
-	})
+func (s *chainScan) newLostRound(number round.Number, age time.Duration, repeatRead func(func(bool))) lostRound {
+	return lostRound{number: number, expiresAt: s.context.Now + min(RetryWindow, entryLifetime-age), repeatRead: repeatRead}
 }
 
 // scheduleRetry reports whether it will call retry, or else the round is given up.
 // header is nil if that is what could not be read.
-func (s *chainScan) scheduleRetry(number round.Number, header *round.Header, err error, retry func()) bool {
+func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err error, retry func()) bool {
+	number := failed.number
 	if _, hasFailed := s.failingSince[number]; !hasFailed {
 		s.failingSince[number] = s.commitTime
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
 	switch s.lastFailure = err; {
-	case number < s.source.GetFloorRound():
-		return false
-	case s.hasTimedOut || header != nil && s.isStored(header):
+	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):
+		s.lostRound = max(s.lostRound, number)
+	case header != nil && s.isStored(header):
 		s.skipRound(number, err)
-		return false
+	case s.hasTimedOut:
+		s.timedOutRounds = append(s.timedOutRounds, failed)
+		s.skipRound(number, err)
+	default:
+		s.context.After(readRetryDelay, retry)
+		return true
 	}
-	s.context.After(readRetryDelay, retry)
-	return true
+	return false
 }
 
 func (s *chainScan) skipRound(number round.Number, err error) {

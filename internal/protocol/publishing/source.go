@@ -28,6 +28,8 @@ var errUnavailable = errors.New("neither the store nor any member that answered 
 type Source interface {
 	// GetFloorRound returns the oldest round that has not expired.
 	GetFloorRound() round.Number
+	// GetRegistry returns the newest known registry, or nil.
+	GetRegistry() *membership.Registry
 	// ReadHeaders obtains the header of id and some of its ancestors from round first on.
 	// The result may hold other headers too, and is empty after a failure.
 	ReadHeaders(id round.ID, first round.Number, onFinished func([]*round.Header))
@@ -37,9 +39,13 @@ type Source interface {
 
 // NetworkSource is the Source that reads the node's store, and asks members for what that lacks.
 type NetworkSource struct {
-	Engine *fetch.Engine
-	Floor  interface{ GetFloorRound() round.Number }
+	Engine     *fetch.Engine
+	Floor      interface{ GetFloorRound() round.Number }
+	Membership interface{ GetRegistry() *membership.Registry }
 }
+
+// GetRegistry implements Source.
+func (s NetworkSource) GetRegistry() *membership.Registry { return s.Membership.GetRegistry() }
 
 // GetFloorRound implements Source.
 func (s NetworkSource) GetFloorRound() round.Number { return s.Floor.GetFloorRound() }

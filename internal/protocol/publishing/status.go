@@ -85,6 +85,9 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 		}
 		return StallReadingChain, detail, p.producer.startedAt
 	}
+	if err := p.follower.checkLostRounds(); err != nil {
+		return StallReadingChain, fmt.Sprintf("Submissions fail: %v.", err), p.producer.startedAt
+	}
 	switch oldest := p.producer.findUndecidedRound(); {
 	case oldest == nil || !isOverdue(oldest.releaseAt):
 		return "", "", 0
@@ -102,11 +105,13 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 // timeout must pass without a commit, since a failover repeats all unacknowledged data.
 func (p *Publisher) reportStall() {
 	status, timeout := p.GetStatus(), GetTimeout(p.context.Config.Interval)
-	isStalled := status.Stall != "" && p.hasRecentFailure()
+	isStalled := status.Stall != "" && p.hasRecentFailure() || status.IsReady && status.Stall == StallReadingChain && status.StalledFor > timeout
 	if status.StalledFor > timeout && p.context.Now-p.queue.lastCommittedAt > timeout {
 		isStalled = isStalled || !status.IsReady || status.QueuedCount > 0
 	}
-	p.context.IsPublisherStalled = isStalled
+	if p.context.IsPublisherStalled = isStalled; isStalled {
+		p.stalledAt = p.context.Now
+	}
 }
 
 func (p *Publisher) hasRecentFailure() bool {

@@ -5,17 +5,19 @@
 // The chain is divided into epochs, in each of which every token is written again.
 //
 // A publisher also stores a copy. Whatever that has beyond the chain, as after an
-// upgrade or the loss of a round, it writes into the chain.
+// upgrade or the loss of a round, it writes into the chain, or sends to the active publisher.
 package tokens
 
 import (
 	"cmp"
+	"crypto/subtle"
 	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -35,6 +37,8 @@ var (
 	ErrRevoked = errors.New("the token is revoked")
 	// ErrUnknown holds only as far as the chain has been read.
 	ErrUnknown = errors.New("the token is unknown")
+	// ErrOperatorHashRequired asks the caller to set Credential.OperatorHash.
+	ErrOperatorHashRequired = errors.New("the token may be an operator's")
 )
 
 // TableChanged is the notice of a new table.
@@ -53,10 +57,12 @@ type packedRound struct {
 type Keeper struct {
 	context *core.Context
 	table   Table
-	// revoked holds the revoked tokens of table.
+	// revoked holds the tokens that table revokes.
 	revoked map[ID]bool
 	// storedRound is a round up to which the stored table has every change.
 	storedRound round.Number
+	// unreadRound is 0, or else the rounds up to it may hold a revocation that table lacks.
+	unreadRound round.Number
 	// writtenRounds has the newest counted round that holds each token as table has it.
 	writtenRounds map[round.Hash]round.Number
 	// outdated holds the tokens that were revoked after their entry in writtenRounds.
@@ -64,20 +70,22 @@ type Keeper struct {
 	packed   []packedRound
 	requests []*request
 
-	operatorSecret string
+	getRegistry func() *membership.Registry
+	// operator is the content of this publisher's token file, or zero.
+	operator Credential
 	// operatorHashes holds the wire.OperatorToken of each connected publisher.
-	operatorHashes map[identity.NodeID]round.Hash
+	operatorHashes map[identity.NodeID]operatorHashes
 }
 
-// NewKeeper returns a keeper that starts from the results of LoadTable. operatorSecret may be empty.
-func NewKeeper(context *core.Context, stored Table, storedRound round.Number, operatorSecret string) *Keeper {
+// NewKeeper returns a keeper that starts from the results of LoadTable. operator may be zero.
+func NewKeeper(context *core.Context, stored Table, storedRound round.Number, operator Credential, getRegistry func() *membership.Registry) *Keeper {
 	k := &Keeper{
 		context: context, storedRound: storedRound, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
-		operatorSecret: operatorSecret, operatorHashes: map[identity.NodeID]round.Hash{},
+		getRegistry: getRegistry, operator: operator, operatorHashes: map[identity.NodeID]operatorHashes{},
 		outdated: map[round.Hash]bool{},
 	}
 	k.setTable(stored)
-	if operatorSecret != "" {
+	if operator.Secret != "" {
 		context.Every(announcementPeriod, k.announceOperatorToken)
 	}
 	return k
@@ -87,6 +95,9 @@ func (k *Keeper) setTable(table Table) {
 	k.table = table
 	for _, token := range table.selectRevoked() {
 		k.revoked[token.GetID()] = true
+	}
+	if own := table.GetOwnToken(k.context.Config, k.operator); own.IsRevoked {
+		k.revoked[own.GetID()] = true
 	}
 }
 
@@ -101,18 +112,22 @@ func (k *Keeper) updateTable(merged Table) {
 // IsRevoked reports whether the table revokes the token with this ID.
 func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] }
 
-// FindToken returns the token with this secret. The table does
-// not decide about this publisher's own operator token: its token file does.
-func (k *Keeper) FindToken(secret string) (Token, error) {
-	config := k.context.Config
-	token, isFound := k.table.findToken(HashSecret(secret))
-	if !isFound || token.IsOperator() {
-		token, isFound = k.table.findToken(hashOperatorSecret(config.PublisherPrivateKey, secret))
+// FindToken returns the token of a credential.
+func (k *Keeper) FindToken(credential Credential) (Token, error) {
+	token, isFound := k.table.findToken(HashSecret(credential.Secret))
+	switch {
+	case isFound && !token.IsOperator():
+	case k.operator.Secret != "" && subtle.ConstantTimeCompare([]byte(credential.Secret), []byte(k.operator.Secret)) == 1:
+		token, isFound = k.table.GetOwnToken(k.context.Config, k.operator), true
+	case credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
+		return Token{}, ErrOperatorHashRequired
+	default:
+		token, isFound = k.table.findOperatorToken(credential.getHashes(k.context.Config))
 	}
 	switch {
 	case !isFound:
 		return Token{}, ErrUnknown
-	case token.IsRevoked || token.IsOperator() && token.Publisher == config.NodeID:
+	case token.IsRevoked:
 		return Token{}, ErrRevoked
 	}
 	return token, nil
@@ -136,6 +151,33 @@ func (k *Keeper) listDue(number round.Number) Table {
 		return cmp.Compare(k.writtenRounds[a.Hash], k.writtenRounds[b.Hash])
 	})
 	return k.removePacked(Table{}.mergeTable(slices.Concat(k.listRequested(), k.listOperatorChanges(), unwritten)))
+}
+
+// listUndecided returns the tokens of the undecided rounds and of the waiting requests.
+func (k *Keeper) listUndecided() (undecided Table) {
+	for _, packed := range k.packed {
+		undecided = append(undecided, packed.tokens...)
+	}
+	return append(undecided, k.listRequested()...)
+}
+
+// ListUnwritten returns the tokens that the chain lacks, revoked ones first.
+func (k *Keeper) ListUnwritten() Table {
+	unwritten := k.table.selectTokens(func(token Token) bool { return k.writtenRounds[token.Hash] == 0 || k.outdated[token.Hash] })
+	if k.unreadRound > 0 {
+		return unwritten.selectRevoked()
+	}
+	return unwritten.selectRevoked().mergeTable(unwritten)
+}
+
+// MergeUnwritten merges tokens that the next rounds must hold, unless the table has them already.
+func (k *Keeper) MergeUnwritten(added Table) {
+	for _, token := range added.selectRevoked() {
+		if current, isFound := k.table.findToken(token.Hash); isFound && !current.IsRevoked {
+			k.outdated[token.Hash] = true
+		}
+	}
+	k.updateTable(k.table.mergeTable(added))
 }
 
 // removePacked returns those of tokens that are in no undecided round.
@@ -184,8 +226,8 @@ func (k *Keeper) DiscardRounds(first round.Number) {
 }
 
 // DecideRounds applies what PackTokens returned for the rounds up to last, if they count.
+// A checkpoint of the current term has decided them. The caller then stores the table.
 func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) bool) {
-	undecidedCount := len(k.packed)
 	for len(k.packed) > 0 && k.packed[0].number <= last {
 		decided := k.packed[0]
 		k.packed = k.packed[1:]
@@ -193,14 +235,15 @@ func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) 
 			k.AddRound(decided.number, decided.tokens)
 		}
 	}
-	if len(k.packed) < undecidedCount {
-		k.StoreTable(last)
-	}
+	k.finishRequests(last)
 }
 
 // AddRound merges the tokens of a round that counts. The caller then stores the table.
 func (k *Keeper) AddRound(number round.Number, added Table) {
 	merged := k.table.mergeTable(added)
+	if len(merged) > len(k.table) {
+		k.storedRound = min(k.storedRound, number-1) // The table may have been stored while the round was lost.
+	}
 	for _, token := range added {
 		if current, isKept := merged.findToken(token.Hash); isKept && current.IsRevoked == token.IsRevoked {
 			k.writtenRounds[token.Hash] = max(k.writtenRounds[token.Hash], number)
@@ -210,18 +253,19 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 	if len(added) > 0 {
 		k.updateTable(merged)
 	}
-	k.finishRequests()
 }
 
 // ForgetRounds undoes every AddRound, after the chain was cut back. The table stays,
 // and so is written again.
 func (k *Keeper) ForgetRounds() { clear(k.writtenRounds) }
 
-// StoreTable stores the table, which must have every change up to round number.
+// StoreTable stores the table, after the chain has been applied up to round number.
 // After a failure the older copy remains, and the chain has the rest.
 func (k *Keeper) StoreTable(number round.Number) {
-	list := &wire.TokenList{Entries: k.table.EncodeEntries(), Round: number}
-	k.storedRound = number
+	if k.unreadRound == 0 {
+		k.storedRound = number
+	}
+	list := &wire.TokenList{Entries: k.table.EncodeEntries(), Round: k.storedRound}
 	encodeList := func() ([]byte, error) { return proto.Marshal(list) }
 	k.context.WriteState(core.QueueCommit, stateKey, encodeList, func(err error) {
 		if err != nil {

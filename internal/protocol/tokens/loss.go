@@ -5,6 +5,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // RevokedAfterLoss is the notice of tokens that are revoked because a lost round may have revoked them.
@@ -23,28 +24,44 @@ func (k *Keeper) CountRevoked() int {
 	return len(known.selectRevoked())
 }
 
-// CountRevokedOperators returns the number of operators' tokens that the table revokes.
-func (k *Keeper) CountRevokedOperators() int {
-	return len(k.table.selectTokens(Token.IsOperator).selectRevoked())
+// MarkUnread records that some counted rounds up to number were not read, because they are lost, expired or old.
+func (k *Keeper) MarkUnread(number round.Number) {
+	if number > k.storedRound {
+		k.unreadRound = max(k.unreadRound, number)
+	}
+	if len(k.listUnconfirmed()) == 0 {
+		k.unreadRound = 0
+	}
 }
 
-// RevokeUnconfirmed revokes each token that the unreadable rounds up to lostRound may have revoked.
-// revokedCount is the RevokedCount of a later round, or math.MaxInt if none was read.
-func (k *Keeper) RevokeUnconfirmed(lostRound round.Number, revokedCount int) {
-	if lostRound <= k.storedRound || len(k.revoked) >= revokedCount {
-		return
+// CheckRecord undoes MarkUnread if the record of round number, which may be nil, shows that no
+// revocation is missing. Its author must have known the tokens of the unread rounds.
+func (k *Keeper) CheckRecord(number round.Number, record *wire.ReservedRecord) {
+	first := record.GetFirstTokenRound()
+	if 0 < first && first <= k.unreadRound && k.unreadRound < number && len(k.table.selectRevoked()) >= int(record.GetRevokedCount()) {
+		k.unreadRound = 0
 	}
-	unconfirmed := k.table.revokeTokens(func(token Token) bool {
-		return !token.IsRevoked && k.writtenRounds[token.Hash] <= lostRound
+}
+
+// listUnconfirmed returns the valid tokens that no round after unreadRound holds, revoked.
+func (k *Keeper) listUnconfirmed() Table {
+	return k.table.revokeTokens(func(token Token) bool {
+		return !token.IsRevoked && k.writtenRounds[token.Hash] <= k.unreadRound
 	})
-	if len(unconfirmed) == 0 {
+}
+
+// RevokeUnconfirmed revokes each token that the unread rounds may have revoked. The chain must
+// have been read up to a checkpoint of the own term, since any later round can confirm a token.
+func (k *Keeper) RevokeUnconfirmed() {
+	lostRound, unconfirmed := k.unreadRound, k.listUnconfirmed()
+	if lostRound == 0 {
 		return
 	}
+	k.unreadRound = 0
 	for _, token := range unconfirmed {
-		// The next rounds must hold the revocations. Until then, a reader must still reach lostRound.
+		// Until the next rounds hold the revocations, a reader must still reach lostRound.
 		k.writtenRounds[token.Hash] = cmp.Or(k.writtenRounds[token.Hash], lostRound)
-		k.outdated[token.Hash] = true
 	}
-	k.updateTable(k.table.mergeTable(unconfirmed))
+	k.MergeUnwritten(unconfirmed)
 	k.context.Notify(RevokedAfterLoss{LostRound: lostRound, Tokens: unconfirmed})
 }

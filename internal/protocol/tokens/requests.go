@@ -31,30 +31,37 @@ type Change struct {
 	Name string
 	// Hash is that of the new token, or zero for a revocation.
 	Hash round.Hash
+	// RequesterID names the token that admitted the request, perhaps from a stale table. It may be 0.
+	RequesterID ID
 }
 
-// request is a Change that no counted round holds yet.
+// request is a Change that is not answered yet.
 type request struct {
-	tokens     Table
+	tokens Table
+	// refusal is the answer instead of a success.
+	refusal error
+	// firstRound was signed after the request. Its commit in this term shows that no other
+	// publisher had changed the table by then, so every answer waits for it.
+	firstRound round.Number
 	onFinished func(error)
 	timer      *core.Timer
 }
 
-// RequestChange calls onFinished once: when a counted round holds change, or with an
-// error after timeout at the latest. The chain must have been read to its end.
-func (k *Keeper) RequestChange(change Change, timeout time.Duration, onFinished func(error)) {
-	changed, err := k.table.mergeTable(k.listRequested()).listChangedTokens(change, k.context.Wall)
-	if err != nil {
-		onFinished(err)
+// RequestChange calls onFinished once: when the committed chain has decided change, or with an error after
+// timeout at the latest. The chain must have been read to its end. nextRound is the first unsigned round.
+func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout time.Duration, onFinished func(error)) {
+	if k.IsRevoked(change.RequesterID) {
+		onFinished(ErrRevoked)
 		return
 	}
-	added := &request{tokens: changed, onFinished: onFinished}
+	added := &request{firstRound: nextRound, onFinished: onFinished}
+	known := k.table.mergeTable(append(k.listUndecided(), k.listOperatorChanges()...))
+	added.tokens, added.refusal = known.listChangedTokens(change, k.context.Wall)
 	added.timer = k.context.After(timeout, func() {
 		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation",
 			ErrNotCommitted, timeout, change.Name))
 	})
 	k.requests = append(k.requests, added)
-	k.finishRequests()
 }
 
 func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
@@ -64,6 +71,9 @@ func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
 			return nil, fmt.Errorf("%w: %.80q", ErrNotFound, change.Name)
 		}
 		return t.revokeTokens(hasName), nil
+	}
+	if created, isRepeated := t.findToken(change.Hash); isRepeated && !created.IsRevoked {
+		return Table{created}, nil // The request began in an earlier term.
 	}
 	switch err := round.CheckNamespace(change.Name); {
 	case err != nil:
@@ -78,16 +88,16 @@ func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
 	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(now.Unix(), 0)}}, nil
 }
 
-// CancelRequests fails every change that no counted round holds yet.
-func (k *Keeper) CancelRequests(reason string) {
+// CancelRequests fails every waiting request with err. It must be called at the end of a term.
+func (k *Keeper) CancelRequests(err error) {
 	for _, waiting := range slices.Clone(k.requests) {
-		k.finishRequest(waiting, fmt.Errorf("%w: %s", ErrNotCommitted, reason))
+		k.finishRequest(waiting, err)
 	}
 }
 
-// HasUnpackedRequest reports whether a caller of RequestChange waits for a further round.
-func (k *Keeper) HasUnpackedRequest() bool {
-	return len(k.requests) > 0 && len(k.removePacked(k.listRequested())) > 0
+// HasUnpackedRequest reports whether a caller of RequestChange waits for a round after newest.
+func (k *Keeper) HasUnpackedRequest(newest round.Number) bool {
+	return len(k.requests) > 0 && (k.requests[len(k.requests)-1].firstRound > newest || len(k.removePacked(k.listRequested())) > 0)
 }
 
 func (k *Keeper) listRequested() (requested Table) {
@@ -99,13 +109,13 @@ func (k *Keeper) listRequested() (requested Table) {
 
 func (k *Keeper) isUnwritten(requested Token) bool {
 	current, _ := k.table.findToken(requested.Hash)
-	return k.writtenRounds[requested.Hash] == 0 || requested.IsRevoked && !current.IsRevoked
+	return k.writtenRounds[requested.Hash] == 0 || k.outdated[requested.Hash] || requested.IsRevoked && !current.IsRevoked
 }
 
-func (k *Keeper) finishRequests() {
+func (k *Keeper) finishRequests(committedRound round.Number) {
 	for _, waiting := range slices.Clone(k.requests) {
-		if !slices.ContainsFunc(waiting.tokens, k.isUnwritten) {
-			k.finishRequest(waiting, nil)
+		if waiting.firstRound <= committedRound && !slices.ContainsFunc(waiting.tokens, k.isUnwritten) {
+			k.finishRequest(waiting, waiting.refusal)
 		}
 	}
 }

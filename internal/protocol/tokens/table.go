@@ -1,8 +1,6 @@
 package tokens
 
 import (
-	"crypto/ed25519"
-	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -18,11 +16,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const (
-	// stateKey holds the table as a wire.TokenList.
-	stateKey       = "publisher-tokens"
-	operatorDomain = "colonnade/operator-token/v1"
-)
+// stateKey holds the table as a wire.TokenList.
+const stateKey = "publisher-tokens"
 
 // Token is the right to publish into the namespace Name. An operator's token has
 // the name round.DefaultNamespace.
@@ -38,14 +33,6 @@ type Token struct {
 
 // HashSecret returns the Hash of the customer's token with this secret.
 func HashSecret(secret string) round.Hash { return sha256.Sum256([]byte(secret)) }
-
-// hashOperatorSecret returns the Hash of an operator's token. The table is public and
-// an operator may choose a guessable secret, so the hash depends on the publisher key.
-func hashOperatorSecret(publisherKey ed25519.PrivateKey, secret string) round.Hash {
-	digest := hmac.New(sha256.New, publisherKey)
-	digest.Write([]byte(operatorDomain + secret))
-	return round.Hash(digest.Sum(nil))
-}
 
 // ID is the first 56 bits of a token's Hash, which fit in the name of a queue file.
 type ID uint64
@@ -95,9 +82,15 @@ func LoadTable(states store.Store) (Table, round.Number, error) {
 	return DecodeEntries(list.Entries), list.Round, nil
 }
 
-// CountCustomers returns the number of customers' tokens that are not revoked.
-func (t Table) CountCustomers() int {
-	return len(t.selectTokens(func(token Token) bool { return !token.IsRevoked && !token.IsOperator() }))
+// GetCustomerNames returns the names of the customers' tokens that are not revoked.
+func (t Table) GetCustomerNames() map[string]bool {
+	names := map[string]bool{}
+	for _, token := range t {
+		if !token.IsRevoked && !token.IsOperator() {
+			names[token.Name] = true
+		}
+	}
+	return names
 }
 
 func (t Table) selectRevoked() Table {

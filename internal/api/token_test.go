@@ -1,0 +1,50 @@
+package api_test
+
+import (
+	"net/http"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+)
+
+func TestRevokedOperatorTokensAreRefusedAndReplacedAlsoAfterARestore(t *testing.T) {
+	t.Parallel()
+	network := devnettest.CreateLayout(t, devnet.Layout{
+		HasStandby: true, FullCount: 1, Scheme: "sha256", Interval: time.Second, Retention: time.Hour, MaxRows: 16,
+	})
+	activeIndex, standbyIndex := 0, 2
+	require.NoError(t, os.Remove(network.Nodes[standbyIndex].TokenFile))
+	stops := network.StartAll()
+	devnettest.WaitUntil(t, "the active publisher admits the token of the standby", func() bool {
+		activeIndex, standbyIndex = standbyIndex, activeIndex
+		statusCode, _ := sendRequest(t, network.Nodes[activeIndex], "GET", api.TokensPath, "", getAuthorization(t, network.Nodes[standbyIndex])...)
+		return statusCode == http.StatusOK
+	})
+	active, standby := network.Nodes[activeIndex], network.Nodes[standbyIndex]
+	own, leaked := getAuthorization(t, active), getAuthorization(t, standby)
+	waitForStatus := func(expected int, target devnet.Node, authorization []string) {
+		devnettest.WaitUntil(t, http.StatusText(expected), func() bool {
+			statusCode, _ := sendRequest(t, target, "GET", api.TokensPath, "", authorization...)
+			return statusCode == expected
+		})
+	}
+	stops[standbyIndex]()
+	waitForStatus(http.StatusOK, active, leaked)
+
+	requireReply[api.TokenList](t, active, "DELETE", "/v1/tokens/default", "", leaked...)
+	requireRefusal(t, "401 unauthorized", active, "POST", "/v1/data", "x", own...)
+	requireReply[api.Publication](t, active, "POST", "/v1/data", "x", getAuthorization(t, active)...)
+	stops[activeIndex]()
+
+	// The standby's data directory predates the revocation.
+	network.StartNode(network.GetOptions(standbyIndex))
+	waitForStatus(http.StatusUnauthorized, standby, leaked)
+	devnettest.WaitUntil(t, "the token file is replaced", func() bool { return getAuthorization(t, standby)[1] != leaked[1] })
+	waitForStatus(http.StatusOK, standby, getAuthorization(t, standby))
+}

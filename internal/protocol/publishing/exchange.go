@@ -1,0 +1,45 @@
+package publishing
+
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const exchangePeriod = time.Second
+
+// sendUnwritten gives the other publishers what only this one has: the newest deliveries, and the keys
+// and tokens from before rounds had records. It repeats each until the chain holds it, so no reply is needed.
+func (p *Publisher) sendUnwritten() {
+	var message *wire.UnwrittenRecords
+	for _, record := range p.context.Directory.ListPublishers() {
+		if p.follower.applied == nil || p.context.Peers.Get(record.NodeID) == nil {
+			continue
+		}
+		if message == nil {
+			message = &wire.UnwrittenRecords{Keys: p.queue.retries.inherited.listUnwritten(), AppliedRound: p.follower.applied.Round.Number}
+			if p.grant == nil {
+				unwritten := p.tokens.ListUnwritten()
+				message.Tokens = unwritten[:min(len(unwritten), wire.MaxUnwrittenCount)].EncodeEntries()
+			}
+		}
+		if len(message.Keys)+len(message.Tokens) > 0 {
+			p.context.Send(record.NodeID, message)
+		}
+	}
+}
+
+func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.UnwrittenRecords) {
+	if record := p.context.Directory.GetRecord(sender); record == nil || !record.IsPublisher {
+		return
+	}
+	p.queue.retries.mergeUnwritten(message.Keys, p.getNewestRound())
+	// A sender that has not read the earlier terms may lack a revocation that has expired since.
+	if p.isReady() && message.AppliedRound >= p.grant.Checkpoint.Round.Number {
+		p.tokens.MergeUnwritten(tokens.DecodeEntries(message.Tokens))
+		p.queue.dropRevoked(p.tokens)
+		p.queue.answerRetries(true)
+	}
+}

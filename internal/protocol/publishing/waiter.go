@@ -1,0 +1,71 @@
+package publishing
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+)
+
+// waiter is a submitter's request.
+type waiter struct {
+	onFinished func(Acknowledgement, error)
+	// isAbandoned may be nil.
+	isAbandoned           func() bool
+	timer                 *core.Timer
+	isFinished, hasFailed bool
+}
+
+// newWaiter returns a waiter that fails once no round was committed for a whole timeout.
+func (q *queue) newWaiter(event Submitted) *waiter {
+	waiting, timeout := &waiter{onFinished: event.OnFinished, isAbandoned: event.IsAbandoned}, GetTimeout(q.context.Config.Interval)
+	var checkProgress func()
+	checkProgress = func() {
+		if remaining := q.lastCommittedAt + timeout - q.context.Now; remaining > 0 {
+			waiting.timer = q.context.After(remaining, checkProgress)
+			return
+		}
+		waiting.finishRequest(Acknowledgement{}, fmt.Errorf(
+			"%w: no round was committed for %s; the data stays queued, and a retry does not publish it twice",
+			ErrNotCertified, timeout))
+	}
+	waiting.timer = q.context.After(timeout, checkProgress)
+	return waiting
+}
+
+// isPresent reports whether the submitter still waits for an acknowledgement, or has got one.
+func (w *waiter) isPresent() bool { return !w.hasFailed && (w.isAbandoned == nil || !w.isAbandoned()) }
+
+func (w *waiter) finishRequest(result Acknowledgement, err error) {
+	if !w.isFinished {
+		w.isFinished, w.hasFailed = true, err != nil
+		w.timer.Stop()
+		w.onFinished(result, err)
+	}
+}
+
+// joinWaiters appends added to those of waiters that are present, and fails the others.
+func joinWaiters(waiters, added []*waiter) []*waiter {
+	return append(slices.DeleteFunc(waiters, func(waiting *waiter) bool {
+		if waiting.isPresent() {
+			return false
+		}
+		waiting.finishRequest(Acknowledgement{}, ErrNotCertified)
+		return true
+	}), added...)
+}
+
+func (e *retryEntry) addRecipients(answered *submission) {
+	if !e.IsDelivered {
+		e.recipients = joinWaiters(e.recipients, answered.waiters)
+	}
+}
+
+func (s *submission) isAwaited() bool { return slices.ContainsFunc(s.waiters, (*waiter).isPresent) }
+
+func (s *submission) finishWaiters(result Acknowledgement, err error) {
+	for _, waiting := range s.waiters {
+		waiting.finishRequest(result, err)
+	}
+	s.waiters = nil
+}

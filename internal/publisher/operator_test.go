@@ -1,0 +1,131 @@
+package publisher_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/publisher"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func newKey(seed byte) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(slices.Repeat([]byte{seed}, ed25519.SeedSize))
+}
+
+// signRecord returns the record of node index. publisherKey is nil for a member.
+func signRecord(t testing.TB, index byte, publisherKey ed25519.PrivateKey) *membership.Record {
+	key := newKey(index)
+	record, err := membership.NewRecord(identity.GetPublicKey(key), nil, 1, custody.NewHistory(round.ColumnCount)).Sign(testParameters.NetworkID, key, publisherKey)
+	require.NoError(t, err)
+	return record
+}
+
+// startWithStandby starts h with the operator token "own", beside a standby that announces standbySecret unless that is empty.
+func (h *host) startWithStandby(standbySecret string) {
+	own, standby := signRecord(h.network.t, 1, testKey), signRecord(h.network.t, 2, testKey)
+	h.stop()
+	h.initial.Directory = membership.NewDirectory([]*membership.Record{own, standby})
+	h.config.NodeID, h.operatorToken = own.NodeID, newOperatorCredential("own")
+	h.startPublisher()
+	if standbySecret != "" {
+		h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
+		h.announceToken(standby.NodeID, standbySecret)
+	}
+	time.Sleep(interval + 2*time.Second)
+}
+
+func TestOperatorTokenKeepsItsStateAcrossAKeyRotation(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		rotateKey := func(seed byte) {
+			h.stop()
+			h = h.newSuccessor()
+			h.config.PublisherPrivateKey, h.config.PublisherKey = newKey(seed), identity.GetPublicKey(newKey(seed))
+		}
+		h.startWithStandby("standby")
+		rotateKey(8)
+		h.startWithStandby("")
+		whileStopped := h.checkToken("standby")
+		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+		rotateKey(9)
+		h.startWithStandby("standby")
+		require.Equal(t, []error{nil, tokens.ErrRevoked}, []error{whileStopped, h.checkToken("standby")})
+	})
+}
+
+func TestFormerPublisherLosesItsOperatorToken(t *testing.T) {
+	own, standby := signRecord(t, 1, testKey), signRecord(t, 2, testKey)
+	registry, err := membership.SignRegistry(testKey, testParameters.NetworkID, 1, []membership.Member{{NodeID: own.NodeID}})
+	require.NoError(t, err)
+	rotated := round.Parameters{EarlierConfigurations: []round.Configuration{{IsRevoked: true}}}
+	for name, test := range map[string]struct {
+		secret   string
+		records  []*membership.Record
+		registry *membership.Registry
+		expected error
+	}{
+		"it is a member":        {secret: "standby", records: []*membership.Record{own, signRecord(t, 2, nil)}, expected: tokens.ErrRevoked},
+		"it is not registered":  {secret: "standby", records: []*membership.Record{own}, registry: registry, expected: tokens.ErrRevoked},
+		"its record is missing": {secret: "standby", records: []*membership.Record{own}},
+		"its key is revoked":    {secret: "standby", records: []*membership.Record{own, standby.ApplyRevocation(rotated)}},
+		"the token is shared":   {secret: "own", records: []*membership.Record{own}, registry: registry},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h.network.registry = test.registry
+				h.startWithStandby(test.secret)
+				require.NoError(t, h.checkToken(test.secret))
+				h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory(test.records)})
+				time.Sleep(interval)
+				require.ErrorIs(t, h.checkToken(test.secret), test.expected)
+			})
+		})
+	}
+}
+
+func TestRestoredTokenFileAdmitsNothingThatTheChainHasRevoked(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby("")
+		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+		h.stop()
+		restored := h.newSuccessor()
+		restored.operatorToken = h.operatorToken
+		require.NoError(t, restored.openPublisher())
+		stale := restored.GetTokens().GetOwnToken(&restored.config, restored.operatorToken)
+		require.False(t, stale.IsRevoked)
+		submission := restored.startRequest(t.Context(), publisher.Request{TokenID: stale.GetID()}, []byte{1})
+		restored.startTerm()
+		require.ErrorIs(t, (<-submission).err, tokens.ErrRevoked)
+		require.ErrorIs(t, restored.changeToken(tokens.Change{Name: "intruder", Hash: round.Hash{1}, RequesterID: stale.GetID()}), tokens.ErrRevoked)
+	})
+}
+
+func TestOperatorTokensOfFormatVersion3KeepTheirState(t *testing.T) {
+	for isRevoked, expected := range map[bool]error{false: nil, true: tokens.ErrRevoked} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			stored := tokens.Table{{Name: round.DefaultNamespace, Hash: h.getKeyedHash("standby"), IsRevoked: isRevoked, Publisher: signRecord(t, 2, nil).NodeID}}
+			encoded, err := proto.Marshal(&wire.TokenList{Entries: stored.EncodeEntries()})
+			require.NoError(t, err)
+			require.NoError(t, h.openPublisher())
+			require.NoError(t, h.disk.WriteState("publisher-tokens", encoded))
+			for _, announced := range []string{"", "standby"} {
+				h.startWithStandby(announced)
+				require.ErrorIs(t, h.checkToken("standby"), expected)
+			}
+			h.stop()
+			h.config.PublisherPrivateKey = newKey(9)
+			h.startWithStandby("standby")
+			require.ErrorIs(t, h.checkToken("standby"), expected, "after a key rotation")
+		})
+	}
+}

@@ -1,0 +1,21 @@
+# W16: Equal submissions were taken for retries
+
+A model tester showed this on real processes. Five concurrent `publish` commands with equal bytes all succeeded, and one entry was listed. After a failover, any bytes of the last hour counted as a retry, as did those under a caller's key of 26 base-32 characters.
+
+## Cause
+
+Content matched even while the first submitter still waited. Only the ledger knew of deliveries, and generated keys were recognized by their form.
+
+## Fix
+
+Content matches only a submission or acknowledgement that no other request waits for or has got. Clients mark their keys with `Idempotency-Key-Generated`. Deliveries, and the generated keys of retries, go to the other publishers within two seconds, and into the spare bytes of a later round.
+
+Giving a delivery a row of an otherwise empty round would also cover a wiped sole publisher on an idle network. It would cost every member a row for 55 bytes, and was not built.
+
+## Cost and limits
+
+Without a caller's key, a retry and a new submission are identical requests. So equal bytes still count as a retry after any request for them has failed, and if the publisher's disk is lost before a delivery has left it. A retry without a key is a new submission while the publisher still sees the first connection open. An old client's repeated command with several URLs publishes again.
+
+## Test
+
+`TestConcurrentEqualSubmissionsAreEachPublished`, `TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys` and `TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound` fail without the fix.

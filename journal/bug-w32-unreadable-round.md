@@ -1,0 +1,21 @@
+# W32: An unreadable round lost retry keys and tokens
+
+A model tester showed this on real processes. A round of reduced durability became unreadable, and the publisher lost its disk. After two minutes it published a retry again, and answered a valid token with 401.
+
+## Cause
+
+A round that was given up was treated as empty, and never read again.
+
+## Fix
+
+Until that round's retry window has passed, the publisher refuses every submission that repeats no known one, and answers unknown tokens with 503. It reports the stall, so a standby that has the keys takes over. It repeats the failed read every second, and reads the chain again if that succeeds.
+
+A token cannot be recovered once every copy of its round and every publisher's disk are gone. Voters could store the table and report it at elections, but that adds up to 8,192 entries to the vote and to each election, and a second source of truth. It was not built, so this part stays open: create such tokens again. `TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk` is marked as expected to fail.
+
+## Cost and limits
+
+After such a loss, new data is refused for up to an hour.
+
+## Test
+
+`TestLostRoundHoldsBackSubmissionsUntilItReturns` fails without the fix.
