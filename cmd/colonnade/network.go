@@ -15,7 +15,7 @@ import (
 
 func newNetworkCommand() *cobra.Command {
 	command := &cobra.Command{Use: "network", Short: "Create a network and change its configuration"}
-	command.AddCommand(newNetworkCreateCommand(), newNetworkUpdateCommand(), newAddBootstrapCommand(), newRemoveBootstrapCommand())
+	command.AddCommand(newNetworkCreateCommand(), newNetworkLaunchCommand(), newNetworkUpdateCommand(), newAddBootstrapCommand(), newRemoveBootstrapCommand())
 	return command
 }
 

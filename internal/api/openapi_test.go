@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/confirmation"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 )
 
 type description struct {
@@ -55,7 +56,7 @@ func TestOpenAPIDescribesExactlyTheReplyFields(t *testing.T) {
 		"Bundle": certificate.Bundle{}, "BundledRound": certificate.BundledRound{},
 		"Column": Column{}, "Publication": Publication{}, "Error": Error{}, "Probe": probeReply{},
 		"PublisherStatus": node.PublisherStatus{}, "NewToken": NewToken{}, "TokenList": TokenList{}, "TokenStatus": node.TokenStatus{},
-		"Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},
+		"PendingLaunch": election.PendingLaunch{}, "Coverage": coverage.Report{}, "Counts": coverage.Counts{}, "ColumnCoverage": coverage.Column{},
 		"Committee": coverage.Committee{}, "Sealing": coverage.Sealing{}, "Risk": coverage.Risk{},
 		"Quorum": coverage.Quorum{}, "Margin": coverage.Margin{}, "Failure": coverage.Failure{}, "Cell": coverage.Cell{},
 	} {

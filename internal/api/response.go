@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
@@ -56,6 +57,7 @@ var errorMappings = []struct {
 	{discovery.ErrInsufficientSpace, http.StatusInsufficientStorage, "insufficient_disk"},
 	{node.ErrOfferPending, http.StatusServiceUnavailable, "not_ready"},
 	{node.ErrNotPublisher, http.StatusForbidden, "not_publisher"},
+	{election.ErrLaunchRefused, http.StatusConflict, "launch_refused"},
 	{node.ErrStandby, http.StatusServiceUnavailable, "standby"},
 	{certificate.ErrNotCertified, http.StatusServiceUnavailable, "not_certified"},
 	{publishing.ErrNotCertified, http.StatusServiceUnavailable, "not_certified"},

@@ -31,6 +31,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodPut, "/v1/custody", s.putCustody},
 		{http.MethodPost, "/v1/data", s.postData},
 		{http.MethodGet, "/v1/publisher", s.getPublisher},
+		{http.MethodPost, launchPath, s.postLaunch},
 		{http.MethodGet, TokensPath, s.getTokens},
 		{http.MethodPost, TokensPath, s.postToken},
 		{http.MethodDelete, TokensPath + "/{name}", s.deleteToken},

@@ -112,8 +112,8 @@ func (n Node) GetClient() api.Client { return api.Client{URL: n.APIURL, TokenFil
 
 // IsActivePublisher reports whether the node answers that it holds a term.
 func (n Node) IsActivePublisher(ctx context.Context) bool {
-	var status node.PublisherStatus
-	return n.GetClient().GetJSON(ctx, "/v1/publisher", &status) == nil && status.State == election.StateActive
+	status, err := n.GetClient().GetPublisher(ctx)
+	return err == nil && status.State == election.StateActive
 }
 
 type supervisor struct {
@@ -193,16 +193,10 @@ func (s *supervisor) getCommand(described Node) []string {
 	return command
 }
 
-func (s *supervisor) run(ctx context.Context) error {
-	fmt.Fprintf(s.Progress, "Starting a publisher, %d full-custody nodes and %d members in %s\n", s.Layout.FullCount, s.Layout.MemberCount, s.Directory)
-	for index := range s.manifest.Nodes {
-		described := &s.manifest.Nodes[index]
-		if index > 0 && described.Role == node.RolePublisher {
-			// The standby must not win the first election.
-			if _, err := s.waitForStatus(ctx, 0, func(node.Status) bool { return s.manifest.Nodes[0].IsActivePublisher(ctx) }); err != nil {
-				return err
-			}
-		}
+// startNodes starts the next nodes of the manifest, until processCount have been started.
+func (s *supervisor) startNodes(processCount int) error {
+	for len(s.processes) < processCount {
+		described := &s.manifest.Nodes[len(s.processes)]
 		described.Command = s.getCommand(*described)
 		started, err := startProcess(*described)
 		if err != nil {
@@ -210,8 +204,24 @@ func (s *supervisor) run(ctx context.Context) error {
 		}
 		s.processes, described.PID = append(s.processes, started), started.command.Process.Pid
 	}
+	return nil
+}
+
+func (s *supervisor) run(ctx context.Context) error {
+	fmt.Fprintf(s.Progress, "Starting a publisher, %d full-custody nodes and %d members in %s\n", s.Layout.FullCount, s.Layout.MemberCount, s.Directory)
+	if err := s.startNodes(1 + s.Layout.FullCount + s.Layout.MemberCount); err != nil {
+		return err
+	}
 	previousRound, err := s.startPublishing(ctx)
 	if err != nil {
+		return err
+	}
+	if !s.Layout.HasStandby {
+		s.tasks.Go(func() { _ = s.waitForElection(ctx) }) // The publisher's status reports a failure.
+	} else if err := s.waitForElection(ctx); err != nil { // The standby must not win the first election.
+		return err
+	}
+	if err := s.startNodes(len(s.manifest.Nodes)); err != nil {
 		return err
 	}
 	for index := range s.manifest.Nodes {

@@ -83,6 +83,8 @@ type PublisherStatus struct {
 	State election.State `json:"state"`
 	// Term is the highest term that the publisher knows.
 	Term round.Term `json:"term"`
+	// PendingLaunch is nil unless the publisher waits for ConfirmLaunch.
+	PendingLaunch *election.PendingLaunch `json:"pending_launch,omitempty"`
 	// RowLimit is the size to which back-pressure limits rounds, or 0 without a term.
 	RowLimit int `json:"row_limit"`
 	// IsReady is set while the publisher is active and has read the retry keys and tokens.
@@ -111,7 +113,7 @@ func readPublisherStatus(machine *protocol.Machine) PublisherStatus {
 	candidate, queue := machine.Candidate.GetStatus(), machine.Publishing.GetStatus()
 	return PublisherStatus{
 		State: candidate.State, Term: candidate.Term, RowLimit: queue.RowLimit, IsReady: queue.IsReady, Stall: queue.Stall,
-		QueuedCount: queue.QueuedCount, OldestQueuedSeconds: queue.OldestQueuedFor.Seconds(),
+		QueuedCount: queue.QueuedCount, OldestQueuedSeconds: queue.OldestQueuedFor.Seconds(), PendingLaunch: candidate.PendingLaunch,
 		LastAcknowledgedRound: queue.LastAcknowledgedRound, LastAcknowledgedAt: queue.LastAcknowledgedAt.UTC(),
 	}
 }

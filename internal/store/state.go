@@ -38,15 +38,33 @@ func (v *valueDirectory) readValue(key string) ([]byte, error) {
 }
 
 func (v *valueDirectory) writeValue(key string, value []byte) error {
+	return v.generateValue(key, func(string) ([]byte, error) { return value, nil })
+}
+
+func (v *valueDirectory) generateValue(key string, encodeValue func(temporaryPath string) ([]byte, error)) error {
 	entry, _ := v.writeMutexes.LoadOrStore(key, new(sync.Mutex))
 	mutex := entry.(*sync.Mutex)
 	mutex.Lock()
 	defer mutex.Unlock()
-	encoded := appendChecksum(slices.Clip(value), 0, computeSeed([]byte(key)))
-	if err := vfs.WriteFile(v.fileSystem, filepath.Join(v.path, key), append(encoded, encoded...)); err != nil {
+	err := vfs.GenerateFile(v.fileSystem, filepath.Join(v.path, key), func(temporaryPath string) ([]byte, error) {
+		value, err := encodeValue(temporaryPath)
+		encoded := appendChecksum(slices.Clip(value), 0, computeSeed([]byte(key)))
+		return append(encoded, encoded...), err
+	})
+	if err != nil {
 		return fmt.Errorf("write state %q: %w", key, err)
 	}
 	return nil
+}
+
+// getFileID includes the ID of the directory, because a backup of hard links shares its files.
+func (v *valueDirectory) getFileID(path string) (string, error) {
+	fileID, err := v.fileSystem.GetFileID(path)
+	if fileID == "" {
+		return "", err
+	}
+	directoryID, err := v.fileSystem.GetFileID(v.path)
+	return directoryID + "/" + fileID, err
 }
 
 // ReadState implements Store.
@@ -59,6 +77,29 @@ func (d *Disk) ReadState(key string) ([]byte, error) {
 
 // WriteState implements Store.
 func (d *Disk) WriteState(key string, value []byte) error {
+	return d.generateState(key, func(string) ([]byte, error) { return value, nil })
+}
+
+// WriteStateWithID implements Store.
+func (d *Disk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
+	return d.generateState(key, func(temporaryPath string) ([]byte, error) {
+		stateID, err := d.states.getFileID(temporaryPath)
+		if err != nil {
+			return nil, err
+		}
+		return encodeValue(stateID)
+	})
+}
+
+// GetStateID implements Store.
+func (d *Disk) GetStateID(key string) (string, error) {
+	if err := CheckStateKey(key); err != nil {
+		return "", err
+	}
+	return d.states.getFileID(filepath.Join(d.states.path, key))
+}
+
+func (d *Disk) generateState(key string, encodeValue func(temporaryPath string) ([]byte, error)) error {
 	if err := CheckStateKey(key); err != nil {
 		return err
 	}
@@ -67,5 +108,5 @@ func (d *Disk) WriteState(key string, value []byte) error {
 	if d.isClosed {
 		return ErrClosed
 	}
-	return d.states.writeValue(key, value)
+	return d.states.generateValue(key, encodeValue)
 }

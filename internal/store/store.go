@@ -52,6 +52,12 @@ type Store interface {
 	// WriteState atomically and durably replaces the value under key, a name of
 	// lower-case letters, digits and hyphens.
 	WriteState(key string, value []byte) error
+	// WriteStateWithID is WriteState for a value that includes its own GetStateID.
+	WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error
+	// GetStateID identifies the file that holds the value of key. The result differs in a
+	// copy of the store, but not in a snapshot of its volume. It is empty if the file
+	// system cannot tell copies apart.
+	GetStateID(key string) (string, error)
 	// GetUsage returns the bytes that the store occupies and those still free.
 	GetUsage() (usedBytes, freeBytes int64, err error)
 }

@@ -35,12 +35,22 @@ func ReadFile(fileSystem FS, path string) ([]byte, error) {
 // new content survives power loss; otherwise the file has the old or the new
 // content. Calls for one path must not overlap.
 func WriteFile(fileSystem FS, path string, content []byte) error {
+	return GenerateFile(fileSystem, path, func(string) ([]byte, error) { return content, nil })
+}
+
+// GenerateFile is WriteFile for content that depends on the new file, which exists at
+// temporaryPath while generateContent runs.
+func GenerateFile(fileSystem FS, path string, generateContent func(temporaryPath string) ([]byte, error)) error {
 	temporaryPath := path + TemporarySuffix
 	file, err := fileSystem.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(content, 0); err == nil {
+	content, err := generateContent(temporaryPath)
+	if err == nil {
+		_, err = file.WriteAt(content, 0)
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {

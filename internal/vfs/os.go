@@ -77,6 +77,14 @@ func (osFS) GetFreeBytes(path string) (int64, error) {
 	return freeBytes, nil
 }
 
+func (osFS) GetFileID(path string) (string, error) {
+	fileID, err := getFileID(path)
+	if err != nil {
+		return "", &fs.PathError{Op: "get file ID of", Path: path, Err: err}
+	}
+	return fileID, nil
+}
+
 // IsDiskFull reports whether err is the lack of space on a volume, on any system.
 func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || slices.ContainsFunc(diskFullErrors, func(target error) bool { return errors.Is(err, target) })

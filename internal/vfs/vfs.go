@@ -36,6 +36,9 @@ type FS interface {
 	Lock(path string) (io.Closer, error)
 	// GetFreeBytes returns the space available on the volume that holds path.
 	GetFreeBytes(path string) (int64, error)
+	// GetFileID returns a value that a file or directory keeps when it is renamed, and
+	// that no copy of it has. It is empty if the file system provides none.
+	GetFileID(path string) (string, error)
 }
 
 // File is an open file. *os.File implements it.

@@ -25,6 +25,10 @@ const (
 	baseNeedsProof            deviation = "a base names only a checkpoint with a proof"
 	baseIgnoresGrants         deviation = "a base asks only the newest header's committee"
 	rotationWithoutSuspension deviation = "a rotation does not suspend publishing"
+	restoredVotersAreIntact   deviation = "a restored voter counts as intact"
+	silentVotersTimeOut       deviation = "a timeout replaces the answers of silent voters"
+	registryIsOutdated        deviation = "voters that lost their disks elect without the registry's committee"
+	recoveryAdoptsNothing     deviation = "a recovering voter grants without adopting the reports"
 )
 
 type scenario struct {
@@ -34,7 +38,9 @@ type scenario struct {
 	termCount, headerCount  int
 	// rotationTerm, if not 0, is the position of a key rotation among the terms.
 	rotationTerm int
-	deviation    deviation
+	// diskLossCount bounds the wipes and restores of honest voters.
+	diskLossCount int
+	deviation     deviation
 	// expected is the violation, or empty.
 	expected string
 }
@@ -57,12 +63,17 @@ func runScenario(t *testing.T, name string, tested scenario) {
 }
 
 var safeScenarios = map[string]scenario{
-	"three honest voters": {voterCount: 3, termCount: 3, headerCount: 2},
-	"one faulty of four":  {voterCount: 4, faultyCount: 1, termCount: 2, headerCount: 4},
-	"one faulty of five":  {voterCount: 5, faultyCount: 1, termCount: 3, headerCount: 2},
-	"four terms":          {voterCount: 4, faultyCount: 1, termCount: 4, headerCount: 2},
-	"committee change":    {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 2, hasSecondCommittee: true},
-	"rotation":            {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 3, rotationTerm: 2},
+	"three honest voters":       {voterCount: 3, termCount: 3, headerCount: 2},
+	"one faulty of four":        {voterCount: 4, faultyCount: 1, termCount: 2, headerCount: 4},
+	"one faulty of five":        {voterCount: 5, faultyCount: 1, termCount: 3, headerCount: 2},
+	"four terms":                {voterCount: 4, faultyCount: 1, termCount: 4, headerCount: 2},
+	"committee change":          {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 2, hasSecondCommittee: true},
+	"rotation":                  {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 3, rotationTerm: 2},
+	"two disk losses of three":  {voterCount: 3, termCount: 3, headerCount: 1, diskLossCount: 2},
+	"three disk losses of four": {voterCount: 4, termCount: 2, headerCount: 2, diskLossCount: 3},
+	"committee change and disk losses": {
+		voterCount: 3, termCount: 2, headerCount: 1, diskLossCount: 3, hasSecondCommittee: true,
+	},
 	"committee change and rotation": {
 		voterCount: 4, faultyCount: 1, termCount: 4, headerCount: 1, rotationTerm: 3, hasSecondCommittee: true,
 	},
@@ -104,6 +115,13 @@ func TestDeviationsAreUnsafe(t *testing.T) {
 		{deviation: parentIsTheCheckpoint, termCount: 2, headerCount: 2, expected: supersededRound},
 		{deviation: releaseBeforeCommit, termCount: 3, headerCount: 2, hasSecondCommittee: true, expected: retraction},
 		{deviation: anyCommitteeStartsAChain, termCount: 2, headerCount: 1, hasSecondCommittee: true, expected: retraction},
+		{deviation: restoredVotersAreIntact, termCount: 2, headerCount: 1, diskLossCount: 1, expected: retraction},
+		{deviation: recoveryAdoptsNothing, termCount: 3, headerCount: 1, diskLossCount: 1, expected: retraction},
+		{deviation: silentVotersTimeOut, termCount: 2, headerCount: 1, diskLossCount: 1, expected: retraction},
+		{
+			deviation: registryIsOutdated, termCount: 2, headerCount: 1, diskLossCount: 3, hasSecondCommittee: true,
+			expected: retraction,
+		},
 		{deviation: lastRoundSuffices, termCount: 1, headerCount: 2, expected: incompleteEntry},
 		{deviation: baseNeedsProof, termCount: 2, headerCount: 1, rotationTerm: 2, expected: retraction},
 		{deviation: rotationWithoutSuspension, termCount: 2, headerCount: 1, rotationTerm: 2, expected: supersededRound},

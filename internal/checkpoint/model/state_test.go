@@ -39,6 +39,8 @@ type voter struct {
 	term       uint8
 	header     headerIndex
 	checkpoint checkpointIndex
+	// isRecovering is set from a disk loss until the next grant, so the other fields are then 0.
+	isRecovering bool
 }
 
 // leader is the process of one term. That of a rotation has only its base: tip and one proposal.
@@ -57,8 +59,8 @@ type state struct {
 	// voters holds the honest voters of each committee.
 	voters [2][maxHonestCount]voter
 	// leaders is indexed by term, from 1.
-	leaders     [maxTermCount + 1]leader
-	headerCount int
+	leaders                    [maxTermCount + 1]leader
+	headerCount, diskLossCount int
 }
 
 type search struct {
@@ -124,7 +126,8 @@ func findViolation(tested scenario) (violation string, stateCount int) {
 
 func compareVoters(a, b voter) int {
 	return cmp.Or(cmp.Compare(a.term, b.term), slices.Compare(a.grants[:], b.grants[:]),
-		cmp.Compare(a.header, b.header), cmp.Compare(a.checkpoint, b.checkpoint))
+		cmp.Compare(a.header, b.header), cmp.Compare(a.checkpoint, b.checkpoint),
+		cmp.Compare(countIntactVoters(a), countIntactVoters(b)))
 }
 
 // The violations.

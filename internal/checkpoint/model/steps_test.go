@@ -8,6 +8,7 @@ import (
 )
 
 func (s *search) visitSuccessors(current state, visit func(state)) {
+	s.visitDiskLosses(current, visit)
 	for term := uint8(1); int(term) <= s.termCount; term++ {
 		isElected := current.leaders[term].proposalCount > 0
 		switch {
@@ -60,8 +61,11 @@ func (s *search) visitElections(current state, term uint8, visit func(state)) {
 	}
 	choices := [2][]uint{{0}, {0}}
 	for committee := range s.countCommittees() {
-		quorums := s.listQuorums(current.voters[committee], size, func(elector voter) bool { return elector.term < term })
-		choices[committee] = append(choices[committee], quorums...)
+		// More electors than size matter only if some are recovering.
+		for count := size; count == size || count <= s.voterCount && current.diskLossCount > 0; count++ {
+			quorums := s.listQuorums(current.voters[committee], count, func(elector voter) bool { return elector.term < term })
+			choices[committee] = append(choices[committee], quorums...)
+		}
 	}
 	for _, first := range choices[0] {
 		for _, second := range choices[1] {
@@ -135,7 +139,7 @@ func (s *search) hasConsent(e election) bool {
 
 // visitTermStart gives the term the newest committee that has electors.
 func (s *search) visitTermStart(next state, e election, visit func(state)) {
-	if !s.hasConsent(e) {
+	if !s.hasConsent(e) || !s.hasAllHistory(next, e) {
 		return
 	}
 	contents, isRotation := s.checkpoints[e.reported.checkpoint].Contents, int(e.term) == s.rotationTerm
@@ -150,6 +154,10 @@ func (s *search) visitTermStart(next state, e election, visit func(state)) {
 	}
 	for committee, quorum := range e.electors {
 		next.updateVoters(uint8(committee), quorum, func(elector *voter) {
+			if elector.isRecovering && s.deviation != recoveryAdoptsNothing {
+				elector.header, elector.checkpoint = e.reported.header, e.reported.checkpoint
+			}
+			elector.isRecovering = false
 			if !isRotation {
 				elector.grants[process.committee] = e.term
 			}
@@ -215,7 +223,9 @@ func (s *search) visitProposals(current state, term uint8, visit func(state)) {
 // visitSignatures has a quorum, which grants the term if it has not yet, certify a round or commit a proposal.
 func (s *search) visitSignatures(current state, term uint8, visit func(state)) {
 	process := current.leaders[term]
-	isEligible := func(signer voter) bool { return signer.term <= term || s.deviation == votersSignLowerTerms }
+	isEligible := func(signer voter) bool {
+		return !signer.isRecovering && (signer.term <= term || s.deviation == votersSignLowerTerms)
+	}
 	size := membership.GetQuorum(s.voterCount)
 	for _, quorum := range s.listQuorums(current.voters[process.committee], size, isEligible) {
 		addSignatures := func(released headerIndex, proposed checkpointIndex) state {

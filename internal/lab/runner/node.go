@@ -137,6 +137,7 @@ func (n *node) start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
+	n.spec.IsRestart = true
 	n.mutex.Lock()
 	n.process, n.lastSample = started, worker.Sample{}
 	n.peer = traffic.Peer{Node: n.Index, Dial: core.Dial{Peer: n.ID, PublicKey: identity.GetPublicKey(n.Key), Addresses: []string{transport.FormatAddress(address)}}}

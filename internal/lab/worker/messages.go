@@ -39,6 +39,8 @@ type Spec struct {
 	IsBackfillMeasured bool
 	// UncountedNodes are left out of Sample.RecordCount.
 	UncountedNodes []identity.NodeID
+	// IsRestart is set unless this is the node's first process, in which a publisher confirms the launch.
+	IsRestart bool
 	// The fields below are for a publisher.
 	LastRound    round.Number
 	Workload     workload.Settings

@@ -74,6 +74,9 @@ func Run(ctx context.Context, input io.Reader, output, log io.Writer) (err error
 		cancel()
 	}()
 	group.Go(func() error { return w.daemon.Run(ctx) })
+	if !w.spec.IsRestart {
+		_ = w.daemon.Inject(ctx, election.LaunchConfirmed{}) // Inject fails only on a stopping node.
+	}
 	if w.spec.IsBackfillMeasured {
 		group.Go(func() error { w.measureBackfills(ctx); return nil })
 	}

@@ -25,6 +25,9 @@ func storeOlderRounds(
 	network.Run(time.Millisecond)
 	protocoltest.KillAll(network.Nodes...)
 	config, committee := publisher.Machine.Config, network.Registry.GetCommittee()
+	for _, node := range network.FullNodes {
+		require.NoError(t, node.Store.WriteState("vote", []byte("{}"))) // The voters of an older network have intact votes.
+	}
 	ids := []round.ID{{}}
 	for _, stored := range rounds {
 		fields := round.HeaderFields{
@@ -66,7 +69,6 @@ func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 	for _, node := range network.Nodes {
 		node.Start()
 	}
-	// These voters have no stored votes, so the election needs all of them.
 	down := network.FullNodes[4]
 	require.True(t, network.RunUntil(time.Minute, func() bool { return down.Machine != nil && down.Machine.IsVoteIntact }))
 	down.Kill()

@@ -42,6 +42,11 @@ type Candidate struct {
 	// reportedNonces holds the nonce of each connected voter that is recovering,
 	// and confirmedNonces those of them that a claim may return.
 	reportedNonces, confirmedNonces map[identity.NodeID]uint64
+	// pendingLaunch, if not nil, described the poll at pendingLaunchAt.
+	pendingLaunch   *PendingLaunch
+	pendingLaunchAt time.Duration
+	// isLaunchConfirmed is set from LaunchConfirmed until the next checkpoint.
+	isLaunchConfirmed bool
 	termState
 }
 
@@ -70,8 +75,13 @@ func (c *Candidate) HandleEvent(event core.Event) {
 	case core.CheckpointCommitted:
 		c.committedRound, c.committedAt = event.Checkpoint.Round.Number, c.context.Now
 	case core.CheckpointLearned:
+		c.isLaunchConfirmed = false
+		// The voters report a committee only while they have their votes.
+		c.known.addCommittee(event.Proof.Committee)
 		c.known.addTerm(event.Proof.Checkpoint.Term)
 		c.yieldToHigherTerm()
+	case LaunchConfirmed:
+		c.confirmLaunch(event)
 	case core.PeerDisconnected:
 		c.removePeer(event.Peer)
 	case core.MessageReceived:
@@ -108,7 +118,11 @@ func (c *Candidate) setPhase(next phase) {
 	if c.phase == phaseLeading || next == phaseLeading {
 		c.termChangedAt = c.context.Now
 	}
-	c.phase, c.poll, c.silentVoterDeadline = next, nil, 0
+	c.phase, c.poll, c.silentVoterDeadline, c.pendingLaunch = next, nil, 0, nil
+}
+
+func (c *Candidate) getElectorate() electorate {
+	return electorate{directory: c.context.Directory, registry: c.membership.GetRegistry(), isLaunchConfirmed: c.isLaunchConfirmed}
 }
 
 func (c *Candidate) handleTick() {
@@ -229,10 +243,12 @@ func (c *Candidate) handleState(peer identity.NodeID, state *wire.VoterState) {
 	}
 }
 
-// observeHeader takes a new header of another process as a sign that it is alive,
-// if this one has been replaced. Two processes with one identity cannot exchange heartbeats.
+// observeHeader takes a new header as a heartbeat if a process with the same identity has
+// replaced this one, since the two cannot connect. Any other publisher sends claims, and
+// keeps releasing rounds while it is stalled.
 func (c *Candidate) observeHeader(header *round.Header) {
-	if own := c.claim.getTerm(); !own.IsZero() && header.Term.Compare(own) > 0 && header.IsNewerThan(c.known.newestHeader) {
+	if own := c.claim.getTerm(); !own.IsZero() && header.Term.Publisher == own.Publisher &&
+		header.Term.Compare(own) > 0 && header.IsNewerThan(c.known.newestHeader) {
 		c.renewOtherLease()
 	}
 	c.known.addHeader(header)

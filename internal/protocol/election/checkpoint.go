@@ -131,6 +131,8 @@ func (v *Voter) adoptCheckpoint(peer identity.NodeID, encoded []byte) bool {
 		v.context.RejectInput(peer, err)
 		return false
 	}
-	v.promised.signed = checkpoint.SelectNewest(v.promised.signed, adopted)
+	if adopted.IsNewerThan(v.promised.signed) {
+		v.promised.signed, v.promised.CommittedRound = adopted, nil
+	}
 	return true
 }

@@ -21,9 +21,13 @@
 // committee that may still certify rounds, which it learns from the replies, and that
 // of the network's first committee if it finds no round.
 //
-// A voter with an empty disk is recovering: it grants nothing until a publisher
+// A voter with an empty or copied disk is recovering: it grants nothing until a publisher
 // returns its recovery nonce, after a poll that began later than the nonce was drawn,
 // and once half of the voters, or all others, have granted the term.
+//
+// With under half of the voters intact, a poll needs the reply of every registered
+// seat and, once the committee has acted, of one intact voter. No timeout replaces
+// those, because a wiped network looks like a new one. Only LaunchConfirmed does.
 package election
 
 import (

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -30,7 +31,7 @@ func startAll(nodes ...*engine.Node) {
 	}
 }
 
-func requireNoTerm(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer) {
+func requireNoTerm(t testing.TB, network *protocoltest.Network, publisher *protocoltest.Signer) {
 	t.Helper()
 	require.False(t, network.RunUntil(2*time.Minute, publisher.HasTerm))
 	require.True(t, health.HasProblem(publisher.Machine.CollectProblems(), health.TooFewMembers.Code))
@@ -91,7 +92,19 @@ func TestVotersWithEmptyDisksCannotHideACertifiedRound(t *testing.T) {
 	checkLostDisks(t, network, publisher, 3, func(*storetest.Memory) *storetest.Memory { return storetest.NewMemory() })
 }
 
-// A restored disk looks intact, so only the overlap of the quorums protects the round.
+func TestVotersWithCopiedFilesCannotHideACertifiedRound(t *testing.T) {
+	for voterCount, restoredCount := range map[int]int{3: 1, 7: 3, 20: 10} {
+		network, publisher := newNetwork(t, voterCount)
+		checkLostDisks(t, network, publisher, restoredCount, (*storetest.Memory).CopyFiles)
+	}
+}
+
+func TestVotersWithSnapshotsBeyondTheOverlapCannotHideACertifiedRound(t *testing.T) {
+	network, publisher := newNetwork(t, 7)
+	knownbug.ExpectFailure(t, "W4", func(t testing.TB) { checkLostDisks(t, network, publisher, 2, (*storetest.Memory).Clone) })
+}
+
+// A restored snapshot of a volume looks intact, so only the overlap of the quorums protects the round.
 func TestVotersWithRestoredDisksCannotHideACertifiedRound(t *testing.T) {
 	for voterCount, restoredCount := range map[int]int{4: 1, 7: 1, 20: 3} {
 		network, publisher := newNetwork(t, voterCount)
@@ -102,7 +115,7 @@ func TestVotersWithRestoredDisksCannotHideACertifiedRound(t *testing.T) {
 // checkLostDisks has a bare quorum certify a round. The publisher and forgetfulCount of
 // that quorum then restart from what backUp returned earlier, and the rest of it is down.
 func checkLostDisks(
-	t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer, forgetfulCount int,
+	t testing.TB, network *protocoltest.Network, publisher *protocoltest.Signer, forgetfulCount int,
 	backUp func(*storetest.Memory) *storetest.Memory,
 ) {
 	staleCount := (len(network.FullNodes) - 1) / 2

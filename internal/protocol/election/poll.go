@@ -11,8 +11,8 @@ import (
 
 const (
 	// silentVoterTimeout is how long the other voters are awaited if those that replied
-	// know of no term or have just restarted. Safety rests on the overlap of the quorums:
-	// the wait only helps when more disks were lost or rolled back than that tolerates.
+	// know of no term or have just restarted. No rule is relaxed when it passes: the wait
+	// only helps when more volumes were rolled back than the overlap of the quorums tolerates.
 	silentVoterTimeout = 2 * time.Second
 	// A new committee takes over once it can lose one voter in marginRatio, or as
 	// many as the incumbent. Members that never started thus cannot stop a network.
@@ -91,21 +91,38 @@ func (c *Candidate) needsPoll() bool {
 
 // evaluatePoll acts on the replies so far.
 func (c *Candidate) evaluatePoll() {
-	current, directory := c.poll, c.context.Directory
-	if committee := c.selectCommittee(current.valid); committee != nil {
+	current, voters := c.poll, c.getElectorate()
+	if committee := c.selectCommittee(current.valid, voters); committee != nil {
 		c.confirmNonces()
 		c.claimTerm(committee)
 		return
 	}
-	isLeading := c.phase == phaseLeading
-	if isLeading && current.valid.countVotes(c.committee, directory).hasAllHistory() {
+	if c.canReadmit(current.valid, voters) {
 		for _, peer := range c.confirmNonces() {
 			c.sendClaim(peer, false)
 		}
 	}
-	if len(current.all) > len(current.valid) && (c.selectCommittee(current.all) != nil || isLeading && current.all.countVotes(c.committee, directory).hasAllHistory()) {
-		current.isRepeatDue = true
+	if c.canReadmit(current.all, voters) || c.selectCommittee(current.all, voters) != nil {
+		current.isRepeatDue, c.pendingLaunch = current.isRepeatDue || len(current.all) > len(current.valid), nil
+		return
 	}
+	voters.isLaunchConfirmed = true
+	if c.canReadmit(current.all, voters) || c.selectCommittee(current.all, voters) != nil {
+		c.recordPendingLaunch()
+	}
+}
+
+// canReadmit reports whether answers let recovering voters grant the running term.
+func (c *Candidate) canReadmit(answers replies, voters electorate) bool {
+	return c.phase == phaseLeading && c.hasAllHistory(answers.countVotes(c.committee, voters), answers, voters)
+}
+
+// hasAllHistory extends votes.hasAllHistory to the registry's committee, because voters
+// that lost their disks may have forgotten that it took over.
+func (c *Candidate) hasAllHistory(votes tally, answers replies, voters electorate) bool {
+	_, successor := c.known.listEligible()
+	return votes.hasAllHistory() && (votes.isHalfIntact() || successor == nil || voters.isLaunchConfirmed ||
+		answers.countVotes(successor, voters).hasAllHistory())
 }
 
 // confirmNonces lets the poll's recovering voters grant, and returns those that could not before.
@@ -121,31 +138,48 @@ func (c *Candidate) confirmNonces() (confirmed []identity.NodeID) {
 }
 
 // selectCommittee returns the committee for which answers justify a new claim, or nil.
-func (c *Candidate) selectCommittee(answers replies) *knownCommittee {
-	directory := c.context.Directory
+func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCommittee {
 	incumbents, isComplete := c.known.listIncumbents()
 	incumbent, successor := c.known.listEligible()
 	if !isComplete || c.phase == phaseLeading && (successor == nil || !c.isBetweenSubmissions()) || c.membership.IsDirectoryBehind() {
 		return nil
 	}
 	for _, committee := range incumbents {
-		votes := answers.countVotes(committee, directory)
-		if !votes.hasConsent() || !votes.hasAllHistory() && c.known.hasActed(committee) ||
-			votes.dependsOnDisks() && !c.hasAwaitedSilentVoters(votes) {
+		if !c.hasInformedConsent(committee, answers, voters) {
 			return nil
 		}
 	}
 	if successor != nil {
-		votes := answers.countVotes(successor, directory)
-		isReady := incumbent == nil || votes.getMargin() >= min(votes.voterCount/marginRatio, answers.countVotes(incumbent, directory).getMargin())
-		if votes.canElect() && isReady && (len(incumbents) > 0 || c.hasAwaitedSilentVoters(votes)) {
+		votes := answers.countVotes(successor, voters)
+		isReady := incumbent == nil || votes.getMargin() >= min(votes.voterCount/marginRatio, answers.countVotes(incumbent, voters).getMargin())
+		if votes.canElect() && isReady && (len(incumbents) > 0 || c.canStartWithoutIncumbent(votes, voters)) {
 			return successor
 		}
 	}
-	if incumbent != nil && c.phase != phaseLeading && answers.countVotes(incumbent, directory).canElect() {
+	if incumbent != nil && c.phase != phaseLeading && answers.countVotes(incumbent, voters).canElect() {
 		return incumbent
 	}
 	return nil
+}
+
+// hasInformedConsent reports whether an incumbent consents to a new term, and no silent node can know more.
+func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replies, voters electorate) bool {
+	votes := answers.countVotes(incumbent, voters)
+	isInformed := c.hasAllHistory(votes, answers, voters)
+	if c.known.hasActed(incumbent) {
+		// If every voter was restored, so may be the registry, which then lacks the members that know more.
+		isInformed = isInformed && (votes.intactCount > 0 || voters.isLaunchConfirmed)
+	} else {
+		isInformed = isInformed || voters.isLaunchConfirmed
+	}
+	return votes.hasConsent() && isInformed && (!votes.dependsOnDisks() || c.hasAwaitedSilentVoters(votes))
+}
+
+// canStartWithoutIncumbent reports whether a committee with these votes may continue from
+// an update's base, or from a round of term 0, after which no voter has stored a vote yet.
+func (c *Candidate) canStartWithoutIncumbent(votes tally, voters electorate) bool {
+	hasBase := c.context.Config.Network.Base.Version > 0
+	return (!hasBase || votes.hasAllHistory() || voters.isLaunchConfirmed) && c.hasAwaitedSilentVoters(votes)
 }
 
 // hasAwaitedSilentVoters starts silentVoterTimeout, and reports whether it has passed or is needless.

@@ -113,3 +113,21 @@ func TestSimultaneousCandidatesSettleOnOne(t *testing.T) {
 		require.Equal(t, termCount, len(first.Terms)+len(second.Terms))
 	}
 }
+
+func TestDeposedPublisherReplacesItsStalledSuccessor(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher)
+	protocoltest.SetPartition(1, publisher.Node)
+	standby.ReleaseCertified()
+	protocoltest.SetPartition(0, publisher.Node)
+	runRounds(network, standby, 8)
+	require.False(t, publisher.HasTerm())
+	standby.Machine.IsPublisherStalled = true
+	for range 3 {
+		if standby.HasTerm() {
+			standby.Release(0)
+		}
+		network.RunUntil(protocoltest.Interval, publisher.HasTerm)
+	}
+	require.True(t, publisher.HasTerm())
+}

@@ -21,6 +21,9 @@ const (
 	StateElecting State = "electing"
 )
 
+const lostVotersRemedy = "Start the members that are down. If they are gone for good, remove them with 'colonnade registry remove', " +
+	"or run 'colonnade network update --replace-committee'."
+
 // Status describes a candidate.
 type Status struct {
 	State State `json:"state"`
@@ -28,11 +31,13 @@ type Status struct {
 	Term round.Term `json:"term"`
 	// Committee counts the connected voters of the current committee.
 	Committee membership.QuorumStatus `json:"committee"`
+	// PendingLaunch is nil unless the publisher waits for LaunchConfirmed.
+	PendingLaunch *PendingLaunch `json:"pending_launch,omitempty"`
 }
 
 // GetStatus returns the current status.
 func (c *Candidate) GetStatus() Status {
-	status := Status{State: StateElecting, Term: c.known.highestTerm}
+	status := Status{State: StateElecting, Term: c.known.highestTerm, PendingLaunch: c.getPendingLaunch()}
 	committee := cmp.Or(c.known.listEligible())
 	if c.phase != phaseWaiting {
 		committee = c.committee
@@ -43,7 +48,7 @@ func (c *Candidate) GetStatus() Status {
 	status.Committee = c.getQuorumStatus(committee)
 	isLeased := false
 	if c.poll != nil {
-		votes := c.poll.all.countVotes(committee, c.context.Directory)
+		votes := c.poll.all.countVotes(committee, c.getElectorate())
 		isLeased = votes.replyCount-votes.supportCount > votes.voterCount-status.Committee.ElectionQuorum
 	}
 	if c.phase == phaseLeading {
@@ -62,7 +67,16 @@ func (c *Candidate) ListProblems() []health.Problem {
 		return nil
 	}
 	var problem health.Problem
+	_, isCommitteeKnown := c.known.listIncumbents()
 	switch {
+	case status.PendingLaunch != nil && len(status.PendingLaunch.SilentVoters) > 0:
+		silent := status.PendingLaunch.SilentVoters
+		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because most voters have new or restored disks, "+
+			"and %d that may know newer rounds have not answered, such as %s.", len(silent), silent[0]).
+			WithRemedy("Start those members. If they have never run, use 'colonnade network launch'.")
+	case status.PendingLaunch != nil:
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because every voter has a new or restored disk, so the registry may be outdated.").
+			WithRemedy("Start all members, and run 'colonnade network launch' with the newest registry.")
 	case quorum.Quorum == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no committee.").
 			WithRemedy("Send the registry with 'colonnade registry send'. One of more than %d members needs 'colonnade registry committee --reseat'.", membership.MaxCommitteeSize)
@@ -71,6 +85,9 @@ func (c *Candidate) ListProblems() []health.Problem {
 			"and too few members of the network's first committee are connected to start a chain.").
 			WithRemedy("Start the members that were registered first, or any that has a round. " +
 				"If the network has never run, use 'colonnade network update --replace-committee'.")
+	case status.State == StateElecting && !isCommitteeKnown && quorum.ElectionMargin >= 0:
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because no connected member knows the committee of the newest round.").
+			WithRemedy(lostVotersRemedy)
 	case status.State == StateElecting && quorum.ElectionMargin < 0:
 		problem = health.TooFewMembers.NewProblem(
 			"The publisher signs nothing, because %d of the committee's %d members are connected and an election needs %d.",
@@ -79,10 +96,11 @@ func (c *Candidate) ListProblems() []health.Problem {
 		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because %d of the committee's %d members are connected and a quorum is %d.",
 			quorum.LiveCount, quorum.VoterCount, quorum.Quorum)
 	case status.State == StateElecting:
-		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the last committee have answered from an intact, writable disk.")
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the last committee have answered from an intact, writable disk.").
+			WithRemedy(lostVotersRemedy)
 	case c.isAwaitingReadmission():
 		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because members that lost their disks vote only once half of the committee has answered from an intact disk.").
-			WithRemedy("Start the members that are down, or run 'colonnade network update --replace-committee'.")
+			WithRemedy(lostVotersRemedy)
 	case quorum.ColumnCount < round.DataColumnCount:
 		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because the connected committee members custody %d columns and a certificate needs %d.",
 			quorum.ColumnCount, round.DataColumnCount).WithRemedy("Start or register a full-custody node, or more members.")

@@ -13,6 +13,20 @@ type reply struct {
 
 type replies map[identity.NodeID]reply
 
+// electorate decides which seats are voters, and which of those are awaited.
+type electorate struct {
+	directory         *membership.Directory
+	registry          *membership.Registry
+	isLaunchConfirmed bool
+}
+
+// isAwaited reports whether a seat of committee may know rounds and has not left the registry.
+// A missing record does not show that it never started: the directory may have been wiped too.
+func (e electorate) isAwaited(committee *knownCommittee, id identity.NodeID) bool {
+	return e.directory.GetRecord(id) != nil ||
+		!e.isLaunchConfirmed && (e.registry.HasMember(id) || e.registry.GetHead().Version < committee.Version)
+}
+
 // tally counts the replies of one committee.
 type tally struct {
 	voterCount, replyCount int
@@ -21,16 +35,15 @@ type tally struct {
 	supportCount, intactCount int
 	// runningCount counts the intact voters that have not just restarted.
 	runningCount int
-	// silentCount counts the voters that have a record and have not replied. The
-	// others have never started, or have left the registry.
+	// silentCount counts the voters that are awaited and have not replied.
 	silentCount int
 	// registeredCount counts the replies of voters that have a record.
 	registeredCount int
 }
 
-func (r replies) countVotes(committee *knownCommittee, directory *membership.Directory) (t tally) {
+func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tally) {
 	for _, id := range committee.Seats {
-		record := directory.GetRecord(id)
+		record := voters.directory.GetRecord(id)
 		if record != nil && record.IsPublisher {
 			continue
 		}
@@ -40,7 +53,7 @@ func (r replies) countVotes(committee *knownCommittee, directory *membership.Dir
 		t.supportCount += countIf(hasReplied && !answer.isLeased)
 		t.intactCount += countIf(hasReplied && answer.recoveryNonce == 0)
 		t.runningCount += countIf(hasReplied && answer.recoveryNonce == 0 && !answer.isRestarted)
-		t.silentCount += countIf(!hasReplied && record != nil)
+		t.silentCount += countIf(!hasReplied && voters.isAwaited(committee, id))
 		t.registeredCount += countIf(hasReplied && record != nil)
 	}
 	return t
@@ -63,8 +76,11 @@ func (t tally) hasConsent() bool {
 }
 
 // hasAllHistory reports whether the replies show every term and certified round
-// that any voter still knows. Half of the voters intersect every quorum.
-func (t tally) hasAllHistory() bool { return 2*t.intactCount >= t.voterCount || t.silentCount == 0 }
+// that any voter still knows.
+func (t tally) hasAllHistory() bool { return t.isHalfIntact() || t.silentCount == 0 }
+
+// isHalfIntact reports whether the intact voters intersect every quorum.
+func (t tally) isHalfIntact() bool { return 2*t.intactCount >= t.voterCount }
 
 // dependsOnDisks reports whether hasAllHistory rests on voters that have just
 // restarted. A volume that was rolled back looks intact.

@@ -92,7 +92,7 @@ func (c *Candidate) readmitIfFenced() {
 		answers[id] = reply{recoveryNonce: nonce}
 	}
 	c.isReadmitting = !slices.ContainsFunc(c.incumbents, func(incumbent *knownCommittee) bool {
-		return !answers.countVotes(incumbent, c.context.Directory).hasAllHistory()
+		return !answers.countVotes(incumbent, c.getElectorate()).hasAllHistory()
 	})
 	if c.isReadmitting {
 		for _, id := range slices.SortedFunc(maps.Keys(c.confirmedNonces), identity.NodeID.Compare) {
@@ -190,11 +190,11 @@ func (c *Candidate) isElected() bool {
 		(parent == nil || parent.Number < newest.Round.Number) {
 		return false
 	}
-	directory := c.context.Directory
+	voters := c.getElectorate()
 	incumbents, isComplete := c.known.listIncumbents()
-	return isComplete && c.grants.countVotes(c.committee, directory).canElect() &&
+	return isComplete && c.grants.countVotes(c.committee, voters).canElect() &&
 		!slices.ContainsFunc(incumbents, func(incumbent *knownCommittee) bool {
-			return incumbent.Version > c.committee.Version || !c.grants.countVotes(incumbent, directory).hasConsent()
+			return incumbent.Version > c.committee.Version || !c.grants.countVotes(incumbent, voters).hasConsent()
 		})
 }
 

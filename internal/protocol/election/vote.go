@@ -22,6 +22,8 @@ type vote struct {
 	// voted for or adopted. signed is known to be committed up to CommittedRound.
 	Checkpoint     []byte    `json:",omitempty"`
 	CommittedRound *round.ID `json:",omitempty"`
+	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
+	StateID string `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
 }
@@ -54,7 +56,7 @@ func (v vote) addGrant(granted claim, committee []byte) vote {
 }
 
 // readVote returns the stored vote, which is empty if it is missing or damaged.
-// isIntact is false for such a vote. An old copy cannot be recognized.
+// isIntact is false for such a vote, and for a copy, which may lack later grants.
 func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	encoded, err := source.ReadState(voteKey)
 	if err != nil && !store.IsMissingOrDamaged(err) {
@@ -68,14 +70,17 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
-	return stored, true, nil
+	stateID, err := source.GetStateID(voteKey)
+	if err == nil && stored.StateID == "" && stateID != "" {
+		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
+	}
+	return stored, stored.StateID == "" || stored.StateID == stateID, err
 }
 
 func writeVote(target store.Store, written vote) error {
 	written.Checkpoint = written.signed.Encode()
-	encoded, err := json.Marshal(written)
-	if err != nil {
-		return err
-	}
-	return target.WriteState(voteKey, encoded)
+	return target.WriteStateWithID(voteKey, func(stateID string) ([]byte, error) {
+		written.StateID = stateID
+		return json.Marshal(written)
+	})
 }

@@ -52,7 +52,7 @@ func NewVoter(context *core.Context, membership Membership) *Voter {
 // HasSeat reports whether this node is in the committee of the last term that it granted.
 func (v *Voter) HasSeat() bool { return v.hasSeat }
 
-// SetCatchingUp suspends or resumes a voter that started with a stored vote. One without it recovers instead.
+// SetCatchingUp suspends or resumes a voter that started with an intact vote. One without it recovers instead.
 func (v *Voter) SetCatchingUp(isCatchingUp bool) { v.isCatchingUp = isCatchingUp }
 
 // GetReceiptTerm returns the last granted term and the publisher that holds it. ok is
@@ -112,7 +112,7 @@ func (v *Voter) loadVote() {
 		}
 		v.promised, v.isLoaded, v.context.IsVoteIntact = stored, true, isIntact
 		v.setDurable(stored)
-		v.isCatchingUp = v.isCatchingUp && v.hasSeat
+		v.isCatchingUp = v.isCatchingUp && v.hasSeat && isIntact
 		if !isIntact {
 			v.recoveryNonce = v.context.Random.Uint64() | 1
 		}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -28,6 +29,8 @@ type Memory struct {
 	usedBytes      int64
 	freeBytes      int64
 	writeErr       error
+	// copyCount counts the calls of CopyFiles from which the store descends.
+	copyCount int
 }
 
 type content struct {
@@ -51,12 +54,13 @@ func NewMemory() *Memory {
 }
 
 // Clone returns a store with the same content, which later writes to m do not change.
+// It stands for a snapshot of the volume, so it keeps the result of GetStateID.
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	clone := NewMemory()
 	clone.oldest, clone.newest, clone.usedBytes, clone.states = m.oldest, m.newest, m.usedBytes, maps.Clone(m.states)
-	clone.newestHeader = m.newestHeader
+	clone.newestHeader, clone.copyCount = m.newestHeader, m.copyCount
 	for number, variants := range m.variants {
 		clone.variants[number] = slices.Clone(variants)
 	}
@@ -64,6 +68,13 @@ func (m *Memory) Clone() *Memory {
 		clone.contents[id] = new(*stored)
 		clone.contents[id].columns = slices.Clone(stored.columns)
 	}
+	return clone
+}
+
+// CopyFiles is Clone for a file-level backup, which has another GetStateID.
+func (m *Memory) CopyFiles() *Memory {
+	clone := m.Clone()
+	clone.copyCount++
 	return clone
 }
 
@@ -308,6 +319,20 @@ func (m *Memory) WriteState(key string, value []byte) error {
 		m.states[key] = slices.Clone(value)
 	}
 	return m.writeErr
+}
+
+// WriteStateWithID implements store.Store.
+func (m *Memory) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
+	value, err := encodeValue(strconv.Itoa(m.copyCount))
+	if err != nil {
+		return err
+	}
+	return m.WriteState(key, value)
+}
+
+// GetStateID implements store.Store.
+func (m *Memory) GetStateID(key string) (string, error) {
+	return strconv.Itoa(m.copyCount), store.CheckStateKey(key)
 }
 
 // GetUsage implements store.Store. It counts column data only.

@@ -295,6 +295,9 @@ func (f *FS) GetFreeBytes(path string) (int64, error) {
 	return vfs.OS.GetFreeBytes(path)
 }
 
+// GetFileID implements vfs.FS. It provides no ID, because LosePower creates files again.
+func (f *FS) GetFileID(string) (string, error) { return "", nil }
+
 func newNoSpaceError(path string) error {
 	return &fs.PathError{Op: string(KindWrite), Path: path, Err: syscall.ENOSPC}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -128,6 +129,7 @@ func (n *Node) Start() {
 		OfferedGroupCount: n.GroupCount, Seed: e.drawSeed(),
 		Network: e.file, IsDirectorySupplied: !e.options.HasDirectoryExchange, PublisherPrivateKey: n.getPublisherKey(),
 	}
+	isLaunch := n.IsPublisher && n.startCount == 1
 	p := &process{node: n}
 	p.onTimer, n.process, n.Machine = p.handleTimer, p, nil
 	n.Host.Start(p)
@@ -141,6 +143,9 @@ func (n *Node) Start() {
 		}
 		p.step(core.Started{})
 		p.step(core.AddressesChanged{Addresses: []string{n.address}})
+		if isLaunch {
+			p.step(election.LaunchConfirmed{})
+		}
 	})
 }
 

@@ -40,3 +40,11 @@ func (s meteredStore) WriteState(key string, value []byte) error {
 	s.chargeAccess(2*s.node.Costs.Sync, len(value))
 	return s.Store.WriteState(key, value)
 }
+
+func (s meteredStore) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
+	return s.Store.WriteStateWithID(key, func(stateID string) ([]byte, error) {
+		value, err := encodeValue(stateID)
+		s.chargeAccess(2*s.node.Costs.Sync, len(value))
+		return value, err
+	})
+}

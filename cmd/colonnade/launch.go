@@ -1,0 +1,113 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+)
+
+const launchTimeout, launchPollInterval = time.Minute, 200 * time.Millisecond
+
+type launchFlags struct {
+	publisher   api.Client
+	networkPath string
+	isConfirmed bool
+}
+
+func newNetworkLaunchCommand() *cobra.Command {
+	f := new(launchFlags)
+	command := &cobra.Command{
+		Use:   "launch --network PATH --api URL --token-file PATH",
+		Short: "Let a publisher start although the voters cannot rule out newer rounds",
+		Long: "Let a publisher start a new network while registered voters are absent, or continue after every voter was restored or moved. " +
+			"Rounds that only absent nodes know are given up, so the command shows what is missing and asks first. It applies to one election.",
+		Args: cobra.NoArgs, RunE: f.launchNetwork,
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.networkPath, "network", "", "Network file, with the newest registry.bin beside it.")
+	flags.StringVar(&f.publisher.URL, "api", "", "URL of the publisher's HTTP API.")
+	flags.StringVar(&f.publisher.TokenFile, "token-file", "", "File that holds that publisher's API token.")
+	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask for confirmation.")
+	return command
+}
+
+func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
+	if err := validatePublisherFlags([]string{f.publisher.URL}, f.publisher.TokenFile); err != nil {
+		return err
+	}
+	file, err := loadNetworkFile(f.networkPath)
+	if err != nil {
+		return err
+	}
+	registry, err := file.ReadRegistry()
+	if err != nil {
+		return err
+	}
+	ctx := command.Context()
+	status, err := f.publisher.GetNode(ctx)
+	if err != nil {
+		return err
+	}
+	if !registry.HasMember(status.NodeID) {
+		return fmt.Errorf("%s is missing, or does not list the publisher %s", file.GetSiblingPath(network.RegistryFileName), status.NodeID)
+	}
+	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
+	for deadline := time.Now().Add(launchTimeout); ; {
+		pending, err := f.waitForPendingLaunch(ctx, deadline)
+		if err != nil {
+			return err
+		}
+		if pending == nil {
+			_, err = fmt.Fprintln(command.OutOrStdout(), "A publisher is active.")
+			return err
+		}
+		command.PrintErr(describePendingLaunch(pending))
+		askedAt := time.Now()
+		if !f.isConfirmed && !cli.AskConfirmation(ctx, command.InOrStdin(), command.ErrOrStderr(), "Launch the network?") {
+			return errors.New("the launch is not confirmed; start the absent members, or add --yes")
+		}
+		deadline = deadline.Add(time.Since(askedAt))
+		if err := f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version); err != nil {
+			return err
+		}
+	}
+}
+
+// waitForPendingLaunch returns nil once a publisher is active and awaits no confirmation.
+func (f *launchFlags) waitForPendingLaunch(ctx context.Context, deadline time.Time) (*election.PendingLaunch, error) {
+	for ; time.Now().Before(deadline); time.Sleep(launchPollInterval) {
+		status, err := f.publisher.GetPublisher(ctx)
+		if err != nil || status.PendingLaunch != nil || status.State != election.StateElecting {
+			return status.PendingLaunch, err
+		}
+	}
+	return nil, fmt.Errorf("the publisher is not elected after %s, and lacks more than a confirmation; 'colonnade status' shows what", launchTimeout)
+}
+
+func describePendingLaunch(pending *election.PendingLaunch) string {
+	var text strings.Builder
+	if pending.NewestRound == 0 {
+		text.WriteString("The publisher knows no round, and would start a new chain.\n")
+	} else {
+		fmt.Fprintf(&text, "The publisher would continue after round %d.\n", pending.NewestRound)
+	}
+	if len(pending.SilentVoters) > 0 {
+		text.WriteString("These voters have not answered. Rounds that only they know would be given up, even if they were acknowledged:\n")
+	}
+	for _, id := range pending.SilentVoters {
+		fmt.Fprintf(&text, "  %s\n", id)
+	}
+	if pending.UnstartedMemberCount > 0 {
+		fmt.Fprintf(&text, "It has no record of %d of the registered members, and would not count them as custodians.\n", pending.UnstartedMemberCount)
+	}
+	return text.String()
+}

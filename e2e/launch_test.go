@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
+)
+
+func TestRestoredNetworkContinuesAfterTheLaunchCommand(t *testing.T) {
+	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
+		t.Skip("the file system provides no file IDs")
+	}
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	for _, described := range n.Nodes {
+		n.stopNode(described, syscall.SIGKILL)
+		directory := filepath.Join(described.DataDirectory, node.StoreDirectoryName)
+		require.NoError(t, os.Rename(directory, directory+".backup"))
+		require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".backup")))
+	}
+	for _, described := range n.Nodes {
+		n.startNode(described, executable)
+	}
+	publisher := n.Nodes[0]
+	waitForStatus(t, publisher)
+	launch := []string{"network", "launch", "--network", n.operatorFile, "--api", publisher.APIURL, "--token-file", publisher.TokenFile}
+	requireFailure(t, "the launch is not confirmed", launch...)
+	requireSuccess(t, append(launch, "--yes")...)
+	n.requirePublication(1000)
+	n.verifyAcknowledged()
+}
+
+func TestCopiedDevnetResumes(t *testing.T) {
+	t.Parallel()
+	original, copied := t.TempDir(), t.TempDir()
+	requireSuccess(t, "devnet", "--dir", original, "--members=2", "--full=1", "--scheme=sha256", "--round-interval=1s", "--blobs=1", "--rounds=1")
+	require.NoError(t, os.CopyFS(copied, os.DirFS(original)))
+	requireSuccess(t, "devnet", "--dir", copied, "--blobs=1", "--rounds=2")
+}

@@ -1,0 +1,43 @@
+package devnet
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+)
+
+// waitForElection returns once the publisher is active. Once all started nodes have answered
+// it, it confirms the launch that an absent standby or a copied directory needs.
+func (s *supervisor) waitForElection(ctx context.Context) error {
+	file, err := network.Load(s.manifest.NetworkFile)
+	if err != nil {
+		return err
+	}
+	registry, err := file.ReadRegistry()
+	if err != nil {
+		return err
+	}
+	isStarted := map[identity.NodeID]bool{}
+	for index := range s.processes {
+		status, err := s.waitForStatus(ctx, index, func(node.Status) bool { return true })
+		if err != nil {
+			return err
+		}
+		isStarted[status.NodeID] = true
+	}
+	_, err = s.waitForStatus(ctx, 0, func(status node.Status) bool {
+		if status.Publisher == nil {
+			return false
+		}
+		pending := status.Publisher.PendingLaunch
+		if pending != nil && !slices.ContainsFunc(pending.SilentVoters, func(id identity.NodeID) bool { return isStarted[id] }) {
+			_ = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version) // The next poll repeats it.
+		}
+		return status.Publisher.State == election.StateActive
+	})
+	return err
+}

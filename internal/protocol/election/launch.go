@@ -1,0 +1,91 @@
+package election
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// ErrLaunchRefused is wrapped by the errors that LaunchConfirmed.OnFinished receives.
+var ErrLaunchRefused = errors.New("the publisher refuses the launch")
+
+// PendingLaunch describes an election, or a readmission of voters, that lacks only
+// LaunchConfirmed. The replies cannot show that no silent node has a newer round or registry.
+type PendingLaunch struct {
+	// NewestRound is the round after which the chain would continue, or 0 for a new chain.
+	NewestRound round.Number `json:"newest_round"`
+	// SilentVoters holds the registered voters that have not answered, in ascending order.
+	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
+	// UnstartedMemberCount counts the registry's members without a record. Seals do not count them.
+	UnstartedMemberCount int `json:"unstarted_member_count"`
+}
+
+// LaunchConfirmed is the operator's statement that a PendingLaunch gives nothing up. It
+// is never stored, and expires with the next checkpoint, so no later disk loss can reuse it.
+type LaunchConfirmed struct {
+	core.EventMarker
+	// RegistryVersion is the newest version that the operator has signed.
+	RegistryVersion uint64
+	// OnFinished is called on the event loop. A driver that has just created the network
+	// leaves it nil, and need not wait for a PendingLaunch.
+	OnFinished func(error)
+}
+
+func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
+	var err error
+	if event.OnFinished != nil {
+		err = c.checkLaunch(event.RegistryVersion)
+		event.OnFinished(err)
+	}
+	if err == nil {
+		c.isLaunchConfirmed, c.pendingLaunch = true, nil
+	}
+}
+
+func (c *Candidate) checkLaunch(registryVersion uint64) error {
+	switch version := c.membership.GetRegistry().GetHead().Version; {
+	case c.getPendingLaunch() == nil:
+		return fmt.Errorf("%w: no launch is pending", ErrLaunchRefused)
+	case version < registryVersion:
+		return fmt.Errorf("%w: its registry has version %d, expected %d; run 'colonnade registry send', and start the members that it adds",
+			ErrLaunchRefused, version, registryVersion)
+	}
+	return nil
+}
+
+// getPendingLaunch keeps the result of one poll during the next.
+func (c *Candidate) getPendingLaunch() *PendingLaunch {
+	if c.poll == nil || c.context.Now-c.pendingLaunchAt > c.context.Config.GetVerdictTimeout() {
+		return nil
+	}
+	return c.pendingLaunch
+}
+
+func (c *Candidate) recordPendingLaunch() {
+	pending := &PendingLaunch{
+		SilentVoters:         c.listSilentVoters(c.getElectorate()),
+		UnstartedMemberCount: max(0, len(c.membership.GetRegistry().ListMembers())-len(c.context.Directory.ListRecords())),
+	}
+	if parent := c.known.getParent(); parent != nil {
+		pending.NewestRound = parent.Number
+	}
+	c.pendingLaunch, c.pendingLaunchAt = pending, c.context.Now
+}
+
+// listSilentVoters returns the awaited voters that have not answered the current poll.
+func (c *Candidate) listSilentVoters(voters electorate) (silent []identity.NodeID) {
+	committees, _ := c.listRelevantCommittees()
+	for _, committee := range committees {
+		for _, id := range committee.ListVoters(voters.directory) {
+			if _, hasReplied := c.poll.all[id]; !hasReplied && voters.isAwaited(committee, id) {
+				silent = append(silent, id)
+			}
+		}
+	}
+	slices.SortFunc(silent, identity.NodeID.Compare)
+	return slices.Compact(silent)
+}

@@ -1,0 +1,142 @@
+package election_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+)
+
+func enableDirectoryExchange(options *engine.Options) { options.HasDirectoryExchange = true }
+
+func confirmLaunch(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer, registryVersion uint64) error {
+	t.Helper()
+	var results []error
+	publisher.Inject(election.LaunchConfirmed{RegistryVersion: registryVersion, OnFinished: func(err error) { results = append(results, err) }})
+	require.True(t, network.RunUntil(time.Second, func() bool { return len(results) == 1 }))
+	return results[0]
+}
+
+func wipeDisks(publisher *protocoltest.Signer, voters ...*engine.Node) {
+	for _, node := range voters {
+		protocoltest.RestartWithDisk(node, storetest.NewMemory())
+	}
+	publisher.Restart(storetest.NewMemory())
+}
+
+// The wiped nodes have no record of the intact voters, as in a new network.
+func TestWipedQuorumDoesNotStartASecondChain(t *testing.T) {
+	network, publisher := newNetwork(t, 7, enableDirectoryExchange)
+	require.NoError(t, network.FullNodes[0].ListAsBootstrap())
+	committed, intact := publisher.ReleaseCommitted(), network.FullNodes[5:]
+	protocoltest.KillAll(network.Nodes...)
+	wipeDisks(publisher, network.FullNodes[:5]...)
+	requireNoTerm(t, network, publisher)
+	require.Nil(t, publisher.Machine.Directory.GetRecord(intact[0].ID))
+	require.ElementsMatch(t, []identity.NodeID{intact[0].ID, intact[1].ID}, publisher.Machine.Candidate.GetStatus().PendingLaunch.SilentVoters)
+	startAll(intact...)
+	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
+}
+
+func TestWipedFirstCommitteeWaitsForTheRegisteredOne(t *testing.T) {
+	network, publisher := newNetwork(t, 2)
+	publisher.ReleaseCommitted()
+	firstRegistry, added := network.Registry, registerNodes(network, 6)
+	startAll(added...)
+	waitForRegisteredCommittee(t, network, publisher)
+	committed := publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.Nodes...)
+	wipeDisks(publisher)
+	// The engine's later registries do not carry the first committee.
+	for _, registry := range []*membership.Registry{firstRegistry, network.Registry} {
+		network.Run(time.Second)
+		publisher.Inject(discovery.RegistryChanged{Registry: registry})
+	}
+	for _, node := range network.FullNodes {
+		protocoltest.RestartWithDisk(node, storetest.NewMemory())
+	}
+	requireNoTerm(t, network, publisher)
+	startAll(added...)
+	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
+}
+
+func TestLaunchNeedsAConfirmationOnlyWithAbsentVoters(t *testing.T) {
+	for absentCount := range 2 {
+		network, publisher := newNetwork(t, 5)
+		protocoltest.KillAll(network.Nodes...) // The engine confirms the launch of the first process.
+		network.Run(time.Second)
+		wipeDisks(publisher, network.FullNodes[absentCount:]...)
+		if absentCount > 0 {
+			requireNoTerm(t, network, publisher)
+			require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+			require.NoError(t, confirmLaunch(t, network, publisher, 1))
+		}
+		require.EqualValues(t, 1, publisher.ReleaseCommitted().Number)
+		require.ErrorIs(t, confirmLaunch(t, network, publisher, 1), election.ErrLaunchRefused)
+	}
+}
+
+func TestRestoredNetworkNeedsAConfirmationWithTheNewestRegistry(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	committed := publisher.ReleaseCommitted()
+	for _, node := range network.FullNodes {
+		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
+	}
+	publisher.Restart(publisher.Store.CopyFiles())
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+	require.ErrorContains(t, confirmLaunch(t, network, publisher, 2), "version 1, expected 2")
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 1))
+	require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
+}
+
+func TestNodesThatMoveInTurnNeedNoConfirmation(t *testing.T) {
+	network, publisher := newNetwork(t, 2)
+	for _, node := range network.FullNodes {
+		committed := publisher.ReleaseCommitted()
+		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
+		publisher.Restart(publisher.Store.CopyFiles())
+		require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
+	}
+}
+
+// The publisher's process has confirmed the first launch. It later loses its term, and all voters their votes.
+func TestConfirmationExpiresWithTheNextCheckpoint(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher)
+	standby.ReleaseCommitted()
+	standby.Kill()
+	for _, node := range network.FullNodes {
+		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
+	}
+	requireNoTerm(t, network, publisher)
+}
+
+// The registry names a committee that has not started, and no vote has the acting one.
+func TestActingCommitteeIsTakenFromAProof(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	registerNodes(network, 8)
+	network.Run(2 * engine.DirectoryDelay)
+	committed := publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.FullNodes...)
+	for _, node := range network.FullNodes {
+		require.NoError(t, node.Store.WriteState("vote", nil))
+		node.Start()
+	}
+	wipeDisks(publisher)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 2))
+	next := publisher.ReleaseCommitted()
+	require.Equal(t, committed.ID, next.GetParentID())
+	require.Equal(t, committed.Term.Committee, next.Term.Committee)
+}

@@ -1,0 +1,20 @@
+# W4: restored voters let a publisher retract an entry
+
+**Found by** a model that read the journal; a model tester then showed it on real processes (`history/known01_restored_voters.py`).
+
+**How it showed.** Of 20 voters, 6 missed an acknowledgement and 7 were then restored from earlier copies. They elected the standby, the entry left `list`, and its retry got a second reference.
+
+**Cause.** A restored vote looked intact, unless the operator deleted it.
+
+**Fix.** The vote now contains the inode numbers and birth times of its own file and directory, or their file indexes on Windows. On a mismatch the voter recovers like a wiped one, but still reports its grants and checkpoint.
+The directory is included because a backup of hard links shares the file. Renaming and `chmod` change neither value; the change time, which an earlier release used, did. A vote of an earlier release counts as intact, and is rewritten at the start.
+Only Linux was run. The code for macOS, FreeBSD and Windows was only compiled.
+
+**What remains.** A snapshot of a volume keeps both values. A voter that is rolled back in that way, while the intact voters are silent, cannot be told from one that lost power before those voters died. The same holds for a backup that an earlier release made, and on a Linux file system without birth times.
+These count against the overlap of the quorums, as before: 26 of 255. Waiting for every voter after each general restart would be safe, but one dead voter would then block it.
+Waiting for four fifths would tolerate 76, and would turn a power cut with a quarter of the voters missing into an outage that needs the operator. It was not built.
+
+**Cost in availability.** A moved or restored voter does not vote until a publisher readmits it. If more than half are moved at once, every voter must answer. If all are, the operator must run `network launch`; see [L2](bug-l2-wiped-quorum-second-chain.md). Each vote costs two more `statx` calls.
+
+**Tests.** `TestVotersWithCopiedFilesCannotHideACertifiedRound`, `TestVoteFileIsIntactAfterARenameAndNotAfterACopy`, `TestVoteOfAnEarlierReleaseIsIntactAndItsLaterCopyIsNot` and `TestNodesThatMoveInTurnNeedNoConfirmation`.
+`TestVotersWithSnapshotsBeyondTheOverlapCannotHideACertifiedRound` is expected to fail, and shows what remains.
