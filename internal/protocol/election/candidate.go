@@ -104,7 +104,8 @@ func (c *Candidate) start() {
 }
 
 func (c *Candidate) canClaim() bool {
-	return c.context.Config.HasPublisherKey() && !c.context.Config.Network.IsSuspended
+	config, registry := c.context.Config, c.membership.GetRegistry()
+	return config.HasPublisherKey() && !config.Network.IsSuspended && (registry == nil || registry.HasMember(config.NodeID))
 }
 
 func (c *Candidate) setPhase(next phase) {
@@ -135,7 +136,7 @@ func (c *Candidate) handleTick() {
 		c.successorSeenAt = now
 	}
 	c.connectVoters()
-	if c.phase == phaseClaiming && now-c.progressAt > timeout {
+	if !c.canClaim() || c.phase == phaseClaiming && now-c.progressAt > timeout {
 		c.setPhase(phaseWaiting)
 	}
 	if c.phase != phaseWaiting {
@@ -210,6 +211,7 @@ func (c *Candidate) removePeer(peer identity.NodeID) {
 	// A voter may come back without its disk, so a grant counts only while it stays connected.
 	delete(c.grants, peer)
 	delete(c.claimSentAt, peer)
+	delete(c.replyRequestedAt, peer)
 	delete(c.isCommitteeSent, peer)
 	if c.poll != nil {
 		c.poll.removePeer(peer)
@@ -264,6 +266,10 @@ func (c *Candidate) handleOtherClaim(peer identity.NodeID, message *wire.TermCla
 	}
 	c.known.addTerm(claimed.getTerm())
 	c.yieldToHigherTerm()
+	// The voters ignore a publisher without a record, such as one that has left the registry.
+	if record := c.context.Directory.GetRecord(peer); record == nil || !record.IsPublisher {
+		return
+	}
 	if message.RenewsLease && claimed.getNodeID() == peer && claimed.getTerm() == c.known.highestTerm &&
 		claimed.getTerm().Configuration == c.context.Config.GetConfigurationVersion() {
 		c.renewOtherLease()

@@ -6,6 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
@@ -123,11 +125,54 @@ func TestDeposedPublisherReplacesItsStalledSuccessor(t *testing.T) {
 	runRounds(network, standby, 8)
 	require.False(t, publisher.HasTerm())
 	standby.Machine.IsPublisherStalled = true
+	requireTakeover(t, network, standby, publisher)
+}
+
+// requireTakeover gives successor three intervals, in which leader keeps releasing rounds.
+func requireTakeover(t *testing.T, network *protocoltest.Network, leader, successor *protocoltest.Signer) {
+	t.Helper()
 	for range 3 {
-		if standby.HasTerm() {
-			standby.Release(0)
+		if leader.HasTerm() {
+			leader.Release(0)
 		}
-		network.RunUntil(protocoltest.Interval, publisher.HasTerm)
+		network.RunUntil(protocoltest.Interval, successor.HasTerm)
 	}
-	require.True(t, publisher.HasTerm())
+	require.True(t, successor.HasTerm())
+}
+
+func TestStandbyReplacesAPublisherThatLeftTheRegistry(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher)
+	publisher.Unregister()
+	requireTakeover(t, network, publisher, standby)
+	require.False(t, publisher.HasTerm())
+}
+
+// inboundFilter drops what a machine receives while isDropping is set.
+type inboundFilter struct {
+	protocol.Stepper
+	isDropping bool
+}
+
+func (f *inboundFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	switch event.(type) {
+	case core.MessageReceived, core.PeerConnected:
+		if f.isDropping {
+			event = core.TimerExpired{}
+		}
+	}
+	return f.Stepper.Step(clock, event)
+}
+
+// The bound is two heartbeat periods, the lease and an election. It does not depend on the timeout of connections.
+func TestStandbyReplacesAPublisherThatOnlySends(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	filter := &inboundFilter{}
+	publisher.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { filter.Stepper = machine; return filter }
+	standby := startStandby(t, network, publisher)
+	publisher.ReleaseCommitted()
+	filter.isDropping = true
+	startedAt := network.Now()
+	requireTakeover(t, network, publisher, standby)
+	require.Less(t, network.Now()-startedAt, protocoltest.Interval*9/4)
 }

@@ -38,6 +38,8 @@ type termState struct {
 	// grants holds the connected voters that have granted the claim.
 	grants      replies
 	claimSentAt map[identity.NodeID]time.Duration
+	// replyRequestedAt holds the time of the first claim that asked for a reply after a voter's last message.
+	replyRequestedAt map[identity.NodeID]time.Duration
 	// isCommitteeSent holds the voters whose last claim included the committee.
 	isCommitteeSent map[identity.NodeID]bool
 	// incumbents are the committees that could certify rounds before the claim.
@@ -71,7 +73,7 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	c.termState = termState{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
 		claimSentAt: map[identity.NodeID]time.Duration{}, isCommitteeSent: map[identity.NodeID]bool{},
-		progressAt: now, committedAt: now,
+		replyRequestedAt: map[identity.NodeID]time.Duration{}, progressAt: now, committedAt: now,
 	}
 	incumbents, _ := c.known.listIncumbents()
 	c.incumbents = slices.DeleteFunc(incumbents, func(known *knownCommittee) bool { return !c.known.hasActed(known) })
@@ -111,7 +113,7 @@ func (c *Candidate) sendClaims() {
 		}
 	}
 	c.isWorking = c.phase == phaseClaiming || !c.context.IsPublisherStalled &&
-		c.getQuorumStatus(c.committee).Margin >= 0 && c.context.Now-c.progressAt < 2*c.context.Config.GetVerdictTimeout()
+		c.hasResponsiveQuorum() && c.context.Now-c.progressAt < 2*c.context.Config.GetVerdictTimeout()
 	for _, peer := range peers {
 		period := getHeartbeatPeriod(c.context.Config)
 		if _, hasGranted := c.grants[peer.ID]; !hasGranted && c.phase == phaseClaiming {
@@ -123,13 +125,35 @@ func (c *Candidate) sendClaims() {
 	}
 }
 
+// getHeardAt returns the time of the last message from id, or 0 without a connection.
+func (c *Candidate) getHeardAt(id identity.NodeID) time.Duration {
+	if peer := c.context.Peers.Get(id); peer != nil {
+		return peer.HeardAt
+	}
+	return 0
+}
+
+// hasResponsiveQuorum reports whether a quorum is connected and has left no claim unanswered
+// for a heartbeat period. A connection that works only outbound stays open for much longer.
+func (c *Candidate) hasResponsiveQuorum() bool {
+	return c.committee.GetQuorumStatus(c.context.Directory, func(record *membership.Record) bool {
+		peer, requestedAt := c.context.Peers.Get(record.NodeID), c.replyRequestedAt[record.NodeID]
+		return peer != nil && (requestedAt <= peer.HeardAt ||
+			c.context.Now-requestedAt < max(getHeartbeatPeriod(c.context.Config), c.getRetryDelay(peer)))
+	}).Margin >= 0
+}
+
 func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 	message := &wire.TermClaim{Claim: slices.Clone(c.claim[:]), RenewsLease: c.isWorking}
 	if c.isReadmitting {
 		message.RecoveryNonce = c.confirmedNonces[peer]
 	}
-	if _, hasGranted := c.grants[peer]; !hasGranted {
+	// Known makes the voter answer.
+	if _, hasGranted := c.grants[peer]; !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
 		message.Known = c.known.describe()
+		if c.replyRequestedAt[peer] <= c.getHeardAt(peer) {
+			c.replyRequestedAt[peer] = c.context.Now
+		}
 	}
 	if parent := c.known.getParent(); parent != nil && message.RecoveryNonce != 0 {
 		message.NewestHeader = parent.Encode()
