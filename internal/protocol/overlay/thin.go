@@ -20,8 +20,9 @@ const (
 	// temporaryCustodyRounds is how long one request assigns a column to a temporary custodian.
 	temporaryCustodyRounds = 3
 	// temporaryDialSpread is the inverse of the share of a temporary custodian's handshake
-	// budget that members use. All members notice a thin column at the same time.
-	temporaryDialSpread = 2
+	// budget that members use. All members notice a thin column at the same time. That share
+	// is the mean of random dials, whose peaks must stay within a quarter of the link.
+	temporaryDialSpread = 3
 	// expansionDialCount is the number of nodes of each kind that ExpandSources dials.
 	expansionDialCount = 3
 )
