@@ -222,6 +222,11 @@ func (b *requestBody) Read(buffer []byte) (int, error) {
 	}
 	readBytes, err := b.connection.waitForClient(b.ReadCloser.Read, buffer)
 	b.isPartlyRead.Store(err == nil)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// The link or this process may have paused, so the request is not at fault.
+		return readBytes, errors.Join(err, newError(http.StatusServiceUnavailable, "unavailable",
+			"no byte of the request body arrived for %s; send the request again", b.connection.listener.limits.stallTimeout))
+	}
 	if errors.Is(err, io.EOF) {
 		// A deadline left in place would cancel the request while it waits for its reply.
 		_ = b.connection.SetReadDeadline(time.Time{})

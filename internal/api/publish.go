@@ -32,6 +32,13 @@ func getIdempotencyKey(request *http.Request) string {
 	return key
 }
 
+// discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
+func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
+	if request.Header.Get("Expect") == "" {
+		_, _ = io.Copy(io.Discard, limitBody(writer, request, s.node.Config.GetMaxQueueBytes()))
+	}
+}
+
 func (s *Server) publishBody(
 	writer http.ResponseWriter, request *http.Request, submission publisher.Request,
 ) (publishing.Acknowledgement, error) {
@@ -46,9 +53,8 @@ func (s *Server) publishBody(
 	if errors.Is(err, tokens.ErrRevoked) {
 		err = refuseToken(writer)
 	}
-	if errors.Is(err, node.ErrStandby) && request.Header.Get("Expect") == "" {
-		// A reply during the upload resets the connection, and the client may never read it.
-		_, _ = io.Copy(io.Discard, body)
+	if errors.Is(err, node.ErrStandby) {
+		s.discardUpload(writer, request)
 	}
 	return published, err
 }

@@ -80,7 +80,11 @@ func (s *Server) watchToken(ctx context.Context) {
 // checkToken admits the operator's token to every route, and a customer's to one.
 func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) error {
 	token, err := s.authenticateBearer(writer, request)
-	if err == nil && token.Name != round.DefaultNamespace && request.Pattern != "POST /v1/data" {
+	isUpload := request.Pattern == "POST /v1/data"
+	if err != nil && isUpload && convertError(err).StatusCode == http.StatusServiceUnavailable {
+		s.discardUpload(writer, request)
+	}
+	if err == nil && token.Name != round.DefaultNamespace && !isUpload {
 		return newError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", token.Name)
 	}
 	return err

@@ -1,8 +1,11 @@
 package api_test
 
 import (
+	"fmt"
+	"net"
 	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,4 +50,17 @@ func TestRevokedOperatorTokensAreRefusedAndReplacedAlsoAfterARestore(t *testing.
 	waitForStatus(http.StatusUnauthorized, standby, leaked)
 	devnettest.WaitUntil(t, "the token file is replaced", func() bool { return getAuthorization(t, standby)[1] != leaked[1] })
 	waitForStatus(http.StatusOK, standby, getAuthorization(t, standby))
+}
+
+func TestUploadWhoseTokenCannotBeCheckedIsReadBeforeItsRefusal(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 0)
+	network.StartNode(network.GetOptions(0))
+	conn, err := net.Dial("tcp", strings.TrimPrefix(network.Nodes[0].APIURL, "http://"))
+	require.NoError(t, err)
+	defer conn.Close()
+	body := make([]byte, 32<<20)
+	_, err = fmt.Fprintf(conn, "POST /v1/data HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer token-of-a-customer\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+	require.NoError(t, err)
+	require.Equal(t, "503 not_ready", readRefusal(t, conn))
 }
