@@ -90,9 +90,7 @@ func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublis
 			successor, _ = p.findActive(ctx, target)
 		}
 	})
-	body := newHashingReader(ctx, data)
-	defer body.detachSource()
-	published, err := p.postData(ctx, target.url, body, options)
+	published, err := p.postData(ctx, target.url, data, options)
 	cancel()
 	watcher.Wait()
 	return published, successor, err

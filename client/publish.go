@@ -84,7 +84,8 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // Submit streams data to the publisher, and returns once all its rounds are
 // certified. After an error the data may still be published. Repeating the call
 // within an hour then returns that copy's reference, unless the publisher had sent
-// a reply that was lost: options.IdempotencyKey covers that case too.
+// a reply that was lost: options.IdempotencyKey covers that case too. Submit waits for
+// a running data.Read, so the caller may rewind data as soon as it returns.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
 	if options.IdempotencyKey == "" {
 		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
@@ -92,10 +93,12 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	if len(p.StandbyURLs) > 0 {
 		return p.submitWithFailover(ctx, data, options)
 	}
-	return p.postData(ctx, p.URL, newHashingReader(ctx, data), options)
+	return p.postData(ctx, p.URL, data, options)
 }
 
-func (p Publisher) postData(ctx context.Context, url string, body *hashingReader, options SubmitOptions) (published Publication, err error) {
+func (p Publisher) postData(ctx context.Context, url string, data io.Reader, options SubmitOptions) (published Publication, err error) {
+	body := newHashingReader(ctx, data)
+	defer body.detachSource()
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()

@@ -117,3 +117,15 @@ func TestLargeFileAnnouncesItsLength(t *testing.T) {
 		return answerAsActive(request, 1)
 	}))
 }
+
+func TestFailedCallNoLongerReadsItsData(t *testing.T) {
+	data := strings.NewReader("data")
+	var body io.Reader
+	require.Error(t, submitInMemory(t, nil, data, func(request *http.Request) (int, string, error) {
+		body = request.Body
+		return http.StatusServiceUnavailable, `{"error": "standby"}`, nil
+	}))
+	_, err := io.ReadAll(body) // net/http may do so after an early response.
+	require.Error(t, err)
+	require.Equal(t, 4, data.Len())
+}
