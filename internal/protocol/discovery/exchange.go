@@ -101,7 +101,10 @@ func newExchange(context *core.Context, scheduler *upload.Scheduler, advertiser 
 		peerStates: map[identity.NodeID]*peerState{},
 	}
 	e.responder = responder{replica: e.replica, scheduler: scheduler, isServing: map[identity.NodeID]bool{}}
-	e.puller = puller{exchange: e, start: throttle{context: context, runAction: e.puller.startPull}}
+	e.puller = puller{
+		exchange: e, start: throttle{context: context, runAction: e.puller.startPull},
+		demotedUntil: map[identity.NodeID]time.Duration{},
+	}
 	e.dialer = newDialer(e)
 	e.recovery = recovery{exchange: e}
 	e.recordCheck, e.updater = newRecordCheck(e), newUpdater(e)

@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	stallTimeout  = 3 * time.Second
 	pullTimeout   = 30 * time.Second
 	sourceBackoff = 20 * time.Second
+	// demotionDuration outlasts the pulls of other sources, so that two cannot take turns.
+	demotionDuration = 4 * pullTimeout
 	// A node with fewer than seedRecordCount records asks for only seedAnswerBytes,
 	// and waits seedStallTimeout for them. They lead it to other peers, while its
 	// bootstrap node may be serving hundreds of such nodes.
@@ -62,6 +65,8 @@ type pull struct {
 	isSeed      bool
 	records     [][]byte
 	recordBytes int
+	// hasAddedRecord is set once the source has supplied a new record of another member.
+	hasAddedRecord bool
 }
 
 // puller fetches what a peer's summary shows and this node lacks.
@@ -74,6 +79,9 @@ type puller struct {
 	// is merely behind.
 	coveredDigests []uint64
 	growingUntil   time.Duration
+	// demotedUntil holds the sources, connected or not, whose recent pull added no record.
+	// Their unverified counts and lists give them no priority over other sources.
+	demotedUntil map[identity.NodeID]time.Duration
 }
 
 func (p *puller) isGrowing() bool { return p.context.Now < p.growingUntil }
@@ -163,6 +171,10 @@ func (p *puller) skipSource(duration time.Duration) {
 }
 
 func (p *puller) finishPull() {
+	maps.DeleteFunc(p.demotedUntil, func(_ identity.NodeID, until time.Duration) bool { return until <= p.context.Now })
+	if p.active.stage != pullRegistry && !p.active.hasAddedRecord {
+		p.demotedUntil[p.active.source.peer] = p.context.Now + demotionDuration
+	}
 	p.active.timer.Stop()
 	p.active = nil
 	p.start.requestRun()
@@ -293,6 +305,8 @@ func (p *puller) verifyRecords(isShortened bool) {
 	p.context.StartJob(job, func() {
 		countBefore := p.replica.recordCount
 		for _, record := range job.records {
+			isNew := record.NodeID != active.source.peer && p.replica.isAdmissible(record)
+			active.hasAddedRecord = active.hasAddedRecord || isNew
 			p.addRecord(record, active.source)
 		}
 		if job.err != nil {

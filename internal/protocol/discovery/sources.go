@@ -114,6 +114,8 @@ func (p *puller) getRank(remote *peerState) int {
 		}
 	case p.dialer.isConstrained(remote.peer):
 		return 1
+	case p.demotedUntil[remote.peer] > p.context.Now:
+		return 2
 	case p.hasManyUnlisted(remote) && p.needsComparison(remote):
 		return 4
 	case len(remote.missing) > 0:
