@@ -78,6 +78,15 @@ func (d *Directory) ListFullCustody() []*Record { return d.fullCustody }
 // ListPublishers returns the active publisher and its standbys.
 func (d *Directory) ListPublishers() []*Record { return d.publishers }
 
+// CountAdvertisedColumns returns the sum of all records' custody counts for new rounds.
+func (d *Directory) CountAdvertisedColumns() int {
+	count := round.ColumnCount * (len(d.fullCustody) + len(d.publishers))
+	for _, custodians := range &d.custodians {
+		count += len(custodians)
+	}
+	return count
+}
+
 // GetPublisher returns the record of one of the publishers, or nil.
 func (d *Directory) GetPublisher() *Record {
 	if len(d.publishers) == 0 {

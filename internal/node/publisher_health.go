@@ -5,6 +5,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // recordCommit notes whether committed is the first checkpoint to count some round with data.
@@ -30,7 +31,9 @@ func (n *Node) readPublisherSymptoms(machine *protocol.Machine) health.Publisher
 	}
 	switch queue.Stall {
 	case publishing.StallNotSealed:
-		if unsealed := machine.Sealing.GetStatus(); len(unsealed.MissingSigners) > 0 {
+		// With enough held columns the seal waits for voters, which packages certification and sealing report.
+		unsealed := machine.Sealing.GetStatus()
+		if len(unsealed.MissingSigners) > 0 && unsealed.HeldColumnCount < round.DataColumnCount {
 			symptoms.UnsealedRound, symptoms.UnsealedFor = unsealed.Round, queue.StalledFor
 			symptoms.HeldColumnCount, symptoms.MissingSigners = unsealed.HeldColumnCount, unsealed.MissingSigners
 		}

@@ -20,6 +20,6 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		m.AddComponents(certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers))
 		return
 	}
-	m.AddComponents(voter, certification.NewSigner(m.Context, voter))
+	m.AddComponents(voter, certification.NewSigner(m.Context, voter, m.Discovery))
 	m.AddComponents(certification.NewVoterCatchUp(m.Context, voter, proofs))
 }

@@ -8,18 +8,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// largeColumnRatio is the ratio of a column's ordinary custodians to the full-custody nodes from
-// which it needs a majority of all its custodians. Below it, that majority would make a small
-// network depend on its full-custody nodes.
-const largeColumnRatio = 4
-
 // Tally counts the signers of one round against a directory. The custodians of a column are
 // the nodes that advertise it for that round, reachable or not, and include the publishers.
 // The ordinary ones are neither full-custody nodes nor publishers.
 type Tally struct {
-	number           round.Number
-	fullCustodyCount int
-	ordinary, all    signerCounts
+	number        round.Number
+	ordinary, all signerCounts
 }
 
 type signerCounts struct{ custodians, signers custody.Coverage }
@@ -32,8 +26,7 @@ func (c *signerCounts) getMargin(column int) int {
 // Outcome is the result of a Tally.
 type Outcome struct {
 	// Held are the columns that a signer still has after any half of their custodians is lost. More
-	// than half of their ordinary custodians have signed and, where those outnumber the full-custody
-	// nodes fourfold, more than half of all their custodians.
+	// than half of their ordinary custodians have signed, and more than half of all their custodians.
 	Held round.ColumnSet
 	// Reduced is empty unless some column has no ordinary custodian. It then has the other
 	// columns for which more than half of all custodians have signed.
@@ -67,7 +60,7 @@ func CountSigners(
 
 // NewTally returns a tally without signers.
 func NewTally(directory *membership.Directory, number round.Number) *Tally {
-	t := &Tally{number: number, fullCustodyCount: len(directory.ListFullCustody())}
+	t := &Tally{number: number}
 	for _, record := range directory.ListRecords() {
 		t.countCustodian(record, 1)
 	}
@@ -137,11 +130,8 @@ func (t *Tally) GetMargin() int {
 // still be Held or Reduced. A margin is negative if the column is not.
 func (t *Tally) getColumnMargins() (held, counted custody.Coverage) {
 	hasUncoveredColumn := t.ordinary.custodians.GetMinimum() == 0
-	for column, ordinaryCount := range t.ordinary.custodians {
-		held[column] = t.ordinary.getMargin(column)
-		if ordinaryCount >= largeColumnRatio*t.fullCustodyCount {
-			held[column] = min(held[column], t.all.getMargin(column))
-		}
+	for column := range round.ColumnCount {
+		held[column] = min(t.ordinary.getMargin(column), t.all.getMargin(column))
 		counted[column] = held[column]
 		if hasUncoveredColumn {
 			counted[column] = max(held[column], t.all.getMargin(column))

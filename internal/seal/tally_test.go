@@ -53,8 +53,7 @@ func TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner(t *testing.T) {
 		require.True(t, outcome.Reduced.IsEmpty())
 		for column := range round.ColumnCount {
 			ordinary := directory.ListCustodians(column)
-			expected := survivesAnyHalf(ordinary) &&
-				(len(ordinary) < 4*fullCount || survivesAnyHalf(slices.Concat(ordinary, records[:1+fullCount])))
+			expected := survivesAnyHalf(ordinary) && survivesAnyHalf(slices.Concat(ordinary, records[:1+fullCount]))
 			require.Equal(t, expected, outcome.Held.Has(column), "column %d, fullCount %d", column, fullCount)
 		}
 	}

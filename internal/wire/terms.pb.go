@@ -472,12 +472,16 @@ func (x *ReceiptRequest) GetRounds() []uint64 {
 
 // Receipt carries the sender's receipt to the holder of the round's term.
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	HeaderHash    []byte                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
-	Receipt       []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Round      uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	HeaderHash []byte                 `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	Receipt    []byte                 `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	// These describe the sender's directory: its registry's version, and the sum of
+	// the custody counts for new rounds in all its records. Earlier versions omit them.
+	RegistryVersion       uint64 `protobuf:"varint,4,opt,name=registry_version,json=registryVersion,proto3" json:"registry_version,omitempty"`
+	AdvertisedColumnCount uint32 `protobuf:"varint,5,opt,name=advertised_column_count,json=advertisedColumnCount,proto3" json:"advertised_column_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Receipt) Reset() {
@@ -529,6 +533,20 @@ func (x *Receipt) GetReceipt() []byte {
 		return x.Receipt
 	}
 	return nil
+}
+
+func (x *Receipt) GetRegistryVersion() uint64 {
+	if x != nil {
+		return x.RegistryVersion
+	}
+	return 0
+}
+
+func (x *Receipt) GetAdvertisedColumnCount() uint32 {
+	if x != nil {
+		return x.AdvertisedColumnCount
+	}
+	return 0
 }
 
 // CertificatePush asks a member to store a certificate.
@@ -801,12 +819,14 @@ const file_terms_proto_rawDesc = "" +
 	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
 	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
-	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"Z\n" +
+	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +
 	"\aReceipt\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x12\x18\n" +
-	"\areceipt\x18\x03 \x01(\fR\areceipt\"3\n" +
+	"\areceipt\x18\x03 \x01(\fR\areceipt\x12)\n" +
+	"\x10registry_version\x18\x04 \x01(\x04R\x0fregistryVersion\x126\n" +
+	"\x17advertised_column_count\x18\x05 \x01(\rR\x15advertisedColumnCount\"3\n" +
 	"\x0fCertificatePush\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"J\n" +
 	"\x11CertificateStored\x12\x14\n" +

@@ -7,9 +7,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// largeColumnRatio is the "fourfold" of promise 5.
-const largeColumnRatio = 4
-
 // fraction counts the custodians of one column, and those of them that meet a condition.
 type fraction struct{ matching, total int }
 
@@ -36,11 +33,6 @@ func (c *custodianCounts) addNode(node *nodeModel, custody, matching round.Colum
 	}
 }
 
-// isSmall reports whether a column's ordinary custodians do not outnumber the others fourfold.
-func (c *custodianCounts) isSmall(column int) bool {
-	return c.ordinary[column].total < largeColumnRatio*(c.all[column].total-c.ordinary[column].total)
-}
-
 func (c *custodianCounts) hasUncoveredColumn() bool {
 	return slices.Contains(c.ordinary[:], fraction{})
 }
@@ -48,8 +40,7 @@ func (c *custodianCounts) hasUncoveredColumn() bool {
 // countSealableColumns counts the columns that a matching custodian keeps if any half is lost.
 func (c *custodianCounts) countSealableColumns(isDurabilityReduced bool) (count int) {
 	for column, all := range c.all {
-		if c.ordinary[column].isMajority() && (c.isSmall(column) || all.isMajority()) ||
-			isDurabilityReduced && all.isMajority() {
+		if all.isMajority() && (isDurabilityReduced || c.ordinary[column].isMajority()) {
 			count++
 		}
 	}
@@ -63,8 +54,7 @@ func (c *custodianCounts) hasHalfOfEachColumn(isDurabilityReduced bool) bool {
 	for column, ordinary := range c.ordinary {
 		coveredCount += min(1, ordinary.total)
 		hasOrdinaryHalves = hasOrdinaryHalves && ordinary.isAtLeastHalf()
-		hasOverallHalves = hasOverallHalves && c.all[column].isAtLeastHalf() &&
-			(ordinary.isAtLeastHalf() || !c.isSmall(column))
+		hasOverallHalves = hasOverallHalves && c.all[column].isAtLeastHalf()
 	}
 	return hasOverallHalves || hasOrdinaryHalves && coveredCount >= round.DataColumnCount && !isDurabilityReduced
 }

@@ -72,7 +72,7 @@ func (m *model) visitOutstanding(visit func(storedRound)) {
 				continue
 			}
 			for _, stored := range variant.stores {
-				lacksColumns := !stored.Missing.IsEmpty() && (isCurrent || stored.HasHeader)
+				lacksColumns := !stored.Missing.IsEmpty()
 				lacksVerdict := !stored.IsAccepted && stored.isVerdictRequired && isCurrent && !released.isEquivocated() &&
 					m.isVerdictPossible(released, stored)
 				if (lacksColumns || lacksVerdict) && !stored.node.diskFull.hasOverlap(now) {

@@ -118,15 +118,20 @@ func (m *model) canPublish(period span) bool {
 
 // hasHealthyLeader reports whether one process held the newest term, and was healthy, throughout period.
 func (m *model) hasHealthyLeader(period span) bool {
-	var newest history.Term
-	for _, term := range m.Terms {
-		if term.At <= period.end && term.Term.Compare(newest.Term) >= 0 {
-			newest = term
-		}
-	}
+	newest := m.findNewestTerm(period.end)
 	leader := m.nodes[newest.Node]
 	return !newest.Term.IsZero() && !newest.IsEnd && newest.At <= period.start && leader.isHealthy(period) &&
 		leader.findLastFault(period.end, scenario.ActionStart) <= newest.At
+}
+
+// findNewestTerm returns the last start or end, by until, of the highest term.
+func (m *model) findNewestTerm(until history.Time) (newest history.Term) {
+	for _, term := range m.Terms {
+		if term.At <= until && term.Term.Compare(newest.Term) >= 0 {
+			newest = term
+		}
+	}
+	return newest
 }
 
 // canElect reports whether a publisher and more than three fifths of the voters were healthy throughout period.

@@ -16,6 +16,10 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		c.addViolation(promiseRecovery, nil, released.Round, released.sealedAt,
 			"sealed with reduced durability, although every column has an ordinary custodian")
 	}
+	if released.sealedAt != maxTime && released.supersededAt != maxTime {
+		c.addViolation(promiseRecovery, nil, released.Round, max(released.sealedAt, released.supersededAt),
+			"sealed, although a higher term superseded this round")
+	}
 	acceptedAt := released.firstAcceptedAt
 	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime || !c.hasAllCommits() {
 		return
@@ -49,13 +53,25 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 	}
 }
 
-// getKnownCustody returns the node's columns that a publisher must know of by until. It need
-// not know of a node that joined, or of a count that rose.
+// getKnownCustody returns the node's columns that a publisher must know of by until. A join or
+// a higher count takes the liveness limit, with the node and a quorum healthy, to become known.
 func (m *model) getKnownCustody(node *nodeModel, released *roundModel, until history.Time) round.ColumnSet {
-	if node.IsAbsent || !node.isRegistered(span{released.At, until}) {
+	if !node.isRegistered(span{released.At, until}) {
 		return round.ColumnSet{}
 	}
-	return m.getPinnedColumns(node, released).Intersect(node.getColumns(node.GroupCount))
+	groupCount := node.GroupCount
+	if node.IsAbsent {
+		groupCount = 0
+	}
+	pinned := m.getPinnedColumns(node, released)
+	for end := released.At; groupCount < pinned.Len() && len(m.Terms) > 0 && end > m.Terms[0].At; end = end.Add(-m.roundTime) {
+		spread := span{end.Add(-m.getLivenessLimit()), end}
+		if node.isHonest() && node.isHealthy(spread) && node.isRegistered(span{spread.start, until}) &&
+			m.countHealthyVoters(spread).isMajority() {
+			groupCount = max(groupCount, node.getRequiredCount(span{spread.start, spread.start}))
+		}
+	}
+	return pinned.Intersect(node.getColumns(groupCount))
 }
 
 // mayReduceDurability reports whether, as far as the publisher had to know, a column had no ordinary custodian.
@@ -70,7 +86,7 @@ func (m *model) mayReduceDurability(released *roundModel) bool {
 }
 
 // checkSealDeadline verifies that a node that has sampled a round accepts it once
-// most custodians and a publisher are within reach.
+// most custodians, a quorum and a publisher are within reach.
 func (c *checker) checkSealDeadline(node *nodeModel, released *roundModel) {
 	sampledAt, end := node.getSamplingTime(released), min(node.getAcceptanceTime(released), c.end)
 	if sampledAt == maxTime || len(released.variants) > 1 {
@@ -98,7 +114,7 @@ func (m *model) getSealLimit(start history.Time) time.Duration {
 	return m.getLivenessLimit() + takeoverRoundCount*m.roundTime
 }
 
-// canSeal reports whether, throughout period, a publisher could work, and enough
+// canSeal reports whether, throughout period, a publisher and a quorum could work, and enough
 // honest and healthy custodians had stored the round.
 func (m *model) canSeal(released *roundModel, period span) bool {
 	if result, isKnown := released.sealable[period]; isKnown {
@@ -116,8 +132,21 @@ func (m *model) canSeal(released *roundModel, period span) bool {
 		counts.addNode(node, node.getColumns(node.getHighestCount(period.end)), stored)
 	}
 	released.sealable[period] = counts.countSealableColumns(counts.hasUncoveredColumn()) >= round.DataColumnCount &&
-		(m.hasHealthyLeader(period) || m.canElect(period))
+		m.canPublish(period) && m.isContinuedByNewestTerm(released, period.end)
 	return released.sealable[period]
+}
+
+// isContinuedByNewestTerm reports whether the term that lasts at end has released the round or,
+// at least an interval earlier, an honest descendant. A run's last term may release nothing.
+func (m *model) isContinuedByNewestTerm(released *roundModel, end history.Time) bool {
+	if !m.hasHealthyLeader(span{end, end}) {
+		return false
+	}
+	term := m.findNewestTerm(end).Term
+	return released.Term == term || slices.ContainsFunc(m.roundList, func(later *roundModel) bool {
+		return later.Term == term && later.Behavior == scenario.ReleaseHonest && !later.IsInterrupted &&
+			later.At.Add(m.Run.Interval) <= end
+	})
 }
 
 // getHighestCount bounds the custody count that the node can have advertised by until.

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -156,6 +158,16 @@ func TestStorageRules(t *testing.T) {
 				f.delayNode(node.Index, 112)
 			}
 		}},
+		{"a sealed round is superseded", "sealed, although", func(f *fixture) {
+			f.addEmptyRound()
+			f.Certificates = f.Certificates[:len(f.Certificates)-1]
+			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 116)
+			variant := f.Releases[len(f.Releases)-1]
+			variant.Term.Counter++
+			variant.HeaderHash, variant.At = getHeaderHash(variant.Round, 2), convertSecond(115)
+			f.Terms = append(f.Terms, history.Term{At: variant.At, Term: variant.Term})
+			f.Releases = append(f.Releases, variant)
+		}},
 		{"needless reduction", "every column has", func(f *fixture) { f.Seals[0].IsDurabilityReduced = true }},
 		{"commit in time", "", func(f *fixture) { f.delayNode(memberIndex, 120) }},
 		{"late commit", "after the first acceptance", func(f *fixture) { f.delayNode(memberIndex, 122) }},
@@ -197,4 +209,20 @@ func TestSealedAcknowledgementRules(t *testing.T) {
 			}
 		}},
 	})
+}
+
+func TestSealMustCountAnIncreaseThatHadTimeToSpread(t *testing.T) {
+	plan := resolveFixturePlan(t)
+	for second, expectedCount := range map[float64]int{30: 127, 100: 8} {
+		f := newFixture(t, plan)
+		f.Terms = []history.Term{{At: convertSecond(1)}}
+		f.addFault(memberIndex, scenario.ActionSetStake, second).GroupCount = 127
+		for index := range f.Nodes {
+			f.Nodes[index].HasSeat = true
+		}
+		f.Sort()
+		m := newModel(f.History, defaultInterval)
+		released := &roundModel{Release: history.Release{At: convertSecond(108)}}
+		require.Equal(t, expectedCount, m.getKnownCustody(m.nodes[memberIndex], released, released.At).Len())
+	}
 }

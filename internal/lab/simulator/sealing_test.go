@@ -31,12 +31,17 @@ func findFaultTime(recorded *history.History, action scenario.Action) history.Ti
 }
 
 func TestSmallNetworkAcceptsWithoutFullCustodyNodes(t *testing.T) {
-	for name, liveCount := range map[string]int{"devnet-no-full": 25, "devnet-no-full-one-member": 24} {
-		t.Run(name, func(t *testing.T) {
-			recorded := simulateWithoutViolation(t, readScenario(t, name)).History
-			require.Equal(t, liveCount, countNodes(recorded.Acceptances, 4, recorded.Inventories[0].At))
-		})
-	}
+	recorded := simulateWithoutViolation(t, readScenario(t, "devnet-no-full")).History
+	require.Equal(t, 25, countNodes(recorded.Acceptances, 4, recorded.Inventories[0].At))
+}
+
+// The nodes that are down are half of the custodians of most columns, and may be the half that survives.
+func TestSmallNetworkWithoutAMajorityAcceptsOnceItsFullCustodyNodesReturn(t *testing.T) {
+	recorded := simulateWithoutViolation(t, readScenario(t, "devnet-no-full-one-member")).History
+	returnedAt := findFaultTime(recorded, scenario.ActionStart)
+	require.Equal(t, 24, countNodes(recorded.Samplings, 4, returnedAt))
+	require.Zero(t, countNodes(recorded.Acceptances, 4, returnedAt))
+	require.Equal(t, 26, countNodes(recorded.Acceptances, 4, recorded.Inventories[0].At))
 }
 
 func TestNextTermSealsAnInterruptedRound(t *testing.T) {

@@ -70,11 +70,12 @@ func TestRoundsOfAnOutageAreCertifiedWhenTheQuorumReturns(t *testing.T) {
 		network.Run(protocoltest.Interval / 4)
 	}
 	require.Empty(t, publisher.Certified)
-	require.True(t, network.Members[6].HasAccepted(headers[79].ID), "acceptance does not wait for a certificate")
+	require.True(t, protocoltest.IsAwaitingSeal(network.Members[6], headers[79].ID), "only acceptance waits for a quorum")
 	network.Members[0].Start()
 	for _, header := range headers {
 		require.True(t, publisher.WaitForCertificate(header).IsDurabilityReduced)
 	}
+	require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return network.Members[6].HasAccepted(headers[79].ID) }))
 }
 
 func TestQuorumThatCoversTooFewColumnsCertifiesNothingUntilCustodyRises(t *testing.T) {
@@ -82,6 +83,7 @@ func TestQuorumThatCoversTooFewColumnsCertifiesNothingUntilCustodyRises(t *testi
 	header := publisher.Release(1)
 	network.Run(time.Minute)
 	require.False(t, publisher.IsCertified(header))
+	require.True(t, network.Members[6].HasAccepted(header.ID), "acceptance does not wait for a certificate")
 	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Message, "56 columns")
 
 	network.Members[0].Inject(discovery.CustodyOffered{GroupCount: round.DataColumnCount})

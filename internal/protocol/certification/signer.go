@@ -27,16 +27,17 @@ const recentReceiptCount = 8
 
 // Signer is the component with which a committee member signs receipts.
 type Signer struct {
-	context *core.Context
-	voter   *election.Voter
-	recent  []round.ID
+	context    *core.Context
+	voter      *election.Voter
+	membership election.Membership
+	recent     []round.ID
 	// isAnswering is set while the job for a ReceiptRequest runs.
 	isAnswering bool
 }
 
 // NewSigner returns a signer for the terms that voter grants.
-func NewSigner(context *core.Context, voter *election.Voter) *Signer {
-	return &Signer{context: context, voter: voter}
+func NewSigner(context *core.Context, voter *election.Voter, membership election.Membership) *Signer {
+	return &Signer{context: context, voter: voter, membership: membership}
 }
 
 // HandleEvent implements core.Component.
@@ -98,6 +99,8 @@ func (s *Signer) sendReceipts(term round.Term, numbers []round.Number, onFinishe
 		}
 		for _, message := range messages {
 			s.recent = core.AppendBounded(s.recent, recentReceiptCount, round.ID{Number: message.Round, Hash: round.Hash(message.HeaderHash)})
+			message.RegistryVersion = s.membership.GetRegistry().GetHead().Version
+			message.AdvertisedColumnCount = uint32(s.context.Directory.CountAdvertisedColumns())
 			s.context.Send(publisher, message)
 		}
 	})

@@ -92,7 +92,7 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 	case oldest == nil || !isOverdue(oldest.releaseAt):
 		return "", "", 0
 	case !oldest.isSealed:
-		return StallNotSealed, fmt.Sprintf("Too few custodians have attested round %d.", oldest.id.Number), oldest.releaseAt
+		return StallNotSealed, fmt.Sprintf("Too few custodians or voters have attested round %d.", oldest.id.Number), oldest.releaseAt
 	case !oldest.isCertified:
 		return StallNotCertified, fmt.Sprintf("Round %d has no stored certificate.", oldest.id.Number), oldest.releaseAt
 	default:

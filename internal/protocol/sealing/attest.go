@@ -61,9 +61,6 @@ func (s *Service) handleAttestationRequest(peer *core.Peer, message *wire.Attest
 		s.context.RejectInput(peer.ID, err)
 		return
 	}
-	if s.sealer != nil {
-		s.sealer.deferToOtherPublisher()
-	}
 	s.answeredAt = s.context.Now
 	s.answerRequest(peer, request)
 	for _, subscriber := range s.overlay.ListSubscribers() {

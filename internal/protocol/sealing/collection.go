@@ -36,6 +36,8 @@ type unsealedState struct {
 	header *round.Header
 	// isOwn is set if this process released the round, and isWriteFailed if a commit failed since.
 	isOwn, isWriteFailed bool
+	// isAncestrySearched is set from the start of an ancestryJob until it may be repeated.
+	isAncestrySearched bool
 	// headerSenders have pushed the header, in this order.
 	headerSenders []*core.Peer
 	// requester is the first sender of the last attestation request.

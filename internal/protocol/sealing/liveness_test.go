@@ -9,8 +9,10 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/seal"
@@ -60,10 +62,13 @@ func TestSamplingSurvivesARestartOfEveryNode(t *testing.T) {
 	header := n.releaseInPartition(member)
 	_, before, _ := store.FindVariant(member.Store, header.ID)
 	protocoltest.SetPartition(0, n.Nodes...)
-	for _, node := range n.Nodes {
+	for _, node := range n.Nodes[1:] {
 		protocoltest.RestartWithDisk(node, node.Store)
 	}
-	n.waitForAcceptance(2*protocoltest.Interval, header, n.Nodes...)
+	deadline := n.Now() + 2*protocoltest.Interval
+	n.publisher.Restart(n.Publisher.Store)
+	n.publisher.ReleaseCertified()
+	n.waitForAcceptance(deadline-n.Now(), header, n.Nodes...)
 	_, after, _ := store.FindVariant(member.Store, header.ID)
 	require.Equal(t, before.SampledAt, after.SampledAt)
 }
@@ -78,12 +83,15 @@ func (n testNetwork) releaseAndKillPublisher() *round.Header {
 	return header
 }
 
-func TestStandbySealsTheRoundOfADeadPublisherBeforeItsElection(t *testing.T) {
+func TestStandbySealsTheRoundOfADeadPublisherWithItsOwnFirstRound(t *testing.T) {
 	n := startNetwork(t, 24, 1)
 	standby := n.StartStandby()
 	n.Run(protocoltest.Interval)
-	n.waitForAcceptance(protocoltest.Interval, n.releaseAndKillPublisher(), n.Members...)
-	require.Empty(t, standby.Terms)
+	header := n.releaseAndKillPublisher()
+	standby.WaitForTerm()
+	n.requireAwaitingSeal(header, n.Members...)
+	standby.Release(0)
+	n.waitForAcceptance(protocoltest.Interval/2, header, n.Members...)
 }
 
 func TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled(t *testing.T) {
@@ -103,6 +111,8 @@ func TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled(t *testing.T) {
 	for _, node := range n.Members[6:] {
 		node.Start()
 	}
+	require.True(t, n.RunUntil(protocoltest.Interval, n.publisher.HasTerm))
+	n.publisher.Release(0)
 	for _, header := range headers {
 		n.waitForAcceptance(protocoltest.Interval, header, n.Members...)
 	}
@@ -125,8 +135,20 @@ func TestReturningAndNewMembersGetStoredSealsFromOrdinaryMembers(t *testing.T) {
 	n.waitForAcceptance(2*protocoltest.Interval, &round.Header{ID: header.GetParentID()}, joiner)
 }
 
-func TestSmallNetworkSealsWithoutItsFullCustodyNodes(t *testing.T) {
-	n := startNetwork(t, 24, 2)
+func TestSmallNetworkWaitsForAMajorityThatIncludesItsFullCustodyNodes(t *testing.T) {
+	n := startNetwork(t, 24, 6)
+	protocoltest.KillAll(n.FullNodes...)
+	header := n.publisher.Release(1)
+	n.Run(2 * protocoltest.Interval)
+	n.requireAwaitingSeal(header, n.Members...)
+	for _, node := range n.FullNodes[:3] {
+		node.Start()
+	}
+	n.waitForAcceptance(protocoltest.Interval, header, n.Members...)
+}
+
+func TestMembersThatOutnumberTheFullCustodyNodesSealWithoutThem(t *testing.T) {
+	n := startNetwork(t, 48, 2)
 	protocoltest.KillAll(n.FullNodes[0], n.FullNodes[1], n.Members[0])
 	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[1])
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members[1:]...)
@@ -167,8 +189,15 @@ func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
 	for name, fullCount := range map[string]int{"hubs": 3, "members": 0} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 160, fullCount)
-			// The members that the publisher does not ban are too few for a seal.
-			indirect := n.Members[56:]
+			// The members that the publisher does not ban are a quorum, but too few custodians for a seal.
+			indirect := n.Members[84:]
+			for _, node := range indirect {
+				node.Inject(discovery.CustodyOffered{GroupCount: 17})
+			}
+			n.Run(protocoltest.Interval)
+			require.False(t, seal.CountSigners(n.Directory, 2, func(record *membership.Record) bool {
+				return !slices.Contains(indirect, n.GetNode(record.NodeID))
+			}).CanSeal())
 			for _, node := range indirect {
 				n.Publisher.Machine.Peers.Ban(node.ID, "test")
 				n.Publisher.Host.Disconnect(node.Host)

@@ -9,7 +9,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -29,21 +28,19 @@ const (
 
 // Membership is what the package needs of the discovery component.
 type Membership interface {
-	IsDirectoryBehind() bool
-	CountMissingRecords() (missingCount int, isKnown bool)
+	GetRegistry() *membership.Registry
 }
 
-// sealer is the part of the Service that only publishers have. It needs no term, so a standby
-// seals as well.
+// sealer is the part of the Service that only publishers have. It seals only during a term,
+// and then also the rounds of earlier terms from which that one continues.
 type sealer struct {
 	*Service
-	candidate  *election.Candidate
 	membership Membership
-	isLeading  bool
-	// isReconciled is set once this process has compared its directory with a quorum of voters.
-	isReconciled bool
-	// The next attestation request waits for nextRequestAt and, unless isLeading, for deferredUntil.
-	nextRequestAt, deferredUntil, backoff time.Duration
+	// term, quorum and heights are empty between terms.
+	term                   round.Term
+	quorum                 *voterQuorum
+	heights                chainHeights
+	nextRequestAt, backoff time.Duration
 	// requested holds the rounds of the last request that are not yet sealed.
 	requested []round.ID
 }
@@ -92,9 +89,23 @@ func (s *sealer) handleEvent(event core.Event) {
 	case core.Started:
 		s.context.Every(tickPeriod, s.handleTick)
 	case core.TermStarted:
-		s.isLeading, s.isReconciled = true, true
+		s.term, s.heights = event.Term, chainHeights{}
+		s.heights.addHeader(event.Parent)
+		s.quorum = &voterQuorum{
+			context: s.context, membership: s.membership, committee: event.Committee,
+			receipts: map[identity.NodeID]*wire.Receipt{},
+		}
 	case core.TermEnded:
-		s.isLeading = false
+		s.term, s.quorum, s.heights = round.Term{}, nil, chainHeights{}
+	case core.RoundReleased:
+		if s.quorum != nil && event.Header.Term == s.term {
+			s.heights.addHeader(event.Header)
+			s.quorum.addRound(event.Header.ID)
+		}
+	case core.MessageReceived:
+		if receipt, isReceipt := event.Message.(*wire.Receipt); isReceipt && s.quorum != nil {
+			s.handleReceipt(event.Peer, receipt)
+		}
 	case core.CommitFailed:
 		for _, c := range s.collections {
 			c.isWriteFailed = true
@@ -108,24 +119,32 @@ func (s *sealer) handleEvent(event core.Event) {
 	}
 }
 
-func (s *sealer) handleTick() {
-	if !s.isReconciled {
-		committee := s.candidate.GetStatus().Committee
-		s.isReconciled = committee.Quorum > 0 && committee.Margin >= 0 && !s.membership.IsDirectoryBehind()
+func (s *sealer) handleReceipt(sender identity.NodeID, receipt *wire.Receipt) {
+	id := round.ID{Number: receipt.Round, Hash: round.Hash(receipt.HeaderHash)}
+	s.quorum.addReceipt(sender, id, receipt)
+	if c := s.findCollection(id); c != nil && c.seal == nil {
+		s.sealIfHeld(c)
 	}
+}
+
+func (s *sealer) handleTick() {
 	for _, c := range s.collections {
 		// A later change of the directory takes effect with the round's next request.
 		if c.seal == nil && (s.isRecent(c.id.Number) || slices.Contains(s.requested, c.id)) {
 			s.sealIfHeld(c)
 		}
 	}
-	if now := s.context.Now; s.canSign() && now >= s.nextRequestAt && (s.isLeading || now >= s.deferredUntil) {
+	if s.canSign() && s.context.Now >= s.nextRequestAt {
 		s.requestAttestations()
 	}
 }
 
+// isUnelected reports whether header, which may be nil, has a term without voters. Elected terms count
+// from 1, so only a driver that signs rounds itself, as the lab's engine can, needs such a round sealed.
+func isUnelected(header *round.Header) bool { return header != nil && header.Term.Counter == 0 }
+
 func (s *sealer) canSign() bool {
-	return s.isReconciled && s.context.Config.HasPublisherKey() && !s.isSuspended()
+	return (s.quorum != nil || isUnelected(s.context.NewestHeader)) && s.context.Config.HasPublisherKey() && !s.isSuspended()
 }
 
 // isProgressing reports whether attestations for c, which may be nil, are still arriving.
@@ -144,13 +163,26 @@ func (s *sealer) isSeeding(id round.ID) bool {
 	return s.context.Now-c.startedAt < seedTime+requestDelay
 }
 
+// checkFinality reports whether no election or key rotation can remove the round of c from
+// the chain. unknownCount is then that of voterQuorum.countUnknownCustodians.
+func (s *sealer) checkFinality(c *collection) (unknownCount int, isFinal bool) {
+	if isUnelected(c.header) {
+		return 0, true
+	}
+	if s.quorum == nil || !s.heights.hasHeader(c.header) {
+		s.searchAncestry(c)
+		return 0, false
+	}
+	return s.quorum.countUnknownCustodians(c.id.Number)
+}
+
 func (s *sealer) sealIfHeld(c *collection) {
-	outcome := s.getOutcome(c)
-	if !outcome.CanSeal() || !s.canSign() || s.membership.IsDirectoryBehind() {
+	if !s.canSign() || !s.getOutcome(c).CanSeal() {
 		return
 	}
-	missingCount, _ := s.membership.CountMissingRecords()
-	if outcome = c.count.tally.WithUnknownCustodians(missingCount).GetOutcome(); !outcome.CanSeal() {
+	unknownCount, isFinal := s.checkFinality(c)
+	outcome := c.count.tally.WithUnknownCustodians(unknownCount).GetOutcome()
+	if !isFinal || !outcome.CanSeal() {
 		return
 	}
 	// Full-custody nodes attest first. Ordinary members get the time to give the round full durability.
@@ -163,11 +195,6 @@ func (s *sealer) sealIfHeld(c *collection) {
 	signed := seal.Sign(config.Parameters, config.PublisherPrivateKey, c.id, outcome.IsDurabilityReduced())
 	s.spreadSeal(c, &signed)
 	s.table.AddSeals([]seal.Seal{signed})
-}
-
-// deferToOtherPublisher keeps a standby from repeating the requests of a publisher that is alive.
-func (s *sealer) deferToOtherPublisher() {
-	s.deferredUntil = s.context.Now + s.context.Config.GetVerdictTimeout()/2
 }
 
 // listOverdue returns the rounds whose seals have been missing for delay and that a poll
@@ -188,9 +215,6 @@ func (s *Service) listOverdue(delay time.Duration) (overdue []*missingSeal) {
 // others that were requested least recently.
 func (s *sealer) requestAttestations() {
 	context, delay := s.context, max(requestDelay, s.context.SamplingTime)
-	if !s.isLeading {
-		delay = context.Config.GetVerdictTimeout() / 3 // A standby does not see the leader's progress.
-	}
 	overdue := slices.DeleteFunc(s.listOverdue(delay), func(entry *missingSeal) bool {
 		return s.isProgressing(s.findCollection(entry.id)) || s.isSeeding(entry.id)
 	})
@@ -213,4 +237,7 @@ func (s *sealer) requestAttestations() {
 		}
 	}
 	s.answerRequest(nil, request)
+	if s.quorum != nil {
+		s.quorum.renewReceipts()
+	}
 }

@@ -2,8 +2,8 @@
 //
 // Every node attests a new round once its custody columns are durable. Attestations
 // travel to the publisher through the hubs, and each hop verifies and batches them. The
-// publisher signs the seal when seal.Tally allows it, and the seal returns along those
-// paths and along the hubs' header subscriptions.
+// elected publisher signs the seal when seal.Tally allows it and a quorum of voters stores the round
+// or a descendant. The seal returns along those paths and along the hubs' header subscriptions.
 //
 // Two mechanisms repair that. A node that stores a round without its seal asks changing
 // peers for it. A publisher that does not get a seal that way floods a request, and the paths
@@ -15,8 +15,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -38,18 +38,20 @@ type Service struct {
 	answeredAt time.Duration
 	verifier   verifier
 	missing    missingSeals
+	// isReadingFor holds the peers, connected or not, whose SealRequest has an unfinished job.
+	isReadingFor map[identity.NodeID]bool
 	// sealer is nil unless the node is a publisher.
 	sealer *sealer
 }
 
-// NewService returns the component. candidate is nil unless the node is a publisher.
-func NewService(
-	context *core.Context, overlay *overlay.Overlay, table *rounds.Table,
-	candidate *election.Candidate, membership Membership,
-) *Service {
-	s := &Service{context: context, overlay: overlay, table: table, missing: newMissingSeals()}
-	if candidate != nil {
-		s.sealer = &sealer{Service: s, candidate: candidate, membership: membership}
+// NewService returns the component.
+func NewService(context *core.Context, overlay *overlay.Overlay, table *rounds.Table, membership Membership) *Service {
+	s := &Service{
+		context: context, overlay: overlay, table: table, missing: newMissingSeals(),
+		isReadingFor: map[identity.NodeID]bool{},
+	}
+	if context.Config.IsPublisher {
+		s.sealer = &sealer{Service: s, membership: membership, heights: chainHeights{}}
 	}
 	return s
 }

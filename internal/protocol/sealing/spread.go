@@ -107,9 +107,11 @@ func (s *Service) handleSealRequest(peer *core.Peer, request *wire.SealRequest) 
 		others = append(others, id)
 	}
 	s.sendSeals(peer, known)
-	if len(others) == 0 {
+	// The requester repeats a dropped request with its next poll.
+	if len(others) == 0 || s.isReadingFor[peer.ID] {
 		return
 	}
+	s.isReadingFor[peer.ID] = true
 	isPublisher := s.sealer != nil
 	s.context.RunFunction(core.QueueRead, func(resources core.Resources) {
 		for _, id := range others {
@@ -120,6 +122,7 @@ func (s *Service) handleSealRequest(peer *core.Peer, request *wire.SealRequest) 
 			}
 		}
 	}, func() {
+		delete(s.isReadingFor, peer.ID)
 		s.sendSeals(peer, stored)
 		// A publisher with a new disk samples no old round, so only its peers show which need a seal.
 		for _, id := range unsealed {

@@ -3,6 +3,7 @@ package sealing
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -39,4 +40,29 @@ func (s *Service) GetStatus() Status {
 		}
 	}
 	return status
+}
+
+// ListProblems implements health.Reporter. It describes a round whose attestations would
+// suffice if the voters knew no more custodians than this publisher.
+func (s *Service) ListProblems() []health.Problem {
+	if s.sealer == nil || !s.sealer.canSign() {
+		return nil
+	}
+	quorum := s.sealer.quorum
+	voters := quorum.listVotersAhead()
+	if len(voters) == 0 {
+		return nil
+	}
+	for _, entry := range s.listOverdue(health.GetStallTimeout(s.context.Config.Interval)) {
+		if c := s.findCollection(entry.id); c == nil || !s.getOutcome(c).CanSeal() {
+			continue
+		}
+		if unknownCount, hasQuorum := quorum.countUnknownCustodians(entry.id.Number); unknownCount > 0 || !hasQuorum {
+			return []health.Problem{health.NewStall(nil,
+				"round %d has no seal while %d voters know a newer registry or more custodians than this publisher",
+				entry.id.Number, len(voters),
+			).WithRemedy("Check this publisher's connections to the members, and run 'colonnade registry send'.")}
+		}
+	}
+	return nil
 }

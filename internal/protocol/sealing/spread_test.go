@@ -1,0 +1,30 @@
+package sealing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestBurstOfSealRequestsCausesOneReadForEachPeer(t *testing.T) {
+	n := startNetwork(t, 8, 1)
+	hub, request := n.FullNodes[0], &wire.SealRequest{}
+	request.AddRound(n.Publisher.Machine.NewestHeader.ID)
+	for range 10 { // The seal of round 1 leaves the memory.
+		n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(0), n.Nodes...)
+	}
+	replies := collectSent[*wire.Seals](hub)
+	for burstIndex := range 2 {
+		for range 1000 {
+			hub.Inject(core.MessageReceived{Peer: n.Members[0].ID, Message: request})
+		}
+		hub.Inject(core.MessageReceived{Peer: n.Members[1].ID, Message: request})
+		n.Run(time.Second)
+		require.Len(t, *replies, 2*(burstIndex+1))
+	}
+}

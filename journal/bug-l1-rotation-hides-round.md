@@ -1,0 +1,33 @@
+# L1: a key rotation made an accepted round unreadable
+
+**Found by** a model tester, on real processes at 81e0f60. Six of 20 members had the stake for 96 columns. Cut off with the publisher, they accepted a round.
+A rotation during the partition revoked it. A rotation after a failover had superseded it hid it from `fetch`.
+
+**Cause.** A seal needed most custodians, while elections and rotations ask three fifths of the voters. The two sets need not intersect.
+
+**Fix.** Only the elected publisher seals. It needs receipts from a quorum of voters, each for the round or a later one of its term, as Raft commits by `matchIndex` (`sealing/quorum.go`).
+A round of an earlier term must also be an ancestor of the term's parent (`sealing/ancestry.go`). A term has no branches, so the publisher keeps one height per term, and reads headers only up to the next certified round.
+
+**Rejected, by reasoning.**
+
+- Requiring the certificate: networks whose voters cover under 64 columns have none, and a dead publisher's last round never gets one.
+- Sealing the parent as soon as the election is won: no quorum stores it yet, so the next election can still supersede it.
+- Letting a standby seal certified rounds: it gets no receipts, and so cannot check its directory (`bug-l4-incomplete-directory.md`).
+
+The lab's engine can sign rounds in a term that was never elected, and many component tests use those. Such a term has the counter 0 and no voters, so its rounds are sealed as before. No publisher process signs one.
+
+**Cost.** Nothing is accepted without a quorum of voters. A term's last unsealed rounds wait for the first round of the next term, so for an election, where a standby used to seal them after about 4 s.
+
+**Tests.** `TestCustodianMajorityWithoutAVoterQuorumSealsNothing` and `TestSupersededRoundIsNeverSealed` failed without the fix. `TestUnsealedRoundsOfSeveralEarlierTermsAreSealedWithTheirDescendant` covers liveness.
+The checker now reports any sealed round that is superseded. Its liveness rule needs a healthy quorum and, after a failover, a round of the new term.
+
+Five tests required the old rule, and keep their deadlines:
+
+| Test | Change |
+|---|---|
+| `TestSamplingSurvivesARestartOfEveryNode`, `TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled` | The restarted publisher releases a round, as a real one does. |
+| `TestStandbySealsTheRoundOfADeadPublisherWithItsOwnFirstRound` | It had required the seal before the election. The deadline now starts with that round. |
+| `TestAttestationsReachThePublisherThroughOtherNodes` | A quorum stays connected. The others have more columns, and the test asserts that a seal needs them. |
+| `TestRoundsOfAnOutageAreCertifiedWhenTheQuorumReturns` | Acceptance follows the quorum's return. Another test now asserts that it needs no certificate. |
+
+Both reproducers waited for the unsafe acceptance. They now wait for the sampling and 15 s more, and fail if the round is accepted then or later, and unreadable at the end. Both passed once.
