@@ -66,6 +66,10 @@ func (c *Collector) HandleEvent(event core.Event) {
 	case core.CheckpointCommitted:
 		decidedCount, _ := c.searchRound(event.Checkpoint.Round.Number)
 		c.pending = slices.Delete(c.pending, 0, decidedCount)
+	case core.PeerConnected:
+		for _, pending := range c.pending {
+			pending.distribution.handleConnection(event.Peer)
+		}
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.Receipt:
@@ -149,11 +153,11 @@ func (c *Collector) startDistribution(pending *pendingRound, encoded []byte, isD
 		releasedAt: pending.releasedAt, deadline: getDistributionDeadline(c.context, isDurabilityReduced),
 	}
 	pending.receipts, pending.signedColumns, pending.isDurabilityReduced = nil, nil, isDurabilityReduced
-	pending.distribution.start()
+	pending.distribution.start(pending.header.RowCount() > 0)
 	// A failed commit must not delay acknowledgements, which are what frees a full
 	// disk. The keeper fetches the certificate later.
-	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(error) {
-		pending.distribution.isWritten = true
+	commitCertificate(c.context, core.QueueCommit, pending.header, encoded, func(err error) {
+		pending.distribution.markWritten(err)
 		c.finishIfDistributed(pending)
 	})
 }

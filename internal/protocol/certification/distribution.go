@@ -27,6 +27,8 @@ type distribution struct {
 	releasedAt time.Duration
 	// deadline ends the wait for ordinary members.
 	deadline time.Duration
+	// majority is nil if no acknowledgement depends on the push, as for a round without rows.
+	majority *custodianMajority
 
 	// isWritten is set once the publisher's own write has ended, even if it failed.
 	isWritten bool
@@ -55,10 +57,44 @@ func getDistributionDeadline(context *core.Context, isDurabilityReduced bool) ti
 	return context.Now + context.Config.GetVerdictTimeout()
 }
 
-func (d *distribution) start() {
+func (d *distribution) start(needsMajority bool) {
 	d.receivers = map[identity.NodeID]*receiver{}
 	pushedCount := d.sendPushes()
 	d.requiredCount = min(pushedCount, membership.GetQuorum(pushedCount))
+	if needsMajority {
+		d.majority = newCustodianMajority(d.context, d.number)
+		d.pushToTargets()
+	}
+}
+
+// pushToTargets pushes to the connected targets of majority, and dials the others.
+func (d *distribution) pushToTargets() {
+	for _, record := range d.majority.listTargets() {
+		if d.isEligible(record) {
+			d.sendPush(record)
+		} else if d.context.Peers.HasDialCapacity() {
+			d.context.Peers.Connect(record)
+		}
+	}
+}
+
+// handleConnection pushes to a new peer if it is a target. d may be nil.
+func (d *distribution) handleConnection(id identity.NodeID) {
+	if d == nil || d.majority.isReached() {
+		return
+	}
+	for _, record := range d.majority.listTargets() {
+		if record.NodeID == id && d.isEligible(record) {
+			d.sendPush(record)
+		}
+	}
+}
+
+func (d *distribution) markWritten(err error) {
+	d.isWritten = true
+	if err == nil && d.majority != nil {
+		d.majority.markStored(d.context.Config.NodeID)
+	}
 }
 
 func (d *distribution) markStored(id identity.NodeID) {
@@ -67,6 +103,9 @@ func (d *distribution) markStored(id identity.NodeID) {
 		return
 	}
 	target.hasStored = true
+	if d.majority != nil {
+		d.majority.markStored(id)
+	}
 	if !target.record.IsPublisher {
 		d.storedCount++
 	}
@@ -106,28 +145,46 @@ func (d *distribution) sendPushes() int {
 	fullCustody := d.chooseReceivers(directory.ListFullCustody(), fullCustodyPushCount)
 	publishers := d.chooseReceivers(directory.ListPublishers(), len(directory.ListPublishers()))
 	for _, record := range slices.Concat(ordinary, fullCustody, publishers) {
-		d.receivers[record.NodeID] = &receiver{
-			record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
-		}
-		d.context.Send(record.NodeID, d.push)
+		d.sendPush(record)
 	}
 	d.pushedAt = d.context.Now
 	return len(ordinary)
+}
+
+func (d *distribution) sendPush(record *membership.Record) {
+	d.receivers[record.NodeID] = &receiver{
+		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
+	}
+	d.context.Send(record.NodeID, d.push)
 }
 
 func (d *distribution) repeatPushes() {
 	if d.context.Now-d.pushedAt >= checkPeriod {
 		d.sendPushes()
 	}
+	if d.majority.isReached() {
+		return
+	}
+	// A publisher with many peers closes idle connections sooner than a slow holder answers.
+	for _, target := range d.receivers {
+		if !target.hasStored {
+			d.context.Peers.KeepAlive(target.connection)
+		}
+	}
+	d.majority.widenIfStalled()
+	d.pushToTargets()
 }
 
 // isFinished reports whether enough nodes store a copy.
 func (d *distribution) isFinished() bool {
-	return d.isWritten && d.storedCount > 0 && (d.ordinaryCount >= d.requiredCount || d.context.Now >= d.deadline)
+	isComplete := d.ordinaryCount >= d.requiredCount && (d.majority.isReached() || d.majority.isExhausted())
+	return d.isWritten && d.storedCount > 0 && (isComplete || d.context.Now >= d.deadline)
 }
 
 // isDurabilityReduced reports whether too few ordinary members store a copy.
-func (d *distribution) isDurabilityReduced() bool { return d.ordinaryCount < max(1, d.requiredCount) }
+func (d *distribution) isDurabilityReduced() bool {
+	return d.ordinaryCount < max(1, d.requiredCount) || !d.majority.isReached()
+}
 
 // pushToFullCustody saves the remaining full-custody nodes, which hold every copy, a request.
 func (d *distribution) pushToFullCustody() {

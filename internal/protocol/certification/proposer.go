@@ -24,6 +24,7 @@ type undecidedRound struct {
 	id                                         round.ID
 	releasedAt                                 time.Duration
 	isCertified, isSealed, isDurabilityReduced bool
+	hasRows                                    bool
 	// completedAt is when the round was both certified and sealed, or 0.
 	completedAt time.Duration
 }
@@ -35,6 +36,8 @@ type proposal struct {
 	// releasedAt is the release of its round, or the start of the term.
 	releasedAt, sentAt  time.Duration
 	isDurabilityReduced bool
+	// mayCountData is set if an acknowledgement may depend on the proof.
+	mayCountData bool
 	// distribution is nil until a quorum has voted.
 	distribution *distribution
 }
@@ -88,6 +91,10 @@ func (p *Proposer) HandleEvent(event core.Event) {
 		})
 	case core.RoundSealed:
 		p.updateRound(event.Header.ID, func(updated *undecidedRound) { updated.isSealed = true })
+	case core.PeerConnected:
+		if p.proposal != nil {
+			p.proposal.distribution.handleConnection(event.Peer)
+		}
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointVote:
@@ -113,7 +120,9 @@ func (p *Proposer) startTerm(won election.TermWon) {
 	propose := func(contents checkpoint.Contents) {
 		contents.Term = won.Term
 		// Dead members that still seem connected must not delay a failover for an interval.
-		p.proposeContents(contents, &proposal{releasedAt: p.context.Now, isDurabilityReduced: true})
+		p.proposeContents(contents, &proposal{
+			releasedAt: p.context.Now, isDurabilityReduced: true, mayCountData: contents.Round.Number > 0,
+		})
 	}
 	if won.Checkpoint != nil {
 		propose(won.Checkpoint.Contents)
@@ -132,7 +141,9 @@ func (p *Proposer) addRound(header *round.Header) {
 	if last := p.committed.Round; header.Number == last.Number+1 && header.GetParentID() != last {
 		return
 	}
-	added := &undecidedRound{id: header.ID, releasedAt: p.context.Now, isSealed: !header.Term.IsSealing()}
+	added := &undecidedRound{
+		id: header.ID, releasedAt: p.context.Now, isSealed: !header.Term.IsSealing(), hasRows: header.RowCount() > 0,
+	}
 	p.undecided = core.AppendBounded(p.undecided, core.MaxUncertifiedRounds, added)
 }
 
@@ -175,7 +186,7 @@ func (p *Proposer) proposeRounds() {
 			break
 		}
 		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
-		next.releasedAt = current.releasedAt
+		next.releasedAt, next.mayCountData = current.releasedAt, next.mayCountData || current.hasRows
 		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
 	}
 	if decidedCount > 0 {
@@ -249,9 +260,9 @@ func (p *Proposer) distributeProof(current *proposal) {
 		capabilities: wire.CapabilityCheckpoints, releasedAt: current.releasedAt,
 		deadline: getDistributionDeadline(p.context, current.isDurabilityReduced),
 	}
-	current.distribution.start()
-	p.proofs.storeProof(proof, encoded, func(error) {
-		current.distribution.isWritten = true
+	current.distribution.start(current.mayCountData)
+	p.proofs.storeProof(proof, encoded, func(err error) {
+		current.distribution.markWritten(err)
 		if p.proposal == current {
 			p.finishIfDistributed()
 		}

@@ -100,6 +100,8 @@ func TestRoundThatAKeyRotationRevokesIsNeverAccepted(t *testing.T) {
 
 func TestCertifiedRoundOfAMinorityIsAcceptedOnlyAfterTheMajorityReturns(t *testing.T) {
 	n := startNetwork(t, 600, 4)
+	first := n.publisher.WaitForCertificate(n.Publisher.Machine.NewestHeader)
+	require.False(t, first.IsDurabilityReduced, "most holders are no voters, so the publisher must dial them")
 	voters := slices.DeleteFunc(slices.Clone(n.Members), func(node *engine.Node) bool {
 		return !n.Registry.GetCommittee().HasSeat(node.ID)
 	})
