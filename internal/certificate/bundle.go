@@ -150,7 +150,21 @@ func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []b
 	if err != nil || !reflect.DeepEqual(parseJSON(text), parseJSON(expectedText)) {
 		return errors.New("a field of the document differs from the signed data")
 	}
+	// Equal values have the same tokens, except for those that a repeated key has overwritten.
+	if countTokens(text) != countTokens(expectedText) {
+		return errors.New("a field of the document is repeated")
+	}
 	return nil
+}
+
+// countTokens takes valid JSON.
+func countTokens(text []byte) (count int) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	for _, err := decoder.Token(); err == nil; _, err = decoder.Token() {
+		count++
+	}
+	return count
 }
 
 func parseJSON(text []byte) (value any) {

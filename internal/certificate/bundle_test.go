@@ -3,6 +3,7 @@ package certificate_test
 import (
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,5 +83,15 @@ func TestBundleVerifiesWithTheOriginalNetworkFileAfterBothKeysChange(t *testing.
 		bundle := certificate.Bundle{Updates: updated.EncodeUpdates()}
 		bundle.AddCertificate(c)
 		require.NoError(t, verifyBundle(bundle))
+	}
+}
+
+func TestBundleWithARepeatedKeyIsRefused(t *testing.T) {
+	var bundle certificate.Bundle
+	bundle.AddCertificate(certifyNewRound(signCommittee(registryKey)))
+	text := string(must(json.Marshal(bundle)))
+	for _, edit := range [][2]string{{`{`, `{"round":99,`}, {`[{`, `[{"r\u006fund":99,`}} {
+		_, err := certificate.VerifyBundle(file, []byte(strings.Replace(text, edit[0], edit[1], 1)))
+		require.ErrorContains(t, err, "repeated")
 	}
 }
