@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"io"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -40,9 +41,13 @@ type CertifiedRound struct {
 
 // GetCertificates returns a JSON document with the verified certificates of all
 // rounds of reference, and the index that lists it. It does not need the publisher.
-// The error wraps ErrUnknown if the index does not list reference.
+// The error wraps ErrUnknown if the index does not list reference. The call also reads
+// the data, because the digest in the index is only the publisher's claim.
 func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]byte, error) {
 	bundle, err := c.reader.ReadBundle(ctx, reference.value)
+	if err == nil {
+		err = c.Fetch(ctx, reference, io.Discard)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +56,8 @@ func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]by
 
 // VerifyCertificates checks a document against the network file at networkPath,
 // and contacts no node. The caller should compare the result's Reference with the
-// one that it expects. With ErrReferenceUnproven, the result still has the certified Rounds.
+// one that it expects. Only the data can show that the rounds hold bytes with that digest.
+// With ErrReferenceUnproven, the result still has the certified Rounds.
 func VerifyCertificates(networkPath string, document []byte) (Certification, error) {
 	file, err := network.Load(networkPath)
 	if err != nil {

@@ -80,7 +80,8 @@ func (c *Client) Fetch(ctx context.Context, reference Reference, output io.Write
 
 // FetchRange is Fetch for length bytes from offset on, and downloads little more than
 // those. They are verified against the publisher's signed headers. The reference's
-// SHA-256 is checked only if the range is the whole.
+// SHA-256 is checked only if the range is the whole, or ends in a later round whose
+// certificate no node supplies. All of the data is downloaded then.
 func (c *Client) FetchRange(ctx context.Context, reference Reference, offset, length int64, output io.Writer) error {
 	return c.reader.FetchRange(ctx, reference.value, offset, length, output)
 }

@@ -72,7 +72,8 @@ type RoundVerdict struct {
 // SampleReference samples columnCount columns of every round of reference, and
 // verifies each round's certificate. Zero means DefaultSampleCount. Errors are as in Sample.
 // Before a positive verdict it reads the last round's index, and fails with ErrUnknown
-// unless that lists reference with its digest.
+// unless that lists reference with its digest. Data of up to 1 MiB is also read and compared
+// with the digest. For larger data, the digest remains the publisher's claim.
 func (c *Client) SampleReference(ctx context.Context, reference Reference, columnCount int) (ReferenceVerdict, error) {
 	results, err := c.reader.SampleReference(ctx, reference.value, cmp.Or(columnCount, DefaultSampleCount))
 	if err != nil {

@@ -14,6 +14,8 @@ The list started one window of round numbers below the newest. Pruning also wait
 
 `round.Window` holds both conditions. `Reader.FindWindowStart` searches the counted rounds below the window's first number for the oldest that is retained by its release time. If no node has the header at that boundary and its expiry is unproven, the list names the round as lost. A checkpoint keeps a gap until a window of counted rounds follows it. The voters' rule is unchanged, so earlier versions accept such checkpoints. Only the last window of a gap's numbers is reported as skipped.
 
+`audit` uses the same search, with a margin for the members' clocks, and leaves out skipped numbers.
+
 Walking down until nodes answer `expired` was rejected, because every list would then start among half-pruned rounds.
 
 ## Cost
@@ -22,4 +24,4 @@ A list from the oldest round sends about four more requests, and two more for ea
 
 ## Test
 
-`TestListCoversRoundsThatAreRetainedByTheirReleaseTime` and `TestSkippedNumbersExpireNoEarlierDecision` failed before the fix.
+`TestListCoversRoundsThatAreRetainedByTheirReleaseTime`, `TestAuditCoversRoundsThatAreRetainedByTheirReleaseTime` and `TestSkippedNumbersExpireNoEarlierDecision` failed before the fix.

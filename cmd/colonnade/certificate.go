@@ -20,7 +20,7 @@ func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "certificate REFERENCE --network PATH --output FILE",
 		Short: "Save the proof that the network stored published data",
-		Long:  "Obtain the certificates of all rounds of REFERENCE, and the index that lists it, from the members.\n'colonnade verify' checks FILE offline.",
+		Long:  "Obtain the certificates of all rounds of REFERENCE, and the index that lists it, from the members.\nThe data is read once to check its SHA-256. 'colonnade verify' checks FILE offline.",
 	}
 	addDownloadAction(command, func(reader *client.Client, reference client.Reference, outputPath string) error {
 		return writeOutput(command, outputPath, func(output io.Writer) error {
@@ -73,6 +73,7 @@ func newVerifyCommand() *cobra.Command {
 			fmt.Fprintf(&text, "Every round of %s is certified.\n", result.Reference)
 			fmt.Fprintf(&text, "The index lists it in namespace %q, with %d bytes and SHA-256 %x.\n",
 				result.Namespace, result.Reference.Length(), result.Reference.Digest())
+			command.PrintErrln("Note: the SHA-256 is the publisher's signed claim. 'colonnade certificate' and 'colonnade fetch' compare it with the stored bytes.")
 		}
 		_, err = io.WriteString(command.OutOrStdout(), text.String())
 		return err

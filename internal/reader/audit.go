@@ -23,6 +23,10 @@ const (
 	auditWorkerCount = maxConnections / 2
 	// auditPageCount is the number of header pages with rows that cells are drawn from.
 	auditPageCount = 32
+	// maxAuditedGapRounds bounds the given-up rounds of one gap that cells are drawn from.
+	maxAuditedGapRounds = 1024
+	// A round that only its release time retains is audited until the longer of these margins before its expiry.
+	clockMarginRounds, clockMarginsPerWindow = 4, 256
 )
 
 // AuditOptions configure Reader.Audit.
@@ -67,6 +71,11 @@ type auditRun struct {
 	// committed is nil if the network has no checkpoint.
 	committed   *checkpoint.Checkpoint
 	newestRound round.Number
+	newestTerm  round.Term
+	// clockLag is how far the local clock was behind the newest release time.
+	clockLag time.Duration
+	// abort ends the audit with an error.
+	abort context.CancelCauseFunc
 	// headers are those that the members' cells are drawn from, in ascending order.
 	headers   []*round.Header
 	inventory inventory
@@ -86,7 +95,10 @@ type rowRead struct {
 // window, and stops at a member's first failure. It finds lost rounds in the members'
 // inventories. Options.Timeout applies to each dial and each cell.
 func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error) {
-	directory, err := r.RefreshDirectory(ctx)
+	defer r.watchLink()()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	directory, err := r.mergeDirectories(ctx)
 	if err != nil {
 		return Audit{}, err
 	}
@@ -94,7 +106,7 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 	if err != nil {
 		return Audit{}, err
 	}
-	a := &auditRun{Reader: r, options: options, startedAt: r.scheduler.getTime(), committed: r.getCheckpoint()}
+	a := &auditRun{Reader: r, options: options, startedAt: r.scheduler.getTime(), committed: r.getCheckpoint(), abort: abort}
 	if err := a.selectRounds(ctx); err != nil && !errors.Is(err, errNoRound) {
 		return Audit{}, err
 	}
@@ -133,8 +145,25 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 	return result, nil
 }
 
-func (a *auditRun) getAuditableRange(newest *round.Header) (first, last round.Number) {
-	return coverage.GetAuditableRange(a.GetNetwork().Parameters, newest.Number, a.scheduler.getTime().Sub(newest.ReleasedAt))
+// getAuditableWindow returns the window that every custodian must still have. Its
+// margin in time allows for the custodians' clocks.
+func (a *auditRun) getAuditableWindow(newest round.Number) round.Window {
+	file, now := a.GetNetwork(), a.scheduler.getTime().Add(a.clockLag)
+	window := file.GetWindow(newest, now.Add(max(clockMarginRounds*file.Interval, file.GetRetention()/clockMarginsPerWindow)))
+	window.FirstRound, _ = coverage.GetAuditableRange(file.Parameters, newest, 0)
+	return window
+}
+
+// findFirstRound returns the oldest round that is known to be in window.
+func (a *auditRun) findFirstRound(ctx context.Context, window round.Window) (round.Number, error) {
+	if a.committed == nil {
+		return window.FirstRound, nil
+	}
+	first, err := a.FindWindowStart(ctx, a.committed.Contents, window)
+	if errors.Is(err, ErrAbsent) {
+		return first + 1, nil
+	}
+	return min(first, window.FirstRound), err
 }
 
 // isGivenUp reports whether the checkpoint says that a round does not count.
@@ -149,32 +178,46 @@ func (a *auditRun) selectRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	first, lastSettled := a.getAuditableRange(newest)
-	last := max(first-1, lastSettled)
-	if a.committed != nil {
-		last = max(last, a.committed.Round.Number)
+	newestAge := a.scheduler.getTime().Sub(newest.ReleasedAt)
+	a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, -newestAge)
+	window := a.getAuditableWindow(newest.Number)
+	first, err := a.findFirstRound(ctx, window)
+	if err != nil {
+		return err
 	}
-	a.newestRound, a.inventory.first, a.inventory.rounds = newest.Number, first, make([]columnClaims, last+1-first)
-	for number := first; number <= last; number++ {
-		for claims := &a.inventory.rounds[number-first]; a.isGivenUp(number) && !claims.isSaturated(); {
+	_, lastSettled := coverage.GetAuditableRange(a.GetNetwork().Parameters, newest.Number, newestAge)
+	var decided checkpoint.Contents
+	if a.committed != nil {
+		decided = a.committed.Contents
+	}
+	var numbers []round.Number
+	for number := lastSettled; number >= max(window.FirstRound, decided.Round.Number+1); number-- {
+		numbers = append(numbers, number)
+	}
+	for number := decided.Round.Number; number >= first; number-- {
+		// A long gap is probably a skip of numbers, whose rounds never existed.
+		if number = min(number, decided.SkipGap(round.ID{Number: number}).Number+maxAuditedGapRounds); number >= first {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Reverse(numbers)
+	a.inventory.numbers, a.inventory.rounds = numbers, make([]columnClaims, len(numbers))
+	for index, number := range numbers {
+		for claims := &a.inventory.rounds[index]; a.isGivenUp(number) && !claims.isSaturated(); {
 			claims.addClaim(round.AllColumns()) // No member is asked for it.
 		}
 	}
-	return a.drawHeaders(ctx, first, lastSettled)
+	return a.drawHeaders(ctx, a.inventory.listPages(lastSettled))
 }
 
 // drawHeaders takes the rounds with rows and one variant of the oldest page of the
 // window and of random other pages. Old rounds are the likeliest to be dropped.
-func (a *auditRun) drawHeaders(ctx context.Context, first, last round.Number) error {
-	if first > last {
-		return nil
-	}
-	pages := a.scheduler.newRandom().Perm(int((last-first)/wire.MaxRoundsPerRequest) + 1)
-	oldestIndex := slices.Index(pages, 0)
-	pages[0], pages[oldestIndex] = 0, pages[0]
+func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) error {
+	later := pages[min(1, len(pages)):]
+	a.scheduler.newRandom().Shuffle(len(later), func(i, j int) { later[i], later[j] = later[j], later[i] })
 	for index, usefulCount := 0, 0; index < len(pages) && usefulCount < auditPageCount; index++ {
-		start, earlierCount := first+uint64(pages[index])*wire.MaxRoundsPerRequest, len(a.headers)
-		page, err := a.readHeaderPage(ctx, start, int(min(wire.MaxRoundsPerRequest, last-start+1)))
+		earlierCount := len(a.headers)
+		page, err := a.readHeaderPage(ctx, pages[index])
 		if err != nil {
 			return err
 		}
@@ -193,17 +236,33 @@ func (a *auditRun) drawHeaders(ctx context.Context, first, last round.Number) er
 
 // readHeaderPage returns the variants of each round. It asks further nodes until it has every
 // round, so that a node cannot keep a round out of the audit by omitting its header.
-func (r *Reader) readHeaderPage(ctx context.Context, first round.Number, count int) (map[round.Number][]*round.Header, error) {
+func (a *auditRun) readHeaderPage(ctx context.Context, numbers []round.Number) (map[round.Number][]*round.Header, error) {
+	first, count := numbers[0], int(numbers[len(numbers)-1]-numbers[0])+1
 	// The search waits for each silent node in turn.
-	ctx, cancel := r.withTimeout(ctx, max(r.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
+	ctx, cancel := a.withTimeout(ctx, max(a.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
 	defer cancel()
-	isComplete := func(headers []*round.Header) bool { return len(GroupHeaders(headers)) == count }
-	answers, err := r.collectHeaders(ctx, first, count, absenceQuorum, isComplete)
+	replyCount := 0
+	isComplete := func(headers []*round.Header) bool {
+		replyCount++
+		mayBeSuperseded := slices.ContainsFunc(headers, func(header *round.Header) bool { return header.Term != a.newestTerm })
+		return len(GroupHeaders(headers)) == count && (!mayBeSuperseded || replyCount > 1)
+	}
+	answers, err := a.collectHeaders(ctx, first, count, absenceQuorum, isComplete)
 	return GroupHeaders(answers.headers), err
 }
 
+// runCheck is confirmFailure that aborts the audit if the auditor's link stays interrupted.
+func (a *auditRun) runCheck(ctx context.Context, check func() (hasPassed bool)) {
+	if err := a.confirmFailure(ctx, check); err != nil {
+		a.abort(err)
+	}
+}
+
 func (a *auditRun) auditMember(ctx context.Context, member *membership.Record) (finding coverage.Finding, checkCount int) {
-	finding, checkCount = a.checkCells(ctx, member)
+	a.runCheck(ctx, func() bool {
+		finding, checkCount = a.checkCells(ctx, member)
+		return finding.Outcome != coverage.OutcomeUnreachable && finding.Outcome != coverage.OutcomeSilent
+	})
 	finding.CheckedAt = a.scheduler.getTime()
 	if finding.IsLive && finding.Outcome != coverage.OutcomeInvalid && finding.Outcome != coverage.OutcomeSilent {
 		finding.IsOutdated, _ = inspectEngine(ctx, a.Reader, func(engine *fetch.Engine) bool { // Audit reports the error.
@@ -231,18 +290,16 @@ func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record)
 		case outcome == coverage.OutcomeUnreachable:
 			return coverage.Finding{Outcome: outcome}, checkCount + 1
 		case outcome == coverage.OutcomeBackfilling && !a.isObtainable(ctx, header):
-		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(cell.Round):
+		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(header):
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: cell}, checkCount + 1
 		}
 	}
 	return finding, checkCount
 }
 
-func (a *auditRun) mayHaveExpired(number round.Number) bool {
-	parameters := a.GetNetwork().Parameters
-	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / parameters.Interval)
-	first, _ := coverage.GetAuditableRange(parameters, a.newestRound+elapsedCount, 0)
-	return number < first
+func (a *auditRun) mayHaveExpired(header *round.Header) bool {
+	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / a.GetNetwork().Interval)
+	return a.getAuditableWindow(a.newestRound+elapsedCount).HasExpired(header.Number, header.ReleasedAt)
 }
 
 // isObtainable reports whether one row of a round can be read. No custodian answers
@@ -251,8 +308,11 @@ func (a *auditRun) isObtainable(ctx context.Context, header *round.Header) bool 
 	stored, isStarted := a.rowReads.LoadOrStore(header.Number, &rowRead{finished: make(chan struct{})})
 	read, _ := stored.(*rowRead)
 	if !isStarted {
-		request := &fetch.Request{Header: header, Columns: round.DataColumns(), Rows: round.RowRange{Count: 1}, Mode: fetch.ModeDecode}
-		read.isComplete = a.tryRequest(ctx, request) == nil && request.IsComplete()
+		a.runCheck(ctx, func() bool {
+			request := &fetch.Request{Header: header, Columns: round.DataColumns(), Rows: round.RowRange{Count: 1}, Mode: fetch.ModeDecode}
+			read.isComplete = a.tryRequest(ctx, request) == nil && request.IsComplete()
+			return read.isComplete
+		})
 		close(read.finished)
 	}
 	_, err := receiveValue(ctx, a.Reader, read.finished)

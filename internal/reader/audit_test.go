@@ -2,13 +2,17 @@ package reader_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -23,6 +27,9 @@ type modelWindow struct {
 	*protocoltest.Network
 	// missing columns are absent from every inventory. damaged ones are listed, and refused.
 	missing, damaged map[round.Number]round.ColumnSet
+	// liar, if not nil, claims every column. onRequest, if not nil, precedes each reply with a cell.
+	liar      *engine.Node
+	onRequest func()
 }
 
 func newModelWindow(t testing.TB, memberCount, fullCount, roundCount int) *modelWindow {
@@ -69,10 +76,17 @@ func (c modelCustodian) Step(_ core.Clock, event core.Event) []core.Action {
 	case *wire.InventoryRequest:
 		inventory := &wire.InventoryReply{RequestId: request.RequestId}
 		for offset := range uint64(request.RoundCount) {
-			inventory.AddRound(c.node.Record.Columns.Subtract(c.window.missing[request.FirstRound+offset]))
+			columns := c.node.Record.Columns.Subtract(c.window.missing[request.FirstRound+offset])
+			if c.node == c.window.liar {
+				columns = round.AllColumns()
+			}
+			inventory.AddRound(columns)
 		}
 		reply = inventory
 	case *wire.ColumnsRequest:
+		if c.window.onRequest != nil {
+			c.window.onRequest()
+		}
 		return c.sendCell(received.Peer, request)
 	default:
 		return nil
@@ -85,9 +99,12 @@ func (c modelCustodian) sendCell(peer identity.NodeID, request *wire.ColumnsRequ
 	result := &wire.ColumnResult{RequestId: request.RequestId, Round: number, Column: uint32(column)}
 	result.Status = wire.ColumnStatus_COLUMN_STATUS_BACKFILLING
 	if c.node.Record.Columns.Subtract(w.missing[number]).Subtract(w.damaged[number]).Has(column) {
-		rows := round.RowRange{First: int(request.FirstRow), Count: int(request.RowCount)}
-		chunk := w.GetRound(w.Headers[number-1]).Columns[column].Slice(rows)
-		actions = append(actions, core.SendChunk{Peer: peer, Chunk: chunk, RequestID: request.RequestId})
+		stripeRows, end := w.GetParameters().StripeRows, int(request.FirstRow+request.RowCount)
+		for row := int(request.FirstRow); row < end; row += stripeRows {
+			rows := round.RowRange{First: row, Count: min(stripeRows, end-row)}
+			chunk := w.GetRound(w.Headers[number-1]).Columns[column].Slice(rows)
+			actions = append(actions, core.SendChunk{Peer: peer, Chunk: chunk, RequestID: request.RequestId})
+		}
 		result.Status = wire.ColumnStatus_COLUMN_STATUS_SERVED
 	}
 	return append(actions, core.Send{Peer: peer, Message: result})
@@ -113,6 +130,63 @@ func TestAuditNamesExactlyTheLostRounds(t *testing.T) {
 	require.Contains(t, result.LostRounds, round.Number(200))
 	result, _ = w.runAudit(t, true)
 	require.Equal(t, []round.Number{200, 202}, result.LostRounds)
+}
+
+func TestFalseInventoryHidesNoLostRound(t *testing.T) {
+	t.Parallel()
+	w := newModelWindow(t, 12, 2, 3000)
+	w.missing, w.liar = map[round.Number]round.ColumnSet{200: round.AllColumns(), 2000: round.AllColumns()}, w.Members[0]
+	result, _ := w.runAudit(t, false)
+	require.Equal(t, []round.Number{200, 2000}, result.LostRounds)
+}
+
+func TestPlainAuditFindsDamageThatNoNodeHasNoticed(t *testing.T) {
+	t.Parallel()
+	w := newModelWindow(t, 12, 2, 3000)
+	w.damaged = map[round.Number]round.ColumnSet{200: round.AllColumns(), 1000: round.AllColumns(), 2000: round.AllColumns()}
+	result, _ := w.runAudit(t, false)
+	knownbug.ExpectFailure(t, "W31", func(t testing.TB) { require.Len(t, result.LostRounds, 3) })
+}
+
+func TestOutageOfTheAuditorFailsNoRoundOrMember(t *testing.T) {
+	t.Parallel()
+	for _, remainingCount := range []int{20, 1000} { // These fall into the checks of members and of rounds.
+		w := newModelWindow(t, 12, 2, 300)
+		w.onRequest = func() {
+			if remainingCount--; remainingCount == 0 {
+				nodes := w.Nodes[:len(w.Nodes)-1] // The last is the auditor.
+				protocoltest.SetPartition(1, nodes...)
+				nodes[0].InspectAfter(25*time.Second, func() { protocoltest.SetPartition(0, nodes...) })
+			}
+		}
+		result, _ := w.runAudit(t, true)
+		require.Negative(t, remainingCount)
+		assert.Empty(t, result.LostRounds)
+		assert.Zero(t, result.Members.Failed)
+	}
+}
+
+func TestAuditCoversAMemberThatTheBootstrapNodeOmits(t *testing.T) {
+	runInVirtualTime(t, 5, func(t *testing.T, n *virtualNetwork) {
+		n.commitEntry(round.ID{}, time.Now().Add(-time.Minute))
+		n.Mocks[0].Omitted.Store(n.Records[slices.IndexFunc(n.Records, func(r *membership.Record) bool { return r.NodeID == n.Mocks[4].Record.NodeID })])
+		n.Mocks[4].Stop()
+		result, err := n.openReader(1).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+		require.NoError(t, err)
+		require.Equal(t, 1, result.Members.Failed)
+	})
+}
+
+func TestAuditCoversRoundsThatAreRetainedByTheirReleaseTime(t *testing.T) {
+	for _, skippedCount := range []uint64{0, 1 << 60} {
+		runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+			retained := n.commitDenseHistory(skippedCount)
+			n.Withhold(round.AllColumns())
+			result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+			require.NoError(t, err)
+			require.Equal(t, retained, result.LostRounds)
+		})
+	}
 }
 
 // BenchmarkAuditOfAFullWindow reports the virtual time of a client on 25 Mbit/s, with a tenth of the members down.

@@ -18,6 +18,10 @@ const (
 	parallelSampleCount      = 2
 )
 
+// MaxDigestCheckBytes is the length up to which SampleReference reads all of the data. The
+// samples of one full round are larger.
+const MaxDigestCheckBytes = 1 << 20
+
 // ReadBundle returns the certificates of all rounds of reference, and the index that lists it.
 func (r *Reader) ReadBundle(ctx context.Context, reference round.Reference) (*certificate.Bundle, error) {
 	certificates, err := mapRounds(ctx, r, reference, parallelCertificateCount, r.ReadCertificate)
@@ -98,7 +102,7 @@ type ReferenceSample struct {
 }
 
 // SampleReference is SampleHeader and ReadCertificate for every round of reference. If all
-// pass, it returns ErrUnknown unless the last round's index lists reference.
+// pass, it returns ErrUnknown unless the last round's index lists reference, and small data has its digest.
 func (r *Reader) SampleReference(ctx context.Context, reference round.Reference, sampleCount int) ([]ReferenceSample, error) {
 	samples, err := r.sampleRounds(ctx, reference, sampleCount)
 	if err != nil || slices.ContainsFunc(samples, ReferenceSample.hasFailed) {
@@ -108,7 +112,11 @@ func (r *Reader) SampleReference(ctx context.Context, reference round.Reference,
 	if last.Term.IsZero() {
 		return samples, r.Fetch(ctx, reference, io.Discard) // Term 0 has no index, so only the bytes prove the digest.
 	}
-	return samples, r.addIndex(ctx, &certificate.Bundle{Reference: reference}, last)
+	err = r.addIndex(ctx, &certificate.Bundle{Reference: reference}, last)
+	if err == nil && reference.Length <= MaxDigestCheckBytes {
+		err = r.Fetch(ctx, reference, io.Discard)
+	}
+	return samples, err
 }
 
 func (s ReferenceSample) hasFailed() bool {

@@ -42,6 +42,20 @@ func (r *Reader) ReadCertificate(ctx context.Context, header *round.Header) (*ce
 	}
 }
 
+// isCertified reports whether the node's store or one of the round's sources has its certificate.
+func (r *Reader) isCertified(ctx context.Context, header *round.Header) bool {
+	if r.host.Store != nil {
+		if _, err := r.host.Store.ReadCertificate(header.ID); err == nil {
+			return true
+		}
+	}
+	if header.Term.IsZero() {
+		return false
+	}
+	_, err := r.askForCertificate(ctx, header.ID)
+	return err == nil
+}
+
 // askForCertificate asks each source at most once, until one has the certificate.
 func (r *Reader) askForCertificate(ctx context.Context, id round.ID) (*certificate.Certificate, error) {
 	directory, err := r.GetDirectory(ctx)

@@ -17,22 +17,12 @@ func releaseInFirstTerm(n *readertest.Network) *round.Header {
 	return n.ReleaseInTerm(n.GetNewestRound(), n.GetFirstTerm())
 }
 
-// storeCertificate gives the certificate of header to one of its holders.
-func storeCertificate(n *readertest.Network, header *round.Header) {
-	formed := certificate.Certificate{Header: header, Committee: n.Registry.GetCommittee()}
-	for _, node := range n.Nodes {
-		formed.Receipts = append(formed.Receipts, certificate.SignReceipt(node.PrivateKey, header, round.AllColumns()))
-	}
-	index := slices.IndexFunc(n.Mocks, func(node *readertest.Node) bool { return node.Record.Columns.Has(int(header.Number)) })
-	n.Mocks[index].Certificates.Store(header.Hash, formed.Encode())
-}
-
 func TestCertificateIsFoundAtOneOfManyHolders(t *testing.T) {
 	n := startNetwork(t, slices.Repeat([]int{127}, 32)...)
 	r := openReader(t, n, 0)
 	for range 12 {
 		header := releaseInFirstTerm(n)
-		storeCertificate(n, header)
+		n.StoreCertificate(header)
 		_, err := r.ReadCertificate(t.Context(), header)
 		require.NoError(t, err)
 	}

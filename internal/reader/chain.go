@@ -32,6 +32,8 @@ type chain struct {
 	// the other children to alternatives.
 	resolveFork  func(context.Context) (branch, error)
 	alternatives []branch
+	// asksSeveralNodes is set if no single node may hide a child.
+	asksSeveralNodes bool
 }
 
 // WalkReference calls visit, in order, for each round that holds bytes of
@@ -47,6 +49,21 @@ func (r *Reader) WalkReference(ctx context.Context, reference round.Reference, v
 func (r *Reader) openChain(ctx context.Context, reference round.Reference) (*chain, error) {
 	header, err := r.findHeader(ctx, reference.Round.Number, func(header *round.Header) bool { return header.ID == reference.Round })
 	return &chain{reader: r, tip: header, resolveFork: func(ctx context.Context) (branch, error) { return r.findBranch(ctx, header, reference) }}, err
+}
+
+// proveBranch decides the steps up to byte end of reference, since nodes may show only a second header
+// of a later round. Voters certify one header of a round, so the last round's certificate proves all
+// steps. Without it, only the digest of the whole data does.
+func (c *chain) proveBranch(ctx context.Context, reference round.Reference, end int64) error {
+	trial := &chain{reader: c.reader, tip: c.tip, choices: branch{}}
+	err := trial.walkRange(ctx, reference, 0, end, func(*round.Header, round.Extent) error { return nil })
+	c.resolveFork = nil
+	if trial.tip == c.tip || err == nil && c.reader.isCertified(ctx, trial.tip) {
+		c.choices, c.ahead = trial.choices, trial.ahead
+	} else {
+		c.choices, err = c.reader.findBranch(ctx, c.tip, reference)
+	}
+	return err
 }
 
 // walkRange visits the extents that hold bytes start to end of reference, whose first round is tip.
@@ -85,6 +102,11 @@ func (c *chain) advance(ctx context.Context, expectedCount int64) (err error) {
 		count := int(min(expectedCount+1, wire.MaxRoundsPerRequest))
 		c.ahead, err = c.reader.findHeaders(ctx, c.tip.Number+1, count, c.isCandidate)
 		if err != nil {
+			return err
+		}
+	}
+	if c.asksSeveralNodes {
+		if c.ahead, err = c.reader.addVariants(ctx, c.tip.Number+1, c.ahead); err != nil {
 			return err
 		}
 	}
@@ -143,7 +165,7 @@ func (r *Reader) findBranch(ctx context.Context, first *round.Header, reference 
 		if index == maxBranchCount {
 			return nil, fmt.Errorf("%w: the publisher signed more than %d branches after round %d", ErrUnavailable, maxBranchCount, first.Number)
 		}
-		trial := &chain{reader: r, tip: first, choices: pending[index]}
+		trial := &chain{reader: r, tip: first, choices: pending[index], asksSeveralNodes: r.host.Store == nil}
 		switch err := r.fetchChain(ctx, trial, reference, 0, reference.Length, io.Discard); {
 		case err == nil:
 			return trial.choices, nil

@@ -27,7 +27,7 @@ func (r *Reader) tryRequest(ctx context.Context, request *fetch.Request) error {
 }
 
 // completeRequest is tryRequest with retries. They end when request is complete, or
-// when columns have no responsive source and none has arrived for the timeout.
+// when too many columns have no responsive source and none has arrived for the timeout.
 func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -59,13 +59,19 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 	r.callEngine(func(engine *fetch.Engine) {
 		loop := engine.GetContext()
 		progressAt, obtained, failureCount := loop.Now, request.Obtained, 0
+		// failed had no source late in the timeout. The other columns' queries may be waiting for the downlink.
+		var failed round.ColumnSet
 		var review func()
 		review = func() {
 			// Waiting for the downlink is no failure.
 			if request.Obtained != obtained || failureCount == 0 && request.Unsourced.IsEmpty() {
-				progressAt, obtained, failureCount = loop.Now, request.Obtained, 0
+				progressAt, obtained, failureCount, failed = loop.Now, request.Obtained, 0, round.ColumnSet{}
 			}
-			if loop.Now-progressAt >= r.timeout {
+			if loop.Now-progressAt >= r.timeout/2 {
+				failed = failed.Union(request.Unsourced)
+			}
+			canComplete := failed.IsEmpty() || request.Mode == fetch.ModeDecode && round.ColumnCount-failed.Len() >= round.DataColumnCount
+			if loop.Now-progressAt >= r.timeout && !canComplete {
 				stop()
 				close(finished)
 				return

@@ -32,8 +32,10 @@ type directoryCache struct {
 	mutex     sync.Mutex
 	registry  *membership.Registry
 	directory *membership.Directory
-	// source is the node that supplied the latest download.
-	source identity.NodeID
+	// sources supplied the latest downloads.
+	sources []identity.NodeID
+	// hints stand in for directory until its first download. They are unverified, or nil.
+	hints *membership.Directory
 	// latest is the newest download, running or finished, or nil.
 	latest *directoryDownload
 	// hinted is closed once the download of hints has ended, and nil before it starts.
@@ -71,6 +73,22 @@ func (r *Reader) RefreshDirectory(ctx context.Context) (*membership.Directory, e
 	return r.getCachedDirectory(), nil
 }
 
+// mergeDirectories is RefreshDirectory at two nodes, and at a third if records are still
+// missing, because a node may withhold records or the newest registry.
+func (r *Reader) mergeDirectories(ctx context.Context) (*membership.Directory, error) {
+	directory, err := r.RefreshDirectory(ctx)
+	for count := 1; err == nil && count < maxDirectorySources; count++ {
+		if count > 1 && len(directory.ListRecords()) >= len(r.getRegistry().ListMembers()) {
+			break
+		}
+		if _, err := r.RefreshDirectory(ctx); err != nil {
+			break // The other members are unreachable, as the audit will find.
+		}
+		directory = r.getCachedDirectory()
+	}
+	return directory, err
+}
+
 // getCachedDirectory returns nil before the first download.
 func (r *Reader) getCachedDirectory() *membership.Directory {
 	if r.host.GetDirectory != nil {
@@ -93,7 +111,7 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 	if latest := cache.latest; latest != nil && (latest.finishedAt.IsZero() || r.scheduler.getTime().Sub(latest.finishedAt) < maxAge) {
 		return latest
 	}
-	download, previous := &directoryDownload{finished: make(chan struct{})}, cache.source
+	download, previous := &directoryDownload{finished: make(chan struct{})}, slices.Clone(cache.sources)
 	cache.latest = download
 	r.scheduler.startTask(func() {
 		defer close(download.finished)
@@ -104,7 +122,7 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 			cache.mergeSnapshot(snapshot)
 		}
 		cache.mutex.Unlock()
-		r.updateSources(nil)
+		r.updateSources()
 	})
 	return download
 }
@@ -116,15 +134,15 @@ type directorySnapshot struct {
 }
 
 // downloadFromAny runs download at one known node after another, until it succeeds.
-// The node avoided is left out of the first pass.
+// The nodes avoided are left out of the first pass.
 func (r *Reader) downloadFromAny(
-	ctx context.Context, avoided identity.NodeID, download func(context.Context, *connection) error,
+	ctx context.Context, avoided []identity.NodeID, download func(context.Context, *connection) error,
 ) error {
 	ctx, cancel := r.withTimeout(ctx, r.timeout, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
 	defer cancel()
 	return r.tryPeers(ctx, func() []*membership.Record {
-		nodes := removeNode(r.listKnownNodes(), avoided)
-		avoided = identity.NodeID{}
+		nodes := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool { return slices.Contains(avoided, node.NodeID) })
+		avoided = nil
 		return nodes
 	}, func(peers []*membership.Record) (identity.NodeID, error) {
 		source := &connection{reader: r, peers: peers}
@@ -133,9 +151,9 @@ func (r *Reader) downloadFromAny(
 	})
 }
 
-// downloadSnapshots avoids the previous source, which may have withheld records. A node with a new
+// downloadSnapshots avoids the previous sources, which may have withheld records. A node with a new
 // disk knows few, so others are asked too, for half of the timeout, until one has most members' records.
-func (r *Reader) downloadSnapshots(previous identity.NodeID) (snapshots []directorySnapshot, err error) {
+func (r *Reader) downloadSnapshots(previous []identity.NodeID) (snapshots []directorySnapshot, err error) {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
 	err = r.downloadFromAny(ctx, previous, func(ctx context.Context, source *connection) error {
@@ -172,7 +190,7 @@ func (r *Reader) prepareSources() <-chan struct{} {
 	r.scheduler.startTask(func() {
 		defer close(cache.hinted)
 		if !hasDirectory {
-			_ = r.downloadFromAny(r.lifetime, identity.NodeID{}, r.downloadHints) // Without hints, no column has a source.
+			_ = r.downloadFromAny(r.lifetime, nil, r.downloadHints) // Without hints, no column has a source.
 		}
 	})
 	return cache.hinted
@@ -188,23 +206,35 @@ func (r *Reader) downloadHints(ctx context.Context, source *connection) error {
 		record := *cmp.Or(records[node.NodeID], node)
 		record.Addresses, records[node.NodeID] = node.Addresses, &record
 	}
-	r.updateSources(membership.NewDirectory(slices.Collect(maps.Values(records))))
+	hints := membership.NewDirectory(slices.Collect(maps.Values(records)))
+	r.directory.mutex.Lock()
+	r.directory.hints = hints
+	r.directory.mutex.Unlock()
+	r.updateSources()
 	return err
 }
 
-// updateSources gives a client's engine the directory, or else hints, which may be nil.
-func (r *Reader) updateSources(hints *membership.Directory) {
+// getSources returns the directory, or else the hints, which may be nil.
+func (r *Reader) getSources() *membership.Directory {
+	directory := r.getCachedDirectory()
+	r.directory.mutex.Lock()
+	defer r.directory.mutex.Unlock()
+	return cmp.Or(directory, r.directory.hints)
+}
+
+// updateSources passes getSources to a client's engine.
+func (r *Reader) updateSources() {
 	r.callEngine(func(engine *fetch.Engine) {
-		if directory := cmp.Or(r.getCachedDirectory(), hints); directory != nil {
+		if directory := r.getSources(); directory != nil {
 			engine.GetContext().Notify(core.DirectoryChanged{Directory: directory})
 		}
 	})
 }
 
-// listKnownNodes returns the known members and the bootstrap nodes. A bootstrap node
+// listKnownNodes returns the known or hinted members and the bootstrap nodes. A bootstrap node
 // has the addresses of both its record and the network file.
 func (r *Reader) listKnownNodes() (nodes []*membership.Record) {
-	if directory := r.getCachedDirectory(); directory != nil {
+	if directory := r.getSources(); directory != nil {
 		nodes = slices.Clone(directory.ListRecords())
 	}
 	for _, node := range r.GetNetwork().Bootstrap {
@@ -240,5 +270,5 @@ func (c *directoryCache) mergeSnapshot(snapshot directorySnapshot) {
 		}
 	}
 	records = slices.DeleteFunc(records, func(record *membership.Record) bool { return !c.registry.HasMember(record.NodeID) })
-	c.source, c.directory = snapshot.source, membership.NewDirectory(records)
+	c.sources, c.directory = core.AppendBounded(c.sources, maxDirectorySources-1, snapshot.source), membership.NewDirectory(records)
 }

@@ -46,13 +46,16 @@ func (r *Reader) Fetch(ctx context.Context, reference round.Reference, output io
 	return r.FetchRange(ctx, reference, 0, reference.Length, output)
 }
 
-// FetchRange is Fetch for length bytes from offset on. A range is verified against the
-// signed headers alone, since the reference's SHA-256 covers only the whole.
+// FetchRange is Fetch for length bytes from offset on. A range is verified against
+// certified headers, since the reference's SHA-256 covers only the whole.
 func (r *Reader) FetchRange(ctx context.Context, reference round.Reference, offset, length int64, output io.Writer) error {
 	if offset < 0 || length < 0 || length > reference.Length-offset {
 		return fmt.Errorf("%w: %d bytes from offset %d, but the reference has %d", ErrInvalidRange, length, offset, reference.Length)
 	}
 	rounds, err := r.openChain(ctx, reference)
+	if err == nil && length > 0 && length < reference.Length {
+		err = rounds.proveBranch(ctx, reference, offset+length)
+	}
 	if err != nil {
 		return err
 	}

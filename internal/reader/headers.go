@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -104,13 +105,16 @@ type headerAnswers struct {
 
 // isPruned reports whether most nodes claim to have pruned a round.
 func (a headerAnswers) isPruned(number round.Number) bool {
-	prunedCount := 0
+	return 2*a.countPruned(number) > len(a.oldestRounds)
+}
+
+func (a headerAnswers) countPruned(number round.Number) (prunedCount int) {
 	for _, oldest := range a.oldestRounds {
 		if oldest > number {
 			prunedCount++
 		}
 	}
-	return 2*prunedCount > len(a.oldestRounds)
+	return prunedCount
 }
 
 // collectHeaders asks one node after another, until quorum of them have answered or
@@ -164,17 +168,30 @@ func (r *Reader) ReadNewestHeader(ctx context.Context) (*round.Header, error) {
 	if err != nil || len(answers.headers) == 0 {
 		return nil, cmp.Or(err, errNoRound)
 	}
-	return round.SelectNewest(answers.headers), nil
+	return r.searchBeyondPeers(ctx, round.SelectNewest(answers.headers), answers), nil
 }
 
 // checkExpiry returns ErrExpired if most of several members have pruned a round, and
 // a signed header is a whole retention window above it. Otherwise it returns nil.
 func (r *Reader) checkExpiry(ctx context.Context, number round.Number) error {
 	answers, err := r.collectNewestHeaders(ctx, absenceQuorum)
-	if newest := round.SelectNewest(answers.headers); err == nil && newest != nil && answers.isPruned(number) {
+	isPruned := err == nil && answers.isPruned(number) && answers.countPruned(number) >= round.GetExpiryQuorum(r.countMembers(ctx))
+	if newest := round.SelectNewest(answers.headers); newest != nil && isPruned {
 		if first := r.GetNetwork().GetFirstRetainedRound(newest.Number); number < first {
 			return fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", ErrExpired, number, first)
 		}
 	}
 	return nil
+}
+
+// countMembers returns the size of the signed registry, which a node cannot reduce by withholding records.
+func (r *Reader) countMembers(ctx context.Context) int {
+	if registry := r.getRegistry(); registry != nil {
+		return len(registry.ListMembers())
+	}
+	count, err := inspectEngine(ctx, r, func(engine *fetch.Engine) int { return engine.GetContext().MemberCount })
+	if err != nil {
+		return math.MaxInt
+	}
+	return count
 }

@@ -2,6 +2,7 @@ package reader
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -29,13 +30,36 @@ func (c *columnClaims) isDeficient() bool { return c[0].Len() < round.DataColumn
 // isThin reports whether recovery depends on columns that have fewer than enoughClaimCount claims.
 func (c *columnClaims) isThin() bool { return c[enoughClaimCount-1].Len() < round.DataColumnCount }
 
-// inventory combines the members' claims for consecutive rounds. A claim may be false, so
+// dependsOnOneClaim reports whether recovery depends on columns that only one member claims.
+func (c *columnClaims) dependsOnOneClaim() bool { return c[1].Len() < round.DataColumnCount }
+
+// inventory combines the members' claims for some rounds. A claim may be false, so
 // it is an upper bound on what the members that answered can supply.
 type inventory struct {
-	first round.Number
+	// numbers is ascending, and has the round of each element of rounds.
+	numbers []round.Number
 	// mutex guards the elements of rounds while members are asked.
 	mutex  sync.Mutex
 	rounds []columnClaims
+}
+
+// findIndex returns the index of the first round from number on.
+func (v *inventory) findIndex(number round.Number) int {
+	index, _ := slices.BinarySearch(v.numbers, number)
+	return index
+}
+
+func (v *inventory) getClaims(number round.Number) *columnClaims {
+	return &v.rounds[v.findIndex(number)]
+}
+
+// listPages divides the rounds up to last into runs whose headers one request covers.
+func (v *inventory) listPages(last round.Number) (pages [][]round.Number) {
+	for start, end := 0, 0; start < len(v.numbers) && v.numbers[start] <= last; start = end {
+		end = v.findIndex(min(v.numbers[start]+wire.MaxRoundsPerRequest, last+1))
+		pages = append(pages, v.numbers[start:end])
+	}
+	return pages
 }
 
 // findUnsaturated returns the indexes [start, end) of the next request, from index on.
@@ -45,7 +69,10 @@ func (v *inventory) findUnsaturated(index int) (start, end int) {
 	for start = index; start < len(v.rounds) && v.rounds[start].isSaturated(); {
 		start++
 	}
-	for end = min(len(v.rounds), start+wire.MaxInventoryRounds); end > start && v.rounds[end-1].isSaturated(); {
+	if start == len(v.rounds) {
+		return start, start
+	}
+	for end = v.findIndex(v.numbers[start] + wire.MaxInventoryRounds); end > start && v.rounds[end-1].isSaturated(); {
 		end--
 	}
 	return start, end
@@ -56,17 +83,18 @@ func (v *inventory) findUnsaturated(index int) (start, end int) {
 func (r *Reader) readInventory(ctx context.Context, member *membership.Record, combined *inventory) {
 	isAnswering := true
 	for start, end := combined.findUnsaturated(0); start < end; start, end = combined.findUnsaturated(end) {
-		first := combined.first + uint64(start)
+		first := combined.numbers[start]
+		count := int(combined.numbers[end-1]-first) + 1
 		var claimed []round.ColumnSet
 		if isAnswering {
-			claimed = r.readInventoryPage(ctx, member, first, end-start)
-			isAnswering = len(claimed) == end-start
+			claimed = r.readInventoryPage(ctx, member, first, count)
+			isAnswering = len(claimed) == count
 		}
 		columns := member.GetColumns(first)
 		combined.mutex.Lock()
 		for index := start; index < end; index++ {
 			if isAnswering {
-				columns = claimed[index-start]
+				columns = claimed[combined.numbers[index]-first]
 			}
 			combined.rounds[index].addClaim(columns)
 		}

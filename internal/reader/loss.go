@@ -3,12 +3,12 @@ package reader
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync/atomic"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -19,6 +19,8 @@ const (
 	missProbability = 1e-5
 	// maxConfirmedCount deficient rounds are also read. Beyond it, the inventory alone decides.
 	maxConfirmedCount = 256
+	// maxThinCount thin rounds are spot-checked in every audit. Beyond it, only those that depend on one claim are.
+	maxThinCount = 2048
 	// maxLostCount ends the search for lost rounds, unless AuditOptions.ChecksAllRounds is set.
 	maxLostCount = 2048
 	// sealSourceCount live members are asked for the seal of a round that no checkpoint decides.
@@ -40,7 +42,8 @@ const (
 // lossSearch finds the rounds of an audit's inventory that were promised and cannot be recovered.
 type lossSearch struct {
 	*auditRun
-	deficientCount, thinCount int
+	deficientCount, thinCount, singleClaimCount int
+	pages                                       [][]round.Number
 	// suspects failed a member's spot check. They are ascending.
 	suspects  []round.Number
 	states    []roundState
@@ -58,10 +61,13 @@ func (a *auditRun) findLostRounds(
 			search.deficientCount++
 		} else if rounds[index].isThin() {
 			search.thinCount++
+			if rounds[index].dependsOnOneClaim() {
+				search.singleClaimCount++
+			}
 		}
 	}
-	pageCount := (len(rounds) + wire.MaxRoundsPerRequest - 1) / wire.MaxRoundsPerRequest
-	err := a.RunConcurrently(ctx, pageCount, pageWorkerCount, search.checkPage)
+	search.pages = a.inventory.listPages(math.MaxInt64)
+	err := a.RunConcurrently(ctx, len(search.pages), pageWorkerCount, search.checkPage)
 	if err != nil || !slices.Contains(search.states, stateLost) && !slices.Contains(search.states, stateUndecided) {
 		return []round.Number{}, []round.Number{}, err
 	}
@@ -69,14 +75,14 @@ func (a *auditRun) findLostRounds(
 	if err != nil {
 		return nil, nil, err
 	}
-	oldest, _ := a.getAuditableRange(newest)
-	return search.listRounds(stateLost, oldest), search.listRounds(stateUndecided, oldest), nil
+	oldest, err := a.findFirstRound(ctx, a.getAuditableWindow(newest.Number))
+	return search.listRounds(stateLost, oldest), search.listRounds(stateUndecided, oldest), err
 }
 
 func (s *lossSearch) listRounds(selected roundState, oldest round.Number) []round.Number {
 	numbers := []round.Number{}
 	for index, state := range s.states {
-		if number := s.inventory.first + uint64(index); state == selected && number >= oldest {
+		if number := s.inventory.numbers[index]; state == selected && number >= oldest {
 			numbers = append(numbers, number)
 		}
 	}
@@ -85,24 +91,29 @@ func (s *lossSearch) listRounds(selected roundState, oldest round.Number) []roun
 
 func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 	var numbers []round.Number
-	for index := page * wire.MaxRoundsPerRequest; index < min(len(s.states), (page+1)*wire.MaxRoundsPerRequest); index++ {
-		number := s.inventory.first + uint64(index)
+	for _, number := range s.pages[page] {
 		_, isSuspect := slices.BinarySearch(s.suspects, number)
-		if !s.isGivenUp(number) && (s.options.ChecksAllRounds || isSuspect || s.inventory.rounds[index].isDeficient()) {
+		claims := s.inventory.getClaims(number)
+		isDoubtful := isSuspect || claims.dependsOnOneClaim() || claims.isThin() && s.thinCount <= maxThinCount
+		if !s.isGivenUp(number) && (s.options.ChecksAllRounds || isDoubtful) {
 			numbers = append(numbers, number)
 		}
 	}
 	if len(numbers) == 0 || !s.options.ChecksAllRounds && s.lostCount.Load() >= maxLostCount {
 		return nil
 	}
-	variants, err := s.readHeaderPage(ctx, numbers[0], int(numbers[len(numbers)-1]-numbers[0]+1))
+	variants, err := s.readHeaderPage(ctx, numbers)
 	if err != nil {
 		return err
 	}
 	return s.RunConcurrently(ctx, len(numbers), roundWorkerCount, func(ctx context.Context, index int) error {
 		number := numbers[index]
-		state := s.checkRound(ctx, s.selectHeader(ctx, number, variants))
-		if s.states[number-s.inventory.first] = state; state == stateLost {
+		var state roundState
+		s.runCheck(ctx, func() bool {
+			state = s.checkRound(ctx, s.selectHeader(ctx, number, variants))
+			return state == stateNotLost
+		})
+		if s.states[s.inventory.findIndex(number)] = state; state == stateLost {
 			s.lostCount.Add(1)
 		}
 		return errors.Join(context.Cause(ctx), context.Cause(s.lifetime))
@@ -113,7 +124,7 @@ func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 func (s *lossSearch) selectHeader(ctx context.Context, number round.Number, variants map[round.Number][]*round.Header) *round.Header {
 	switch candidates := variants[number]; len(candidates) {
 	case 0:
-		if s.inventory.rounds[number-s.inventory.first].isDeficient() {
+		if s.inventory.getClaims(number).isDeficient() {
 			return nil
 		}
 	case 1:
@@ -150,12 +161,14 @@ func (s *lossSearch) checkRound(ctx context.Context, header *round.Header) round
 }
 
 func (s *lossSearch) isRecoverable(ctx context.Context, header *round.Header) bool {
-	claims := &s.inventory.rounds[header.Number-s.inventory.first]
+	claims := s.inventory.getClaims(header.Number)
 	if claims.isDeficient() {
 		return s.deficientCount <= maxConfirmedCount && s.isObtainable(ctx, header)
 	}
 	sharingCount := len(s.states)
-	if claims.isThin() {
+	if claims.dependsOnOneClaim() {
+		sharingCount = s.singleClaimCount
+	} else if claims.isThin() {
 		sharingCount = s.thinCount
 	}
 	columns, random := claims[0].List(), s.scheduler.newRandom()

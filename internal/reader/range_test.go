@@ -2,6 +2,8 @@ package reader_test
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"io"
 	"math"
 	"testing"
@@ -37,9 +39,38 @@ func TestFetchRangeAtEveryBoundary(t *testing.T) {
 	}
 }
 
+// releaseFragment adds a round of the first term with a part of the submission that starts round 1.
+func releaseFragment(n *readertest.Network, parent round.ID, data []byte, remainingBytes int) *round.Header {
+	fragment := round.Fragment{FirstRound: 1, Extent: round.Extent{Length: len(data)}, RemainingBytes: int64(remainingBytes)}
+	return n.ReleaseFields(round.HeaderFields{Parent: parent, Term: n.GetFirstTerm(), DataBytes: len(data), Fragments: []round.Fragment{fragment}}, data)
+}
+
 func TestFetchRangeReadsOnlyItsCells(t *testing.T) {
 	n := startNetwork(t, 128)
-	reference, _ := publishRandom(n, 0, 5*maxRows*rowBytes)
+	reference := round.Reference{Length: 5 * maxRows * rowBytes}
+	for remainingCount := 4; remainingCount >= 0; remainingCount-- {
+		header := releaseFragment(n, n.GetNewestRound(), make([]byte, maxRows*rowBytes), remainingCount*maxRows*rowBytes)
+		n.StoreCertificate(header)
+		reference.Round = cmp.Or(reference.Round, header.ID)
+	}
 	require.NoError(t, openReader(t, n, 0).FetchRange(t.Context(), reference, 4*maxRows*rowBytes+10, 1000, io.Discard))
 	require.Less(t, n.ServedBytes.Load(), int64(2*rowBytes))
+}
+
+func TestRangeIgnoresAnUncertifiedSecondHeader(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		first := releaseFragment(n.Network, round.ID{}, []byte("some"), 4)
+		forged, genuine := releaseFragment(n.Network, first.ID, []byte("fake"), 0), releaseFragment(n.Network, first.ID, []byte("data"), 0)
+		n.StoreCertificate(genuine)
+		n.hideRound(genuine, 0)
+		n.hideRound(forged, 1, 2)
+		reference := round.Reference{Round: first.ID, Length: 8, Digest: sha256.Sum256([]byte("somedata"))}
+		var output bytes.Buffer
+		require.NoError(t, n.openReader(1).FetchRange(t.Context(), reference, 4, 4, &output))
+		require.Equal(t, "data", output.String())
+
+		n.hideRound(genuine, 1, 2)
+		require.ErrorIs(t, n.openReader(1).FetchRange(t.Context(), reference, 4, 4, &output), reader.ErrUnavailable)
+		require.Equal(t, "data", output.String())
+	})
 }

@@ -69,6 +69,7 @@ type Reader struct {
 	bufferedRows, fallbackRows *semaphore.Weighted
 	fallbackTokens             chan struct{}
 	directory                  directoryCache
+	staleness                  staleDetector
 	proofs                     proofCache
 	// proven holds headers that were signed before their key was revoked.
 	proven *lru.Cache[round.ID, struct{}]

@@ -90,14 +90,5 @@ func (r *Reader) isAnchor(ctx context.Context, header *round.Header) bool {
 	if last := configuration.LastHeader; last == nil || header.Number >= last.Number {
 		return last != nil && last.ID == header.ID
 	}
-	if r.host.Store != nil {
-		if _, err := r.host.Store.ReadCertificate(header.ID); err == nil {
-			return true
-		}
-	}
-	if header.Term.IsZero() {
-		return false
-	}
-	_, err := r.askForCertificate(ctx, header.ID)
-	return err == nil
+	return r.isCertified(ctx, header)
 }

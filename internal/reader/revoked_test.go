@@ -50,7 +50,7 @@ func TestRevokedKeyCannotAddOrReplaceAnOldRound(t *testing.T) {
 func TestCertificateProvesAHeaderOfARevokedKeyWithoutItsDescendants(t *testing.T) {
 	n := startNetwork(t, round.ColumnCount)
 	header := releaseInFirstTerm(n)
-	storeCertificate(n, header)
+	n.StoreCertificate(header)
 	r := openAfterRevocation(t, n, n.ReleaseInTerm(round.ID{Number: 10}, header.Term))
 	_, err := r.ReadHeader(t.Context(), header.ID)
 	require.NoError(t, err)

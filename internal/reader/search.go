@@ -24,17 +24,27 @@ func (r *Reader) readChainHeader(ctx context.Context, number round.Number, newes
 	if err != nil {
 		return nil, err
 	}
-	highest := round.SelectNewest(variants)
-	if !slices.ContainsFunc(variants, func(variant *round.Header) bool { return variant.Term != highest.Term }) {
-		return highest, nil
-	}
 	if newest == nil {
 		newest, err = r.ReadNewestHeader(ctx)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if highest.Term == newest.Term || number >= newest.Number {
+	if round.SelectNewest(variants).Term.Compare(newest.Term) < 0 {
+		// The one node that answered may not know that its variant is superseded.
+		variants, err = r.addVariants(ctx, number, variants)
+		if err != nil {
+			return nil, err
+		}
+	}
+	switch highest := round.SelectNewest(variants); {
+	case highest.Term.Compare(newest.Term) >= 0:
+		return highest, nil
+	case number == newest.Number:
+		return newest, nil
+	case number > newest.Number:
+		return nil, fmt.Errorf("%w: round %d has only a superseded header, and the newest round is %d", ErrUnavailable, number, newest.Number)
+	case !slices.ContainsFunc(variants, func(variant *round.Header) bool { return variant.Term != highest.Term }):
 		return highest, nil
 	}
 	child, err := r.readChainHeader(ctx, number+1, newest)
@@ -42,6 +52,20 @@ func (r *Reader) readChainHeader(ctx context.Context, number round.Number, newes
 		return nil, err
 	}
 	return r.findHeader(ctx, number, func(header *round.Header) bool { return header.ID == child.GetParentID() })
+}
+
+// addVariants returns known with the further headers of a round that any of several members has.
+func (r *Reader) addVariants(ctx context.Context, number round.Number, known []*round.Header) ([]*round.Header, error) {
+	queryContext, cancel := r.withTimeout(ctx, r.timeout, fmt.Sprintf("no node supplied the headers of round %d", number))
+	defer cancel()
+	answers, err := r.collectHeaders(queryContext, number, 1, absenceQuorum, nil)
+	added := slices.DeleteFunc(answers.headers, func(header *round.Header) bool {
+		return slices.ContainsFunc(known, func(other *round.Header) bool { return other.ID == header.ID })
+	})
+	if err == nil {
+		err = r.proveHeaders(ctx, added)
+	}
+	return append(known, slices.DeleteFunc(added, r.isUnproven)...), err
 }
 
 // ReadHeaders returns signed headers of up to count rounds from first on, with

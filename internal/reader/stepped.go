@@ -49,7 +49,7 @@ func NewSteppedClient(config *core.Config, codec commitment.Codec, timeout time.
 // UseDirectory replaces the download of the directory. It may be called again with a newer one.
 func (c *SteppedClient) UseDirectory(directory *membership.Directory) {
 	c.Reader.host.GetDirectory = func() *membership.Directory { return directory }
-	c.Reader.updateSources(nil)
+	c.Reader.updateSources()
 }
 
 // Go starts run as a task, in the current or the next step. Its ctx ends with Close.

@@ -17,6 +17,12 @@ func (w Window) HasExpired(number Number, releasedAt time.Time) bool {
 	return number < w.FirstRound && releasedAt.Before(w.Cutoff)
 }
 
+// MaxExpiryQuorum is the highest result of GetExpiryQuorum.
+const MaxExpiryQuorum = 3
+
+// GetExpiryQuorum returns how many of a registry's members must have pruned a round before it counts as expired.
+func GetExpiryQuorum(memberCount int) int { return max(1, min(MaxExpiryQuorum, memberCount/2)) }
+
 // updateDelayRounds allows for the rounds between the signing of an update and its arrival at a node.
 const updateDelayRounds = 64
 

@@ -3,6 +3,7 @@
 package configuration
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -14,7 +15,7 @@ import (
 const (
 	// requestInterval separates the requests to a peer that has not supplied an update.
 	requestInterval = time.Second
-	// A client asks the first pollCount peers that connect in each pollInterval.
+	// A client asks the first pollCount peers that connect or answer in each pollInterval.
 	// Old rounds name no newer configuration, so it would not learn of a revocation otherwise.
 	pollCount    = 3
 	pollInterval = time.Minute
@@ -106,8 +107,9 @@ func (d *Downloader) handleReply(peer identity.NodeID, reply *wire.UpdatesReply)
 // Follower keeps a client's Context.Config current. It stores nothing.
 type Follower struct {
 	*Downloader
-	remainingPollCount int
-	pollEndsAt         time.Duration
+	// polled holds the peers that were asked in the current pollInterval.
+	polled     []identity.NodeID
+	pollEndsAt time.Duration
 }
 
 // NewFollower returns the component. context.Config.Network must not be nil.
@@ -120,15 +122,20 @@ func NewFollower(context *core.Context) *Follower {
 // HandleEvent implements core.Component.
 func (f *Follower) HandleEvent(event core.Event) {
 	f.Downloader.HandleEvent(event)
-	connected, isConnected := event.(core.PeerConnected)
-	if !isConnected {
-		return
+	switch event := event.(type) {
+	case core.PeerConnected:
+		f.pollPeer(event.Peer)
+	case core.MessageReceived:
+		f.pollPeer(event.Peer)
 	}
+}
+
+func (f *Follower) pollPeer(peer identity.NodeID) {
 	if f.context.Now >= f.pollEndsAt {
-		f.remainingPollCount, f.pollEndsAt = pollCount, f.context.Now+pollInterval
+		f.polled, f.pollEndsAt = nil, f.context.Now+pollInterval
 	}
-	if f.remainingPollCount > 0 {
-		f.remainingPollCount--
-		f.RequestUpdates(connected.Peer)
+	if len(f.polled) < pollCount && !slices.Contains(f.polled, peer) {
+		f.polled = append(f.polled, peer)
+		f.RequestUpdates(peer)
 	}
 }

@@ -18,7 +18,7 @@ const (
 	urgentRoundCount = 4
 	// floorQuorum is the number of members that must all have pruned a round,
 	// which is also a window old by its number, before it counts as expired.
-	floorQuorum = 3
+	floorQuorum = round.MaxExpiryQuorum
 )
 
 type request struct {
@@ -146,7 +146,8 @@ func (s *Syncer) handleReply(peer identity.NodeID, reply *wire.HeadersReply) {
 func (s *Syncer) updateFloorRound(latest oldestReport) {
 	s.oldestReports = slices.DeleteFunc(s.oldestReports, func(other oldestReport) bool { return other.peer == latest.peer })
 	s.oldestReports = core.AppendBounded(s.oldestReports, floorQuorum, latest)
-	if len(s.oldestReports) < min(floorQuorum, s.countRequiredReplies()) {
+	// The directory may be incomplete, because the node that claims to have pruned supplied it.
+	if len(s.oldestReports) < max(round.GetExpiryQuorum(s.context.MemberCount), min(floorQuorum, s.countRequiredReplies())) {
 		return
 	}
 	newest := s.context.NewestRound

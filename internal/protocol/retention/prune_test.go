@@ -131,3 +131,25 @@ func TestMembersThatSolicitRequestsCannotRaiseTheFloor(t *testing.T) {
 	require.Equal(t, 3, replyCount)
 	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING, member.Machine.Serving.GetView().ClassifyMissingHeader(2))
 }
+
+func TestOnlyKnownMemberCannotRaiseTheFloorOfALargerRegistry(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	member := network.Members[0]
+	network.Run(5 * time.Second)
+	network.RunRounds(1, 1)
+	pushHeader(network, signEmptyRound(t, network, 1_000_000, engine.StartTime.Add(network.Now())))
+	member.Machine.MemberCount = 20
+	replyCount := 0
+	member.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if request, isRequest := send.Message.(*wire.HeadersRequest); isRequest {
+				replyCount++
+				member.Inject(core.MessageReceived{Peer: send.Peer, Message: &wire.HeadersReply{RequestId: request.RequestId, OldestRound: 900}})
+			}
+		}
+	}
+	network.Run(3 * protocoltest.Interval)
+	require.Positive(t, replyCount)
+	require.EqualValues(t, 1, member.Machine.Headers.GetFloorRound())
+}

@@ -2,6 +2,7 @@ package readertest
 
 import (
 	"crypto/ed25519"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
@@ -28,4 +29,14 @@ func (n *Network) SignProof(counted ...round.ID) *checkpoint.Proof {
 	}
 	electorate := certificate.Electorate{Committee: n.Registry.GetCommittee()}
 	return checkpointtest.SignProof(n.File.NetworkID, contents.Sign(n.PublisherKey, n.File.NetworkID), electorate, keys...)
+}
+
+// StoreCertificate gives the certificate of header to one of its holders.
+func (n *Network) StoreCertificate(header *round.Header) {
+	formed := certificate.Certificate{Header: header, Committee: n.Registry.GetCommittee()}
+	for _, node := range n.Nodes {
+		formed.Receipts = append(formed.Receipts, certificate.SignReceipt(node.PrivateKey, header, round.AllColumns()))
+	}
+	index := slices.IndexFunc(n.Mocks, func(node *Node) bool { return node.Record.Columns.Has(int(header.Number)) })
+	n.Mocks[index].Certificates.Store(header.Hash, formed.Encode())
 }

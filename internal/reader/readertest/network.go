@@ -37,6 +37,8 @@ type Network struct {
 	ServedBytes atomic.Int64
 	// RegistryRequestCount counts the downloads of the whole directory.
 	RegistryRequestCount atomic.Int64
+	// Updated, if set, has the configuration updates that the nodes supply.
+	Updated atomic.Pointer[network.File]
 
 	t     Owner
 	codec commitment.Codec

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/seal"
@@ -114,6 +115,10 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	case *wire.RegistryRequest:
 		n.network.RegistryRequestCount.Add(1)
 		replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
+	case *wire.UpdatesRequest:
+		if file := n.network.Updated.Load(); file != nil {
+			replies = append(replies, configuration.NewReply(file, request))
+		}
 	case *wire.RecordsRequest:
 		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
 		for _, record := range n.network.Records {

@@ -1,0 +1,50 @@
+package client_test
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// certifyData certifies a round with stored, whose index lists it under the digest of claimed.
+func certifyData(t *testing.T, stored, claimed []byte) (*client.Client, client.Reference) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+	listed := round.Reference{Round: round.ID{Number: 1}, Length: int64(len(claimed)), Digest: sha256.Sum256(claimed)}
+	index := round.IndexEntry{Namespace: "own", Reference: listed}.AppendEncoding(nil)
+	header := n.ReleaseFields(round.HeaderFields{
+		Term: n.GetFirstTerm(), DataBytes: len(stored), IndexBytes: len(index),
+	}, slices.Concat(stored, index))
+	n.StoreCertificate(header)
+	listed.Round = header.ID
+	reference, err := client.ParseReference(listed.String())
+	require.NoError(t, err)
+	reader, err := client.Open(n.File.Path, client.Options{})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, reader.Close()) })
+	return reader, reference
+}
+
+func TestOtherBytesUnderTheDigestAreDetected(t *testing.T) {
+	for stored, expected := range map[string]error{"data": nil, "fake": client.ErrUnknown} {
+		reader, reference := certifyData(t, []byte(stored), []byte("data"))
+		_, err := reader.GetCertificates(t.Context(), reference)
+		require.ErrorIs(t, err, expected)
+		_, err = reader.SampleReference(t.Context(), reference, 0)
+		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestSampleOfLargeDataDetectsOtherBytes(t *testing.T) {
+	reader, reference := certifyData(t, make([]byte, 2<<20), bytes.Repeat([]byte{1}, 2<<20))
+	_, err := reader.SampleReference(t.Context(), reference, 0)
+	knownbug.ExpectFailure(t, "S13", func(t testing.TB) { require.ErrorIs(t, err, client.ErrUnknown) })
+}

@@ -1,0 +1,68 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// overdueIntervalCount intervals without a newer header suggest that the connected nodes are cut off.
+const overdueIntervalCount = 2
+
+// staleDetector records since when the connected nodes have reported the same newest header.
+type staleDetector struct {
+	mutex             sync.Mutex
+	id                round.ID
+	seenAt, idleUntil time.Time
+}
+
+// isSearchDue also uses the time since newest was first seen, because the local clock may be behind.
+func (d *staleDetector) isSearchDue(newest *round.Header, now time.Time, interval time.Duration) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.id != newest.ID {
+		d.id, d.seenAt, d.idleUntil = newest.ID, now, time.Time{}
+	}
+	return max(now.Sub(d.seenAt), now.Sub(newest.ReleasedAt)) >= overdueIntervalCount*interval && !now.Before(d.idleUntil)
+}
+
+func (d *staleDetector) postponeSearch(until time.Time) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.idleUntil = until
+}
+
+// searchBeyondPeers returns newest, the result of answers, or if that is overdue a newer header
+// of a random other member. Queries prefer connected nodes, which can all be behind one partition.
+func (r *Reader) searchBeyondPeers(ctx context.Context, newest *round.Header, answers headerAnswers) *round.Header {
+	interval := r.GetNetwork().Interval
+	if !r.staleness.isSearchDue(newest, r.scheduler.getTime(), interval) {
+		return newest
+	}
+	others := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool {
+		_, hasAnswered := answers.oldestRounds[node.NodeID]
+		return hasAnswered
+	})
+	order := r.scheduler.newRandom().Perm(len(others))
+	ctx, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
+	defer cancel()
+	var newer atomic.Pointer[round.Header]
+	var answerCount atomic.Int64
+	r.runHedged(ctx, min(len(others), absenceQuorum), func(index int) bool {
+		reply, err := r.ReadHeadersFrom(ctx, others[order[index]], 0, 1)
+		if header := round.SelectNewest(reply.Headers); header != nil && header.IsNewerThan(newest) {
+			newer.Store(header)
+		}
+		return newer.Load() != nil || err == nil && answerCount.Add(1) >= newestQuorum
+	})
+	if newer.Load() == nil {
+		r.staleness.postponeSearch(r.scheduler.getTime().Add(max(interval, silentNodeDelay)))
+	}
+	return cmp.Or(newer.Load(), newest)
+}

@@ -1,0 +1,94 @@
+package reader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// hideRound makes the nodes with the given indexes lack the round of header.
+func (n *virtualNetwork) hideRound(header *round.Header, indexes ...int) {
+	for _, index := range indexes {
+		n.Mocks[index].Missing.Store(header.ID, nil)
+	}
+}
+
+func TestOneStaleNodeDoesNotDecideARoundsHeader(t *testing.T) {
+	runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
+		for range 3 {
+			n.hideRound(n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 1}), 1, 2, 3)
+		}
+		expected := n.ReleaseInTerm(round.ID{}, round.Term{Counter: 2})
+		n.hideRound(expected, 0)
+		n.hideRound(n.ReleaseInTerm(expected.ID, round.Term{Counter: 2}), 0)
+		result, err := n.openReader(1).Sample(t.Context(), 1, 1)
+		require.NoError(t, err)
+		require.Equal(t, expected.ID, result.Header.ID)
+		_, err = n.openReader(1).Sample(t.Context(), 3, 1)
+		require.ErrorIs(t, err, reader.ErrUnavailable)
+	})
+}
+
+func TestClientLooksBeyondItsStalePeers(t *testing.T) {
+	for _, clockLag := range []time.Duration{0, time.Hour} {
+		runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+			first, r := n.commitEntry(round.ID{}, time.Now().Add(clockLag)), n.openReader(3)
+			for _, node := range n.Mocks[:3] {
+				_, err := r.ReadHeadersFrom(t.Context(), node.Record, 0, 1)
+				require.NoError(t, err)
+			}
+			_, err := r.ReadNewestHeader(t.Context())
+			require.NoError(t, err)
+			second := n.commitEntry(first.ID, time.Now().Add(clockLag))
+			n.hideRound(second, 0, 1, 2)
+			time.Sleep(2 * settings.Interval)
+			committed, err := r.PollCheckpoint(t.Context())
+			require.NoError(t, err)
+			newest, err := r.ReadNewestHeader(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, []round.ID{second.ID, second.ID}, []round.ID{committed.Round, newest.ID})
+		})
+	}
+}
+
+func TestClientOutlivesItsBootstrapNodes(t *testing.T) {
+	runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
+		reference, data := publishRandom(n.Network, 0, 1000)
+		r := n.openReader(1)
+		requireFetch(t, r, reference, data)
+		n.Mocks[0].Stop()
+		requireFetch(t, r, reference, data)
+	})
+}
+
+func TestOneNodesPruningClaimExpiresNothing(t *testing.T) {
+	runInVirtualTime(t, 6, func(t *testing.T, n *virtualNetwork) {
+		retained := n.commitEntry(round.ID{}, time.Now())
+		n.commitEntry(round.ID{Number: 10 * retentionRounds}, time.Now())
+		n.Mocks[0].SetFault(readertest.FaultAllPruned)
+		_, err := n.openReader(1).ReadHeader(t.Context(), retained.ID)
+		require.ErrorIs(t, err, reader.ErrUnavailable)
+	})
+}
+
+func TestConnectedClientLearnsOfAnUpdate(t *testing.T) {
+	runInVirtualTime(t, 1, func(t *testing.T, n *virtualNetwork) {
+		reference, data := publishRandom(n.Network, 0, 1000)
+		r := n.openReader(1)
+		requireFetch(t, r, reference, data)
+		updated, err := n.File.SignUpdate(n.RegistryKey, network.Change{NewestRound: 1, Interval: 2 * settings.Interval})
+		require.NoError(t, err)
+		n.Updated.Store(updated)
+		for range 62 {
+			time.Sleep(time.Second)
+			requireFetch(t, r, reference, data)
+		}
+		require.EqualValues(t, 1, r.GetNetwork().GetConfigurationVersion())
+	})
+}

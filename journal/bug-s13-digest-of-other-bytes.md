@@ -1,0 +1,25 @@
+# S13: certificates passed for bytes that were never stored
+
+A model tester found this bug.
+
+## How it showed
+
+A publisher encoded other bytes under a customer's SHA-256. `publish`, `certificate`, `verify` and `sample` succeeded, and only `fetch` failed.
+
+## Cause
+
+Nothing binds the index's SHA-256 to the commitments. Only the data can connect them.
+
+## Fix
+
+`certificate` reads the data and checks its digest before it writes a document. `sample` does so for up to 1 MiB, which covers every alt-DA frame. `verify` says that the digest is the publisher's claim.
+
+The rest stays open. `publish` has no network file, `verify` is offline and has no data, and the purpose of `sample` and of a range read is not to download everything. They need a reference that holds commitments which the customer computed. Those depend on how the publisher packs rows, so that is a new format for references and for packing. A customer who distrusts the publisher runs `certificate` or `fetch` after publishing.
+
+## Cost
+
+`certificate` downloads all of the data, and fails if that is unavailable.
+
+## Test
+
+`TestOtherBytesUnderTheDigestAreDetected` failed before the fix. `TestSampleOfLargeDataDetectsOtherBytes` is expected to fail.

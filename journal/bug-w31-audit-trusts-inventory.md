@@ -1,0 +1,25 @@
+# W31: `audit` passed over lost rounds
+
+A model tester found this bug.
+
+## How it showed
+
+A member with 8 columns claimed 128. 22 of 30 audits then missed a lost round.
+
+## Cause
+
+A round was read only if all claims together had fewer than 64 columns.
+
+## Fix
+
+Every round whose recovery depends on a single member's claim is spot-checked. So are those that depend on two, if there are at most 2,048.
+
+One part stays open. Damage that no member has noticed is in no inventory, and can only be found by reading. Certainty takes 64 columns of every round, about 800 GB for a full window. A plain audit therefore usually misses such damage until the members' scrub finds it, and `--all-rounds` finds it with a probability.
+
+## Cost
+
+In a network where fewer than 64 columns have a second copy, a plain audit reads as much as `--all-rounds`.
+
+## Test
+
+`TestFalseInventoryHidesNoLostRound` failed before the fix. `TestPlainAuditFindsDamageThatNoNodeHasNoticed` is expected to fail.
