@@ -21,6 +21,8 @@ const (
 	// to be active, and every watchPeriod during a submission.
 	searchPeriod, watchPeriod = 250 * time.Millisecond, time.Second
 	stateRequestTimeout       = 5 * time.Second
+	// maxFailedTermCount ends a call while publishers keep failing and replacing each other.
+	maxFailedTermCount = 8
 )
 
 // ErrNoActivePublisher reports that no URL led to a publisher with a term, or that the
@@ -46,7 +48,7 @@ func (p Publisher) submitWithFailover(ctx context.Context, data io.Reader, optio
 	// retryTime has been spent on further attempts in the term of failed. Each counts for at
 	// most half of the timeout, because a long one may have made progress until it failed.
 	var retryTime time.Duration
-	for {
+	for failedTermCount := 0; failedTermCount < maxFailedTermCount; {
 		startedAt := time.Now()
 		if target == nil {
 			searchContext, cancel := context.WithTimeout(ctx, timeout)
@@ -68,7 +70,7 @@ func (p Publisher) submitWithFailover(ctx context.Context, data io.Reader, optio
 			return published, err
 		}
 		if isNewTerm {
-			failed, retryTime = target, 0
+			failed, retryTime, failedTermCount = target, 0, failedTermCount+1
 		} else {
 			retryTime += min(time.Since(startedAt)+searchPeriod, timeout/2)
 		}
@@ -77,6 +79,7 @@ func (p Publisher) submitWithFailover(ctx context.Context, data io.Reader, optio
 			return Publication{}, ctx.Err()
 		}
 	}
+	return Publication{}, lastFailure
 }
 
 // submitUntilReplaced gives up on target once another publisher has a higher
@@ -93,6 +96,9 @@ func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublis
 	published, err := p.postData(ctx, target.url, data, options)
 	cancel()
 	watcher.Wait()
+	if successor != nil && errors.Is(err, context.Canceled) {
+		err = errors.New("another publisher took over during the submission")
+	}
 	return published, successor, err
 }
 

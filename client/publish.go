@@ -150,6 +150,9 @@ func (p Publisher) sendRequest(request *http.Request, reply any) error {
 		reply, err = refusal, refusal
 	}
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(reply); err != nil {
+		if refusal.StatusCode == http.StatusRequestEntityTooLarge {
+			return &APIError{StatusCode: refusal.StatusCode, Code: "too_large", Message: "a proxy limits the size of request bodies"}
+		}
 		return fmt.Errorf("%s %s: invalid reply with status %d: %w", request.Method, request.URL.Redacted(), response.StatusCode, err)
 	}
 	return err

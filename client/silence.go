@@ -8,7 +8,10 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
+	"syscall"
 	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/tcp"
 )
 
 const (
@@ -20,7 +23,11 @@ const (
 
 var defaultHTTPClient = &http.Client{Transport: &http.Transport{
 	DialContext: (&net.Dialer{
-		Timeout: connectionTimeout, Control: setUserTimeout,
+		Timeout: connectionTimeout,
+		Control: func(_, _ string, conn syscall.RawConn) error {
+			tcp.SetUserTimeout(conn, connectionTimeout)
+			return nil
+		},
 		KeepAliveConfig: net.KeepAliveConfig{
 			Enable: true, Idle: connectionTimeout / probeCount, Interval: connectionTimeout / probeCount, Count: probeCount - 1,
 		},

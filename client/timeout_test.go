@@ -129,3 +129,22 @@ func TestFailedCallNoLongerReadsItsData(t *testing.T) {
 	require.Error(t, err)
 	require.Equal(t, 4, data.Len())
 }
+
+func TestPublishersThatFailInTurnEndTheCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		startedAt := time.Now()
+		err := submitInMemory(t, []string{"http://second"}, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+			if request.Method == http.MethodGet || time.Since(startedAt) > time.Hour {
+				return answerAsActive(request, 1+int(time.Since(startedAt)/(20*time.Second)))
+			}
+			return http.StatusServiceUnavailable, `{"error": "disk_failure"}`, nil
+		})
+		require.ErrorContains(t, err, "disk_failure")
+	})
+}
+
+func TestSizeLimitOfAProxyIsARefusal(t *testing.T) {
+	require.ErrorContains(t, submitInMemory(t, nil, strings.NewReader("data"), func(*http.Request) (int, string, error) {
+		return http.StatusRequestEntityTooLarge, "<html>", nil
+	}), "too_large")
+}

@@ -14,10 +14,12 @@ One deadline, set at a term's first failure, limited both the retries and every 
 
 Each search has the whole timeout. Retries within one term have their own budget, of which one attempt uses at most half. Renewing the deadline after every long attempt was rejected: with long round intervals, a publisher without a quorum would be retried forever.
 
+Publishers that failed in turn renewed the deadline without end, so a call now also ends after failures in eight terms.
+
 ## Cost
 
 A failing publisher is tried at least three times.
 
 ## Test
 
-`TestEarlierRetryDoesNotShortenTheWaitForAFailover` failed before the fix.
+`TestEarlierRetryDoesNotShortenTheWaitForAFailover` and `TestPublishersThatFailInTurnEndTheCall` failed before the fix.

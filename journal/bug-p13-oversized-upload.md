@@ -12,7 +12,7 @@ The client announced no length, so the refusal came during the upload. The serve
 
 ## Fix
 
-The client announces the length of a file of 1 MiB or more, which is then refused before the upload. For pipes and other clients, the server closes its sending side and waits a second before it resets the connection.
+The client announces the length of a file of 1 MiB or more, which is then refused before the upload. For pipes and other clients, the server closes its sending side and waits a second before it resets the connection. A proxy's 413 without JSON is reported as `too_large` too.
 
 ## Cost
 
@@ -20,4 +20,4 @@ Bytes that are appended to such a file during its upload are not published.
 
 ## Test
 
-`TestRefusalDuringAnUploadReachesTheClient` and `TestLargeFileAnnouncesItsLength` failed before the fix.
+`TestRefusalDuringAnUploadReachesTheClient`, `TestSizeLimitOfAProxyIsARefusal` and `TestLargeFileAnnouncesItsLength` failed before the fix.

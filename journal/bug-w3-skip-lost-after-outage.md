@@ -14,8 +14,6 @@ After a failed read, the lister waited up to 30 s for any header. If the link re
 
 The client records every silence of its link, and probes an idle link during such reads. A failure counts as a loss only if no silence overlapped the read or the 10 s of dial backoff before it. Otherwise the read is repeated, and after three attempts the call fails as `unavailable`. A pause of the process counts as a silence too. Repeating the read once was rejected, because a second outage would give the same wrong answer.
 
-A search that ended by timeout could also return its internal "reply is inconclusive" error, which would have ended a follower. It now returns the timeout.
-
 ## Cost
 
 A read that waits sends up to two small probes a second. A client that still reaches some node cannot tell unreachable custodians from dead ones, and the note for such a round says so.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,7 @@ func newAltDACommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if parsed, _ := netip.ParseAddrPort(address); !parsed.Addr().IsLoopback() {
-				return cli.NewUsageError("--alt-da-address is %q, expected a loopback IP:PORT, because its client sends no token", address)
+				return cli.NewUsageError("--alt-da-address is %q, expected a loopback IP:PORT", address)
 			}
 			backend.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			if len(flags.urls) > 0 || flags.tokenPath != "" {
@@ -47,7 +48,7 @@ func newAltDACommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return api.ServeAltDA(command.Context(), listener, backend, backend.logger)
+			return api.ServeAltDA(command.Context(), listener, backend, strings.TrimSpace(backend.publisher.Token), backend.logger)
 		},
 	}
 	flags.addFlags(command)

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/subtle"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -11,6 +12,8 @@ import (
 	"mime"
 	"net"
 	"net/http"
+	"net/netip"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +21,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/tcp"
 )
 
 // maxForwardedInputBytes bounds an input that ServeAltDA keeps in memory for a retry.
@@ -33,10 +37,11 @@ var ErrReducedDurability = newError(http.StatusServiceUnavailable, "reduced_dura
 	"too few ordinary members hold the input, so it could be lost with the full-custody nodes; retry once more are up, "+
 		"or start the server with --alt-da-allow-reduced-durability")
 
-// altDAServer serves the OP Stack's DA server protocol. Its client sends no token,
-// which is why the listener is confined to loopback.
+// altDAServer serves the OP Stack's DA server protocol, on loopback.
 type altDAServer struct {
 	frontend
+	// getToken returns the token with which inputs are published, or "" if there is none.
+	getToken     func() string
 	publishInput func(http.ResponseWriter, *http.Request) (round.Reference, error)
 	writeInput   func(http.ResponseWriter, *http.Request, round.Reference) error
 }
@@ -48,10 +53,12 @@ type AltDABackend interface {
 	FetchInput(context.Context, round.Reference, io.Writer) error
 }
 
-// ServeAltDA runs an alt-DA server on a loopback listener until ctx ends.
-func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend, logger *slog.Logger) error {
+// ServeAltDA runs an alt-DA server on a loopback listener until ctx ends. token is
+// that of backend, or empty if it only reads.
+func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend, token string, logger *slog.Logger) error {
 	return altDAServer{
 		frontend: frontend{logger: logger},
+		getToken: func() string { return token },
 		publishInput: func(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
 			input, err := io.ReadAll(limitBody(writer, request, maxForwardedInputBytes))
 			if err != nil {
@@ -74,7 +81,27 @@ func (s altDAServer) serveInputs(ctx context.Context, listener net.Listener) err
 		{http.MethodPost, "/put", s.putInput},
 		{http.MethodPost, "/put/{commitment...}", s.putInput},
 		{http.MethodGet, "/get/{commitment}", limitNetworkReads(s.getInput)},
-	}, checkNotFromBrowser))
+	}, s.authorizePut))
+}
+
+// authorizePut admits a caller that has the token as its password, or that could read the token's
+// file: a process of root or of this user. The OP Stack sends a password only if its URL has one.
+func (s altDAServer) authorizePut(writer http.ResponseWriter, request *http.Request) error {
+	if err := checkNotFromBrowser(writer, request); err != nil {
+		return err
+	}
+	_, password, _ := request.BasicAuth()
+	if token := s.getToken(); token == "" || subtle.ConstantTimeCompare([]byte(password), []byte(token)) == 1 {
+		return nil
+	}
+	server, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	caller, _ := netip.ParseAddrPort(request.RemoteAddr) // An invalid address has no owner.
+	if owner, isFound := tcp.FindOwner(caller, server.AddrPort()); isFound && (owner == 0 || owner == os.Geteuid()) {
+		return nil
+	}
+	writer.Header().Set("WWW-Authenticate", `Basic realm="alt-DA"`)
+	return newError(http.StatusUnauthorized, "unauthorized",
+		"the caller does not run as the server's user, so its URL needs the server's token, as in http://:TOKEN@%s", server)
 }
 
 // checkNotFromBrowser keeps web pages from publishing through a loopback address.

@@ -10,9 +10,11 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/publisher"
+	"github.com/cobalt-relay/colonnade/internal/tcp"
 )
 
 const (
@@ -78,6 +80,12 @@ func (l *evictingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
+	}
+	if socket, ok := conn.(syscall.Conn); ok {
+		// Small writes to an unreachable client never block, so no deadline would end an event stream.
+		if raw, err := socket.SyscallConn(); err == nil {
+			tcp.SetUserTimeout(raw, l.limits.stallTimeout)
+		}
 	}
 	accepted := &connection{Conn: conn, listener: l}
 	for !l.admitConnection(accepted) {

@@ -45,6 +45,7 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	defer heartbeat.Stop()
 	writer.Header().Set("Content-Type", "text/event-stream")
 	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Accel-Buffering", "no") // nginx buffers a response by default.
 	if request.Method == http.MethodHead {
 		return nil // The body would be discarded, so no write could ever end the stream.
 	}

@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +39,9 @@ func serveAltDA(t *testing.T, backend api.AltDABackend) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	var server errgroup.Group
-	server.Go(func() error { return api.ServeAltDA(t.Context(), listener, backend, slog.New(slog.DiscardHandler)) })
+	server.Go(func() error {
+		return api.ServeAltDA(t.Context(), listener, backend, "secret", slog.New(slog.DiscardHandler))
+	})
 	t.Cleanup(func() { require.NoError(t, server.Wait()) })
 	return "http://" + listener.Addr().String()
 }
@@ -74,5 +78,28 @@ func TestHeadOfTheEventStreamReleasesItsConnection(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())
 		require.Equal(t, "text/event-stream", response.Header.Get("Content-Type"))
+	}
+}
+
+func TestEventStreamDisablesProxyBuffering(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 0, 1)
+	network.StartNode(network.GetOptions(1))
+	response, err := http.Get(network.Nodes[1].APIURL + "/v1/events")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, "no", response.Header.Get("X-Accel-Buffering"))
+}
+
+func TestClientFollowsOnlyRedirectsThatKeepTheMethod(t *testing.T) {
+	for statusCode, isFollowed := range map[int]bool{http.StatusMovedPermanently: false, http.StatusPermanentRedirect: true} {
+		mux := http.NewServeMux()
+		mux.Handle("/old", http.RedirectHandler("/new", statusCode))
+		mux.HandleFunc("/new", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, "{}") })
+		server := httptest.NewServer(mux)
+		defer server.Close()
+		client := api.Client{URL: server.URL}
+		require.NoError(t, client.GetJSON(t.Context(), "/old", new(any)))
+		require.Equal(t, isFollowed, client.Call(t.Context(), http.MethodPost, "/old", strings.NewReader("{}"), new(any)) == nil)
 	}
 }

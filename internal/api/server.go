@@ -87,7 +87,11 @@ func (s *Server) Serve(ctx context.Context) error {
 	})
 	if s.altDAListener != nil {
 		group.Go(func() error {
-			return altDAServer{s.frontend, s.publishInput, s.writeData}.serveInputs(ctx, s.altDAListener)
+			getToken := func() string {
+				secret, _ := s.node.GetOperatorToken()
+				return secret
+			}
+			return altDAServer{s.frontend, getToken, s.publishInput, s.writeData}.serveInputs(ctx, s.altDAListener)
 		})
 	}
 	return group.Wait()

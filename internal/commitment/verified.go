@@ -1,6 +1,10 @@
 package commitment
 
-import "github.com/cobalt-relay/colonnade/internal/round"
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
 
 // VerifiedChunk is a chunk that matches its header's commitments. Only this
 // package constructs one, and the store and the send path take only this type.
@@ -11,6 +15,15 @@ func (v VerifiedChunk) Chunk() round.Chunk { return v.chunk }
 
 // IsZero reports whether v is the zero value, which holds no chunk.
 func (v VerifiedChunk) IsZero() bool { return v.chunk.Round.Number == 0 }
+
+// CopyRows is Slice, but the result does not keep the other rows of v in memory.
+func (v VerifiedChunk) CopyRows(rows round.RowRange) VerifiedChunk {
+	if rows != v.chunk.Rows {
+		v = v.Slice(rows)
+		v.chunk.Data = slices.Clone(v.chunk.Data)
+	}
+	return v
+}
 
 // Slice returns the given rows of v without copying. rows must lie inside v.
 func (v VerifiedChunk) Slice(rows round.RowRange) VerifiedChunk {

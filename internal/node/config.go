@@ -163,7 +163,7 @@ func (c Config) Validate() error {
 		{c.CoreCount >= 0 && c.CoreCount <= maxCoreCount, invalidValueError{"core_count", c.CoreCount, fmt.Sprintf("0 to %d", maxCoreCount)}},
 		{c.MaxQueueMiB >= 1 && c.MaxQueueMiB <= maxQueueMiB, invalidValueError{"max_queue_mib", c.MaxQueueMiB, fmt.Sprintf("1 to %d", maxQueueMiB)}},
 		{isHostAndPort(c.APIAddress), invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
-		{c.AltDAAddress == "" || altDAAddress.Addr().IsLoopback(), invalidValueError{"alt_da_address", c.AltDAAddress, "a loopback IP:PORT, because its client sends no token"}},
+		{c.AltDAAddress == "" || altDAAddress.Addr().IsLoopback(), invalidValueError{"alt_da_address", c.AltDAAddress, "a loopback IP:PORT"}},
 		{c.TokenFile != "", invalidValueError{"token_file", c.TokenFile, "a path"}},
 		{new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, invalidValueError{"log_level", c.LogLevel, "debug, info, warn or error"}},
 		{c.LogFormat == "text" || c.LogFormat == "json", invalidValueError{"log_format", c.LogFormat, "text or json"}},

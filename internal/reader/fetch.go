@@ -28,6 +28,8 @@ const (
 	// token returns with the part, or after fallbackTokenTimeout if that is unavailable.
 	fallbackTokenCount   = 6
 	fallbackTokenTimeout = 2 * time.Second
+	// Small downloads have urgentTokenCount tokens of their own, so that they never wait for large ones.
+	urgentTokenCount = 32
 	// clientBudgetScale multiplies the shared limits in a client, which need not fit a member's memory.
 	clientBudgetScale = 2
 	// maxUrgentBytes is the size up to which a download overtakes larger ones, and
@@ -186,13 +188,14 @@ func (d *download) addExtent(header *round.Header, extent round.Extent) error {
 
 func (d *download) takeFallbackToken() (returnToken func(), _ error) {
 	r := d.reader
+	tokens := r.fallbackTokens
 	if d.priority == fetch.PriorityUrgent {
-		return func() {}, nil
+		tokens = r.urgentTokens
 	}
-	if _, err := receiveValue(d.ctx, r, r.fallbackTokens); err != nil {
+	if _, err := receiveValue(d.ctx, r, tokens); err != nil {
 		return nil, err
 	}
-	returnToken = sync.OnceFunc(func() { r.fallbackTokens <- struct{}{} })
+	returnToken = sync.OnceFunc(func() { tokens <- struct{}{} })
 	r.scheduler.startTimer(fallbackTokenTimeout, returnToken)
 	return returnToken, nil
 }

@@ -38,6 +38,7 @@ func (r *Reader) runQuery(ctx context.Context, peers []*membership.Record, query
 // runQueryAt is runQuery for peers that depend on the connections. listPeers runs on the event loop.
 func (r *Reader) runQueryAt(ctx context.Context, listPeers func(*core.PeerTable) []*membership.Record, query fetch.Query) (reply, error) {
 	replies := make(chan reply, 1)
+	query.IsMetadata = true
 	query.OnFailed = func() { replies <- reply{} }
 	query.OnReply = func(sender identity.NodeID, messages []wire.Message) {
 		query.Cancel()

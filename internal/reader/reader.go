@@ -66,11 +66,11 @@ type Reader struct {
 	lifetime context.Context
 	stop     context.CancelCauseFunc
 	// These bound the memory of all fetches together.
-	bufferedRows, fallbackRows *semaphore.Weighted
-	fallbackTokens             chan struct{}
-	directory                  directoryCache
-	staleness                  staleDetector
-	proofs                     proofCache
+	bufferedRows, fallbackRows   *semaphore.Weighted
+	fallbackTokens, urgentTokens chan struct{}
+	directory                    directoryCache
+	staleness                    staleDetector
+	proofs                       proofCache
 	// proven holds headers that were signed before their key was revoked.
 	proven *lru.Cache[round.ID, struct{}]
 }
@@ -83,13 +83,18 @@ func Attach(host Host) *Reader {
 		scale = clientBudgetScale
 	}
 	r.bufferedRows, r.fallbackRows = semaphore.NewWeighted(scale*maxBufferedRows), semaphore.NewWeighted(scale*maxFallbackRows)
-	r.fallbackTokens = make(chan struct{}, scale*fallbackTokenCount)
-	for range cap(r.fallbackTokens) {
-		r.fallbackTokens <- struct{}{}
-	}
+	r.fallbackTokens, r.urgentTokens = newTokens(scale*fallbackTokenCount), newTokens(scale*urgentTokenCount)
 	r.proven, _ = lru.New[round.ID, struct{}](maxProvenHeaders) // The size is positive.
 	r.lifetime, r.stop = context.WithCancelCause(context.Background())
 	return r
+}
+
+func newTokens(count int64) chan struct{} {
+	tokens := make(chan struct{}, count)
+	for range count {
+		tokens <- struct{}{}
+	}
+	return tokens
 }
 
 // Close makes running and later calls fail with ErrClosed, and closes a client's socket.

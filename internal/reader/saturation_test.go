@@ -32,3 +32,17 @@ func TestReadThatCanDecodeWaitsForTheDownlink(t *testing.T) {
 	})
 	require.NoError(t, err)
 }
+
+func TestHeaderRequestOvertakesQueuedSamples(t *testing.T) {
+	t.Parallel()
+	w := newModelWindow(t, 12, 2, 1)
+	var err error
+	runSimulatedClient(t, w.Network, func(ctx context.Context, r *reader.Reader) {
+		// Each sample ends with a request for headers, while the later ones fill the link for longer than the timeout.
+		err = r.RunConcurrently(ctx, 5, 5, func(ctx context.Context, _ int) error {
+			_, err := r.SampleHeader(ctx, w.Headers[0], round.ColumnCount)
+			return err
+		})
+	})
+	require.NoError(t, err)
+}

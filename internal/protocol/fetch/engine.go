@@ -252,7 +252,10 @@ func (e *Engine) enqueue(query *Query) {
 	}
 	queue, index := e.waiting[query.Priority], 0
 	switch {
-	case len(query.tried) > 0:
+	case len(query.tried) > 0 || query.IsMetadata:
+		for index < len(queue) && queue[index].IsMetadata {
+			index++
+		}
 	case query.Priority == PriorityDue:
 		for index = len(queue); index > 0 && queue[index-1].number < query.number; {
 			index--

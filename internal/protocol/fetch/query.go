@@ -28,7 +28,10 @@ const (
 // Query asks for one reply that any of several sources can give.
 type Query struct {
 	Priority Priority
-	Sources  Sources
+	// IsMetadata puts the query before the others of its priority, so that its caller's
+	// timeout measures the sources and not the queued columns.
+	IsMetadata bool
+	Sources    Sources
 	// ExtraDialCount further sources are dialed at once, and the first to connect is asked.
 	ExtraDialCount int
 	BuildMessage   func(requestID uint64) wire.Control

@@ -26,10 +26,15 @@ func (r *Request) addColumns(columns round.ColumnSet) {
 		return
 	}
 	context := r.engine.context
-	id, limit := r.Header.ID, round.DataColumnCount-r.Obtained.Len()
+	id, rows, limit := r.Header.ID, r.Rows, round.DataColumnCount-r.Obtained.Len()
 	var stored []commitment.VerifiedChunk
 	var damage error
-	read := func(resources core.Resources) { stored, damage = readColumns(resources.Store, id, columns, limit) }
+	read := func(resources core.Resources) {
+		stored, damage = readColumns(resources.Store, id, columns, limit)
+		for index, column := range stored {
+			stored[index] = column.CopyRows(rows)
+		}
+	}
 	context.RunFunction(core.QueueRead, read, r.awaitJobs(1, func() {
 		if damage != nil {
 			context.Notify(DamageFound{Number: id.Number, Err: damage})

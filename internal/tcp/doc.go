@@ -1,0 +1,2 @@
+// Package tcp sets options of TCP sockets.
+package tcp

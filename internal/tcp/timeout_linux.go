@@ -1,0 +1,16 @@
+package tcp
+
+import (
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// SetUserTimeout ends conn once sent data is unacknowledged for timeout. Keep-alive probes do not cover that.
+func SetUserTimeout(conn syscall.RawConn, timeout time.Duration) {
+	// This fails on a closed socket, or in a sandbox without the option, whose own limit then applies.
+	_ = conn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}

@@ -1,0 +1,23 @@
+# P26: streams of unreachable clients stayed open
+
+A model tester found this bug.
+
+## How it showed
+
+After 64 clients had become unreachable, `/v1/events` answered 429 far beyond the stall timeout.
+
+## Cause
+
+Events are small, so writes fit into the socket's buffer and no deadline applied.
+
+## Fix
+
+Accepted connections have the stall timeout as their `TCP_USER_TIMEOUT`.
+
+## Cost
+
+Other systems than Linux keep their own retransmission limit.
+
+## Test
+
+`TestUnacknowledgedResponseHasTheStallTimeout` failed before the fix.
