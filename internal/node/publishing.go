@@ -55,7 +55,7 @@ func (n *Node) informPublisher(notice core.Event) {
 	case core.CheckpointLearned:
 		n.publisher.SetCommittedRound(notice.Proof.Checkpoint.Round.Number)
 	case publishing.RoundSkipped:
-		n.Logger.Error("committed round is unreadable; continuing without its retry keys and new tokens",
+		n.Logger.Error("committed round is unreadable; its retry keys and new tokens may be missing",
 			"round", notice.Number, "error", notice.Err)
 	case tokens.RevokedAfterLoss:
 		for _, token := range notice.Tokens {
@@ -65,6 +65,10 @@ func (n *Node) informPublisher(notice core.Event) {
 	case tokens.TableChanged:
 		n.publisher.SetTokens(notice.Table)
 	case publishing.Acknowledged:
+		if notice.UncheckedRound != (round.ID{}) {
+			n.Logger.Info("queued data was published earlier", "namespace", notice.Namespace, "reference", notice.Reference)
+			break
+		}
 		level := slog.LevelInfo
 		if notice.IsDurabilityReduced {
 			level = slog.LevelWarn
