@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"crypto/ed25519"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -11,8 +13,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 )
 
 // Each update must end with publishing working, or be refused before it changes anything.
@@ -96,5 +101,60 @@ func TestCommitteeReplacementRemovesOnlyNamedMembersAndLeavesEnoughCustodians(t 
 	n.requireRefusal("named as lost have answered", append(n.listNodeIDs(n.Nodes[3]), "--replace-committee", "--yes")...)
 	n.updateNetwork(append(n.listNodeIDs(lost...), "--replace-committee", "--yes")...)
 	require.Contains(t, requireSuccess(t, "registry", "list", "--network", n.clientFile), "member count 5.")
+	n.requirePublication(1000)
+}
+
+func TestRotationWhoseLastUpdateWasNotSentCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.saveUpdate(network.Change{IsSuspended: true})
+	file, err := network.Load(n.operatorFile)
+	require.NoError(t, err)
+	registry, err := file.ReadRegistry()
+	require.NoError(t, err)
+	require.NoError(t, remote.VisitBootstrapNodes(t.Context(), file, func(ctx context.Context, connection remote.Connection) error {
+		return remote.SubmitRegistry(ctx, connection, file, registry)
+	}))
+	for _, described := range n.Nodes {
+		devnettest.WaitUntil(t, described.Name+" has the suspension", func() bool { return waitForStatus(t, described).ConfigurationVersion == 1 })
+	}
+	source, err := reader.Open(reader.Options{Network: file})
+	require.NoError(t, err)
+	defer source.Close()
+	base, err := source.ReadNewestHeader(t.Context())
+	require.NoError(t, err)
+	committed, err := source.ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	successor := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	require.NoError(t, identity.WriteKeyFile(getSiblingPath(n.operatorFile, network.PublisherKeyFileName+".new"), successor))
+
+	n.saveUpdate(network.Change{
+		PublisherKey: identity.GetPublicKey(successor), HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: committed.EncodeContents(),
+	})
+	n.updateNetwork("--rotate-publisher-key")
+	n.requirePublication(1000)
+}
+
+func TestRegistryCommandsDoNotSendAStoredSuspension(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.saveUpdate(network.Change{IsSuspended: true})
+	requireFailure(t, "an update is incomplete", "registry", "add", "--network", n.operatorFile, "--yes", identity.NodeID{1}.String())
+	requireFailure(t, "an update is incomplete", "registry", "send", "--network", n.operatorFile)
+	n.requirePublication(1000)
+}
+
+func TestRotationCanBeRepeatedAfterAFailedWriteOfTheRegistry(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	path := getSiblingPath(n.operatorFile, network.RegistryFileName)
+	require.NoError(t, os.Remove(path))
+	require.NoError(t, os.MkdirAll(filepath.Join(path+".tmp", "entry"), 0o700)) // The write needs that name.
+	requireFailure(t, path, "network", "update", "--network", n.operatorFile, "--rotate-registry-key")
+	require.NoError(t, os.RemoveAll(path+".tmp"))
+	n.updateNetwork("--rotate-registry-key")
 	n.requirePublication(1000)
 }

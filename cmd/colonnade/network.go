@@ -119,6 +119,9 @@ func newBootstrapCommand(editFile func(*network.File, round.Hash) error) *cobra.
 			if err := editFile(file, publicKey); err != nil {
 				return err
 			}
+			if err := checkBootstrapEdit(file, publicKey); err != nil {
+				return err
+			}
 			if err := file.Save(); err != nil {
 				return err
 			}
@@ -129,6 +132,18 @@ func newBootstrapCommand(editFile func(*network.File, round.Hash) error) *cobra.
 	command.Flags().StringVar(&networkPath, "network", "", "Path of the network file.")
 	command.Flags().StringVar(&publicKeyText, "public-key", "", "The node's public key, as 'colonnade init' printed it.")
 	return command
+}
+
+// checkBootstrapEdit fails if the updates would undo the addition or removal of publicKey at the next load.
+func checkBootstrapEdit(edited *network.File, publicKey round.Hash) error {
+	saved := *edited.WithoutUpdates()
+	saved.Bootstrap = edited.Bootstrap
+	loaded, err := saved.ApplyUpdates(edited.EncodeUpdates())
+	hasKey := func(node network.BootstrapNode) bool { return round.Hash(node.PublicKey) == publicKey }
+	if err == nil && slices.ContainsFunc(loaded.Bootstrap, hasKey) != slices.ContainsFunc(edited.Bootstrap, hasKey) {
+		return fmt.Errorf("a signed update overrides this change of %s; use 'colonnade network update' with --add-bootstrap or --remove-bootstrap", publicKey)
+	}
+	return err
 }
 
 func loadNetworkFile(path string) (*network.File, error) {

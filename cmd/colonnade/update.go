@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -90,7 +91,7 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 	}
 	// A new user's first contact is the list in the file.
 	if len(f.addedBootstrap)+len(f.removedBootstrap) > 0 && !f.update.IsDryRun {
-		if err := file.Save(); err != nil {
+		if err := saveBootstrapList(*file, f.update.Change.AddedBootstrap); err != nil {
 			return err
 		}
 	}
@@ -98,6 +99,17 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 		command.PrintErrf("Copy %s over the publisher_key_file of each publisher. None needs a restart.\n", file.GetSiblingPath(network.PublisherKeyFileName))
 	}
 	return f.writeConfiguration(command.OutOrStdout(), file)
+}
+
+// saveBootstrapList writes the network file without the earlier addresses of the added nodes.
+func saveBootstrapList(file network.File, added []network.BootstrapNode) error {
+	file.Bootstrap = slices.Clone(file.Bootstrap)
+	for _, node := range added {
+		if err := file.SetBootstrapNode(node); err != nil {
+			return err
+		}
+	}
+	return file.Save()
 }
 
 func (f *updateFlags) parseBase() error {

@@ -65,6 +65,9 @@ func ReadElectorate(file *network.File, term round.Term, input *cryptobyte.Strin
 		return e, errTruncatedElectorate
 	}
 	e.Committee, err = VerifyCommittee(file, term, item)
+	if err == nil {
+		err = file.CheckCommittee(term)
+	}
 	if err != nil {
 		return e, err
 	}

@@ -31,6 +31,8 @@ type Committees struct {
 	Acting, Registered *membership.Committee
 	// IsSealing is set if the newest term needs seals and checkpoints, which outdated members do not sign.
 	IsSealing bool
+	// IsSuspended is set while an update keeps every term from starting.
+	IsSuspended bool
 }
 
 // CountsAsLive reports whether a member with finding counts toward the Margins.
@@ -54,7 +56,7 @@ func FindCommittees(
 			term = proof.Checkpoint.Term
 		}
 	}
-	committees := Committees{Registered: registry.GetCommittee(), IsSealing: term.IsSealing()}
+	committees := Committees{Registered: registry.GetCommittee(), IsSealing: term.IsSealing(), IsSuspended: file.IsSuspended}
 	for _, candidate := range candidates {
 		if candidate != nil && candidate.Hash == term.Committee {
 			committees.Acting = candidate
@@ -121,7 +123,7 @@ func AssessMargins(directory *membership.Directory, committees Committees, getFi
 			m.Committee.SeatableCount++
 		}
 	}
-	m.Risks = m.listRisks()
+	m.Risks = m.listRisks(committees.IsSuspended)
 	return m
 }
 

@@ -113,3 +113,9 @@ func TestSealingSurvivesItsMarginAndIsAtRiskBeforeItIsLost(t *testing.T) {
 		require.Equal(t, []QuorumState{QuorumSafe, QuorumAtRisk, QuorumLost}, slices.Compact(states))
 	}
 }
+
+func TestSuspendedNetworkCannotCommit(t *testing.T) {
+	records := newRecords(250)
+	committees := FindCommittees(&network.File{IsSuspended: true}, signRegistry(t, 1, records), nil, nil, nil)
+	require.Equal(t, []string{"committing lost"}, describeRisks(AssessMargins(membership.NewDirectory(records), committees, markDown(nil))))
+}

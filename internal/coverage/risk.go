@@ -35,7 +35,7 @@ type Risk struct {
 // IsLost reports whether the step cannot succeed now.
 func (r Risk) IsLost() bool { return r.State == QuorumLost }
 
-func (m Margins) listRisks() []Risk {
+func (m Margins) listRisks(isSuspended bool) []Risk {
 	quorum := m.Quorum
 	voters := fmt.Sprintf("%d of the acting committee's %d voters are up", quorum.LiveCount, quorum.VoterCount)
 	committing := Risk{
@@ -45,6 +45,12 @@ func (m Margins) listRisks() []Risk {
 	if quorum.Margin >= 0 && quorum.ColumnCount < round.DataColumnCount {
 		committing.Message = fmt.Sprintf("The voters that are up hold %d columns, and the publisher needs %d to acknowledge data.",
 			quorum.ColumnCount, round.DataColumnCount)
+	}
+	if isSuspended {
+		committing = Risk{
+			RiskCommitting, QuorumLost, "A configuration update has suspended publishing.",
+			"Repeat the interrupted 'colonnade network update', or run it without a change.",
+		}
 	}
 	all := []Risk{committing, {
 		RiskElecting, quorum.ElectionState,

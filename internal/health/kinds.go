@@ -6,6 +6,8 @@ var (
 		"Check the Internet connection, that outgoing UDP is allowed, and that the network file is current."}
 	NetworkMismatch = Kind{"network_mismatch", SeverityCritical,
 		"Get the cooperative's network file, and run 'colonnade init' with it on a new data directory that holds only identity.key."}
+	ConfigurationConflict = Kind{"configuration_conflict", SeverityWarning,
+		"Tell the cooperative. Then put its updates.bin beside this node's network file, and restart the node."}
 	VersionMismatch = Kind{"version_mismatch", SeverityCritical,
 		"Install the release that the cooperative runs. CHANGELOG.md says which releases can be mixed."}
 	AddressFamily = Kind{"address_family", SeverityWarning,

@@ -52,6 +52,12 @@ func (p *Progress) RecordAcceptance(number round.Number) {
 	p.arrivals = slices.DeleteFunc(p.arrivals, func(a arrival) bool { return a.number <= number })
 }
 
+// RewindTo forgets the rounds from number on, whose numbers a new term reuses.
+func (p *Progress) RewindTo(number round.Number) {
+	p.acceptedRound = min(p.acceptedRound, number-1)
+	p.arrivals = slices.DeleteFunc(p.arrivals, func(a arrival) bool { return a.number >= number })
+}
+
 // GetLag returns the lag at uptime.
 func (p *Progress) GetLag(uptime time.Duration, receivedBytes int64) Lag {
 	if len(p.arrivals) == 0 {

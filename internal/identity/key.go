@@ -2,10 +2,12 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -55,8 +57,7 @@ func parseKey(text string) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-// createFile makes path appear with all of content or not at all. A hard link,
-// unlike a rename, fails if path exists.
+// createFile makes path appear with all of content or not at all. It fails if path exists.
 func createFile(path, content string) error {
 	temporary, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".tmp*")
 	if err != nil {
@@ -64,10 +65,27 @@ func createFile(path, content string) error {
 	}
 	_, err = temporary.WriteString(content)
 	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
-		err = os.Link(temporary.Name(), path)
+		err = linkExclusively(temporary.Name(), path, os.Link)
 	}
-	if err = errors.Join(err, os.Remove(temporary.Name())); err != nil {
+	if err = errors.Join(err, os.RemoveAll(temporary.Name())); err != nil {
 		return fmt.Errorf("create %s: %w", path, err)
 	}
 	return vfs.OS.SyncDirectory(filepath.Dir(path))
+}
+
+// linkExclusively gives the file at source the name target, or fails with fs.ErrExist. A hard link does
+// that atomically. File systems without them, such as FAT, get a rename under a lock.
+func linkExclusively(source, target string, link func(source, target string) error) error {
+	if err := link(source, target); err == nil || errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	lock, err := vfs.OS.Lock(target + ".lock")
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if _, err := os.Lstat(target); !errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(err, fs.ErrExist)
+	}
+	return os.Rename(source, target)
 }

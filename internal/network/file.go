@@ -126,6 +126,24 @@ func (f *File) SetBootstrapNode(node BootstrapNode) error {
 	return nil
 }
 
+// MergeBootstrapNodes returns one entry for each key of lists, with all of its addresses, in order of appearance.
+func MergeBootstrapNodes(lists ...[]BootstrapNode) (merged []BootstrapNode) {
+	indexes := map[string]int{}
+	for _, node := range slices.Concat(lists...) {
+		index, isKnown := indexes[string(node.PublicKey)]
+		if !isKnown {
+			index, indexes[string(node.PublicKey)] = len(merged), len(merged)
+			merged = append(merged, BootstrapNode{PublicKey: node.PublicKey})
+		}
+		for _, address := range node.Addresses {
+			if !slices.Contains(merged[index].Addresses, address) {
+				merged[index].Addresses = append(merged[index].Addresses, address)
+			}
+		}
+	}
+	return merged
+}
+
 // ConvertAddress returns the QUIC multiaddress of HOST:PORT. Any other text is
 // returned unchanged.
 func ConvertAddress(address string) string {

@@ -48,8 +48,8 @@ func (f *File) SaveUpdates() error {
 }
 
 // WriteRegistry atomically writes a registry file.
-func WriteRegistry(path string, registry *membership.Registry) error {
-	return replaceFile(path, registry.EncodeUpdate(nil))
+func WriteRegistry(path string, registry *membership.Registry, annotations ...membership.Annotation) error {
+	return replaceFile(path, registry.EncodeFile(annotations))
 }
 
 // ApplyRegistryUpdate is membership.ApplyRegistryUpdate with this network's ID and key.

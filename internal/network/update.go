@@ -56,6 +56,9 @@ type Change struct {
 	// Anchors has the concatenated IDs of accepted, superseded headers. They have neither
 	// a certificate nor a descendant that could prove them once their key is revoked.
 	Anchors []byte `json:"anchors,omitempty"`
+	// GenuineCommittees has the hashes of the committees that may have acted under the
+	// registry keys before RegistryKey; see File.CheckCommittee.
+	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
 }
 
 // updateBody is the signed content of an update.
@@ -72,8 +75,10 @@ type updateBody struct {
 
 // appliedUpdate is an encoded update with the registry key that signed it.
 type appliedUpdate struct {
-	encoded    []byte
-	signingKey ed25519.PublicKey
+	encoded           []byte
+	hash              round.Hash
+	signingKey        ed25519.PublicKey
+	genuineCommittees []round.Hash
 }
 
 // Base is a header from which the registry key made the chain continue.
@@ -115,6 +120,20 @@ func (f *File) GetRegistryKey(version uint64) ed25519.PublicKey {
 	return f.RegistryKey
 }
 
+// CheckCommittee returns round.ErrRevokedKey if both keys of term are replaced, and the rotation did not
+// list its committee. Whoever has those keys can sign a committee of his own, and with it any certificate.
+func (f *File) CheckCommittee(term round.Term) error {
+	if !f.IsKeyRevoked(term.Configuration) {
+		return nil
+	}
+	later := f.updates[term.Configuration:]
+	index := slices.IndexFunc(later, func(update appliedUpdate) bool { return len(update.genuineCommittees) > 0 })
+	if index >= 0 && !slices.Contains(later[index].genuineCommittees, term.Committee) {
+		return fmt.Errorf("committee %s %w and it had no retained round at the rotation", term.Committee, round.ErrRevokedKey)
+	}
+	return nil
+}
+
 // EncodeUpdates returns all updates in the form that ApplyUpdates takes.
 func (f *File) EncodeUpdates() []byte { return slices.Concat(f.ListUpdatesAfter(0)...) }
 
@@ -131,8 +150,19 @@ func (f *File) GetConfigurationHash() round.Hash {
 	if len(f.updates) == 0 {
 		return f.GetDigest()
 	}
-	return sha256.Sum256(f.updates[len(f.updates)-1].encoded)
+	return f.updates[len(f.updates)-1].hash
 }
+
+// GetShortConfigurationHash returns the first 8 bytes of GetConfigurationHash, or 0 without an update.
+func (f *File) GetShortConfigurationHash() uint64 {
+	if len(f.updates) == 0 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(f.updates[len(f.updates)-1].hash[:])
+}
+
+// WithoutUpdates returns the file as it is before its first update.
+func (f *File) WithoutUpdates() *File { return f.getOriginal() }
 
 // SignUpdate returns a copy of f with one more update. key is the current registry key.
 func (f *File) SignUpdate(key ed25519.PrivateKey, change Change) (*File, error) {
@@ -195,7 +225,9 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 	previous.EndRound = body.NewestRound
 	next := *f
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
-	next.updates = append(slices.Clone(f.updates), appliedUpdate{encoded: encoded, signingKey: f.RegistryKey})
+	next.updates = append(slices.Clone(f.updates), appliedUpdate{
+		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: body.GenuineCommittees,
+	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	err = errors.Join(err, next.applyBase(body.Change), next.applyKeys(body.Change), next.applyLimits(body.Change), next.applyBootstrap(body.Change))
 	if err != nil {
@@ -269,6 +301,12 @@ func (f *File) applyBootstrap(change Change) error {
 	for _, node := range change.AddedBootstrap {
 		if len(node.PublicKey) != ed25519.PublicKeySize {
 			return fmt.Errorf("public key of a bootstrap node has %d bytes, expected %d", len(node.PublicKey), ed25519.PublicKeySize)
+		}
+		// The network file may have been edited after the update, so its addresses are dialed too.
+		for _, listed := range f.getOriginal().Bootstrap {
+			if listed.PublicKey.Equal(node.PublicKey) && len(node.Addresses) > 0 {
+				node = MergeBootstrapNodes([]BootstrapNode{node, listed})[0]
+			}
 		}
 		if err := f.SetBootstrapNode(node); err != nil {
 			return err

@@ -71,20 +71,15 @@ func (s countingSource) NextEvent() core.Event {
 
 // handleNotice runs on the event loop.
 func (n *Node) handleNotice(notice core.Event) {
+	n.observed.recordProgress(notice, n.machine.Now, n.machine.GetChainHeight())
 	switch notice := notice.(type) {
 	case core.RoundActivated:
 		n.observed.addRound(notice.Header, n.machine.Wall)
 		n.observed.arrivals.recordHeader(notice.Header, n.machine.Wall, n.machine.Now, estimateClockOffset(n.observed.headerDelays), n.machine.Config.Interval)
 	case core.HeaderVerified:
-		n.observed.progress.RecordHeader(notice.Header.Number, n.machine.Now, n.observed.receivedColumnBytes)
 		n.observed.roundSizes.recordRound(notice.Header.Number, notice.Header.RowCount())
 		n.observed.initialRound.recordRound(notice.Header.Number, notice.Header.ReleasedAt)
-	case core.RoundSampled:
-		n.observed.progress.RecordAcceptance(notice.Header.Number)
-		n.observed.sealProgress.RecordHeader(notice.Header.Number, n.machine.Now, 0)
 	case core.RoundAccepted:
-		n.observed.progress.RecordAcceptance(notice.Header.Number)
-		n.observed.sealProgress.RecordAcceptance(notice.Header.Number)
 		latency := notice.Verdict.AcceptedAt.Sub(notice.Header.ReleasedAt)
 		isCatchUp := n.observed.arrivals.isCatchUp(notice.Header.ID, latency)
 		if !isCatchUp {

@@ -101,6 +101,9 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 	case a.directory != nil && after.ElectionMargin < 0:
 		impact.Warnings = append(impact.Warnings, "Too few voters have started for a quorum, so the new committee cannot take over. "+
 			"Start them, or run 'colonnade registry committee --reseat'.")
+	case a.directory != nil && after.VoterCount-after.LiveCount > before.VoterCount-before.LiveCount && 2*after.ElectionMargin < before.ElectionMargin:
+		impact.Warnings = append(impact.Warnings, fmt.Sprintf("Voters that have not started lower the failures that an election tolerates from %d to %d. "+
+			"Start them, or run 'colonnade registry committee --reseat'.", before.ElectionMargin, after.ElectionMargin))
 	}
 }
 

@@ -45,6 +45,9 @@ func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]member
 			if len(idColumns) == 0 || len(stakeColumns) == 0 {
 				continue
 			}
+			if row.err != nil {
+				return nil, fmt.Errorf("row %d: %w", row.number, row.err)
+			}
 			if len(idColumns)+len(stakeColumns) > 2 {
 				return nil, fmt.Errorf("row %d: the header has several node_id or stake columns", row.number)
 			}
@@ -54,6 +57,11 @@ func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]member
 	}
 	return nil, errors.New("no row has the column names node_id and stake; save the sheet as CSV with that header")
 }
+
+var (
+	nodeIDPattern = regexp.MustCompile(`(?i)[0-9a-f]{64}`)
+	errMergedRows = errors.New(`a quotation mark (") joins this row with later ones, and a node ID is inside the quotation; remove ditto marks`)
+)
 
 type csvRow struct {
 	number int
@@ -78,6 +86,9 @@ func readRows(text string, delimiter rune) (rows []csvRow) {
 		row := csvRow{number: line - embeddedLineCount, cells: cells}
 		for index, cell := range cells {
 			embeddedLineCount += strings.Count(cell, "\n")
+			if strings.Contains(cell, "\n") && strings.ContainsRune(cell, delimiter) && nodeIDPattern.MatchString(cell) {
+				row.err = errMergedRows
+			}
 			cells[index] = strings.TrimSpace(cell)
 		}
 		if strings.Join(cells, "") != "" {

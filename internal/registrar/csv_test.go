@@ -62,6 +62,17 @@ func TestCSVErrorsNameTheRow(t *testing.T) {
 	}
 }
 
+func TestCSVWithDittoMarksLosesNoRow(t *testing.T) {
+	for _, text := range []string{
+		"node_id\tstake\ttown\n$1\t1\t\"\n$2\t1\t\"\n",
+		"town,node_id,stake\n\",$1,1\n\",$2,1\n",
+		"node_id;town;stake\n$1;\";1\n$2;\";2\n",
+	} {
+		_, err := parseTestCSV(text)
+		require.ErrorContains(t, err, "row 2: a quotation mark", "%q", text)
+	}
+}
+
 func TestCSVRowWithoutANodeIDCanBeSkipped(t *testing.T) {
 	var skipped []int
 	skipRow := func(number int) { skipped = append(skipped, number) }

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
 )
 
@@ -81,16 +83,16 @@ type Change struct {
 // the next version. The result is durable on disk before it is sent, so no version
 // is signed twice from one directory. The Change is also valid with ErrNotConfirmed.
 func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error) {
-	path := r.Network.GetSiblingPath(network.RegistryFileName)
 	lock, err := r.lockRegistry()
 	if err != nil {
 		return Change{}, err
 	}
 	defer lock.Close()
-	registry, err := r.LoadRegistry(ctx)
-	if err != nil {
+	local, err := r.loadNewest(ctx)
+	if err = cmp.Or(r.checkInterruptedUpdate(), err); err != nil {
 		return Change{}, err
 	}
+	registry := local.Registry
 	key, err := r.Network.ReadRegistryKey(r.getKeyPath())
 	if err != nil {
 		return Change{}, err
@@ -110,7 +112,7 @@ func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error)
 		return Change{}, err
 	}
 	committee := registry.GetCommittee()
-	isReseated := edit.IsReseating && !slices.Equal(assessed.listVoters(committee), assessed.listVoters(next.GetCommittee()))
+	isReseated := edit.IsReseating && (!committee.IsList() || !slices.Equal(assessed.listVoters(committee), assessed.listVoters(next.GetCommittee())))
 	if isReseated || !maps.Equal(assessed.before, assessed.after) {
 		registry = next
 	}
@@ -125,16 +127,29 @@ func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error)
 	if len(change.Impact.Hazards) > 0 && (edit.Confirm == nil || !edit.Confirm(change)) {
 		return change, ErrNotConfirmed
 	}
-	if err := network.WriteRegistry(path, registry); err != nil {
+	if err := r.publishRegistry(ctx, local.withSuccessor(registry)); err != nil {
 		return Change{}, err
 	}
 	change.IsApplied, change.IsSent = true, r.isOnline()
+	return change, nil
+}
+
+// publishRegistry writes local, and sends it if the registrar is online.
+func (r *Registrar) publishRegistry(ctx context.Context, local localRegistry) error {
+	path := r.Network.GetSiblingPath(network.RegistryFileName)
+	if err := r.writeRegistry(local); err != nil {
+		return err
+	}
 	if !r.isOnline() {
 		fmt.Fprintf(r.Progress, "Wrote %s without sending it. Once nodes are running, use 'colonnade registry send'.\n", path)
-	} else if err := r.submitRegistry(ctx, registry); err != nil {
-		return Change{}, fmt.Errorf("version %d is in %s but was not sent; retry with 'colonnade registry send': %w", change.Version, path, err)
+		return nil
 	}
-	return change, nil
+	if err := r.submitRegistry(ctx, local); errors.Is(err, remote.ErrConflict) {
+		return err
+	} else if err != nil {
+		return fmt.Errorf("version %d is in %s but was not sent; retry with 'colonnade registry send': %w", local.GetHead().Version, path, err)
+	}
+	return r.writeRegistry(localRegistry{Registry: local.Registry})
 }
 
 func (r *Registrar) applyEdit(ctx context.Context, registry *membership.Registry, edit Edit) (assessment, error) {
@@ -143,7 +158,7 @@ func (r *Registrar) applyEdit(ctx context.Context, registry *membership.Registry
 		return assessment{}, err
 	}
 	assessed := assessment{
-		network: r.Network, proofBytes: codec.ProofBytes(), before: NewStakes(registry.ListMembers()), after: Stakes{}, isReplacement: edit.IsReplacement,
+		network: r.Network, proofBytes: codec.ProofBytes(), before: NewStakes(registry.ListMembers()), after: Stakes{},
 	}
 	if !edit.IsReplacement {
 		maps.Copy(assessed.after, assessed.before)

@@ -61,7 +61,7 @@ func (a assessment) checkRemovedRoles(impact *Impact) {
 	if len(fullNodes) > 0 && len(fullNodes) == len(a.directory.ListFullCustody()) {
 		impact.addHazard("It removes every full-custody node: %s.", formatNodeIDs(fullNodes))
 	}
-	if len(removed) > 0 && a.isReplacement && a.isLaunched() && a.directory == nil {
+	if len(removed) > 0 && a.isLaunched() && a.directory == nil {
 		impact.addHazard("It removes members that may include the publisher, because their records could not be read: %s.", formatNodeIDs(removed))
 	}
 }

@@ -54,8 +54,6 @@ type assessment struct {
 	// liveness is zero unless members were dialed.
 	liveness
 	before, after Stakes
-	// isReplacement is set if members are removed by omission and not by name.
-	isReplacement bool
 }
 
 // columnCoverage counts custodians with and without the full-custody nodes and the publisher.

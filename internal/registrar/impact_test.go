@@ -54,21 +54,25 @@ func TestHazardsAndWarnings(t *testing.T) {
 		hazards  []string
 		warnings []string
 	}{
-		"ordinary removal":              {edit: removeNodes(memberIndex, memberIndex+1)},
-		"named removal without records": {edit: func(a *assessment) { a.directory = nil; delete(a.after, member) }},
-		"moderate rise":                 {edit: func(a *assessment) { a.after[member] = 1024 }},
-		"fall":                          {edit: func(a *assessment) { a.after[generated.Nodes[fullIndex].NodeID] = 0 }},
-		"publisher":                     {edit: removeNodes(publisherIndex, publisherIndex+1), hazards: []string{"removes a publisher"}},
-		"full custody":                  {edit: removeNodes(fullIndex, fullIndex+1), hazards: []string{"every full-custody node"}},
-		"bootstrap node":                {edit: removeNodes(bootstrapIndex, bootstrapIndex+1), hazards: []string{"1 of 1 bootstrap nodes"}},
-		"most members":                  {edit: removeNodes(memberIndex+2, nodeCount), hazards: []string{"lose more than half", "keep only 24 columns", "Only 4 voters"}},
-		"replacement without records": {
-			edit: func(a *assessment) { a.directory, a.isReplacement = nil, true; delete(a.after, member) }, hazards: []string{"may include the publisher"},
+		"ordinary removal": {edit: removeNodes(memberIndex, memberIndex+1)},
+		"moderate rise":    {edit: func(a *assessment) { a.after[member] = 1024 }},
+		"fall":             {edit: func(a *assessment) { a.after[generated.Nodes[fullIndex].NodeID] = 0 }},
+		"publisher":        {edit: removeNodes(publisherIndex, publisherIndex+1), hazards: []string{"removes a publisher"}},
+		"full custody":     {edit: removeNodes(fullIndex, fullIndex+1), hazards: []string{"every full-custody node"}},
+		"bootstrap node":   {edit: removeNodes(bootstrapIndex, bootstrapIndex+1), hazards: []string{"1 of 1 bootstrap nodes"}},
+		"most members":     {edit: removeNodes(memberIndex+2, nodeCount), hazards: []string{"lose more than half", "keep only 24 columns", "Only 4 voters"}},
+		"removal without records": {
+			edit: func(a *assessment) { a.directory = nil; delete(a.after, member) }, hazards: []string{"may include the publisher"},
 		},
 		"mistyped stake":            {edit: func(a *assessment) { a.after[member] = 3200 }, hazards: []string{"100 columns and 1.3 TB of disk, which a corrected stake cannot undo for 18d"}},
 		"newcomer's mistyped stake": {edit: func(a *assessment) { a.after[newcomers[0].NodeID] = 3200 }, hazards: []string{"1.3 TB"}},
 		"public key":                {edit: func(a *assessment) { a.after[publicKey] = 0 }, hazards: []string{"1 of 1 new node IDs may be public keys"}},
 		"public key among node IDs": {edit: func(a *assessment) { addNewcomers(a); a.after[publicKey] = 0 }, warnings: []string{publicKey.String(), "--reseat"}},
+		"lower election margin": {edit: func(a *assessment) {
+			for _, node := range newcomers[:25] {
+				a.after[node.NodeID] = 0
+			}
+		}, warnings: []string{"tolerates from 19 to 4"}},
 		"voters that have not started": {
 			edit: func(a *assessment) { addNewcomers(a); removeNodes(nodeCount-10, nodeCount)(a) }, warnings: []string{"--reseat"},
 		},

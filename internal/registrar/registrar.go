@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
@@ -28,6 +29,8 @@ type Registrar struct {
 
 	// dialError is set once no bootstrap node was reachable, to save a second timeout.
 	dialError error
+	// contacts are dialed besides the bootstrap nodes of Network, and precede them.
+	contacts []network.BootstrapNode
 	// sentVersion is the highest configuration version that a bootstrap node has reported.
 	sentVersion uint64
 }
@@ -37,6 +40,16 @@ func (r *Registrar) isOnline() bool { return !r.IsOffline && len(r.Network.Boots
 // LoadRegistry returns the newer of the local file and the network's registry.
 // If the network does not answer, it reports that and uses the file alone.
 func (r *Registrar) LoadRegistry(ctx context.Context) (*membership.Registry, error) {
+	newest, err := r.loadNewest(ctx)
+	if errors.Is(err, remote.ErrConflict) {
+		fmt.Fprintf(r.Progress, "Warning: %v.\n", err)
+		err = nil
+	}
+	return newest.Registry, err
+}
+
+// loadNewest is LoadRegistry with the lineage. Its result is also valid with remote.ErrConflict.
+func (r *Registrar) loadNewest(ctx context.Context) (localRegistry, error) {
 	var downloaded *membership.Registry
 	if r.isOnline() {
 		var err error
@@ -45,17 +58,22 @@ func (r *Registrar) LoadRegistry(ctx context.Context) (*membership.Registry, err
 			fmt.Fprintf(r.Progress, "Could not check the network for a newer registry: %v\n", err)
 		}
 	}
-	newest, err := r.Network.ReadRegistry()
-	if err != nil {
-		return nil, err
+	local, err := r.readLocalRegistry(downloaded)
+	if err == nil && local.Registry == nil && downloaded == nil {
+		err = r.newMissingRegistryError()
 	}
-	if downloaded.GetHead().Supersedes(newest.GetHead()) {
-		newest = downloaded
-	}
-	if newest == nil {
-		return nil, r.newMissingRegistryError()
-	}
-	return newest, ctx.Err()
+	return local.selectNewer(downloaded), cmp.Or(ctx.Err(), err)
+}
+
+// getContacts returns r.Network with the nodes to dial, in an order that all copies of the directory share.
+func (r *Registrar) getContacts() *network.File {
+	contacts := *r.Network
+	contacts.Bootstrap = network.MergeBootstrapNodes(r.contacts, sortBootstrapNodes(r.Network.Bootstrap))
+	return &contacts
+}
+
+func sortBootstrapNodes(nodes []network.BootstrapNode) []network.BootstrapNode {
+	return slices.SortedFunc(slices.Values(nodes), func(a, b network.BootstrapNode) int { return slices.Compare(a.PublicKey, b.PublicKey) })
 }
 
 func (r *Registrar) newMissingRegistryError() error {
@@ -65,7 +83,7 @@ func (r *Registrar) newMissingRegistryError() error {
 // downloadRegistry applies the network's configuration updates to r.Network, and
 // returns the newest registry of the current key that a node has, or nil.
 func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Registry, err error) {
-	err = remote.VisitBootstrapNodes(ctx, r.Network, func(ctx context.Context, connection remote.Connection) error {
+	err = remote.VisitBootstrapNodes(ctx, r.getContacts(), func(ctx context.Context, connection remote.Connection) error {
 		version, err := remote.ReadConfigurationVersion(ctx, connection)
 		if err != nil {
 			return err
@@ -129,25 +147,46 @@ func (r *Registrar) downloadDirectory(ctx context.Context) (directory *membershi
 
 // SendRegistry sends the local registry file to the network.
 func (r *Registrar) SendRegistry(ctx context.Context) error {
-	registry, err := r.Network.ReadRegistry()
-	if err != nil {
+	// Sending also works from a read-only directory, whose file then keeps its lineage.
+	lock, lockError := r.lockRegistry()
+	if lockError == nil {
+		defer lock.Close()
+	}
+	// The file may have the key of an update that this directory lacks.
+	if _, err := r.downloadRegistry(ctx); err != nil {
 		return err
 	}
-	if registry == nil {
-		return fmt.Errorf("%s does not exist", r.Network.GetSiblingPath(network.RegistryFileName))
+	local, err := r.readLocalRegistry(nil)
+	if err = cmp.Or(r.checkInterruptedUpdate(), err); err != nil {
+		return err
 	}
-	return r.submitRegistry(ctx, registry)
+	if local.Registry == nil {
+		return fmt.Errorf("%s does not exist, or its key was replaced", r.Network.GetSiblingPath(network.RegistryFileName))
+	}
+	err = r.submitRegistry(ctx, local)
+	if err == nil && lockError == nil {
+		err = r.writeRegistry(localRegistry{Registry: local.Registry})
+	}
+	return err
 }
 
-func (r *Registrar) submitRegistry(ctx context.Context, registry *membership.Registry) error {
+func (r *Registrar) submitRegistry(ctx context.Context, local localRegistry) error {
 	if r.dialError != nil {
 		return r.dialError
 	}
-	err := remote.VisitBootstrapNodes(ctx, r.Network, func(ctx context.Context, connection remote.Connection) error {
-		return remote.SubmitRegistry(ctx, connection, r.Network, registry)
+	err := remote.VisitBootstrapNodesInOrder(ctx, r.getContacts(), func(ctx context.Context, connection remote.Connection) error {
+		// A node that lacks the newest key has no registry of that key.
+		current, err := remote.DownloadRegistry(ctx, connection, r.Network)
+		if err != nil && !errors.Is(err, round.ErrRevokedKey) {
+			return err
+		}
+		if err := local.checkConflict(current); err != nil {
+			return err
+		}
+		return remote.SubmitRegistry(ctx, connection, r.Network, local.Registry)
 	})
 	if err == nil {
-		fmt.Fprintf(r.Progress, "The network accepted registry version %d.\n", registry.GetHead().Version)
+		fmt.Fprintf(r.Progress, "The network accepted registry version %d.\n", local.GetHead().Version)
 	}
 	return err
 }

@@ -77,8 +77,12 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 		}
 	}
 	s.pollMembers(ctx, ids, 0)
-	if len(s.newestHeaders) == 0 {
-		return nil, cmp.Or(ctx.Err(), errors.New("no member reported its newest round"))
+	// Members that have just started are still catching up.
+	for deadline := time.Now().Add(slowMemberTimeout); len(s.newestHeaders) == 0; s.pollMembers(ctx, ids, 0) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, cmp.Or(ctx.Err(), errors.New("no member reported its newest round"))
+		}
+		time.Sleep(pollInterval)
 	}
 	s.acting = s.findActingCommittee(ctx)
 	s.pollMembers(ctx, slices.DeleteFunc(s.acting.ListVoters(directory), func(id identity.NodeID) bool { return slices.Contains(ids, id) }), 0)
@@ -122,7 +126,7 @@ func (s *memberScan) pollMembers(ctx context.Context, ids []identity.NodeID, ver
 func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	for ; ; time.Sleep(pollInterval) {
+	for ; version > 0; time.Sleep(pollInterval) {
 		message, err := s.source.Request(ctx, record, func(requestID uint64) wire.Control {
 			return &wire.UpdatesRequest{RequestId: requestID, KnownVersion: math.MaxUint64}
 		})

@@ -21,7 +21,7 @@ import (
 
 // maxRequestedBytes bounds an update without its base. The rest of network.MaxUpdateBytes
 // holds the largest base, so that no update is found too large during a suspension.
-const maxRequestedBytes = 128 << 10
+const maxRequestedBytes = 96 << 10
 
 // Update is a request for a configuration update. If it changes nothing, the
 // local updates are sent again, and a suspension ends.
@@ -79,7 +79,7 @@ func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*ne
 	}
 	err = u.applyUpdate(ctx)
 	if err != nil && r.Network.IsSuspended {
-		err = fmt.Errorf("%w; publishing is suspended until this command is repeated, or run without a change", err)
+		err = fmt.Errorf("%w; publishing may be suspended until this command is repeated, or run without a change", err)
 	}
 	return r.Network, err
 }
@@ -95,8 +95,8 @@ type updater struct {
 	downloaded *membership.Registry
 	// registryVersion is the highest version that a new registry must exceed.
 	registryVersion uint64
-	// contacts are the bootstrap nodes before and after the update.
-	contacts []network.BootstrapNode
+	// stored is the registry from which registry was derived, as the registry file has or would have it.
+	stored localRegistry
 }
 
 func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
@@ -112,17 +112,26 @@ func (u *updater) promoteKeys() error {
 }
 
 func (u *updater) loadState(ctx context.Context) (err error) {
-	downloaded, err := u.downloadRegistry(ctx)
-	if err != nil {
+	if err := u.recoverPendingRegistry(); err != nil {
 		return err
 	}
+	// A moved node may be the only one that is up.
+	u.contacts = network.MergeBootstrapNodes(u.Change.AddedBootstrap, u.Network.Bootstrap)
+	downloaded, err := u.downloadRegistry(ctx)
+	if errors.Is(err, network.ErrConflictingUpdate) {
+		return fmt.Errorf("%w; %s", err, conflictRemedy)
+	} else if err != nil {
+		return err
+	}
+	u.contacts = network.MergeBootstrapNodes(sortBootstrapNodes(u.Network.Bootstrap), u.contacts)
 	if err := u.promoteKeys(); err != nil {
 		return err
 	}
 	local, registryError := u.Network.ReadRegistryOfAnyKey()
 	u.key, err = u.Network.ReadRegistryKey(u.getKeyPath())
-	u.registry, u.contacts = cmp.Or(local, downloaded), slices.Concat(u.Network.Bootstrap, u.Change.AddedBootstrap)
-	switch isBehind := downloaded.GetHead().Supersedes(u.registry.GetHead()); {
+	u.registry = cmp.Or(local, downloaded)
+	hasReplacedKey := u.registry.GetHead().Verify(u.Network.NetworkID, u.Network.RegistryKey) != nil
+	switch isBehind := downloaded.GetHead().Supersedes(u.registry.GetHead()) || downloaded != nil && hasReplacedKey; {
 	case err != nil || registryError != nil:
 		return errors.Join(err, registryError)
 	case u.registry == nil:
@@ -133,11 +142,26 @@ func (u *updater) loadState(ctx context.Context) (err error) {
 	case isBehind && !u.RotatesRegistryKey:
 		u.registry = downloaded
 	}
+	if err := u.loadLineage(downloaded); err != nil {
+		return err
+	}
 	u.downloaded, u.registryVersion = downloaded, u.registry.GetHead().Version
 	if version := downloaded.GetHead().Version; version < math.MaxInt64 { // A thief of the key may have used up the versions.
 		u.registryVersion = max(u.registryVersion, version)
 	}
 	return u.signRegistryIfStale()
+}
+
+// loadLineage fails if the update would lose a change of the local registry, or of downloaded.
+func (u *updater) loadLineage(downloaded *membership.Registry) (err error) {
+	u.stored, err = u.readLocalRegistry(downloaded)
+	if errors.Is(err, remote.ErrConflict) && u.KeepsLocalRegistry {
+		err = nil
+	}
+	if u.stored.GetHead() != u.registry.GetHead() {
+		u.stored = localRegistry{Registry: u.registry}
+	}
+	return err
 }
 
 // signRegistryIfStale signs the same members and seats again after a change of the key.
@@ -172,7 +196,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 			return err
 		}
 	}
-	source, err := reader.Open(reader.Options{Network: u.Network, Timeout: pollTimeout})
+	source, err := reader.Open(reader.Options{Network: u.getContacts(), Timeout: pollTimeout})
 	if err != nil {
 		return err
 	}
@@ -183,6 +207,9 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	}
 	u.Change.NewestRound = members.getNewestRound()
 	seats, err := u.checkUpdate(ctx, members)
+	if err == nil && u.RotatesRegistryKey {
+		u.Change.GenuineCommittees, err = members.listGenuineCommittees(ctx)
+	}
 	if err == nil && u.needsBase() {
 		err = u.setBase(ctx, members, seats)
 	}
@@ -335,42 +362,4 @@ func (u *updater) prepareKeys() error {
 		u.key, u.Change.RegistryKey = key, identity.GetPublicKey(key)
 	}
 	return u.signRegistryIfStale()
-}
-
-func (u *updater) signUpdate(ctx context.Context, key ed25519.PrivateKey, change network.Change) error {
-	updated, err := u.Network.SignUpdate(key, change)
-	if err != nil {
-		return err
-	}
-	u.Network = updated
-	return u.sendUpdate(ctx)
-}
-
-// sendUpdate writes the configuration, the keys and the registry, and sends them.
-func (u *updater) sendUpdate(ctx context.Context) error {
-	if err := u.Network.SaveUpdates(); err != nil {
-		return err
-	}
-	if err := errors.Join(u.promoteKeys(), network.WriteRegistry(u.Network.GetSiblingPath(network.RegistryFileName), u.registry)); err != nil {
-		return err
-	}
-	// Nodes keep a thief's newer registry until the update after the suspension replaces its key.
-	sent := u.registry
-	if u.Network.IsSuspended && u.downloaded.GetHead().Supersedes(sent.GetHead()) {
-		sent = u.downloaded
-	}
-	contacted := *u.Network
-	contacted.Bootstrap = u.contacts
-	err := remote.VisitBootstrapNodes(ctx, &contacted, func(ctx context.Context, connection remote.Connection) error {
-		if err := remote.SubmitRegistry(ctx, connection, u.Network, sent); err != nil {
-			return err
-		}
-		_, err := remote.DownloadConfiguration(ctx, connection, u.Network) // It fails if the node stored another update.
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("configuration %d is in %s but was not sent; retry with 'colonnade network update' without a change: %w",
-			u.Network.GetConfigurationVersion(), u.Network.GetSiblingPath(network.UpdatesFileName), err)
-	}
-	return nil
 }

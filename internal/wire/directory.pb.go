@@ -42,7 +42,7 @@ type DirectorySummary struct {
 	ReceiverRecord []byte `protobuf:"bytes,6,opt,name=receiver_record,json=receiverRecord,proto3" json:"receiver_record,omitempty"`
 	// The number of records behind digest.
 	RecordCount uint32 `protobuf:"varint,7,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
-	// The sender's configuration version, which is durable.
+	// The sender's configuration version.
 	ConfigurationVersion uint64 `protobuf:"varint,8,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
 	// Set if the next two fields list every record that the sender has obtained from
 	// others than the receiver since its previous summary on this connection.
@@ -50,8 +50,12 @@ type DirectorySummary struct {
 	// One byte for each of changed_fingerprints.
 	ChangedBuckets      []byte   `protobuf:"bytes,10,opt,name=changed_buckets,json=changedBuckets,proto3" json:"changed_buckets,omitempty"`
 	ChangedFingerprints []uint64 `protobuf:"fixed64,11,rep,packed,name=changed_fingerprints,json=changedFingerprints,proto3" json:"changed_fingerprints,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The first 8 bytes of the hash of the sender's last configuration update, or 0.
+	ConfigurationHash uint64 `protobuf:"fixed64,12,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
+	// The sender's highest round, in the first summary. A new member sizes its disk by it.
+	NewestRound   uint64 `protobuf:"varint,13,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectorySummary) Reset() {
@@ -159,6 +163,20 @@ func (x *DirectorySummary) GetChangedFingerprints() []uint64 {
 		return x.ChangedFingerprints
 	}
 	return nil
+}
+
+func (x *DirectorySummary) GetConfigurationHash() uint64 {
+	if x != nil {
+		return x.ConfigurationHash
+	}
+	return 0
+}
+
+func (x *DirectorySummary) GetNewestRound() uint64 {
+	if x != nil {
+		return x.NewestRound
+	}
+	return 0
 }
 
 // RegistryRequest asks for the newest registry. The answer is RegistryPage messages.
@@ -575,7 +593,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xb9\x03\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\x8b\x04\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -588,7 +606,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x0fhas_all_changes\x18\t \x01(\bR\rhasAllChanges\x12'\n" +
 	"\x0fchanged_buckets\x18\n" +
 	" \x01(\fR\x0echangedBuckets\x121\n" +
-	"\x14changed_fingerprints\x18\v \x03(\x06R\x13changedFingerprints\"M\n" +
+	"\x14changed_fingerprints\x18\v \x03(\x06R\x13changedFingerprints\x12-\n" +
+	"\x12configuration_hash\x18\f \x01(\x06R\x11configurationHash\x12!\n" +
+	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\"M\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +

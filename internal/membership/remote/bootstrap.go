@@ -25,10 +25,15 @@ const (
 	visitTimeout  = 30 * time.Second
 	// extraDialTimeout is the wait for each further node after a successful visit.
 	extraDialTimeout = 500 * time.Millisecond
+	// orderTimeout is how long VisitBootstrapNodesInOrder waits for an earlier node once a later one is connected.
+	orderTimeout = 2 * time.Second
 )
 
 // ErrUnreachable reports that no bootstrap node accepted a connection.
 var ErrUnreachable = errors.New("no bootstrap node is reachable")
+
+// ErrConflict ends the visits, and is their result even if an earlier one has succeeded.
+var ErrConflict = errors.New("the registry key has signed conflicting changes")
 
 // VisitBootstrapNodes calls visit for one bootstrap node after another, in the
 // order in which they connect, until a call succeeds. It then visits up to two
@@ -41,17 +46,33 @@ func VisitBootstrapNodes(ctx context.Context, file *network.File, visit func(con
 // VisitBootstrapNodesFrom is VisitBootstrapNodes over conn, which it closes. A
 // nil conn selects a new socket.
 func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
+	c := &bootstrapConnection{undialed: slices.Clone(file.Bootstrap)}
+	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
+	return c.visitNodes(ctx, conn, file, visit)
+}
+
+// VisitBootstrapNodesInOrder is VisitBootstrapNodes, but starts with the first listed node that
+// is up. Concurrent callers with the same list thus meet at one node, which decides between them.
+func VisitBootstrapNodesInOrder(ctx context.Context, file *network.File, visit func(context.Context, Connection) error) error {
+	c := &bootstrapConnection{undialed: slices.Clone(file.Bootstrap)}
+	for _, node := range file.Bootstrap {
+		c.preferred = append(c.preferred, node.GetNodeID())
+	}
+	return c.visitNodes(ctx, nil, file, visit)
+}
+
+func (c *bootstrapConnection) visitNodes(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
 	opened, err := transport.Open(transport.Options{NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), PacketConn: conn, IsDialOnly: true})
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	c := &bootstrapConnection{transport: opened, undialed: slices.Clone(file.Bootstrap)}
-	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
+	c.transport = opened
 	err = fmt.Errorf("%w (the network file lists %d)", ErrUnreachable, len(file.Bootstrap))
-	for successCount := 0; successCount < maxVisitCount && ctx.Err() == nil; {
+	for successCount := 0; successCount < maxVisitCount && ctx.Err() == nil && !errors.Is(err, ErrConflict); {
 		if successCount == 0 {
 			c.waitForConnection(ctx)
+			c.waitForPreferred(ctx)
 		} else {
 			dialContext, cancel := context.WithTimeout(ctx, extraDialTimeout)
 			c.waitForConnection(dialContext)
@@ -60,11 +81,11 @@ func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *net
 		if len(c.connected) == 0 {
 			break
 		}
-		c.current, c.connected = c.connected[0], c.connected[1:]
+		c.current, c.connected, c.isClosed = c.connected[0], c.connected[1:], false
 		visitContext, cancel := context.WithTimeout(ctx, visitTimeout)
 		if visitError := visit(visitContext, c); visitError == nil {
 			successCount, err = successCount+1, nil
-		} else if successCount == 0 {
+		} else if successCount == 0 || errors.Is(visitError, ErrConflict) {
 			err = fmt.Errorf("bootstrap node %s: %w", c.current, visitError)
 		}
 		cancel()
@@ -83,6 +104,10 @@ type bootstrapConnection struct {
 	// connected lists the nodes that are connected and not yet visited.
 	connected []identity.NodeID
 	current   identity.NodeID
+	// isClosed is set once current has disconnected.
+	isClosed bool
+	// preferred orders the nodes that have neither failed nor been visited. It is empty if any order will do.
+	preferred []identity.NodeID
 }
 
 // waitForConnection returns once a node is connected, every dial has failed, or ctx ends.
@@ -108,6 +133,21 @@ func (c *bootstrapConnection) waitForConnection(ctx context.Context) {
 	}
 }
 
+// waitForPreferred moves the most preferred node that connects within orderTimeout to the start of connected.
+func (c *bootstrapConnection) waitForPreferred(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	for len(c.preferred) > 0 && len(c.connected) > 0 {
+		if index := slices.Index(c.connected, c.preferred[0]); index >= 0 {
+			c.connected[0], c.connected[index], c.preferred = c.connected[index], c.connected[0], c.preferred[1:]
+			return
+		}
+		if _, err := c.readEvent(ctx); err != nil {
+			c.preferred = c.preferred[1:]
+		}
+	}
+}
+
 // readEvent waits for an event, which may be nil, and tracks the connections.
 func (c *bootstrapConnection) readEvent(ctx context.Context) (core.Event, error) {
 	select {
@@ -121,8 +161,10 @@ func (c *bootstrapConnection) readEvent(ctx context.Context) (core.Event, error)
 		c.pendingDialCount--
 		c.connected = append(c.connected, event.Peer)
 	case core.DialFailed:
+		c.preferred = slices.DeleteFunc(c.preferred, func(peer identity.NodeID) bool { return peer == event.Peer })
 		c.pendingDialCount--
 	case core.PeerDisconnected:
+		c.isClosed = c.isClosed || event.Peer == c.current
 		c.connected = slices.DeleteFunc(c.connected, func(peer identity.NodeID) bool { return peer == event.Peer })
 	}
 	return event, nil
@@ -134,7 +176,7 @@ func (c *bootstrapConnection) Send(_ context.Context, message wire.Control) erro
 }
 
 func (c *bootstrapConnection) Receive(ctx context.Context) (wire.Message, error) {
-	for {
+	for !c.isClosed {
 		event, err := c.readEvent(ctx)
 		if err != nil {
 			return nil, err
@@ -145,8 +187,6 @@ func (c *bootstrapConnection) Receive(ctx context.Context) (wire.Message, error)
 			}
 			return received.Message, nil
 		}
-		if disconnected, ok := event.(core.PeerDisconnected); ok && disconnected.Peer == c.current {
-			return nil, errors.New("the connection was closed")
-		}
 	}
+	return nil, errors.New("the connection was closed")
 }

@@ -232,7 +232,9 @@ func requestRecords(ctx context.Context, connection Connection, request *wire.Re
 // supersedes registry, or a newer configuration.
 func SubmitRegistry(ctx context.Context, connection Connection, file *network.File, registry *membership.Registry) error {
 	head, version := registry.GetHead(), file.GetConfigurationVersion()
-	replies := []wire.Control{&wire.DirectorySummary{RegistryHead: head.Encode(), ConfigurationVersion: version, ExpectsReply: true}}
+	replies := []wire.Control{&wire.DirectorySummary{
+		RegistryHead: head.Encode(), ConfigurationVersion: version, ConfigurationHash: file.GetShortConfigurationHash(), ExpectsReply: true,
+	}}
 	for {
 		for ; len(replies) > 0; replies = replies[1:] {
 			if err := connection.Send(ctx, replies[0]); err != nil {
@@ -258,6 +260,8 @@ func SubmitRegistry(ctx context.Context, connection Connection, file *network.Fi
 				return fmt.Errorf("the node has a different registry of version %d, which supersedes version %d", other.Version, head.Version)
 			case message.ConfigurationVersion > version && other.Verify(file.NetworkID, file.RegistryKey) != nil:
 				return fmt.Errorf("the node's registry %w", round.ErrNewerConfiguration)
+			case other.Version > 0 && other.Verify(file.NetworkID, file.RegistryKey) != nil:
+				return fmt.Errorf("the node's registry has another key in configuration %d", version)
 			}
 		}
 	}

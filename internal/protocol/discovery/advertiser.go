@@ -52,6 +52,9 @@ type advertiser struct {
 	registry  *membership.Registry
 	addresses []string
 	offers    []offer
+	// reportedRound is the highest round that a peer claimed on connecting. It stands in
+	// for the headers that a new node lacks when it checks its disk.
+	reportedRound round.Number
 	// networkRecord is the newest own record that a peer has shown.
 	networkRecord *membership.Record
 	stage         stage
@@ -207,7 +210,7 @@ func (a *advertiser) updateAdvertisement() {
 		a.exposeStage(a.stage)
 	}
 	stakeCount := getStakeGroupCount(config, a.registry)
-	job := &advertisementJob{config: config, newestRound: a.context.NewestRound}
+	job := &advertisementJob{config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
 	var current offer
 	hasOffer := len(a.offers) > 0 && !a.isDeferred(a.offers[0])
 	if hasOffer {
@@ -232,7 +235,7 @@ func (a *advertiser) updateAdvertisement() {
 // isDeferred reports whether o is a rise that waits until the node can sign a record.
 // Only the disk would have it until then, so a disk loss would shrink the advertisement.
 func (a *advertiser) isDeferred(o offer) bool {
-	return a.stage == stageProvisional && !o.isConfigured && o.GroupCount > a.context.Custody.GetCurrentCount()
+	return a.stage == stageProvisional && o.GroupCount > a.context.Custody.GetCurrentCount()
 }
 
 // advanceHolds applies a fall locally before it is written, the reverse of a
@@ -296,6 +299,7 @@ func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 	case job.isRefused():
 		if current.isConfigured {
 			a.spaceError = job.spaceError
+			a.repeatOfferLater(current)
 		}
 		current.reportResult(job.spaceError)
 	case job.writeError != nil:

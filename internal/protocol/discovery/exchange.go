@@ -3,6 +3,7 @@ package discovery
 import (
 	"crypto/ed25519"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -49,6 +50,7 @@ type peerState struct {
 	digest               uint64
 	recordCount          int
 	summaryAt            time.Duration
+	configurationHash    uint64
 	// headKey is the registry key with which head was verified, or nil.
 	headKey ed25519.PublicKey
 	// sync is kept per peer, so that one peer's empty answer cannot hide another's records.
@@ -191,6 +193,7 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	summary := &wire.DirectorySummary{
 		RegistryHead: e.replica.registry.GetHead().Encode(), Digest: e.replica.getDigest(), ExpectsReply: expectsReply,
 		RecordCount: uint32(e.replica.recordCount), ConfigurationVersion: e.context.Config.GetConfigurationVersion(),
+		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(),
 	}
 	if expectsReply {
 		remote.polledUntil = e.context.Now + pollLifetime
@@ -211,6 +214,7 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	if !remote.hasSentFirst {
 		remote.hasSentFirst, summary.IsFirst = true, true
 		summary.ReceiverRecord = e.replica.getRecord(remote.peer).Encode()
+		summary.NewestRound = e.context.NewestRound
 	}
 	if own := e.advertiser.durable.Record; own != remote.sentRecord {
 		remote.sentRecord, summary.SenderRecord = own, own.Encode()
@@ -222,7 +226,7 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 // handleSummary returns an error only for a provably invalid summary.
 func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySummary) error {
 	head, err := membership.DecodeRegistryHead(summary.RegistryHead)
-	remote.head, remote.configurationVersion = head, summary.ConfigurationVersion
+	remote.head, remote.configurationVersion, remote.configurationHash = head, summary.ConfigurationVersion, summary.ConfigurationHash
 	if err = errors.Join(ignoreUnverifiable(err), e.checkHead(remote)); err != nil {
 		return err
 	}
@@ -236,6 +240,9 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		e.sendSummary(remote, false)
 	}
 	if summary.IsFirst && !remote.isNode {
+		if e.isTrusted(remote.peer) {
+			e.advertiser.reportedRound = max(e.advertiser.reportedRound, min(summary.NewestRound, math.MaxInt64))
+		}
 		if _, err := e.checkRecord(remote, summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
 			return err
 		}
@@ -272,7 +279,7 @@ func (e *exchange) checkHead(remote *peerState) error {
 		return nil
 	}
 	if !newest.GetRegistryKey(remote.configurationVersion).Equal(newest.RegistryKey) ||
-		!e.puller.isNewerHead(remote.head) {
+		!e.puller.isNewerHead(remote.head) || remote.conflictsWith(newest) {
 		return nil
 	}
 	if remote.head != e.verifiedHead || !newest.RegistryKey.Equal(e.verifiedHeadKey) {

@@ -15,6 +15,8 @@ const (
 	// scanRoundCount bounds the memory of one listing.
 	scanRoundCount = 4096
 	storeOverhead  = 1.05
+	// offerRetryIntervals separates the checks of a configured offer that did not fit.
+	offerRetryIntervals = 25
 )
 
 // checkSpace returns an ErrInsufficientSpace unless groupCount columns of every
@@ -53,4 +55,18 @@ func checkSpace(config *core.Config, s store.Store, newest round.Number, groupCo
 		return fmt.Errorf("%w: group count %d needs %d more bytes, and %d are free", ErrInsufficientSpace, groupCount, neededBytes, freeBytes)
 	}
 	return nil
+}
+
+// repeatOfferLater queues a refused offer again, unless another one has taken effect by then.
+// Backfilled headers may show that the rounds are smaller than checkSpace had to assume.
+func (a *advertiser) repeatOfferLater(refused offer) {
+	offeredCount := a.durable.OfferedCount
+	a.context.After(offerRetryIntervals*a.context.Config.Interval, func() {
+		if a.context.NewestRound > 0 {
+			a.reportedRound = 0 // A false claim must not refuse the offer for good.
+		}
+		if a.durable.OfferedCount == offeredCount {
+			a.queueOffer(refused)
+		}
+	})
 }

@@ -39,3 +39,22 @@ func TestRiseMustFitEveryRetainedRoundAndFullFutureRounds(t *testing.T) {
 		require.NoError(t, n.offerCustody(64), name)
 	}
 }
+
+func TestNewMembersConfiguredCountMustFitTheNetworksRounds(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	header, err := round.SignHeader(c.PublisherKey, c.File.NetworkID, round.ID{Number: 5}, time.Unix(0, 0), nil)
+	require.NoError(t, err)
+	require.NoError(t, c.nodes[0].store.Commit(store.Batch{Header: header, PinnedGroupCount: 8}))
+	n := c.nodes[1]
+	n.config.OfferedGroupCount = round.ColumnCount
+	n.store.SetFreeBytes(1 << 20)
+	startNodes(c.nodes...)
+	c.waitForConvergence()
+	require.Equal(t, custody.MinGroupCount, n.service.GetOwnRecord().Columns.Len())
+	require.ErrorIs(t, n.service.GetStatus().SpaceError, discovery.ErrInsufficientSpace)
+
+	n.store.SetFreeBytes(1 << 40)
+	c.runFor(30 * interval)
+	require.Equal(t, round.ColumnCount, n.service.GetOwnRecord().Columns.Len())
+	require.NoError(t, n.service.GetStatus().SpaceError)
+}

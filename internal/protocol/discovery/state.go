@@ -114,6 +114,9 @@ func loadRegistry(config *core.Config, s store.Store) (*membership.Registry, err
 	// A registry counts as missing if its key was replaced, or is named by an update that the store has lost.
 	stored, _ := config.Network.ApplyRegistryUpdate(nil, encoded)
 	supplied, err := config.Network.ReadRegistry()
+	if errors.Is(err, membership.ErrInvalidRegistry) { // Its key may be that of an update which the node has yet to learn.
+		return stored, nil
+	}
 	if err != nil || !supplied.GetHead().Supersedes(stored.GetHead()) {
 		return stored, err
 	}
@@ -154,7 +157,9 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	fitsDisk := func(groupCount int) bool {
 		return groupCount <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, initial.NewestRound, groupCount) == nil
 	}
-	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && fitsDisk(offered) {
+	// A node without a record has yet to learn from its peers how many rounds are retained.
+	knowsRounds := next.Record != nil || config.IsDirectorySupplied || config.OfferedGroupCount <= custody.MinGroupCount
+	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && knowsRounds && fitsDisk(offered) {
 		next.OfferedCount, next.ConfiguredCount = offered, offered
 	}
 	stakeCount := getStakeGroupCount(config, initial.Registry)

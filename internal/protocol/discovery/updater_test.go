@@ -80,7 +80,7 @@ func (n *testNode) readReportedVersion() uint64 {
 
 // rotateRegistryKey publishes an update with a new registry key, and a registry of that key.
 func (c *cluster) rotateRegistryKey() {
-	key := newKey(1)
+	key := newKey(2)
 	registry, err := membership.SignRegistry(key, c.File.NetworkID, 2, c.Registry.ListMembers())
 	require.NoError(c.t, err)
 	c.Registry = registry
@@ -149,6 +149,22 @@ func TestNewRegistryKeyReplacesAnyRegistryOfTheOldKey(t *testing.T) {
 	c.waitForConfiguration(1)
 	startNodes(stopped)
 	c.waitForConfiguration(1)
+}
+
+func TestNodeWithAConflictingUpdateReportsItAndIsNotBanned(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	n.stop()
+	c.rotateRegistryKey()
+	c.waitForConfiguration(1)
+	conflicting, err := c.File.SignUpdate(c.RegistryKey, network.Change{MaxRows: 64})
+	require.NoError(t, err)
+	n.config.Network = conflicting
+	startNodes(n)
+	c.runFor(20 * time.Second)
+	c.waitForConfiguration(1)
+	require.Len(t, n.context.CollectProblems(), 1)
+	require.Empty(t, c.nodes[0].context.CollectProblems(), "one member's claim")
 }
 
 func TestRevokedKeyMakesNoPublisher(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -58,6 +59,8 @@ type Node struct {
 	Proof atomic.Pointer[checkpoint.Proof]
 	// Seal, if set, is part of every CertificateReply.
 	Seal atomic.Pointer[seal.Seal]
+	// Configuration, if set, has the updates with which the node answers.
+	Configuration atomic.Pointer[network.File]
 	// Superseded, if set, has the superseded headers of every InventoryReply.
 	Superseded atomic.Pointer[wire.InventoryReply]
 	// Missing has the round.ID of each round that the node lacks as a key.
@@ -119,6 +122,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		if file := n.network.Updated.Load(); file != nil {
 			replies = append(replies, configuration.NewReply(file, request))
 		}
+		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), &network.File{}), request))
 	case *wire.RecordsRequest:
 		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
 		for _, record := range n.network.Records {

@@ -1,0 +1,32 @@
+package discovery
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/network"
+)
+
+// minConflictCount members must claim another update before the node reports a conflict.
+const minConflictCount = 2
+
+// conflictsWith reports whether the peer claims another update with the version of file.
+func (p *peerState) conflictsWith(file *network.File) bool {
+	return p.configurationVersion == file.GetConfigurationVersion() && p.configurationHash != 0 && p.configurationHash != file.GetShortConfigurationHash()
+}
+
+// ListProblems implements health.Reporter.
+func (s *Service) ListProblems() []health.Problem {
+	if s.exchange == nil {
+		return nil
+	}
+	file, conflictCount := s.context.Config.Network, 0
+	for _, remote := range s.exchange.orderedPeers {
+		if remote.conflictsWith(file) && s.exchange.isTrusted(remote.peer) {
+			conflictCount++
+		}
+	}
+	if conflictCount < minConflictCount {
+		return nil
+	}
+	return []health.Problem{health.ConfigurationConflict.NewProblem(
+		"%d members have another update than this node for configuration %d.", conflictCount, file.GetConfigurationVersion())}
+}

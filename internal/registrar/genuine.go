@@ -1,0 +1,84 @@
+package registrar
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// maxGenuineCommittees bounds the committees that one update lists.
+	maxGenuineCommittees = 768
+	// The headers of searchedMemberCount members are searched, since each may lack some, for up to searchTimeout.
+	searchedMemberCount = 8
+	searchTimeout       = 5 * time.Minute
+)
+
+// listGenuineCommittees returns the hashes of the committees of the retained rounds, and of
+// those that may certify a round before the update arrives.
+func (s *memberScan) listGenuineCommittees(ctx context.Context) ([]round.Hash, error) {
+	isGenuine := map[round.Hash]bool{}
+	for _, committee := range []*membership.Committee{s.acting, s.registry.GetCommittee(), s.registry.GetFirstCommittee()} {
+		if committee != nil {
+			isGenuine[committee.Hash] = true
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	defer cancel()
+	ids := slices.Collect(maps.Keys(s.newestHeaders))
+	errs := make([]error, min(len(ids), searchedMemberCount))
+	var searches sync.WaitGroup
+	for index := range errs {
+		searches.Go(func() { errs[index] = s.searchCommittees(ctx, ids[index], isGenuine) })
+	}
+	searches.Wait()
+	if len(errs) > 0 && !slices.Contains(errs, nil) {
+		return nil, fmt.Errorf("read the committees of the retained rounds: %w", errors.Join(errs...))
+	}
+	if len(isGenuine) > maxGenuineCommittees {
+		return nil, fmt.Errorf("the retained rounds name %d committees, and an update holds %d", len(isGenuine), maxGenuineCommittees)
+	}
+	return slices.SortedFunc(maps.Keys(isGenuine), func(a, b round.Hash) int { return slices.Compare(a[:], b[:]) }), nil
+}
+
+// searchCommittees adds the committees of a member's headers to isGenuine. Within a
+// configuration no committee acts again after its successor, so a bisection finds all.
+func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeID, isGenuine map[round.Hash]bool) (err error) {
+	// readTerm returns the configuration and the committee of a round, or zeros if the member lacks it.
+	readTerm := func(number round.Number) round.Term {
+		requestContext, cancel := context.WithTimeout(ctx, slowMemberTimeout)
+		defer cancel()
+		reply, readError := s.source.ReadHeadersFrom(requestContext, s.directory.GetRecord(member), number, 1)
+		err = errors.Join(err, readError)
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		for _, header := range reply.Headers {
+			isGenuine[header.Term.Committee] = true
+		}
+		if newest := round.SelectNewest(reply.Headers); newest != nil {
+			return round.Term{Configuration: newest.Term.Configuration, Committee: newest.Term.Committee}
+		}
+		return round.Term{}
+	}
+	var bisectRounds func(first, last round.Number, firstTerm, lastTerm round.Term)
+	bisectRounds = func(first, last round.Number, firstTerm, lastTerm round.Term) {
+		if err == nil && firstTerm != lastTerm && last-first > 1 {
+			middle := first + (last-first)/2
+			middleTerm := readTerm(middle)
+			bisectRounds(first, middle, firstTerm, middleTerm)
+			bisectRounds(middle, last, middleTerm, lastTerm)
+		}
+	}
+	last := max(s.getNewestRound(), 1)
+	first := min(max(s.oldestRounds[member], 1), last)
+	bisectRounds(first, last, readTerm(first), readTerm(last))
+	return err
+}

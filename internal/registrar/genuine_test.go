@@ -1,0 +1,54 @@
+package registrar
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	voter := n.Nodes[0]
+	signCommittee := func(version uint64) *membership.Committee {
+		registry, err := membership.SignRegistry(n.RegistryKey, n.File.NetworkID, version, []membership.Member{{NodeID: voter.NodeID}})
+		require.NoError(t, err)
+		return registry.GetCommittee()
+	}
+	certifyHeader := func(header *round.Header, committee *membership.Committee) []byte {
+		formed := certificate.Certificate{
+			Header: header, Committee: committee, Receipts: []certificate.Receipt{certificate.SignReceipt(voter.PrivateKey, header, round.AllColumns())},
+		}
+		return formed.Encode()
+	}
+	var genuine [][]byte
+	for index, roundCount := range []int{7, 1, 20, 3} {
+		committee := signCommittee(uint64(2 + index))
+		for range roundCount {
+			genuine = append(genuine, certifyHeader(n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: committee.Version, Committee: committee.Hash}), committee))
+		}
+	}
+	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context())
+	require.NoError(t, err)
+	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
+		PublisherKey: identity.GetPublicKey(voter.PrivateKey), RegistryKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
+		HasBase: true, BaseHeader: n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 9}).Encode(), GenuineCommittees: committees,
+	})
+	require.NoError(t, err)
+	for _, encoded := range genuine {
+		_, err := certificate.Verify(rotated, encoded)
+		require.NoError(t, err)
+	}
+
+	committee := signCommittee(99)
+	forged, err := round.HeaderFields{NetworkID: n.File.NetworkID, Term: round.Term{Counter: 1, Committee: committee.Hash}}.Sign(n.PublisherKey)
+	require.NoError(t, err)
+	_, err = certificate.Verify(rotated, certifyHeader(forged, committee))
+	require.ErrorIs(t, err, round.ErrRevokedKey)
+}

@@ -1,0 +1,15 @@
+# S17: rotated keys still forged old rounds
+
+**Found by** a model's review of an earlier fix, and shown on real processes by a model tester. After both keys were rotated, `verify` with `updates.bin` accepted an old round that the old keys had forged.
+
+**Cause.** A certificate is valid for any committee that its configuration's registry key has signed. The thief signs a committee of one.
+
+**Fix.** A registry key rotation lists the hashes of the genuine committees: the acting one, the registry's, the first one, and those of all retained rounds. The command finds the latter by bisecting the headers of eight members. Once a configuration's publisher key is revoked too, its certificates and proofs must have a listed committee. A forgery then needs the receipts of real voters.
+
+The alternative was to accept such rounds only by ancestry from listed headers. It was not built, because it invalidates every document made before the rotation, and adds up to 1,024 headers to each new one.
+
+**Cost.** After both keys are replaced, a verifier that has the updates refuses a genuine document whose committee had no retained round at the rotation. Nothing that the network still stores tells it from a forgery. The update grows by 69 bytes for each committee.
+
+**Limits.** A thief's committee that appeared in the chain before the rotation is listed too. A rotation by an earlier release has no list, until the next rotation supplies one.
+
+**Test.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`.

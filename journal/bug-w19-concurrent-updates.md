@@ -1,0 +1,18 @@
+# W19: concurrent updates split the configuration
+
+**Found by** a model tester, on real processes. Two `network update` commands from two copies of the operator's directory both exited 0. Nodes then had different updates under one version, nothing reported that, and the next update failed.
+
+**Cause.** Each command sent to random bootstrap nodes, and succeeded if any one accepted. Nodes compared only version numbers.
+
+**Fix.**
+
+- Commands visit the bootstrap nodes in the order of their keys, so concurrent ones meet at the first that is up. That node keeps one update.
+- The loser stops there, restores its directory and asks to be repeated. Rotated keys replace their files only after the attempt to send.
+- A conflict at any visited node is an error, once that node's whole list of updates has proved it.
+- Summaries carry a hash of the configuration. A node that differs from two members reports `configuration_conflict`. It no longer bans a peer whose conflicting update named another registry key; that ban made the loser move on to the next node in the first run of the test.
+
+Letting nodes converge on the higher hash was rejected on paper: a replaced registry key could then undo its own rotation.
+
+**Limit and cost.** Commands that reach different first nodes can still split the network, which is then reported, and the manual has the repair. Sending waits up to 2 s if the first node is down.
+
+**Tests.** `TestConcurrentUpdatesNeverShareAVersion` and `TestNodeWithAConflictingUpdateReportsItAndIsNotBanned` fail without the fix.
