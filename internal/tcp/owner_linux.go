@@ -15,7 +15,7 @@ func FindOwner(local, remote netip.AddrPort) (userID int, isFound bool) {
 	files, err := procfs.NewFS("/proc/self")
 	for count := 0; err == nil && count < maxScanCount; count++ {
 		// An unreadable table has no sockets.
-		version4, _ := files.NetTCP() //nolint:staticcheck // It is deprecated for its speed, and runs once per input.
+		version4, _ := files.NetTCP()  //nolint:staticcheck // It is deprecated for its speed, and runs once per input.
 		version6, _ := files.NetTCP6() //nolint:staticcheck // It is deprecated for its speed, and runs once per input.
 		for _, socket := range append(version4, version6...) {
 			// A closed socket has no inode, and is listed as root's.
