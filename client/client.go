@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -49,7 +50,11 @@ type Options struct {
 
 // Client reads from one network. It is safe for concurrent use. Reuse it: the
 // first call downloads the directory of members and opens connections.
-type Client struct{ reader *reader.Reader }
+type Client struct {
+	reader *reader.Reader
+	// confirmedAt is when confirmConfiguration last asked the network, or nil.
+	confirmedAt atomic.Pointer[time.Time]
+}
 
 // Open returns a client of the network that the file at networkPath describes.
 // It contacts no node yet.
@@ -65,7 +70,7 @@ func Open(networkPath string, options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Client{opened}, nil
+	return &Client{reader: opened}, nil
 }
 
 // Close closes the client's connections.

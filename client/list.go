@@ -47,6 +47,9 @@ func (c *Client) List(ctx context.Context, namespace string, options ListOptions
 	if err := round.CheckNamespace(namespace); err != nil {
 		return options.FromRound, err
 	}
+	if err := c.confirmConfiguration(ctx); err != nil {
+		return options.FromRound, err
+	}
 	lister := c.newLister(namespace, options, visit)
 	err = lister.ListRounds(ctx)
 	return lister.NextRound, err
@@ -64,7 +67,14 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 		return visitError
 	})
 	for {
-		switch err := lister.ListRounds(ctx); {
+		var err error
+		if !lister.IsPolling { // Later rounds name their configuration.
+			err = c.confirmConfiguration(ctx)
+		}
+		if err == nil {
+			err = lister.ListRounds(ctx)
+		}
+		switch {
 		case visitError != nil:
 			return visitError
 		case err == nil || ctx.Err() != nil:

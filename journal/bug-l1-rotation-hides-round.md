@@ -31,3 +31,14 @@ Five tests required the old rule, and keep their deadlines:
 | `TestRoundsOfAnOutageAreCertifiedWhenTheQuorumReturns` | Acceptance follows the quorum's return. Another test now asserts that it needs no certificate. |
 
 Both reproducers waited for the unsafe acceptance. They now wait for the sampling and 15 s more, and fail if the round is accepted then or later, and unreadable at the end. Both passed once.
+
+## Rounds that are already superseded
+
+Earlier releases may have sealed such rounds, and a committee replacement can still supersede one. After a rotation they have neither a certificate nor a descendant to prove them.
+
+**Fix.** An inventory lists the member's superseded headers. A rotation asks every member that it polls, and lists a header as an **anchor** if one has its seal and a second stores it. Readers and backfill accept anchors, also above the base's number.
+Reading all retained headers was rejected on paper, at about 300 MB.
+
+**Cost and limits.** Each polled member answers about 32 more requests for a default window, before the suspension. An update holds 1,024 anchors, and the command asks before it omits any. Members of earlier releases report none, so they must be upgraded first.
+
+**Tests.** `TestInventoryListsSupersededHeaders`, `TestRotationAnchorsSealedSupersededHeadersThatTwoMembersStore` and `TestAnchorsOfARevokedKeyStayReadableBesideTheChain`; the last fails if anchors are ignored. The unchanged `rotation_hides_superseded.py` passed with anchors and the old rule for seals.

@@ -11,7 +11,7 @@
 
 Sending repeats the check at each node, in the order that concurrent updates use. Nodes keep their tie-break, so they still converge.
 
-A separate history file was rejected on paper, because an operator with an offline key carries only `registry.bin` to the machine that sends. The lineage is encoded as removals after the last member. A whole registry has no base to remove them from, so by reading, every release ignores them.
+A separate history file was rejected on paper, because an operator with an offline key carries only `registry.bin` to the machine that sends. The lineage is encoded as removals after the last member. A whole registry has no base to remove them from, so readers ignore them. The program of 81e0f60 read such a file.
 
 **Limits.** Copies that send to two sides of a partition both succeed. The loser is told at its next command only if both have the same version. An unsent file of an earlier release has no lineage, and gets only that check too.
 

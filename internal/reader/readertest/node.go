@@ -59,7 +59,7 @@ type Node struct {
 	Proof atomic.Pointer[checkpoint.Proof]
 	// Seal, if set, is part of every CertificateReply.
 	Seal atomic.Pointer[seal.Seal]
-	// Configuration, if set, has the updates with which the node answers.
+	// Configuration, if set, replaces Network.Updated for this node.
 	Configuration atomic.Pointer[network.File]
 	// Superseded, if set, has the superseded headers of every InventoryReply.
 	Superseded atomic.Pointer[wire.InventoryReply]
@@ -119,10 +119,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		n.network.RegistryRequestCount.Add(1)
 		replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
 	case *wire.UpdatesRequest:
-		if file := n.network.Updated.Load(); file != nil {
-			replies = append(replies, configuration.NewReply(file, request))
-		}
-		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), &network.File{}), request))
+		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request))
 	case *wire.RecordsRequest:
 		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
 		for _, record := range n.network.Records {

@@ -1,0 +1,15 @@
+# S18: a client without the update trusts a revoked key
+
+**Found by** a model that listed the documented limits, and shown for `verify` on real processes by a model tester. A client believed a revoked key unless `updates.bin` or one of the first three nodes that it reached had the rotation.
+
+**Cause.** The client asked only three nodes for updates, all from its bootstrap list, and did not wait for their answers.
+
+**Fix, for online calls.** Before `list`, `sample` and `certificate`, the client asks 31 random members and bootstrap nodes, and waits for most of them or for 2 s. One answer with the update is enough, since it is signed. The check lasts a minute. `fetch` is exempt, because a reference has the hash of its data.
+
+Asking half of the voters was rejected on paper: it takes 128 handshakes for each command, and `list` must work without a quorum. For the same reason the call goes on after 2 s.
+
+**Cost.** Up to 31 handshakes for each command.
+
+**What stays open.** Offline `verify` has only the network file and the document. With an old file, its input is byte for byte what it would be had the key never leaked, so no program can refuse the one and accept the other. The same holds for a client that reaches only stale nodes or the thief's. Both need the current `updates.bin`. The reproducer shows the offline case, so it still fails.
+
+**Tests.** `TestStaleBootstrapNodesCannotHideARevocation` fails without the fix. `TestOfflineVerifierWithoutTheUpdateRefusesARevokedKey` is marked as expected to fail.
