@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -85,8 +87,12 @@ func TestAvailableRoundWithoutACertificateFailsTheSample(t *testing.T) {
 	stops[2]()
 	status, err := network.Nodes[0].GetClient().GetNode(t.Context())
 	require.NoError(t, err)
-	accepted := devnettest.WaitForAcceptance(t, network.Nodes[1], status.LatestRound+1)
-	reference := round.Reference{Round: round.ID{Number: accepted.Round, Hash: accepted.HeaderHash}}.String()
+	var sampled api.Round // Without the voters, it is not sealed either.
+	devnettest.WaitUntil(t, "the full-custody node has the round", func() bool {
+		sampled, err = network.Nodes[1].GetClient().GetRound(t.Context(), status.LatestRound+1)
+		return err == nil && !time.Time(sampled.SampledAt).IsZero()
+	})
+	reference := round.Reference{Round: round.ID{Number: sampled.Round, Hash: sampled.HeaderHash}}.String()
 
 	exitStatus, stdout, stderr := runWithInput("", "sample", reference, "--network", network.NetworkFile)
 	require.Equal(t, 1, exitStatus)
