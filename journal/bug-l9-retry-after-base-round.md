@@ -19,3 +19,5 @@ A publisher without a term answers even a known retry with 503, until it is elec
 ## Test
 
 `TestRetryIsPublishedAgainIfOnlyItsLastRoundWasCutOff` fails without the fix.
+
+The tester's script now passes `--yes`, because `--base-round` asks for confirmation.

@@ -19,3 +19,5 @@ After such an outage and failover, valid tokens must be created again too. While
 ## Test
 
 `TestExpiredRoundsRevokeOnlyTheTokensThatNoLaterRoundConfirms` fails without the fix.
+
+A stored table also claimed every change up to its round, even if rounds were lost then. A returning round could so bring back a token whose revocation was still lost. A token that is new to the table now lowers that claim; see `TestReturningRoundDoesNotReviveATokenWhoseRevocationIsStillLost`.

@@ -151,10 +151,14 @@ func (p *publisherState) handleReply(submission *history.Submission, acknowledge
 	case err == nil:
 		submission.Reference = acknowledgement.Reference
 		p.finishSubmission(submission, history.OutcomeOK)
-		p.node.Inject(publishing.Delivered{Acknowledgement: acknowledgement})
+		if !workload.IsReplyLost(acknowledgement) {
+			p.node.Inject(publishing.Delivered{Acknowledgement: acknowledgement})
+		}
 		p.node.raiseSignal(scenario.SignalAcknowledgement, submission.Reference.Round.Number)
 	case errors.Is(err, publishing.ErrNotCertified):
 		p.finishSubmission(submission, "not_certified")
+	case errors.Is(err, publishing.ErrTooSlow):
+		p.finishSubmission(submission, "queue_full")
 	default:
 		submission.Error = err.Error()
 		p.finishSubmission(submission, history.OutcomeError)

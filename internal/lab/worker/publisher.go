@@ -45,6 +45,10 @@ func (d *publisherDriver) Step(clock core.Clock, event core.Event) []core.Action
 		event = d.openQueue(clock)
 	case publishing.Submitted:
 		d.spool.AddSubmission(typed.Submission)
+	case publishing.Delivered:
+		if workload.IsReplyLost(typed.Acknowledgement) {
+			return nil
+		}
 	}
 	actions := d.Stepper.Step(clock, event)
 	for _, action := range actions {

@@ -3,6 +3,7 @@ package workload
 import (
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
@@ -16,6 +17,12 @@ const namespacePrefix = "round-"
 // GetNamespace returns the namespace of a submission. Each has its own, because
 // a withheld round delays all later acknowledgements of its namespace.
 func GetNamespace(number uint64) string { return namespacePrefix + strconv.FormatUint(number, 10) }
+
+// IsReplyLost reports whether a publisher must not learn of an acknowledgement's delivery. The Submitters of
+// several publishers send the same bytes without a key, which is a retry only if no earlier reply has arrived.
+func IsReplyLost(acknowledgement publishing.Acknowledgement) bool {
+	return strings.HasPrefix(acknowledgement.Namespace, namespacePrefix)
+}
 
 // Submitter decides what a client submits to one publisher: the data for each
 // round after the release of the one before, and again whatever failed. It is
