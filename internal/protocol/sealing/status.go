@@ -45,7 +45,7 @@ func (s *Service) GetStatus() Status {
 // ListProblems implements health.Reporter. It describes a round whose attestations would
 // suffice if the voters knew no more custodians than this publisher.
 func (s *Service) ListProblems() []health.Problem {
-	if s.sealer == nil || !s.sealer.canSign() {
+	if s.sealer == nil || s.sealer.quorum == nil {
 		return nil
 	}
 	quorum := s.sealer.quorum
