@@ -61,11 +61,15 @@ func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, er
 		return nil, err
 	}
 	search.askSources(ctx, search.drawSample(search.directory.ListFullCustody()), search.directory.ListPublishers())
-	// A leader that lacks more than the newest round may have lost its disk.
 	known := r.getCheckpoint()
 	isCurrent := known != nil && known.Term == search.newest.Term && known.Round.Number+1 >= search.newest.Number
 	if isCurrent && search.hasLeaderAnswered.Load() && search.answerCount.Load() > 1 {
 		return search.getResult(ctx)
+	}
+	if !search.isComplete() && search.lacksMostRecords() {
+		if search.directory, err = r.RefreshDirectory(ctx); err != nil {
+			return nil, err
+		}
 	}
 	// The samples raise the known checkpoint, which leaves few rounds whose holders must all be asked.
 	var samples [][]*membership.Record
@@ -74,6 +78,9 @@ func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, er
 	}
 	search.askSources(ctx, samples...)
 	search.askSources(ctx, search.listHoldersByRound()...)
+	if !search.isComplete() && search.lacksMostRecords() {
+		return nil, fmt.Errorf("%w: the nodes that answered know too few members to find the newest checkpoint", ErrUnavailable)
+	}
 	return search.getResult(ctx)
 }
 
@@ -103,7 +110,7 @@ type checkpointSearch struct {
 	isAsked   map[identity.NodeID]bool
 
 	answerCount atomic.Int64
-	// hasLeaderAnswered refers to the publisher of newest.
+	// hasLeaderAnswered is set if the publisher of newest still holds its term. After a restart it may lack the last proof.
 	hasLeaderAnswered atomic.Bool
 }
 
@@ -114,6 +121,22 @@ func (r *Reader) startCheckpointSearch(ctx context.Context) (*checkpointSearch, 
 
 func (s *checkpointSearch) isComplete() bool {
 	return s.reader.getCheckpoint().IsAfter(s.newest.Term, s.newest.Number-1)
+}
+
+// lacksMostRecords reports whether the directory lacks most of the members that signed the known
+// proof, as that of a wiped node does. It then also lacks the holders of a newer proof.
+func (s *checkpointSearch) lacksMostRecords() bool {
+	proof, registry := s.reader.getProof(), s.reader.getRegistry()
+	if proof == nil {
+		return false
+	}
+	missingCount := 0
+	for _, vote := range proof.Votes {
+		if signer := vote.GetSigner(); registry.HasMember(signer) && s.directory.GetRecord(signer) == nil {
+			missingCount++
+		}
+	}
+	return 2*missingCount > len(proof.Votes)
 }
 
 func (s *checkpointSearch) getResult(ctx context.Context) (*checkpoint.Checkpoint, error) {
@@ -167,16 +190,17 @@ func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membersh
 		}
 	}
 	s.reader.runHedged(ctx, len(sources), func(index int) bool {
-		if s.reader.readProofFrom(sources[index]) == nil {
+		if heldTerm, err := s.reader.readProofFrom(sources[index]); err == nil {
 			s.answerCount.Add(1)
-			s.hasLeaderAnswered.CompareAndSwap(false, round.Hash(sources[index].NodeID) == s.newest.Term.Publisher)
+			s.hasLeaderAnswered.CompareAndSwap(false, heldTerm == s.newest.Term && round.Hash(sources[index].NodeID) == heldTerm.Publisher)
 		}
 		return s.isComplete()
 	})
 }
 
-// readProofFrom passes the proof of source, if it has a newer one, to addProof.
-func (r *Reader) readProofFrom(source *membership.Record) error {
+// readProofFrom passes the proof of source, if it has a newer one, to addProof. It returns
+// the term that source holds, or the zero term.
+func (r *Reader) readProofFrom(source *membership.Record) (round.Term, error) {
 	ctx, cancel := r.withTimeoutCause(r.lifetime, certificateTimeout, context.DeadlineExceeded)
 	defer cancel()
 	message, err := r.requestIfCapable(ctx, source, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
@@ -187,14 +211,15 @@ func (r *Reader) readProofFrom(source *membership.Record) error {
 		return request
 	})
 	reply, _ := message.(*wire.CheckpointReply) // Another type counts as an empty reply.
+	heldTerm := round.DecodeTerm(reply.GetHeldTerm())
 	if len(reply.GetProof()) == 0 {
-		return err
+		return heldTerm, err
 	}
 	proof, err := checkpoint.VerifyProof(r.GetNetwork(), reply.Proof)
 	if err != nil {
 		r.callEngine(func(engine *fetch.Engine) { engine.GetContext().RejectInput(source.NodeID, err) })
-		return err
+		return heldTerm, err
 	}
 	r.addProof(proof)
-	return nil
+	return heldTerm, nil
 }

@@ -86,3 +86,38 @@ func TestSlowNodeCompletesTheDirectoryOfAWipedOne(t *testing.T) {
 		require.Len(t, directory.ListRecords(), len(n.Mocks))
 	})
 }
+
+// The full-custody node missed the last proof, and the leader has lost it with its disk.
+func TestWipedLeaderDoesNotEndTheSearchOneRoundEarly(t *testing.T) {
+	n := startNetwork(t, 128, 128, 127, 127)
+	term := n.GetFirstTerm()
+	term.Publisher = round.Hash(n.Mocks[0].Record.NodeID)
+	first := n.ReleaseInTerm(round.ID{}, term)
+	second := n.ReleaseInTerm(first.ID, term)
+	n.Mocks[1].Proof.Store(n.SignProofInTerm(term, first.ID))
+	for _, holder := range n.Mocks[2:] {
+		holder.Proof.Store(n.SignProofInTerm(term, first.ID, second.ID))
+	}
+	committed, err := openReader(t, n, 0).ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, second.ID, committed.Round)
+}
+
+func TestDirectoryOfWipedNodesDoesNotShowThatARoundIsUndecided(t *testing.T) {
+	n := startNetwork(t, slices.Repeat([]int{128}, 16)...)
+	first, _ := releaseInFirstTerm(n), releaseInFirstTerm(n)
+	for _, node := range n.Mocks {
+		node.SetFault(readertest.FaultOwnRecordOnly)
+		node.Proof.Store(n.SignProof(first.ID))
+	}
+	r := openReader(t, n, 0)
+	_, err := r.ReadCheckpoint(t.Context())
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+
+	for _, node := range n.Mocks {
+		node.SetFault(readertest.FaultNone)
+	}
+	committed, err := r.ReadCheckpoint(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, first.ID, committed.Round)
+}

@@ -291,7 +291,9 @@ type CheckpointReply struct {
 	// The newest checkpoint that the sender has voted for. It may never be committed.
 	SignedCheckpoint []byte `protobuf:"bytes,3,opt,name=signed_checkpoint,json=signedCheckpoint,proto3" json:"signed_checkpoint,omitempty"`
 	// The highest term that the sender has granted.
-	GrantedTerm   []byte `protobuf:"bytes,4,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
+	GrantedTerm []byte `protobuf:"bytes,4,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
+	// The term that the sender has started and still holds. It then has that term's newest proof.
+	HeldTerm      []byte `protobuf:"bytes,5,opt,name=held_term,json=heldTerm,proto3" json:"held_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *CheckpointReply) GetGrantedTerm() []byte {
 	return nil
 }
 
+func (x *CheckpointReply) GetHeldTerm() []byte {
+	if x != nil {
+		return x.HeldTerm
+	}
+	return nil
+}
+
 var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
@@ -377,13 +386,14 @@ const file_checkpoints_proto_rawDesc = "" +
 	"known_term\x18\x02 \x01(\fR\tknownTerm\x12\x1f\n" +
 	"\vknown_round\x18\x03 \x01(\x04R\n" +
 	"knownRound\x12'\n" +
-	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\x96\x01\n" +
+	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xb3\x01\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12+\n" +
 	"\x11signed_checkpoint\x18\x03 \x01(\fR\x10signedCheckpoint\x12!\n" +
-	"\fgranted_term\x18\x04 \x01(\fR\vgrantedTermB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\fgranted_term\x18\x04 \x01(\fR\vgrantedTerm\x12\x1b\n" +
+	"\theld_term\x18\x05 \x01(\fR\bheldTermB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_checkpoints_proto_rawDescOnce sync.Once

@@ -25,6 +25,8 @@ type Server struct {
 	proofs    *ProofKeeper
 	// voter is nil on a publisher.
 	voter *election.Voter
+	// heldTerm is the encoding of this publisher's running term, or nil.
+	heldTerm []byte
 	// queues holds the unanswered requests. The first of each peer is in progress.
 	queues map[identity.NodeID][]wire.Message
 }
@@ -42,6 +44,10 @@ func NewServer(
 // HandleEvent implements core.Component.
 func (s *Server) HandleEvent(event core.Event) {
 	switch event := event.(type) {
+	case core.TermStarted:
+		s.heldTerm = event.Term.Encode()
+	case core.TermEnded:
+		s.heldTerm = nil
 	case core.PeerDisconnected:
 		delete(s.queues, event.Peer)
 	case core.MessageReceived:
@@ -71,7 +77,7 @@ func (s *Server) answerRequest(peer *core.Peer, request wire.Message) {
 }
 
 func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
-	reply := &wire.CheckpointReply{RequestId: request.RequestId}
+	reply := &wire.CheckpointReply{RequestId: request.RequestId, HeldTerm: s.heldTerm}
 	if s.context.Proof.GetCheckpoint().IsAfter(round.DecodeTerm(request.KnownTerm), request.KnownRound) {
 		reply.Proof = s.proofs.encoded
 	}

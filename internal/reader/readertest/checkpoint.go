@@ -17,7 +17,12 @@ func (n *Network) GetFirstTerm() round.Term {
 
 // SignProof commits a checkpoint of the first term in which exactly the given ascending rounds count.
 func (n *Network) SignProof(counted ...round.ID) *checkpoint.Proof {
-	contents := checkpoint.Contents{Term: n.GetFirstTerm(), FirstRound: 1, FirstSealedRound: 1}
+	return n.SignProofInTerm(n.GetFirstTerm(), counted...)
+}
+
+// SignProofInTerm is SignProof for another term of the same committee.
+func (n *Network) SignProofInTerm(term round.Term, counted ...round.ID) *checkpoint.Proof {
+	contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1}
 	for _, id := range counted {
 		contents = contents.AddRound(n.File.Parameters, id)
 	}
