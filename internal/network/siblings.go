@@ -26,7 +26,7 @@ const (
 	// that lack it learn them from the network.
 	UpdatesFileName = "updates.bin"
 	// DirectoryFileName holds preloaded records, for test networks. A node without
-	// a stored directory starts from it and trusts it as it trusts the network file.
+	// a stored directory starts from it.
 	DirectoryFileName = "directory.bin"
 )
 
@@ -96,10 +96,21 @@ func (f *File) WritePreloadedRecords(records []*membership.Record) error {
 	return replaceFile(f.GetSiblingPath(DirectoryFileName), membership.EncodeSnapshot(f.NetworkID, records))
 }
 
-// ReadPreloadedRecords returns what WritePreloadedRecords wrote, or nil.
+// ReadPreloadedRecords verifies and returns what WritePreloadedRecords wrote, or nil.
 func (f *File) ReadPreloadedRecords() ([]*membership.Record, error) {
 	return readSibling(f, DirectoryFileName, func(encoded []byte) ([]*membership.Record, error) {
-		return membership.DecodeSnapshot(f.NetworkID, encoded)
+		records, err := membership.DecodeSnapshot(f.NetworkID, encoded)
+		isListed := map[identity.NodeID]bool{}
+		for _, record := range records {
+			if isListed[record.NodeID] {
+				return nil, fmt.Errorf("node %s has two records", record.NodeID)
+			}
+			if err := record.Verify(f.Parameters); err != nil {
+				return nil, err
+			}
+			isListed[record.NodeID] = true
+		}
+		return records, err
 	})
 }
 

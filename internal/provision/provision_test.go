@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -112,5 +114,21 @@ func BenchmarkEvenness(b *testing.B) {
 				b.ReportMetric(float64(missCount), "networks-below-80%")
 			}
 		})
+	}
+}
+
+func TestPreloadedRecordsNeedValidSignatures(t *testing.T) {
+	created, err := Create(t.TempDir(), Options{Seed: NewSeed(1), Nodes: []NodeOptions{{Name: "first"}, {Name: "second"}}})
+	require.NoError(t, err)
+	file, member := created.File, created.Nodes[0]
+	for name, keys := range map[string][2]ed25519.PrivateKey{
+		"another member's signature": {created.Nodes[1].PrivateKey},
+		"a forged countersignature":  {member.PrivateKey, member.PrivateKey},
+	} {
+		forged, err := member.NewRecord().Sign(file.NetworkID, keys[0], keys[1])
+		require.NoError(t, err)
+		require.NoError(t, file.WritePreloadedRecords([]*membership.Record{forged}))
+		_, err = file.ReadPreloadedRecords()
+		require.ErrorContains(t, err, "signature", name)
 	}
 }
