@@ -209,8 +209,12 @@ func TestNetworkSetUpWithCommands(t *testing.T) {
 	require.Equal(t, registrar.Summary{Version: 3, MemberCount: 3, AddedCount: 1, IsSent: true},
 		runForJSON[registrar.Summary](t, "", "registry", "add", networkFlag, third.NodeID.String()))
 
+	startDaemon(t, third.DataDirectory, listenOnLoopback(t))
+	require.Eventually(t, func() bool { return getNodeStatus(t, bootstrap).DirectoryRecordCount == 3 }, time.Minute, 20*time.Millisecond)
 	stopMember()
 	require.NoError(t, os.RemoveAll(filepath.Join(second.DataDirectory, node.StoreDirectoryName)))
 	member, _ = startDaemon(t, second.DataDirectory, listenOnLoopback(t))
-	require.Len(t, getNodeStatus(t, member).AdvertisedColumns, 40, "first reply after a start with an empty disk")
+	var columns []int
+	require.Eventually(t, func() bool { columns = getNodeStatus(t, member).AdvertisedColumns; return columns != nil }, time.Minute, 20*time.Millisecond)
+	require.Len(t, columns, 40, "first set after a start with an empty disk")
 }

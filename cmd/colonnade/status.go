@@ -117,7 +117,11 @@ func (r statusReport) writeText(output io.Writer) error {
 	if len(r.AdvertisedColumns) == round.ColumnCount {
 		columns = "all"
 	}
-	fmt.Fprintf(table, "Custody\t%d columns advertised, %d required: %s\n", len(r.AdvertisedColumns), r.RequiredGroupCount, columns)
+	if r.AdvertisedColumns == nil {
+		fmt.Fprintf(table, "Custody\tnot known until more members answer, %d required\n", r.RequiredGroupCount)
+	} else {
+		fmt.Fprintf(table, "Custody\t%d columns advertised, %d required: %s\n", len(r.AdvertisedColumns), r.RequiredGroupCount, columns)
+	}
 	fmt.Fprintf(table, "Backfill\t%d columns missing\n", r.MissingColumnCount)
 	fmt.Fprintf(table, "Disk\t%s used, %s free; grows to %s at the recent round size\n",
 		units.FormatBytes(r.DiskUsedBytes), units.FormatBytes(r.DiskFreeBytes), units.FormatBytes(max(r.DiskUsedBytes, r.DiskRequiredBytes)))

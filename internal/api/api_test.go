@@ -171,7 +171,8 @@ func TestGuardsOfIsolatedNode(t *testing.T) {
 	require.NoError(t, err)
 
 	requireRefusal(t, "503 not_ready", member, "GET", "/readyz", "")
-	requireRefusal(t, "503 backfilling", member, "GET", fmt.Sprintf("/v1/rounds/5/columns/%d", status.AdvertisedColumns[0]), "")
+	require.Nil(t, status.AdvertisedColumns, "an earlier disk may have advertised more")
+	requireRefusal(t, "503 backfilling", member, "GET", "/v1/rounds/5/columns/0", "")
 	requireRefusal(t, "503 backfilling", member, "GET", "/v1/rounds/5/header", "")
 	for _, path := range []string{"0", "-1", "x", "9223372036854775808", "1/columns/128", "1/header?header_hash=0x12"} {
 		requireRefusal(t, "400 bad_request", member, "GET", "/v1/rounds/"+path, "")
@@ -191,7 +192,7 @@ func TestGuardsOfIsolatedNode(t *testing.T) {
 	}
 	after, err := member.GetClient().GetNode(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, status.AdvertisedColumns, after.AdvertisedColumns)
+	require.Equal(t, status.RequiredGroupCount, after.RequiredGroupCount)
 }
 
 func TestQueueLimitIsConfigurable(t *testing.T) {

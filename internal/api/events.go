@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -31,7 +32,7 @@ type equivocationEvent struct {
 
 func isStreamed(notice core.Event) bool {
 	switch notice.(type) {
-	case core.RoundAccepted, core.RoundUnavailable, core.CustodyChanged, headers.EquivocationRecorded:
+	case core.RoundAccepted, core.RoundUnavailable, discovery.PromisedHistoryChanged, headers.EquivocationRecorded:
 		return true
 	default:
 		return false
@@ -82,7 +83,7 @@ func (s *Server) writeEvent(ctx context.Context, writer io.Writer, notice core.E
 		name, data = "verdict", s.newRound(node.RoundState{ID: notice.Header.ID, Status: node.VerdictUnavailable, ReleasedAt: notice.Header.ReleasedAt})
 	case headers.EquivocationRecorded:
 		name, data = "equivocation", equivocationEvent{notice.First.Number, []Header{newHeader(notice.First), newHeader(notice.Second)}}
-	case core.CustodyChanged:
+	case discovery.PromisedHistoryChanged:
 		status, err := s.node.GetStatus(ctx)
 		if err != nil {
 			return err

@@ -218,3 +218,18 @@ func FuzzVerify(f *testing.F) {
 		}
 	})
 }
+
+func TestPublisherWithARevokedKeyIsNoVoter(t *testing.T) {
+	committee := signCommittee(registryKey)
+	rotated := must(file.SignUpdate(registryKey, network.Change{PublisherKey: identity.GetPublicKey(deriveKey("next")), HasBase: true}))
+	directory := membership.NewCurrentDirectory([]*membership.Record{signRecord(5, publisherKey)}, rotated.Parameters)
+	require.Empty(t, directory.ListPublishers())
+	require.Len(t, committee.ListVoters(directory), 5)
+
+	fields := newFields(committee, round.ID{Number: 6})
+	fields.Term.Configuration = 1
+	formed := certify(committee, must(fields.Sign(deriveKey("next"))))
+	formed.Publishers = certificate.NewElectorate(committee, directory, func(identity.NodeID) bool { return false }).Publishers
+	_, err := certificate.Verify(rotated, formed.Encode())
+	require.NoError(t, err)
+}

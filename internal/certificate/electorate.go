@@ -32,8 +32,8 @@ func NewElectorate(
 	committee *membership.Committee, directory *membership.Directory, hasSigned func(identity.NodeID) bool,
 ) Electorate {
 	electorate := Electorate{Committee: committee}
-	for _, record := range directory.ListPublishers() {
-		if committee.HasSeat(record.NodeID) && !hasSigned(record.NodeID) {
+	for _, id := range committee.Seats {
+		if record := directory.GetRecord(id); !record.CanVote() && !hasSigned(id) {
 			electorate.Publishers = append(electorate.Publishers, record)
 		}
 	}
@@ -92,7 +92,7 @@ func ReadElectorate(file *network.File, term round.Term, input *cryptobyte.Strin
 func (e Electorate) CheckQuorum(signers []identity.NodeID, itemName string) error {
 	listed := slices.Clone(signers)
 	for _, record := range e.Publishers {
-		if !record.IsPublisher {
+		if record.CanVote() {
 			return fmt.Errorf("node %s is not a publisher", record.NodeID)
 		}
 		listed = append(listed, record.NodeID)

@@ -119,7 +119,7 @@ func AssessMargins(directory *membership.Directory, committees Committees, getFi
 		m.Quorum.State, m.Quorum.ElectionState = QuorumUnknown, QuorumUnknown
 	}
 	for _, record := range directory.ListRecords() {
-		if m.Committee.SeatableCount < membership.MaxCommitteeSize && !record.IsPublisher && isLive(record) {
+		if m.Committee.SeatableCount < membership.MaxCommitteeSize && record.CanVote() && isLive(record) {
 			m.Committee.SeatableCount++
 		}
 	}

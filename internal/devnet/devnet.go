@@ -259,9 +259,9 @@ func (s *supervisor) startPublishing(ctx context.Context) (round.Number, error) 
 	return status.LatestRound, err
 }
 
-// isReady reports whether a node knows the newest round and every other node.
+// isReady reports whether a node knows the newest round, its columns and every other node.
 func (s *supervisor) isReady(status node.Status) bool {
-	return status.IsCaughtUp && status.DirectoryRecordCount >= len(s.manifest.Nodes)
+	return status.IsCaughtUp && status.AdvertisedColumns != nil && status.DirectoryRecordCount >= len(s.manifest.Nodes)
 }
 
 // waitForStatus polls a starting node until its status satisfies condition.

@@ -159,10 +159,7 @@ func (c *Committee) ListVoters(directory *Directory) []identity.NodeID {
 	if c == nil {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(c.Seats), func(id identity.NodeID) bool {
-		record := directory.GetRecord(id)
-		return record != nil && record.IsPublisher
-	})
+	return slices.DeleteFunc(slices.Clone(c.Seats), func(id identity.NodeID) bool { return !directory.GetRecord(id).CanVote() })
 }
 
 // GetQuorum returns the least number that is more than half of voterCount.

@@ -33,6 +33,8 @@ const (
 
 	// Only a record with typicalRatesFlag has typicalRatesVersion. It is checked as any later version is.
 	typicalRatesVersion, typicalRatesFlag = 3, 2
+	// Likewise, only a record with offerFlag has offerVersion.
+	offerVersion, offerFlag = 4, 4
 )
 
 // ErrInvalidRecord is wrapped by every error about the encoding or signature of
@@ -52,12 +54,16 @@ var ErrInvalidRecord = errors.New("invalid record")
 //
 // A later version may only add flags, and fields before the signatures. Nodes
 // that do not know them still verify, use and pass on the record. Version 3 adds
-// bit 1 of the flags, for HasTypicalRates.
+// bit 1 of the flags, for HasTypicalRates. Version 4 adds bit 2, and with it
+// OfferedCount (1) and ConfiguredCount (1).
 func (r *Record) Sign(networkID round.Hash, key, publisherKey ed25519.PrivateKey) (*Record, error) {
 	var builder cryptobyte.Builder
 	version, flags := uint8(recordVersion), uint8(min(len(publisherKey), publisherFlag))
 	if r.HasTypicalRates {
 		version, flags = typicalRatesVersion, flags|typicalRatesFlag
+	}
+	if r.OfferedCount > 0 {
+		version, flags = offerVersion, flags|offerFlag
 	}
 	builder.AddUint8(version)
 	builder.AddUint8(flags)
@@ -78,6 +84,9 @@ func (r *Record) Sign(networkID round.Hash, key, publisherKey ed25519.PrivateKey
 	builder.AddUint8LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes([]byte(r.SoftwareVersion)) })
 	if len(publisherKey) > 0 {
 		builder.AddUint64(r.KeyConfiguration)
+	}
+	if r.OfferedCount > 0 {
+		builder.AddBytes([]byte{uint8(r.OfferedCount), uint8(r.ConfiguredCount)})
 	}
 	body, err := builder.Bytes()
 	if err != nil {
@@ -146,6 +155,13 @@ func parseRecord(encoded []byte) (*Record, error) {
 		if err := record.readVersion2Fields(&input); err != nil {
 			return nil, err
 		}
+	}
+	if version >= offerVersion && flags&offerFlag != 0 {
+		var counts []byte
+		if !input.ReadBytes(&counts, 2) || slices.Max(counts) > round.ColumnCount {
+			return nil, fmt.Errorf("offered and configured counts are truncated or above %d", round.ColumnCount)
+		}
+		record.OfferedCount, record.ConfiguredCount = int(counts[0]), int(counts[1])
 	}
 	if version <= recordVersion && (!input.Empty() || flags > publisherFlag) {
 		return nil, fmt.Errorf("version %d record has flags %#x and %d extra bytes", version, flags, len(input))

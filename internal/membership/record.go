@@ -32,8 +32,12 @@ type Record struct {
 	Custody         custody.History
 	// Columns is the set advertised for new rounds: that of Custody's last step.
 	Columns round.ColumnSet
-	// IsPublisher is set if the publisher key countersigned the record.
-	IsPublisher bool
+	// OfferedCount is an offer through the API, or 0. ConfiguredCount is the configured one that
+	// it replaced. The member recovers both after a disk loss.
+	OfferedCount, ConfiguredCount int
+	// IsPublisher is set if the publisher key countersigned the record, and
+	// HasRevokedKey instead once ApplyRevocation has found that key replaced.
+	IsPublisher, HasRevokedKey bool
 	// KeyConfiguration is a configuration version that has the countersigning key.
 	KeyConfiguration uint64
 
@@ -79,6 +83,7 @@ const (
 func (r *Record) CompareContent(other *Record) Difference {
 	switch {
 	case other == nil || !slices.Equal(r.Addresses, other.Addresses) || !slices.Equal(r.Custody, other.Custody) ||
+		r.OfferedCount != other.OfferedCount || r.ConfiguredCount != other.ConfiguredCount ||
 		r.CustodySequence != other.CustodySequence || r.IsPublisher != other.IsPublisher || r.KeyConfiguration != other.KeyConfiguration:
 		return MajorDifference
 	case r.UplinkBitsPerSecond != other.UplinkBitsPerSecond || r.DownlinkBitsPerSecond != other.DownlinkBitsPerSecond ||
@@ -96,9 +101,13 @@ func (r *Record) ApplyRevocation(parameters round.Parameters) *Record {
 		return r
 	}
 	revoked := *r
-	revoked.IsPublisher = false
+	revoked.IsPublisher, revoked.HasRevokedKey = false, true
 	return &revoked
 }
+
+// CanVote reports whether the member's seat counts. A publisher runs no voter, whichever key it has.
+// r may be nil.
+func (r *Record) CanVote() bool { return r == nil || !r.IsPublisher && !r.HasRevokedKey }
 
 // NewCurrentDirectory is NewDirectory after Record.ApplyRevocation.
 func NewCurrentDirectory(records []*Record, parameters round.Parameters) *Directory {

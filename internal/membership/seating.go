@@ -23,7 +23,7 @@ func SeatCommittee(registryKey ed25519.PrivateKey, members []Member, directory *
 	hasher := hmac.New(sha256.New, registryKey.Seed())
 	for _, member := range members {
 		if directory != nil {
-			if record := directory.GetRecord(member.NodeID); record == nil || record.IsPublisher {
+			if record := directory.GetRecord(member.NodeID); record == nil || !record.CanVote() {
 				continue
 			}
 		}

@@ -93,7 +93,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	emitGauge("latest_round", "Highest round with a verified header.", float64(status.LatestRound), nil)
 	emitGauge("oldest_round", "Lowest round that is not pruned.", float64(status.OldestRound), nil)
 	emitGauge("required_groups", "Custody count from stake or the operator's offer.", float64(status.RequiredGroupCount), nil)
-	emitGauge("advertised_groups", "Custody count advertised for new rounds.", float64(len(status.AdvertisedColumns)), nil)
+	if status.AdvertisedColumns != nil {
+		emitGauge("advertised_groups", "Custody count advertised for new rounds.", float64(len(status.AdvertisedColumns)), nil)
+	}
 	emitGauge("missing_columns", "Round and column pairs left to backfill.", float64(status.MissingColumnCount), nil)
 	emitGauge("peers", "Connected peers.", float64(status.PeerCount), nil)
 	emitGauge("directory_records", "Members with a known record.", float64(status.DirectoryRecordCount), nil)

@@ -48,6 +48,7 @@ type Status struct {
 
 	RequiredGroupCount int `json:"required_group_count"`
 	// AdvertisedColumns apply to new rounds, and CustodyHistory to every round.
+	// Both are nil while a node with a new or copied disk does not know them.
 	AdvertisedColumns []int         `json:"advertised_columns"`
 	CustodyHistory    []CustodyStep `json:"custody_history"`
 	// ConfigurationVersion is the number of configuration updates that the node has stored.
@@ -116,7 +117,7 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 	status := Status{
 		NodeID: n.config.NodeID, NetworkID: n.config.NetworkID, Version: version.Get(), Role: n.getRole(), Dissemination: n.config.Design,
 		UptimeSeconds: machine.Now.Seconds(), LatestRound: machine.GetChainHeight(), IsCaughtUp: machine.Headers.IsCaughtUp(),
-		RequiredGroupCount: membership.RequiredGroupCount, AdvertisedColumns: custody.GetColumns(n.config.NodeID, groupCount).List(),
+		RequiredGroupCount:   min(membership.RequiredGroupCount, membership.PromisedHistory.GetCurrentCount()),
 		IsCustodyProvisional: membership.IsCustodyUnconfirmed, ConfigurationVersion: machine.Config.GetConfigurationVersion(),
 		MissingColumnCount: backfill.MissingColumnCount, BackfillSeconds: backfill.RemainingTime.Seconds(),
 		ReceivedColumnBytes: n.observed.receivedColumnBytes - machine.Fetch.GetStatus().ReadBytes,
@@ -128,7 +129,11 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 	if n.publisher != nil {
 		status.Publisher = new(readPublisherStatus(machine))
 	}
-	for _, step := range machine.Custody {
+	if machine.IsCustodyUnknown {
+		return status
+	}
+	status.AdvertisedColumns = custody.GetColumns(n.config.NodeID, membership.PromisedHistory.GetCurrentCount()).List()
+	for _, step := range membership.PromisedHistory {
 		status.CustodyHistory = append(status.CustodyHistory, CustodyStep(step))
 	}
 	return status
@@ -149,7 +154,7 @@ func (n *Node) getRole() Role {
 const offerTimeout = 10 * time.Second
 
 // ErrOfferPending reports a custody offer that is still queued after offerTimeout.
-var ErrOfferPending = errors.New("the offer is queued until a member has answered and the disk has stored it")
+var ErrOfferPending = errors.New("the offer is queued until this node's disk and most of a sample of the members have stored it")
 
 // OfferGroupCount sets the custody count that the operator offers, and returns
 // once that is durable. A rise that the disk cannot hold gives

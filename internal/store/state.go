@@ -110,3 +110,7 @@ func (d *Disk) generateState(key string, encodeValue func(temporaryPath string) 
 	}
 	return d.states.generateValue(key, encodeValue)
 }
+
+// IsCopied reports whether a value that was written with writtenID is now in another file. Without
+// a writtenID, as from an earlier release, that cannot be known.
+func IsCopied(writtenID, currentID string) bool { return writtenID != "" && writtenID != currentID }

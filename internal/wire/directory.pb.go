@@ -53,9 +53,11 @@ type DirectorySummary struct {
 	// The first 8 bytes of the hash of the sender's last configuration update, or 0.
 	ConfigurationHash uint64 `protobuf:"fixed64,12,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
 	// The sender's highest round, in the first summary. A new member sizes its disk by it.
-	NewestRound   uint64 `protobuf:"varint,13,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestRound uint64 `protobuf:"varint,13,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
+	// The custody count in the receiver's record on the sender's disk, or 0. Earlier releases omit it.
+	StoredGroupCount *uint32 `protobuf:"varint,14,opt,name=stored_group_count,json=storedGroupCount,proto3,oneof" json:"stored_group_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectorySummary) Reset() {
@@ -175,6 +177,13 @@ func (x *DirectorySummary) GetConfigurationHash() uint64 {
 func (x *DirectorySummary) GetNewestRound() uint64 {
 	if x != nil {
 		return x.NewestRound
+	}
+	return 0
+}
+
+func (x *DirectorySummary) GetStoredGroupCount() uint32 {
+	if x != nil && x.StoredGroupCount != nil {
+		return *x.StoredGroupCount
 	}
 	return 0
 }
@@ -593,7 +602,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\x8b\x04\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xd5\x04\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -608,7 +617,9 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\fR\x0echangedBuckets\x121\n" +
 	"\x14changed_fingerprints\x18\v \x03(\x06R\x13changedFingerprints\x12-\n" +
 	"\x12configuration_hash\x18\f \x01(\x06R\x11configurationHash\x12!\n" +
-	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\"M\n" +
+	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\x121\n" +
+	"\x12stored_group_count\x18\x0e \x01(\rH\x00R\x10storedGroupCount\x88\x01\x01B\x15\n" +
+	"\x13_stored_group_count\"M\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +
@@ -682,6 +693,7 @@ func file_directory_proto_init() {
 	if File_directory_proto != nil {
 		return
 	}
+	file_directory_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

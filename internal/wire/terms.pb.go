@@ -107,8 +107,10 @@ type TermPoll struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	PollId uint64                 `protobuf:"varint,1,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
 	// The last term that the sending process claimed, or empty.
-	OwnTerm       []byte      `protobuf:"bytes,2,opt,name=own_term,json=ownTerm,proto3" json:"own_term,omitempty"`
-	Known         *KnownState `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	OwnTerm []byte      `protobuf:"bytes,2,opt,name=own_term,json=ownTerm,proto3" json:"own_term,omitempty"`
+	Known   *KnownState `protobuf:"bytes,3,opt,name=known,proto3" json:"known,omitempty"`
+	// Asks the member to test a write before it answers.
+	TestsStore    bool `protobuf:"varint,4,opt,name=tests_store,json=testsStore,proto3" json:"tests_store,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *TermPoll) GetKnown() *KnownState {
 		return x.Known
 	}
 	return nil
+}
+
+func (x *TermPoll) GetTestsStore() bool {
+	if x != nil {
+		return x.TestsStore
+	}
+	return false
 }
 
 // TermClaim asks a member to grant a term. The term's holder repeats it as a
@@ -334,8 +343,10 @@ type VoterState struct {
 	IsRestarted bool `protobuf:"varint,7,opt,name=is_restarted,json=isRestarted,proto3" json:"is_restarted,omitempty"`
 	// The newest checkpoint that the member has signed or has a proof of.
 	NewestCheckpoint []byte `protobuf:"bytes,8,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the write of TermPoll.tests_store failed.
+	IsStoreFailing bool `protobuf:"varint,9,opt,name=is_store_failing,json=isStoreFailing,proto3" json:"is_store_failing,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -422,6 +433,13 @@ func (x *VoterState) GetNewestCheckpoint() []byte {
 		return x.NewestCheckpoint
 	}
 	return nil
+}
+
+func (x *VoterState) GetIsStoreFailing() bool {
+	if x != nil {
+		return x.IsStoreFailing
+	}
+	return false
 }
 
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
@@ -792,11 +810,13 @@ const file_terms_proto_rawDesc = "" +
 	"\fnewest_round\x18\x02 \x01(\x04R\vnewestRound\x12)\n" +
 	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\x12'\n" +
 	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
-	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\"n\n" +
+	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\"\x8f\x01\n" +
 	"\bTermPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x19\n" +
 	"\bown_term\x18\x02 \x01(\fR\aownTerm\x12.\n" +
-	"\x05known\x18\x03 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\"\x8b\x02\n" +
+	"\x05known\x18\x03 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1f\n" +
+	"\vtests_store\x18\x04 \x01(\bR\n" +
+	"testsStore\"\x8b\x02\n" +
 	"\tTermClaim\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12.\n" +
 	"\x05known\x18\x02 \x01(\v2\x18.colonnade.v1.KnownStateR\x05known\x12\x1c\n" +
@@ -807,7 +827,7 @@ const file_terms_proto_rawDesc = "" +
 	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xb4\x02\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xde\x02\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -817,7 +837,8 @@ const file_terms_proto_rawDesc = "" +
 	"\tis_leased\x18\x05 \x01(\bR\bisLeased\x12'\n" +
 	"\x0fneeds_committee\x18\x06 \x01(\bR\x0eneedsCommittee\x12!\n" +
 	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
-	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\"(\n" +
+	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\x12(\n" +
+	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +
 	"\aReceipt\x12\x14\n" +

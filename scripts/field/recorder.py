@@ -84,8 +84,8 @@ class Recorder:
                     port=node.port, peers=status["peer_count"], records=status["directory_record_count"], cpu=metrics["process_cpu_seconds_total"],
                     megabytes=int(metrics["process_resident_memory_bytes"] / 1e6), problems=[problem["code"] for problem in status["problems"]],
                     rates=[round(status[f"measured_{direction}_mbit"] / node.mbit, 2) for direction in ("uplink", "downlink")],
-                    column_count=len(status["advertised_columns"])))
-                node.columns = status["advertised_columns"]
+                    column_count=len(status["advertised_columns"] or ())))
+                node.columns = status["advertised_columns"] or node.columns
                 self.record_verdicts(node, status["latest_round"])
         self.write("sample", nodes=rows, received=+received, links=totals)
 

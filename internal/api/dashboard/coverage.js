@@ -95,7 +95,7 @@ function renderFailures(failures) {
 }
 
 function renderCoverage(node, coverage) {
-  Object.assign(heatMap, {columns: coverage.columns, ownColumns: node.advertised_columns});
+  Object.assign(heatMap, {columns: coverage.columns, ownColumns: node.advertised_columns ?? []});
   renderHeatMap();
   renderMargins(coverage);
   renderFailures(coverage.failures);

@@ -26,7 +26,9 @@ function renderHealth(health, detail, problems) {
 
 function describeHealth(node) {
   switch (node.health) {
-    case "healthy": return `It is connected and up to date, and stores these columns of every round: ${formatColumns(node.advertised_columns)}.`;
+    case "healthy": return node.advertised_columns
+      ? `It is connected and up to date, and stores these columns of every round: ${formatColumns(node.advertised_columns)}.`
+      : "It is connected, and asks the members which columns it has advertised.";
     case "starting": return "It is connecting to peers to learn the newest round.";
     default: return "";
   }
@@ -40,7 +42,11 @@ function renderNode(node) {
   setText(getElement("version"), `version ${node.version}, up ${formatDuration(node.uptime_seconds)}`);
   renderTile("round", formatCount(node.latest_round), node.is_caught_up ? `kept from round ${formatCount(node.oldest_round)}` : "may be out of date");
   const columns = node.advertised_columns;
-  renderTile("custody", `${columns.length} columns`, columns.length <= MAX_LISTED_COLUMN_COUNT ? formatColumns(columns) : `of ${COLUMN_COUNT}, outlined below`);
+  if (columns) {
+    renderTile("custody", `${columns.length} columns`, columns.length <= MAX_LISTED_COLUMN_COUNT ? formatColumns(columns) : `of ${COLUMN_COUNT}, outlined below`);
+  } else {
+    renderTile("custody", "–", "not known yet");
+  }
   if (node.missing_column_count === 0) {
     renderTile("backfill", "Complete", "no column is missing");
   } else if (!node.is_caught_up) {

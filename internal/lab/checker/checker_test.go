@@ -209,7 +209,15 @@ func TestCustodyRules(t *testing.T) {
 		}},
 		{"set shrinks with the disk", "expected at least 16", func(f *fixture) { shrinkAfterWipe(f) }},
 		{"provisional set after a disk loss", "", func(f *fixture) { shrinkAfterWipe(f).IsCustodyProvisional = true }},
-		{"rise is lost with the disk inside a partition", "", func(f *fixture) { wipeAfterIsolatedRise(f, 28) }},
+		{"rise is lost with the disk inside a partition", "expected at least 16", func(f *fixture) { wipeAfterIsolatedRise(f, 28) }},
+		{"no set after a disk loss", "", func(f *fixture) {
+			status := shrinkAfterWipe(f)
+			status.AdvertisedColumns, status.IsCustodyProvisional = nil, true
+		}},
+		{"no set with an intact disk", "expected at least 8", func(f *fixture) {
+			status := f.addStatus(memberIndex, 8, 30)
+			status.AdvertisedColumns, status.IsCustodyProvisional = nil, true
+		}},
 		{"rise is lost after the partition", "expected at least 16", func(f *fixture) { wipeAfterIsolatedRise(f, 34) }},
 		{"configured rise is ignored", "expected at least 16", configureRise},
 		{"configured rise on a full disk", "", func(f *fixture) {

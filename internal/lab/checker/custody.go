@@ -30,8 +30,12 @@ func (c *checker) checkCustody() {
 }
 
 func (c *checker) checkStatuses(node *nodeModel) {
-	var previousCount int
+	previousCount, knownAt := 0, minTime
 	for _, status := range node.statuses {
+		if status.AdvertisedColumns == nil && status.IsCustodyProvisional && node.findLastDamage(status.End) >= knownAt {
+			continue // The node states no set until its new disk has the advertisement.
+		}
+		knownAt = status.At
 		advertised, isValid := parseColumns(status.AdvertisedColumns)
 		if status.NodeID != node.NodeID || !isValid || advertised != node.getColumns(advertised.Len()) {
 			c.addViolation(promiseCustody, node, 0, status.At, "advertises columns %v as node %v, expected a custody set of node %v",

@@ -178,7 +178,7 @@ func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.D
 		default:
 			continue
 		}
-		isRequired := !fault.IsUnconfirmed && !n.isLostInPartition(fault) && !n.lacksSpace(fault)
+		isRequired := !fault.IsUnconfirmed && !n.lacksSpace(fault)
 		if fault.Error == "" && (fault.GroupCount < current.groupCount || isRequired) {
 			current.end = fault.At
 			n.requirements = append(n.requirements, *current)
@@ -191,14 +191,6 @@ func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.D
 			n.requirements = append(n.requirements, requirement{span{status.End, status.End}, status.RequiredGroupCount})
 		}
 	}
-}
-
-// isLostInPartition reports whether offer was made inside a partition in which the node then lost
-// its disk. No copy of that advertisement need remain.
-func (n *nodeModel) isLostInPartition(offer history.Fault) bool {
-	return offer.Action == scenario.ActionOfferGroups && slices.ContainsFunc(n.partitioned, func(period span) bool {
-		return period.start <= offer.At && offer.At < n.findLastDiskLoss(period.end)
-	})
 }
 
 // lacksSpace reports whether the node started with a new count in its configuration and a full disk.

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -246,7 +247,7 @@ func (n *nodeState) observeNotice(now time.Duration, notice core.Event) {
 		}
 	case election.TermGranted:
 		n.raiseSignal(scenario.SignalGrant, 0)
-	case core.CustodyChanged:
+	case core.CustodyChanged, discovery.PromisedHistoryChanged:
 		n.checkAdvertisement()
 	case core.RoundAccepted:
 		n.checkVerdict(notice.Header, notice.Verdict)

@@ -196,7 +196,7 @@ func (n *nodeState) checkAdvertisement() {
 		return
 	}
 	n.hasLostDisk = false
-	n.advertised = n.Machine.Custody
+	n.advertised = n.Machine.Discovery.GetStatus().PromisedHistory
 	for _, step := range slices.Concat(n.promised, n.advertised) {
 		number := max(step.FirstRound, oldest)
 		if actual, expected := n.advertised.GetCount(number), n.promised.GetCount(number); actual < expected {

@@ -72,7 +72,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		b.startedAt = b.context.Now
 		b.scanAllRounds()
 		b.context.Every(b.context.Config.Interval, b.dropExpiredRounds)
-	case core.CustodyChanged, rounds.JoinedRoundChanged:
+	case core.CustodyChanged, core.CustodyRecovered, rounds.JoinedRoundChanged:
 		b.scanAllRounds()
 	case retention.RoundsPruned:
 		b.dropExpiredRounds()

@@ -58,6 +58,11 @@ type Context struct {
 	// IsCustodyUnconfirmed is set while IsCustodyProvisional is, and until most of a
 	// sample of the members have shown their copy of this node's record. No timeout ends it.
 	IsCustodyUnconfirmed bool
+	// IsCustodyUnknown is set while IsCustodyUnconfirmed is, if the disk is known to be new
+	// or a copy and Custody lacks some column. CustodyRecovered reports its end.
+	IsCustodyUnknown bool
+	// RecoveredGroupCount is Custody's highest count at the last CustodyRecovered, also after a restart.
+	RecoveredGroupCount int
 	// FullRoundTime is how long most members' links need for a round of Config.MaxRows
 	// rows, by their records, or 0. The overlay writes it.
 	FullRoundTime time.Duration

@@ -12,6 +12,9 @@ import (
 // CustodyChanged reports that Context.Custody changed and is durable.
 type CustodyChanged struct{}
 
+// CustodyRecovered reports that Context.IsCustodyUnknown is no longer set.
+type CustodyRecovered struct{ EventMarker }
+
 // HeaderVerified reports a header with a valid signature, from any source.
 // Raise it with Context.ObserveHeader. It may repeat.
 type HeaderVerified struct{ Header *round.Header }

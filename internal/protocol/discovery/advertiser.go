@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -55,6 +56,12 @@ type advertiser struct {
 	// reportedRound is the highest round that a peer claimed on connecting. It stands in
 	// for the headers that a new node lacks when it checks its disk.
 	reportedRound round.Number
+	// risingOffers are durable, and wait for the end of durable.HistoryBeforeRise.
+	risingOffers []offer
+	// replicatedCount is the count of that rise, once enough members have stored it.
+	replicatedCount int
+	// notifiedHistory is the promised history at the start, or at the last PromisedHistoryChanged.
+	notifiedHistory custody.History
 	// networkRecord is the newest own record that a peer has shown.
 	networkRecord *membership.Record
 	stage         stage
@@ -100,12 +107,20 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 	if configured := context.Config.OfferedGroupCount; configured != a.durable.ConfiguredCount {
 		a.offers = []offer{{CustodyOffered: CustodyOffered{GroupCount: configured}, isConfigured: true}}
 	}
+	a.notifiedHistory, context.RecoveredGroupCount = a.getPromisedHistory(), a.durable.RecoveredCount
 	a.exposeStage(a.stage)
 	return a
 }
 
 func (a *advertiser) exposeStage(exposed stage) {
 	a.context.IsCustodyProvisional, a.context.IsCustodyUnconfirmed = exposed == stageProvisional, exposed != stageConfirmed
+	wasUnknown := a.context.IsCustodyUnknown
+	a.context.IsCustodyUnknown = exposed != stageConfirmed && a.durable.IsRecovering && a.context.Custody.GetCurrentCount() < round.ColumnCount
+	if wasUnknown && !a.context.IsCustodyUnknown {
+		a.context.RecoveredGroupCount = a.context.Custody.GetCount(0)
+		a.context.Notify(core.CustodyRecovered{})
+		a.exposeHistory()
+	}
 }
 
 func (a *advertiser) handleEvent(event core.Event) {
@@ -187,6 +202,34 @@ func (a *advertiser) observeOwnRecord(record *membership.Record) {
 	a.conflictDelay = min(2*a.conflictDelay+time.Second, maxConflictDelay)
 }
 
+// finishRise records that enough members have stored a record with groupCount.
+func (a *advertiser) finishRise(groupCount int) {
+	a.replicatedCount = groupCount
+	a.updateAdvertisement()
+}
+
+// getPromisedHistory returns the part of the advertisement that survives a disk loss.
+func (a *advertiser) getPromisedHistory() custody.History {
+	if len(a.durable.HistoryBeforeRise) > 0 {
+		return a.durable.HistoryBeforeRise
+	}
+	return a.context.Custody
+}
+
+// applyOffer returns next with a new offer. One through the API also replaces a configured one that was refused.
+func (a *advertiser) applyOffer(next membership.Advertisement, o offer) membership.Advertisement {
+	config, history := a.context.Config, next.Schedule.History
+	if o.isConfigured && next.ConfiguredCount == o.GroupCount { // An offer through the API has replaced it meanwhile.
+		return next
+	}
+	next.OfferedCount, next.ConfiguredCount = o.GroupCount, config.OfferedGroupCount
+	hasPeers := !config.IsDirectorySupplied && a.registry.HasMember(config.NodeID)
+	if hasPeers && !o.isConfigured && o.GroupCount > history.GetCurrentCount() && len(next.HistoryBeforeRise) == 0 {
+		next.HistoryBeforeRise, a.replicatedCount = history, 0
+	}
+	return next
+}
+
 func (a *advertiser) setStage(next stage) {
 	core.Assert(next == a.stage+1, "discovery: custody stage skipped or repeated")
 	a.stage = next
@@ -204,7 +247,7 @@ func (a *advertiser) updateAdvertisement() {
 	config := a.context.Config
 	next := a.durable
 	if !a.conflictTimer.IsPending() || a.context.IsCustodyProvisional {
-		next = restoreRecord(next, a.networkRecord)
+		next = restoreRecord(config, next, a.networkRecord)
 	}
 	if next.Record == a.durable.Record {
 		a.exposeStage(a.stage)
@@ -215,13 +258,14 @@ func (a *advertiser) updateAdvertisement() {
 	hasOffer := len(a.offers) > 0 && !a.isDeferred(a.offers[0])
 	if hasOffer {
 		current, a.offers = a.offers[0], a.offers[1:]
-		next.OfferedCount = current.GroupCount
-		if current.isConfigured {
-			next.ConfiguredCount = current.GroupCount
-		}
+		next = a.applyOffer(next, current)
 		job.isRefusable = current.GroupCount > max(stakeCount, next.Schedule.History.GetCurrentCount())
 	}
 	next = applyRequiredCount(next, stakeCount)
+	next.IsRecovering, next.RecoveredCount = next.IsRecovering && a.context.IsCustodyUnconfirmed, a.context.RecoveredGroupCount
+	if a.replicatedCount == next.Schedule.History.GetCurrentCount() {
+		next.HistoryBeforeRise = nil
+	}
 	next.Record, job.writeError = a.signRecord(next)
 	if !hasOffer && !a.isStoreStale && job.writeError == nil && isSameAdvertisement(next, a.durable) {
 		a.storeError = nil
@@ -243,7 +287,7 @@ func (a *advertiser) isDeferred(o offer) bool {
 // however slow the write is. The record still follows the write.
 func (a *advertiser) advanceHolds() {
 	a.isAdvanceDue = false
-	if a.context.IsCustodyUnconfirmed {
+	if a.context.IsCustodyUnconfirmed || len(a.durable.HistoryBeforeRise) > 0 {
 		return
 	}
 	if schedule := a.durable.Schedule.Advance(a.context.Config.Parameters, a.context.NewestRound, a.context.Wall); !schedule.Equal(a.durable.Schedule) {
@@ -257,6 +301,10 @@ func (a *advertiser) exposeHistory() {
 		a.context.Custody = history
 		a.context.Notify(core.CustodyChanged{})
 	}
+	if promised := a.getPromisedHistory(); !a.context.IsCustodyUnknown && !slices.Equal(promised, a.notifiedHistory) {
+		a.notifiedHistory = promised
+		a.context.Notify(PromisedHistoryChanged{})
+	}
 }
 
 // signRecord returns next.Record if it is current or none may be signed yet.
@@ -267,6 +315,9 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	}
 	record := membership.NewRecord(identity.GetPublicKey(config.PrivateKey), a.addresses, 0, next.Schedule.History)
 	record.SoftwareVersion = config.SoftwareVersion
+	if next.OfferedCount > 0 && next.OfferedCount != next.ConfiguredCount {
+		record.OfferedCount, record.ConfiguredCount = next.OfferedCount, next.ConfiguredCount
+	}
 	a.setRates(record, previous)
 	var publisherKey ed25519.PrivateKey
 	if config.HasPublisherKey() {
@@ -282,7 +333,8 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 		// A rise during a hold changes no other field. The new number tells a later
 		// start from an old disk that its holds are out of date.
 		isHoldCanceled := len(a.durable.Schedule.Holds) > 0 && next.Schedule.RequiredCount > a.durable.Schedule.RequiredCount
-		a.isCustodyChanged = a.isCustodyChanged || isHoldCanceled || !slices.Equal(previous.Custody, record.Custody)
+		a.isCustodyChanged = a.isCustodyChanged || isHoldCanceled || previous.OfferedCount != record.OfferedCount ||
+			!slices.Equal(previous.Custody, record.Custody)
 		if a.isCustodyChanged && a.stage == stageConfirmed {
 			record.CustodySequence++
 		}
@@ -316,9 +368,22 @@ func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 		}
 	default:
 		a.applyAdvertisement(job)
-		current.reportResult(nil)
+		a.reportPromisedOffers(current)
 	}
 	a.updateAdvertisement()
+}
+
+// reportPromisedOffers reports the success of written and of earlier offers, unless they exceed the promised count.
+func (a *advertiser) reportPromisedOffers(written offer) {
+	offers := slices.Concat(a.risingOffers, []offer{written})
+	a.risingOffers = nil
+	for _, o := range offers {
+		if o.GroupCount <= a.getPromisedHistory().GetCurrentCount() {
+			o.reportResult(nil)
+		} else {
+			a.risingOffers = core.AppendBounded(a.risingOffers, maxQueuedOffers, o) // The callers of dropped ones time out.
+		}
+	}
 }
 
 // announceAddresses uses a record that could not be written, if it has new addresses

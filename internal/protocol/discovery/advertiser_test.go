@@ -86,8 +86,22 @@ func TestRiseThatTheDiskCannotHold(t *testing.T) {
 	c.publishRegistry()
 	c.waitForConvergence()
 	require.Equal(t, 32, n.context.Custody.GetCurrentCount())
-	require.IsType(t, discovery.SpaceShortageDetected{}, n.notices[len(n.notices)-2])
-	require.IsType(t, core.CustodyChanged{}, n.notices[len(n.notices)-1])
+	require.IsType(t, discovery.SpaceShortageDetected{}, n.notices[len(n.notices)-3])
+	require.IsType(t, core.CustodyChanged{}, n.notices[len(n.notices)-2])
+	require.IsType(t, discovery.PromisedHistoryChanged{}, n.notices[len(n.notices)-1])
+}
+
+func TestOfferReplacesAConfiguredCountThatWasRefused(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	n := c.nodes[2]
+	n.fillDisk()
+	n.config.OfferedGroupCount = 32
+	n.restart()
+	c.waitForConvergence()
+	n.store.SetFreeBytes(1 << 40)
+	require.NoError(t, n.offerCustody(64))
+	n.restart()
+	require.Equal(t, 64, n.service.GetStatus().RequiredGroupCount)
 }
 
 func TestFailedWriteAdvertisesNothingAndIsRetried(t *testing.T) {
@@ -147,7 +161,7 @@ func TestRiseWaitsUntilARecordCanCarryIt(t *testing.T) {
 	require.Equal(t, 8, n.context.Custody.GetCurrentCount())
 
 	startNodes(c.nodes[:2]...)
-	c.waitForConvergence()
+	c.waitUntil("the offer's result", func() bool { return len(results) > 0 })
 	require.Equal(t, []error{nil}, results)
 	n.store = storetest.NewMemory()
 	n.restart()
@@ -218,7 +232,7 @@ func TestSuppliedDirectoryRestoresCustodyWithoutTraffic(t *testing.T) {
 	n.step(core.DirectoryChanged{Directory: membership.NewDirectory([]*membership.Record{record})})
 	c.runFor(time.Minute)
 	require.Equal(t, custody.NewHistory(24), n.context.Custody)
-	require.Equal(t, []core.Event{core.CustodyChanged{}}, n.notices)
+	require.Equal(t, []core.Event{core.CustodyChanged{}, discovery.PromisedHistoryChanged{}}, n.notices)
 	require.False(t, n.context.IsCustodyProvisional)
 	require.Zero(t, n.dialCount)
 }

@@ -13,11 +13,7 @@ func (p *peerState) conflictsWith(file *network.File) bool {
 	return p.configurationVersion == file.GetConfigurationVersion() && p.configurationHash != 0 && p.configurationHash != file.GetShortConfigurationHash()
 }
 
-// ListProblems implements health.Reporter.
-func (s *Service) ListProblems() []health.Problem {
-	if s.exchange == nil {
-		return nil
-	}
+func (s *Service) listConflicts() []health.Problem {
 	file, conflictCount := s.context.Config.Network, 0
 	for _, remote := range s.exchange.orderedPeers {
 		if remote.conflictsWith(file) && s.exchange.isTrusted(remote.peer) {

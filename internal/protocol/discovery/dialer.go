@@ -98,6 +98,7 @@ func (d *dialer) isNeighbor(peer identity.NodeID) bool {
 func (d *dialer) runMaintenance() {
 	d.selectNeighbors()
 	d.recovery.checkCompletion()
+	d.riseCheck.checkCompletion()
 	d.updater.adoptNewest()
 	delay := pollInterval
 	if d.isIsolated() {
@@ -222,6 +223,17 @@ func (d *dialer) dialRecord(record *membership.Record) {
 		record = &membership.Record{NodeID: record.NodeID, PublicKey: record.PublicKey, Addresses: slices.Compact(addresses)}
 	}
 	d.context.Peers.ConnectDirectly(record)
+}
+
+// dialSampleMember dials a member of the record check's sample, if it has a record.
+func (d *dialer) dialSampleMember(id identity.NodeID, mayUseRelay bool) {
+	switch record, peers := d.replica.getRecord(id), d.context.Peers; {
+	case record == nil || !peers.HasSpareDialCapacity():
+	case mayUseRelay && peers.NeedsRelay(id):
+		peers.Connect(record)
+	default:
+		d.dialRecord(record)
+	}
 }
 
 // listNeighborCandidates spares a congested uplink the handshakes. The other members keep the graph random.

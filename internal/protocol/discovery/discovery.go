@@ -13,6 +13,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -30,8 +32,7 @@ type CustodyOffered struct {
 	// GroupCount is 0 to 128. The required count is never below the count from stake.
 	GroupCount int
 	// OnFinished, if not nil, is called on the event loop: with nil once the offer
-	// is durable and a rise is advertised, or with the reason for the refusal.
-	// A rise waits while the node has reached no member since its start.
+	// is durable and enough members have stored a rise, or with the reason for the refusal.
 	OnFinished func(error)
 }
 
@@ -46,6 +47,9 @@ type RegistryChanged struct {
 	core.EventMarker
 	Registry *membership.Registry
 }
+
+// PromisedHistoryChanged is a notice that Status.PromisedHistory has changed.
+type PromisedHistoryChanged struct{ core.EventMarker }
 
 // SpaceShortageDetected is a notice that the disk cannot hold a rise that stake
 // requires. It precedes the CustodyChanged of that rise.
@@ -66,6 +70,8 @@ type Status struct {
 	// AdvertisedGroupCount is the count for new rounds. It exceeds
 	// RequiredGroupCount during a custody.Hold.
 	AdvertisedGroupCount int
+	// PromisedHistory is Context.Custody without a rise that too few members have stored.
+	PromisedHistory custody.History
 	// RecordSequence is 0 until the node has a record.
 	RecordSequence uint64
 	// IsCustodyProvisional and IsCustodyUnconfirmed are those of core.Context.
@@ -105,6 +111,14 @@ func (s *Service) HandleEvent(event core.Event) {
 	}
 }
 
+// ListProblems implements health.Reporter.
+func (s *Service) ListProblems() []health.Problem {
+	if s.exchange == nil {
+		return nil
+	}
+	return append(s.listConflicts(), s.exchange.recordCheck.listProblems()...)
+}
+
 // GetRegistry returns the newest registry, or nil.
 func (s *Service) GetRegistry() *membership.Registry { return s.advertiser.registry }
 
@@ -115,7 +129,7 @@ func (s *Service) GetStatus() Status {
 		RegistryVersion: a.registry.GetHead().Version,
 		RecordCount:     len(s.context.Directory.ListRecords()), StakeGroupCount: getStakeGroupCount(config, a.registry),
 		RequiredGroupCount:   a.durable.Schedule.RequiredCount,
-		AdvertisedGroupCount: s.context.Custody.GetCurrentCount(),
+		AdvertisedGroupCount: s.context.Custody.GetCurrentCount(), PromisedHistory: a.getPromisedHistory(),
 		IsCustodyProvisional: s.context.IsCustodyProvisional, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed, SpaceError: a.spaceError, StoreError: a.storeError,
 	}
 	_, status.IsInRegistry = a.registry.GetStake(config.NodeID)

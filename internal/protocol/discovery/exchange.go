@@ -68,7 +68,10 @@ type peerState struct {
 	// isNode is set once the peer sent a first summary, which clients do not.
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
-	hasState          bool
+	hasState bool
+	// storedGroupCount is from the peer's last summary, and sentGroupCount from the last to the peer.
+	storedGroupCount  *uint32
+	sentGroupCount    int
 	sentRecord        *membership.Record
 	nextRecordCheckAt time.Duration
 	skippedUntil      time.Duration
@@ -84,6 +87,8 @@ type exchange struct {
 	dialer      dialer
 	recovery    recovery
 	recordCheck recordCheck
+	riseCheck   riseCheck
+	sampler     sampler
 	updater     *updater
 
 	peerStates   map[identity.NodeID]*peerState
@@ -99,9 +104,11 @@ type exchange struct {
 
 func newExchange(context *core.Context, scheduler *upload.Scheduler, advertiser *advertiser, initial core.InitialState) *exchange {
 	e := &exchange{
-		context: context, advertiser: advertiser, replica: newReplica(context, initial),
+		context: context, advertiser: advertiser,
 		peerStates: map[identity.NodeID]*peerState{},
 	}
+	e.replica = newReplica(context, initial, e.reportStoredCounts)
+	e.riseCheck, e.sampler = riseCheck{exchange: e}, sampler{replica: e.replica}
 	e.responder = responder{replica: e.replica, scheduler: scheduler, isServing: map[identity.NodeID]bool{}}
 	e.puller = puller{
 		exchange: e, start: throttle{context: context, runAction: e.puller.startPull},
@@ -219,6 +226,8 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	if own := e.advertiser.durable.Record; own != remote.sentRecord {
 		remote.sentRecord, summary.SenderRecord = own, own.Encode()
 	}
+	remote.sentGroupCount = e.replica.getStoredGroupCount(remote.peer)
+	summary.StoredGroupCount = new(uint32(remote.sentGroupCount))
 	e.puller.markCovered(summary.Digest)
 	e.context.Send(remote.peer, summary)
 }
@@ -259,6 +268,9 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		}
 	}
 	e.puller.handleChanges(remote, summary)
+	e.replica.expediteRise(remote.peer)
+	remote.storedGroupCount = summary.StoredGroupCount
+	e.riseCheck.checkCompletion()
 	return nil
 }
 

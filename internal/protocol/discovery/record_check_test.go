@@ -7,7 +7,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
@@ -85,4 +89,20 @@ func TestRecordsSignedFromAnOldDiskDoNotSupersedeALaterRise(t *testing.T) {
 	startNodes(c.nodes[2:]...)
 	c.waitForConvergence()
 	require.Equal(t, 16, n.context.Custody.GetCurrentCount())
+}
+
+func TestRecordIsConfirmedAlthoughMostMembersNeverStarted(t *testing.T) {
+	c := newCluster(t, 40, 3)
+	started, committee := c.nodes[:6], &membership.Committee{}
+	startNodes(started...)
+	c.runFor(time.Minute)
+	for _, n := range started {
+		require.True(t, n.context.IsCustodyUnconfirmed, "wiped nodes that know no round look the same")
+		committee.Seats = append(committee.Seats, n.config.NodeID)
+		n.context.NewestHeader, n.context.Proof = &round.Header{}, &checkpoint.Proof{Electorate: certificate.Electorate{Committee: committee}}
+	}
+	c.waitUntil("every confirmation", func() bool {
+		return !slices.ContainsFunc(started, func(n *testNode) bool { return n.context.IsCustodyUnconfirmed })
+	})
+	require.NoError(t, started[0].offerCustody(24))
 }

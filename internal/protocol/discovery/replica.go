@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -32,13 +33,17 @@ type replica struct {
 	// wholeUpdate encodes registry, and lastUpdate its difference from previousHead.
 	wholeUpdate, lastUpdate []byte
 	previousHead            membership.RegistryHead
+	// storedRecords is the directory on the disk, ordered by node ID. Its last write began at writeStartedAt.
+	storedRecords  []*membership.Record
+	writeStartedAt time.Duration
 
 	publication, minorPublication, minorWrite throttle
 	registryWriter, directoryWriter           *stateWriter
 }
 
-func newReplica(context *core.Context, initial core.InitialState) *replica {
-	r := &replica{context: context, registry: initial.Registry}
+// newReplica returns a replica that calls onStored after each write of the directory.
+func newReplica(context *core.Context, initial core.InitialState, onStored func()) *replica {
+	r := &replica{context: context, registry: initial.Registry, storedRecords: initial.Directory.ListRecords()}
 	for _, record := range initial.Directory.ListRecords() {
 		r.setRecord(record)
 	}
@@ -62,6 +67,10 @@ func newReplica(context *core.Context, initial core.InitialState) *replica {
 	})
 	r.directoryWriter = newStateWriter(context, directoryKey, func() (core.StateEncoder, time.Duration) {
 		records, networkID := r.listRecords(), context.Config.NetworkID
+		r.writeStartedAt, r.directoryWriter.onWritten = context.Now, func() {
+			r.storedRecords = records
+			onStored()
+		}
 		return func() ([]byte, error) { return membership.EncodeSnapshot(networkID, records), nil }, r.getWriteInterval()
 	})
 	return r
@@ -78,6 +87,28 @@ func GetPublishInterval(recordCount int, difference membership.Difference) time.
 
 func (r *replica) getWriteInterval() time.Duration {
 	return max(minWriteInterval, time.Duration(r.recordCount)*writeIntervalPerRecord)
+}
+
+// getStoredGroupCount returns the custody count of a member's record on the disk, or 0.
+func (r *replica) getStoredGroupCount(id identity.NodeID) int {
+	index, isStored := slices.BinarySearchFunc(r.storedRecords, id, func(record *membership.Record, id identity.NodeID) int {
+		return record.NodeID.Compare(id)
+	})
+	if !isStored {
+		return 0
+	}
+	return r.storedRecords[index].Custody.GetCurrentCount()
+}
+
+// expediteRise shortens the wait for the next write if a connected member has raised its count since the last.
+func (r *replica) expediteRise(id identity.NodeID) {
+	record, storedCount, writer := r.getRecord(id), r.getStoredGroupCount(id), r.directoryWriter
+	if earliest := r.writeStartedAt + minWriteInterval; record != nil && storedCount > 0 &&
+		record.Custody.GetCurrentCount() > storedCount && record.OfferedCount > storedCount && writer.err == nil && writer.allowedAt > earliest {
+		writer.timer.Stop()
+		writer.allowedAt = earliest
+		writer.requestRun()
+	}
 }
 
 func (r *replica) publishDirectory() {

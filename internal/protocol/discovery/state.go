@@ -36,19 +36,19 @@ type storedAdvertisement struct {
 	NodeID  identity.NodeID
 	membership.Advertisement
 	EncodedRecord []byte
+	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
+	StateID string `json:",omitempty"`
 }
 
 func writeAdvertisement(s store.Store, id identity.NodeID, advertisement membership.Advertisement) error {
-	encoded, err := json.Marshal(storedAdvertisement{
-		Version: advertisementVersion, NodeID: id, Advertisement: advertisement, EncodedRecord: advertisement.Record.Encode(),
+	return s.WriteStateWithID(advertisementKey, func(stateID string) ([]byte, error) {
+		return json.Marshal(storedAdvertisement{
+			Version: advertisementVersion, NodeID: id, Advertisement: advertisement, EncodedRecord: advertisement.Record.Encode(), StateID: stateID,
+		})
 	})
-	if err != nil {
-		return err
-	}
-	return s.WriteState(advertisementKey, encoded)
 }
 
-func decodeAdvertisement(id identity.NodeID, encoded []byte) (advertisement membership.Advertisement, err error) {
+func decodeAdvertisement(s store.Store, id identity.NodeID, encoded []byte) (advertisement membership.Advertisement, err error) {
 	var stored storedAdvertisement
 	if err := json.Unmarshal(encoded, &stored); err != nil {
 		return advertisement, err
@@ -61,7 +61,9 @@ func decodeAdvertisement(id identity.NodeID, encoded []byte) (advertisement memb
 	case len(stored.EncodedRecord) > 0:
 		stored.Record, err = membership.DecodeRecord(stored.EncodedRecord)
 	}
-	return stored.Advertisement, errors.Join(err, stored.Schedule.History.Validate())
+	stateID, idError := s.GetStateID(advertisementKey)
+	stored.IsRecovering = stored.IsRecovering || store.IsCopied(stored.StateID, stateID)
+	return stored.Advertisement, errors.Join(err, idError, stored.Schedule.History.Validate())
 }
 
 // readState returns nil for a missing or damaged value, which peers will supply.
@@ -147,12 +149,13 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	var stored membership.Advertisement
 	encoded, err := readState(s, advertisementKey)
 	if encoded != nil {
-		stored, err = decodeAdvertisement(config.NodeID, encoded)
+		stored, err = decodeAdvertisement(s, config.NodeID, encoded)
 	}
 	if err != nil {
 		return stored, err
 	}
-	next := restoreRecord(stored, initial.Directory.GetRecord(config.NodeID))
+	next := restoreRecord(config, stored, initial.Directory.GetRecord(config.NodeID))
+	next.IsRecovering = next.IsRecovering || encoded == nil && !config.IsDirectorySupplied
 	// A rise that does not fit is left to the advertiser, which reports it.
 	fitsDisk := func(groupCount int) bool {
 		return groupCount <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, initial.NewestRound, groupCount) == nil
@@ -196,18 +199,29 @@ func getStakeGroupCount(config *core.Config, registry *membership.Registry) int 
 }
 
 // restoreRecord adopts record, this node's own or nil, if it is newer than a's.
-func restoreRecord(a membership.Advertisement, record *membership.Record) membership.Advertisement {
+func restoreRecord(config *core.Config, a membership.Advertisement, record *membership.Record) membership.Advertisement {
 	if record != nil && record.Supersedes(a.Record) {
 		a.Record, a.Schedule = record, a.Schedule.Restore(record.Custody)
+		if len(a.HistoryBeforeRise) > 0 {
+			a.HistoryBeforeRise = a.HistoryBeforeRise.Merge(record.Custody)
+		}
+		// A configured count that differs from the one which the offer replaced is the later change.
+		if configured := config.OfferedGroupCount; record.OfferedCount > 0 && (configured == 0 || configured == record.ConfiguredCount) {
+			a.OfferedCount, a.ConfiguredCount = record.OfferedCount, configured
+		}
 	}
 	return a
 }
 
 func applyRequiredCount(a membership.Advertisement, stakeGroupCount int) membership.Advertisement {
 	a.Schedule = a.Schedule.Require(max(stakeGroupCount, a.OfferedCount))
+	if len(a.HistoryBeforeRise) > 0 { // The registry restores the count from stake.
+		a.HistoryBeforeRise = a.HistoryBeforeRise.Raise(stakeGroupCount)
+	}
 	return a
 }
 
 func isSameAdvertisement(a, b membership.Advertisement) bool {
-	return a.Record == b.Record && a.OfferedCount == b.OfferedCount && a.ConfiguredCount == b.ConfiguredCount && a.Schedule.Equal(b.Schedule)
+	return a.Record == b.Record && a.OfferedCount == b.OfferedCount && a.ConfiguredCount == b.ConfiguredCount && a.Schedule.Equal(b.Schedule) &&
+		a.IsRecovering == b.IsRecovering && slices.Equal(a.HistoryBeforeRise, b.HistoryBeforeRise)
 }

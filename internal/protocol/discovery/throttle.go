@@ -39,6 +39,8 @@ type stateWriter struct {
 	throttle
 	isWriting, isOutdated bool
 	err                   error
+	// onWritten, if not nil, is called after the next successful write.
+	onWritten func()
 }
 
 // newStateWriter returns a writer that calls prepareWrite for each write.
@@ -55,6 +57,8 @@ func newStateWriter(context *core.Context, key string, prepareWrite func() (core
 			w.isWriting, w.err = false, err
 			if w.err != nil {
 				w.allowedAt = context.Now + writeRetryDelay
+			} else if w.onWritten != nil {
+				w.onWritten()
 			}
 			if w.isOutdated || w.err != nil {
 				w.requestRun()

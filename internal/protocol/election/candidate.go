@@ -171,8 +171,8 @@ func (c *Candidate) listRelevantCommittees() (committees []*knownCommittee, isCo
 func (c *Candidate) listVoterPeers() []*core.Peer {
 	committees, isComplete := c.listRelevantCommittees()
 	return slices.DeleteFunc(slices.Clone(c.context.Peers.List()), func(peer *core.Peer) bool {
-		if peer.Record != nil && (peer.Record.IsPublisher || !isComplete) {
-			return peer.Record.IsPublisher
+		if peer.Record != nil && (!peer.Record.CanVote() || !isComplete) {
+			return !peer.Record.CanVote()
 		}
 		return !slices.ContainsFunc(committees, func(committee *knownCommittee) bool { return committee.HasSeat(peer.ID) })
 	})

@@ -1,6 +1,7 @@
 package election_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -84,4 +85,29 @@ func TestDeadHalfOfTheCommitteeCanBeRemoved(t *testing.T) {
 	requireNoTerm(t, network, publisher)
 	network.FullNodes[0].Unregister()
 	require.Equal(t, certified.ID, publisher.ReleaseCertified().GetParentID())
+}
+
+func TestUnstartedMembersDoNotLowerTheElectionMargin(t *testing.T) {
+	for _, counts := range []struct{ started, unstarted, failed int }{{3, 1, 1}, {9, 5, 3}, {9, 2, 3}} {
+		network, publisher := newNetwork(t, counts.started)
+		publisher.ReleaseCertified()
+		registerNodes(network, counts.unstarted)
+		runRounds(network, publisher, 2)
+		protocoltest.KillAll(network.FullNodes[:counts.failed]...)
+		publisher.Restart(publisher.Store)
+		publisher.ReleaseCertified()
+	}
+}
+
+func TestCommitteeChangeWaitsForVotersThatCanWrite(t *testing.T) {
+	network, publisher := newNetwork(t, 7)
+	runRounds(network, publisher, 1)
+	for _, node := range network.FullNodes[:3] {
+		node.Store.SetWriteError(errors.New("disk is full"))
+	}
+	startAll(registerNodes(network, 1)...)
+	runRounds(network, publisher, 3)
+	require.Len(t, publisher.Terms, 1)
+	network.FullNodes[0].Store.SetWriteError(nil)
+	waitForRegisteredCommittee(t, network, publisher)
 }

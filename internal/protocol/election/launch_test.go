@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
@@ -139,4 +140,19 @@ func TestActingCommitteeIsTakenFromAProof(t *testing.T) {
 	next := publisher.ReleaseCommitted()
 	require.Equal(t, committed.ID, next.GetParentID())
 	require.Equal(t, committed.Term.Committee, next.Term.Committee)
+}
+
+// A network with the same keys has passed on a round of its own committee.
+func TestPublisherReportsARoundOfAnUnknownCommittee(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	network.Run(time.Millisecond)
+	config := publisher.Machine.Config
+	header, err := round.HeaderFields{
+		NetworkID: config.NetworkID, ReleasedAt: engine.StartTime, Term: round.Term{Counter: 1, Committee: round.Hash{1}},
+	}.Sign(config.PublisherPrivateKey)
+	require.NoError(t, err)
+	wipeDisks(publisher, network.FullNodes...)
+	network.StoreColumns(network.GetRound(header), round.ColumnSet{}, network.FullNodes[0])
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Message, "knows the committee of the newest round")
 }

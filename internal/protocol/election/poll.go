@@ -14,8 +14,8 @@ const (
 	// know of no term or have just restarted. No rule is relaxed when it passes: the wait
 	// only helps when more volumes were rolled back than the overlap of the quorums tolerates.
 	silentVoterTimeout = 2 * time.Second
-	// A new committee takes over once it can lose one voter in marginRatio, or as
-	// many as the incumbent. Members that never started thus cannot stop a network.
+	// A new committee takes over once it can lose as many voters as the incumbent or, if
+	// all of them have started, one in marginRatio.
 	marginRatio = 8
 )
 
@@ -30,6 +30,8 @@ type poll struct {
 	// valid is all without the voters whose nonce is not in knownNonces. They may
 	// have lost a grant after the others had replied.
 	all, valid replies
+	// testsStores is set if the poll may end a working term, which voters that cannot write could not replace.
+	testsStores bool
 	// isRepeatDue is set once all would be enough, so that another poll can succeed.
 	isRepeatDue bool
 }
@@ -39,16 +41,17 @@ func (c *Candidate) startPoll() {
 	if c.poll == nil || !c.poll.isRepeatDue {
 		c.silentVoterDeadline = 0
 	}
+	_, successor := c.known.listEligible()
 	c.poll = &poll{
 		id: c.context.AllocateID(), startedAt: c.context.Now, sentAt: map[identity.NodeID]time.Duration{},
-		knownNonces: maps.Clone(c.reportedNonces), all: replies{}, valid: replies{},
+		knownNonces: maps.Clone(c.reportedNonces), all: replies{}, valid: replies{}, testsStores: c.phase == phaseLeading && successor != nil,
 	}
 	c.sendPolls()
 }
 
 // sendPolls asks the voters that have not been asked recently, and have not replied or were leased.
 func (c *Candidate) sendPolls() {
-	message := &wire.TermPoll{PollId: c.poll.id, Known: c.known.describe()}
+	message := &wire.TermPoll{PollId: c.poll.id, Known: c.known.describe(), TestsStore: c.poll.testsStores}
 	if term := c.claim.getTerm(); !term.IsZero() {
 		message.OwnTerm = term.Encode()
 	}
@@ -63,7 +66,7 @@ func (c *Candidate) sendPolls() {
 }
 
 func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState) {
-	p.all[peer] = reply{recoveryNonce: state.RecoveryNonce, isLeased: state.IsLeased, isRestarted: state.IsRestarted}
+	p.all[peer] = reply{recoveryNonce: state.RecoveryNonce, isLeased: state.IsLeased, isRestarted: state.IsRestarted, isStoreFailing: state.IsStoreFailing}
 	if state.RecoveryNonce == 0 || state.RecoveryNonce == p.knownNonces[peer] {
 		p.valid[peer] = p.all[peer]
 	}
@@ -141,7 +144,7 @@ func (c *Candidate) confirmNonces() (confirmed []identity.NodeID) {
 func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCommittee {
 	incumbents, isComplete := c.known.listIncumbents()
 	incumbent, successor := c.known.listEligible()
-	if !isComplete || c.phase == phaseLeading && (successor == nil || !c.isBetweenSubmissions()) || c.membership.IsDirectoryBehind() {
+	if !isComplete || c.phase == phaseLeading && (successor == nil || !c.poll.testsStores || !c.isBetweenSubmissions()) || c.membership.IsDirectoryBehind() {
 		return nil
 	}
 	for _, committee := range incumbents {
@@ -151,7 +154,7 @@ func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCo
 	}
 	if successor != nil {
 		votes := answers.countVotes(successor, voters)
-		isReady := incumbent == nil || votes.getMargin() >= min(votes.voterCount/marginRatio, answers.countVotes(incumbent, voters).getMargin())
+		isReady := incumbent == nil || votes.canReplace(answers.countVotes(incumbent, voters))
 		if votes.canElect() && isReady && (len(incumbents) > 0 || c.canStartWithoutIncumbent(votes, voters)) {
 			return successor
 		}

@@ -7,8 +7,8 @@ import (
 
 // reply is what counts of a voter's answer.
 type reply struct {
-	recoveryNonce         uint64
-	isLeased, isRestarted bool
+	recoveryNonce                         uint64
+	isLeased, isRestarted, isStoreFailing bool
 }
 
 type replies map[identity.NodeID]reply
@@ -30,31 +30,33 @@ func (e electorate) isAwaited(committee *knownCommittee, id identity.NodeID) boo
 // tally counts the replies of one committee.
 type tally struct {
 	voterCount, replyCount int
-	// supportCount counts the replies without a lease, and intactCount those of
+	// supportCount counts the replies without a lease or a failing store, and intactCount those of
 	// voters that are not recovering.
 	supportCount, intactCount int
 	// runningCount counts the intact voters that have not just restarted.
 	runningCount int
 	// silentCount counts the voters that are awaited and have not replied.
 	silentCount int
-	// registeredCount counts the replies of voters that have a record.
-	registeredCount int
+	// registeredCount counts the replies of voters that have a record and can write, and
+	// unstartedCount the voters without one.
+	registeredCount, unstartedCount int
 }
 
 func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tally) {
 	for _, id := range committee.Seats {
 		record := voters.directory.GetRecord(id)
-		if record != nil && record.IsPublisher {
+		if !record.CanVote() {
 			continue
 		}
 		t.voterCount++
 		answer, hasReplied := r[id]
 		t.replyCount += countIf(hasReplied)
-		t.supportCount += countIf(hasReplied && !answer.isLeased)
+		t.supportCount += countIf(hasReplied && !answer.isLeased && !answer.isStoreFailing)
 		t.intactCount += countIf(hasReplied && answer.recoveryNonce == 0)
 		t.runningCount += countIf(hasReplied && answer.recoveryNonce == 0 && !answer.isRestarted)
 		t.silentCount += countIf(!hasReplied && voters.isAwaited(committee, id))
-		t.registeredCount += countIf(hasReplied && record != nil)
+		t.registeredCount += countIf(hasReplied && record != nil && !answer.isStoreFailing)
+		t.unstartedCount += countIf(record == nil)
 	}
 	return t
 }
@@ -86,5 +88,13 @@ func (t tally) isHalfIntact() bool { return 2*t.intactCount >= t.voterCount }
 // restarted. A volume that was rolled back looks intact.
 func (t tally) dependsOnDisks() bool { return 2*t.runningCount < t.voterCount && t.silentCount > 0 }
 
-// getMargin returns how many of the registered voters that replied may fail.
-func (t tally) getMargin() int { return t.registeredCount - membership.GetQuorum(t.voterCount) }
+// getMargin returns how many of the registered voters that replied may fail before no election succeeds.
+func (t tally) getMargin() int { return t.registeredCount - membership.GetElectionQuorum(t.voterCount) }
+
+// canReplace reports whether a new committee with these votes has enough voters to spare.
+func (t tally) canReplace(incumbent tally) bool {
+	if t.getMargin() >= incumbent.getMargin() || t.registeredCount == t.voterCount {
+		return true
+	}
+	return t.unstartedCount == 0 && t.getMargin()*marginRatio >= t.voterCount
+}

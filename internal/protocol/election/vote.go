@@ -10,7 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const voteKey = "vote"
+const voteKey, writeTestKey = "vote", "write-test"
 
 // vote is a voter's durable state, stored as JSON under voteKey.
 type vote struct {
@@ -74,7 +74,7 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if err == nil && stored.StateID == "" && stateID != "" {
 		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
 	}
-	return stored, stored.StateID == "" || stored.StateID == stateID, err
+	return stored, !store.IsCopied(stored.StateID, stateID), err
 }
 
 func writeVote(target store.Store, written vote) error {

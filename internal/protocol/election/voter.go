@@ -30,6 +30,7 @@ type Voter struct {
 	// promised is ahead of durable while a write is in progress or has failed.
 	promised, durable vote
 	isWriting         bool
+	isTestingStore    bool
 	// isChecking is set while the headers of a proposal are read.
 	isChecking bool
 	// hasSeat is set if the committee of the durable claim has this node.
@@ -75,8 +76,10 @@ func (v *Voter) HandleEvent(event core.Event) {
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.TermPoll:
-			if v.canAnswer(event.Peer) {
-				v.handlePoll(event.Peer, message)
+			if v.canAnswer(event.Peer) && message.TestsStore {
+				v.testStore(event.Peer, message)
+			} else if v.canAnswer(event.Peer) {
+				v.handlePoll(event.Peer, message, false)
 			}
 		case *wire.TermClaim:
 			if v.canAnswer(event.Peer) {
@@ -124,17 +127,31 @@ func (v *Voter) setDurable(stored vote) {
 	v.durable, v.hasSeat = stored, committee.HasSeat(v.context.Config.NodeID)
 }
 
-func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll) {
+func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll, isStoreFailing bool) {
 	holder, ownTerm := v.promised.getClaim(), round.DecodeTerm(poll.OwnTerm)
 	// A restarted publisher need not wait for its own lease. One that was replaced
 	// by a process with the same identity must, or the two would take turns.
 	isHolder := peer == holder.getNodeID() && (ownTerm.IsZero() || ownTerm.Compare(holder.getTerm()) >= 0)
 	state := v.describeState(poll.Known)
+	state.IsStoreFailing = isStoreFailing
 	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt && v.isCurrent(holder.getTerm())
 	// A publisher from before checkpoints must not start a claim, which would end the current term.
 	state.IsLeased = state.IsLeased ||
 		!v.context.Peers.Get(peer).Capabilities.Has(wire.CapabilityCheckpoints) && v.needsSealingTerm()
 	v.context.Send(peer, state)
+}
+
+// testStore answers a poll after a write. A disk that hangs leaves it unanswered.
+func (v *Voter) testStore(peer identity.NodeID, poll *wire.TermPoll) {
+	if v.isTestingStore {
+		return
+	}
+	v.isTestingStore = true
+	v.context.WriteState(core.QueueCommit, writeTestKey, func() ([]byte, error) { return nil, nil }, func(err error) {
+		if v.isTestingStore = false; v.context.Peers.Get(peer) != nil {
+			v.handlePoll(peer, poll, err != nil)
+		}
+	})
 }
 
 // needsSealingTerm reports whether the network has a checkpoint. No later one would

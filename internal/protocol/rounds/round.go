@@ -59,7 +59,9 @@ type Round struct {
 
 func (t *Table) acquireRound(header *round.Header, pinnedGroupCount int) *Round {
 	if t.open[header.ID] == nil {
-		custody := t.columns.GetColumns(cmp.Or(pinnedGroupCount, t.context.Custody.GetCount(header.Number)))
+		// A count that was pinned before the node recovered its advertisement may be too low.
+		advertisedCount := t.context.Custody.GetCount(header.Number)
+		custody := t.columns.GetColumns(max(cmp.Or(pinnedGroupCount, advertisedCount), min(advertisedCount, t.context.RecoveredGroupCount)))
 		t.open[header.ID] = &Round{
 			Header: header, Custody: custody, Samples: sampling.DrawColumns(t.context.Config.PrivateKey, header.Hash, custody),
 			table: t, openedAt: t.context.Now, verified: t.sampled[header.ID],
@@ -126,6 +128,9 @@ func (r *Round) Close() {
 	core.Assert(r.referenceCount >= 0, "rounds: Close without Open or Load")
 	if r.referenceCount == 0 {
 		delete(r.table.open, r.Header.ID)
+		if r.table.context.IsCustodyUnknown && r.hasColumns() {
+			r.table.awaitsRecovery[r.Header.ID] = true
+		}
 		if sampled := r.verified.Intersect(r.Samples); r.state == statePending && !sampled.IsEmpty() {
 			r.table.sampled[r.Header.ID] = sampled
 		}
@@ -205,6 +210,9 @@ func (r *Round) hasColumns() bool {
 // canAccept reports whether the next commit may carry the verdict. In a term without
 // seals a publisher needs the certificate, since its own copy proves nothing.
 func (r *Round) canAccept() bool {
+	if r.table.context.IsCustodyUnknown {
+		return false
+	}
 	term := r.Header.Term
 	if term.IsSealing() {
 		return r.hasColumns() && (r.isSealStored || r.write.seal != nil)

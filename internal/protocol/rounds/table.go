@@ -4,7 +4,10 @@
 package rounds
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -37,6 +40,8 @@ type Table struct {
 	uncertified map[round.ID]bool
 	// liveWriter commits the active rounds, so that they never wait for old ones.
 	liveWriter, backgroundWriter writer
+	// awaitsRecovery holds the closed rounds that had their columns during Context.IsCustodyUnknown.
+	awaitsRecovery map[round.ID]bool
 }
 
 // NewTable returns a table without open rounds.
@@ -45,8 +50,8 @@ func NewTable(context *core.Context, syncer *headers.Syncer) *Table {
 		context: context, syncer: syncer, columns: custody.NewColumnCache(context.Config.NodeID),
 		open: map[round.ID]*Round{}, sampled: map[round.ID]round.ColumnSet{},
 		requested: map[round.Number]bool{}, deadlines: map[round.Number]*core.Timer{}, uncertified: map[round.ID]bool{},
-		isStoringSeal: map[round.ID]bool{},
-		liveWriter:    writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
+		isStoringSeal: map[round.ID]bool{}, awaitsRecovery: map[round.ID]bool{},
+		liveWriter: writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
 	}
 }
 
@@ -60,6 +65,12 @@ func (t *Table) HandleEvent(event core.Event) {
 	case core.CustodyChanged:
 		if t.context.IsCustodyUnconfirmed {
 			t.applyRecoveredCustody()
+		}
+	case core.CustodyRecovered:
+		clear(t.awaitsRecovery)
+		t.applyRecoveredCustody()
+		for _, id := range slices.SortedFunc(maps.Keys(t.open), compareIDs) {
+			t.open[id].scheduleWrite()
 		}
 	case core.HeaderVerified:
 		t.includeLaterTerm(event.Header)
@@ -76,10 +87,15 @@ func (t *Table) HandleEvent(event core.Event) {
 	case retention.RoundsPruned:
 		floor := t.syncer.GetFloorRound()
 		maps.DeleteFunc(t.sampled, func(id round.ID, _ round.ColumnSet) bool { return id.Number < floor })
+		maps.DeleteFunc(t.awaitsRecovery, func(id round.ID, _ bool) bool { return id.Number < floor })
 		maps.DeleteFunc(t.uncertified, func(id round.ID, _ bool) bool { return id.Number < floor })
 		maps.DeleteFunc(t.requested, func(number round.Number, _ bool) bool { return number < floor })
 		maps.DeleteFunc(t.deadlines, func(number round.Number, _ *core.Timer) bool { return number < floor })
 	}
+}
+
+func compareIDs(a, b round.ID) int {
+	return cmp.Or(cmp.Compare(a.Number, b.Number), bytes.Compare(a.Hash[:], b.Hash[:]))
 }
 
 // GetAdvertisedColumns returns the columns that this node advertises for a round.
@@ -103,6 +119,9 @@ func (t *Table) IsRequested(number round.Number) bool { return t.requested[numbe
 // NeedsVerdict reports whether a stored variant should be loaded for its verdict. One
 // that waits for a certificate is loaded only to start its deadline.
 func (t *Table) NeedsVerdict(stored store.Round, variant store.Variant) bool {
+	if t.awaitsRecovery[round.ID{Number: stored.Number, Hash: variant.Hash}] {
+		return false
+	}
 	if !variant.SampledAt.IsZero() {
 		return getState(stored, variant) == statePending && variant.IsSealed && t.canDecide(stored.Number)
 	}

@@ -1,0 +1,94 @@
+package discovery_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func (n *testNode) getPromisedCount() int {
+	return n.service.GetStatus().PromisedHistory.GetCurrentCount()
+}
+
+func (n *testNode) restartWithDisk(disk *storetest.Memory) {
+	n.stop()
+	n.store = disk
+	startNodes(n)
+}
+
+func TestRiseIsPromisedOnceMostMembersHaveStoredIt(t *testing.T) {
+	for _, nodeCount := range []int{4, 40} {
+		c := startCluster(t, nodeCount, 3)
+		n, failing := c.nodes[nodeCount-1], c.nodes[:nodeCount/2]
+		for _, peer := range failing {
+			peer.store.SetWriteError(errors.New("disk is full"))
+		}
+		var results []error
+		n.step(discovery.CustodyOffered{GroupCount: 24, OnFinished: func(err error) { results = append(results, err) }})
+		c.runFor(time.Minute)
+		require.Empty(t, results)
+		n.restart()
+		require.Equal(t, 8, n.getPromisedCount())
+		require.Equal(t, 24, n.context.Custody.GetCurrentCount())
+
+		for _, peer := range failing {
+			peer.store.SetWriteError(nil)
+		}
+		require.NoError(t, n.offerCustody(24))
+		require.Equal(t, 24, n.getPromisedCount())
+		for _, peer := range c.nodes {
+			peer.stop()
+		}
+		n.store = storetest.NewMemory()
+		startNodes(c.nodes...)
+		c.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+		require.Equal(t, 24, n.getPromisedCount())
+	}
+}
+
+func TestRiseIsPromisedAmongMembersOfAnEarlierRelease(t *testing.T) {
+	c := startCluster(t, 20, 3)
+	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
+		if summary, isSummary := message.(*wire.DirectorySummary); isSummary {
+			summary.StoredGroupCount = nil
+		}
+		return message
+	}
+	require.NoError(t, c.nodes[10].offerCustody(24))
+}
+
+func TestOfferSurvivesADiskLossUnlessTheConfigurationChanges(t *testing.T) {
+	for configuredCount, expectedCount := range map[int]int{0: 24, 12: 24, 16: 16} {
+		c := startCluster(t, 4, 2)
+		n := c.nodes[3]
+		n.config.OfferedGroupCount = 12
+		n.restart()
+		require.NoError(t, n.offerCustody(24))
+		n.config.OfferedGroupCount = configuredCount
+		n.restartWithDisk(storetest.NewMemory())
+		c.waitForConvergence()
+		n.restart()
+		require.Equal(t, expectedCount, n.service.GetStatus().RequiredGroupCount)
+	}
+}
+
+func TestOnlyANewOrCopiedDiskMakesTheCustodyUnknown(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	n, intact := c.nodes[3], c.nodes[3].store
+	for _, peer := range c.nodes {
+		peer.stop()
+	}
+	for _, disk := range []*storetest.Memory{intact, storetest.NewMemory(), intact.CopyFiles()} {
+		for range 2 {
+			n.restartWithDisk(disk)
+			c.runFor(time.Minute)
+			require.Equal(t, disk != intact, n.context.IsCustodyUnknown)
+		}
+	}
+}

@@ -1,0 +1,68 @@
+package discovery
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+)
+
+// The sizes of a sample are minSampleSize, and then 2n+1 up to maxSampleSize. With a tenth
+// of the members down, 3 in 100,000 samples of the first size have no live majority.
+const minSampleSize, maxSampleSize = 15, 127
+
+// memberSample holds the members that a node asks for its own record, in ascending rank.
+type memberSample []identity.NodeID
+
+func (s memberSample) getPrefix(size int) memberSample { return s[:min(size, len(s))] }
+
+// hasMajority reports whether isCounted has most of the first size members, or the sample is empty.
+func (s memberSample) hasMajority(size int, isCounted map[identity.NodeID]bool) bool {
+	count := 0
+	for _, id := range s.getPrefix(size) {
+		if isCounted[id] {
+			count++
+		}
+	}
+	return len(s) == 0 || 2*count > len(s.getPrefix(size))
+}
+
+// sampler caches the samples of all other members and of those with a record.
+type sampler struct {
+	replica                   *replica
+	registered, started       memberSample
+	registry, startedRegistry *membership.Registry
+	recordCount               int
+}
+
+func (s *sampler) getRegisteredSample() memberSample {
+	if s.registry != s.replica.registry {
+		s.registry, s.registered = s.replica.registry, s.drawSample(func(identity.NodeID) bool { return true })
+	}
+	return s.registered
+}
+
+func (s *sampler) getStartedSample() memberSample {
+	if s.startedRegistry != s.replica.registry || s.recordCount != s.replica.recordCount {
+		s.startedRegistry, s.recordCount = s.replica.registry, s.replica.recordCount
+		s.started = s.drawSample(func(id identity.NodeID) bool { return s.replica.getRecord(id) != nil })
+	}
+	return s.started
+}
+
+// drawSample ranks the members by multiply-shift hashing with this node's ID. So every start draws
+// the same sample, and a new registry changes it only by the members that it adds or removes.
+func (s *sampler) drawSample(isEligible func(identity.NodeID) bool) (drawn memberSample) {
+	own := s.replica.context.Config.NodeID
+	for _, member := range s.replica.registry.ListMembers() {
+		if member.NodeID != own && isEligible(member.NodeID) {
+			drawn = append(drawn, member.NodeID)
+		}
+	}
+	multiplier := binary.BigEndian.Uint64(own[:]) | 1
+	getRank := func(id identity.NodeID) uint64 { return binary.BigEndian.Uint64(id[:]) * multiplier }
+	slices.SortFunc(drawn, func(a, b identity.NodeID) int { return cmp.Compare(getRank(a), getRank(b)) })
+	return slices.Clone(drawn.getPrefix(maxSampleSize))
+}

@@ -1,0 +1,15 @@
+# W26: a wiped member accepted with too few columns
+
+**Found by** a model that read the journal; a model tester showed it on real processes (`history/known13_wiped_member_accepts.py`).
+
+**How it showed.** A member that advertised 24 columns was wiped, and reached only a node that had missed the rise. It accepted a round with 8.
+
+**Cause.** A verdict did not wait for the record check. The new test found a second cause: a stored sampling pinned the low count, so the round was accepted with 8 columns even after the recovery.
+
+**Fix.** A node that starts with an empty or copied store accepts nothing until its record check succeeds. It recognizes a copy as [a voter does](bug-w4-restored-voters.md), and remembers the state across restarts. The recovered count is then the least that any pending round may use.
+
+**Cost.** A new or restored node's first verdict waits for most of its sample, normally 8 members. Full-custody nodes do not wait. Making every start wait would also cover snapshots of a volume. It was not done, because an intact member could then accept no sealed round while most members are out of reach.
+
+**What remains.** A node that is restored from a snapshot older than its last rise can still accept with the old count until it hears of the rise.
+
+**Test.** `TestWipedMemberAcceptsOnlyWithItsAdvertisedColumns`. `TestMemberFromASnapshotAcceptsOnlyWithItsAdvertisedColumns` is expected to fail.
