@@ -20,6 +20,7 @@ import (
 )
 
 // Priority orders queries. Within one priority the oldest goes first, but in PriorityDue the newest round.
+// A lower priority still gets a share of the downlink: see getShare.
 type Priority int
 
 // The priorities, highest first. All but the first pause for a new round.
@@ -72,8 +73,10 @@ type Engine struct {
 	sources  map[identity.NodeID]*source
 	// waiting holds the queries that need a further source.
 	waiting [priorityCount][]*Query
-	// servedPosition is the highest position in a flow of any query that was sent.
-	servedPosition int64
+	// creditBytes is what each priority may request ahead of higher ones.
+	creditBytes [priorityCount]float64
+	// servedPosition is, for each priority, the highest position in a flow of any query that was sent.
+	servedPosition [priorityCount]int64
 	attempts       map[uint64]*attempt
 	// firstID keeps request IDs apart from those of the peers' own requests.
 	firstID uint64
@@ -154,7 +157,7 @@ func (e *Engine) schedulePass(delay time.Duration) {
 func (e *Engine) runPass() {
 	var unsourced []*Query
 	for priority := range priorityCount {
-		if !e.serveQueue(priority, &unsourced) {
+		if !e.serveQueue(priority, priority, &unsourced) {
 			break
 		}
 	}
@@ -164,17 +167,22 @@ func (e *Engine) runPass() {
 }
 
 // serveQueue reports whether the downlink has capacity for a lower priority. It
-// appends the queries that have no responsive source to unsourced.
-func (e *Engine) serveQueue(priority Priority, unsourced *[]*Query) (hasCapacity bool) {
+// appends the queries that have no responsive source to unsourced. Its requests are
+// charged to chargedPriority, and need credit if that is higher than priority.
+func (e *Engine) serveQueue(priority, chargedPriority Priority, unsourced *[]*Query) (hasCapacity bool) {
 	queue, blockedCount, index := e.waiting[priority], 0, 0
 	for hasCapacity = true; index < len(queue) && blockedCount < maxBlockedCount; index++ {
 		query := queue[index]
 		if query.needsSource() && !query.isBlocked() {
-			hasCapacity = e.canSendRequest(priority)
+			if priority == chargedPriority {
+				e.spendCredits(priority, unsourced)
+			}
+			hasCredit := priority == chargedPriority || e.creditBytes[priority] >= float64(query.ReplyBytes)
+			hasCapacity = hasCredit && e.canSendRequest(chargedPriority)
 			if !hasCapacity {
 				break
 			}
-			if !e.assignSource(query) {
+			if !e.assignSource(query, chargedPriority) {
 				// It looks again later, so that many such queries do not block the queue.
 				query.isWaiting, *unsourced = false, append(*unsourced, query)
 				continue
@@ -191,6 +199,9 @@ func (e *Engine) serveQueue(priority Priority, unsourced *[]*Query) (hasCapacity
 	copy(queue[index-blockedCount:], queue[:blockedCount])
 	clear(queue[:index-blockedCount])
 	e.waiting[priority] = queue[index-blockedCount:]
+	if hasCapacity {
+		e.creditBytes[priority] = 0 // Credit that no query can use must not accumulate.
+	}
 	return hasCapacity
 }
 
@@ -243,7 +254,7 @@ func (e *Engine) canAddSource(priority Priority) bool {
 }
 
 // enqueue makes query wait for a source. One that has had a source goes first.
-// Flows are interleaved by start-time fair queueing, and other queries go last.
+// Flows are interleaved by start-time fair queueing. Repairs overtake them, and other queries go last.
 func (e *Engine) enqueue(query *Query) {
 	query.blockedUntil = 0
 	e.schedulePass(0)
@@ -260,11 +271,14 @@ func (e *Engine) enqueue(query *Query) {
 		for index = len(queue); index > 0 && queue[index-1].number < query.number; {
 			index--
 		}
-	case query.flow == nil:
-		index = len(queue)
 	default:
-		query.position = max(query.flow.position, e.servedPosition)
-		query.flow.position = query.position + int64(query.ReplyBytes)
+		query.position = e.servedPosition[query.Priority]
+		if query.flow != nil {
+			query.position = max(query.position, query.flow.position)
+			query.flow.position = query.position + int64(query.ReplyBytes)
+		} else if !query.isRepair && len(queue) > 0 {
+			query.position = max(query.position, queue[len(queue)-1].position)
+		}
 		index = sort.Search(len(queue), func(index int) bool { return queue[index].position > query.position })
 	}
 	query.isWaiting, e.waiting[query.Priority] = true, slices.Insert(queue, index, query)

@@ -12,7 +12,7 @@ func (e *Engine) CheckState() error {
 		if !open.timer.IsPending() {
 			return fmt.Errorf("fetch: request %d has no timer", open.id)
 		}
-		loads[open.query.Priority] += open.load // Loads are integers, so the sum is exact.
+		loads[open.chargedPriority] += open.load // Loads are integers, so the sum is exact.
 	}
 	if loads != e.window.loads {
 		return fmt.Errorf("fetch: the window's loads are %v, expected %v", e.window.loads, loads)

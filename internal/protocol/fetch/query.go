@@ -48,7 +48,9 @@ type Query struct {
 	// OnFailed reports that those have failed too.
 	OnFailed func()
 
-	engine       *Engine
+	engine *Engine
+	// isRepair is set if the reply is for the custody or verdicts of a node.
+	isRepair     bool
 	flow         *Flow
 	position     int64
 	number       round.Number
@@ -76,6 +78,8 @@ type attempt struct {
 	id     uint64
 	query  *Query
 	source *source
+	// chargedPriority is the priority whose window and pacer count the attempt.
+	chargedPriority Priority
 	// sentAt includes the query's WorkTime. expectedAt assumes idle links.
 	sentAt, expectedAt time.Duration
 	// load is the attempt's share of the window. It is 0 once the source has stalled.
@@ -119,8 +123,9 @@ func (q *Query) setPriority(priority Priority) {
 	}
 	q.Priority = priority
 	for _, open := range q.attempts {
-		e.window.loads[previous] -= open.load
+		e.window.loads[open.chargedPriority] -= open.load
 		e.window.loads[priority] += open.load
+		open.chargedPriority = priority
 	}
 	if q.isWaiting {
 		e.waiting[previous] = slices.DeleteFunc(e.waiting[previous], func(other *Query) bool { return other == q })
@@ -184,7 +189,7 @@ func (q *Query) reportUnsourced() {
 
 // assignSource sends query to a source, or blocks it. It reports whether the
 // query has a responsive source or can expect one.
-func (e *Engine) assignSource(query *Query) bool {
+func (e *Engine) assignSource(query *Query, chargedPriority Priority) bool {
 	peer, expectsSource := e.findSource(query)
 	if peer == nil {
 		query.blockedUntil = e.context.Now + pollPeriod
@@ -196,15 +201,16 @@ func (e *Engine) assignSource(query *Query) bool {
 	target := e.getSource(peer)
 	duration := e.EstimateTransfer(peer, target.pendingBytes+query.ReplyBytes)
 	sent := &attempt{id: e.firstID + e.context.AllocateID(), query: query, source: target, sentAt: e.context.Now + query.WorkTime}
-	sent.expectedAt = sent.sentAt + duration
-	sent.load = e.window.charge(query.Priority, query.ReplyBytes, duration+query.WorkTime)
+	sent.expectedAt, sent.chargedPriority = sent.sentAt+duration, chargedPriority
+	sent.load = e.window.charge(chargedPriority, query.ReplyBytes, duration+query.WorkTime)
+	e.updateCredits(query, chargedPriority)
 	if len(target.attempts) == 0 {
 		e.window.sourceCount++
 	}
 	target.attempts, target.pendingBytes = append(target.attempts, sent), target.pendingBytes+query.ReplyBytes
 	query.attempts, query.tried = append(query.attempts, sent), append(query.tried, peer.ID)
 	query.openCount++
-	e.attempts[sent.id], e.servedPosition = sent, max(e.servedPosition, query.position)
+	e.attempts[sent.id], e.servedPosition[query.Priority] = sent, max(e.servedPosition[query.Priority], query.position)
 	e.context.Send(peer.ID, query.BuildMessage(sent.id))
 	e.checkProgress(sent)
 	return expectsSource
@@ -256,7 +262,7 @@ func (e *Engine) handleReply(answered *attempt, message wire.Message) {
 		e.failAttempt(answered)
 	case isLast:
 		e.RecordDelivery(sender.peer, now-answered.expectedAt)
-		e.window.refund(query.Priority, query.ReplyBytes-answered.replyBytes)
+		e.window.refund(answered.chargedPriority, query.ReplyBytes-answered.replyBytes)
 		e.removeAttempt(answered)
 		query.openCount++
 		query.OnReply(sender.peer.ID, answered.messages)
@@ -266,7 +272,7 @@ func (e *Engine) handleReply(answered *attempt, message wire.Message) {
 // releaseLoad stops counting on an attempt.
 func (e *Engine) releaseLoad(released *attempt) {
 	if released.load > 0 {
-		e.window.release(released.query.Priority, released.load)
+		e.window.release(released.chargedPriority, released.load)
 		released.load = 0
 		released.query.openCount--
 	}

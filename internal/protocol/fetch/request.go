@@ -174,7 +174,7 @@ func (r *Request) startQuery(column int) {
 		Sources:       e.listHolders(r.Header.Number, column, r.mayDialPublisher),
 		BuildMessage:  func(requestID uint64) wire.Control { return r.buildMessage(requestID, column) },
 		OnUnsourced:   func() { r.markUnsourced(column) },
-		receivedBytes: &e.status.RepairBytes, flow: r.Flow, number: r.Header.Number,
+		receivedBytes: &e.status.RepairBytes, flow: r.Flow, number: r.Header.Number, isRepair: !r.IsRead,
 	}
 	query.OnReply = func(sender identity.NodeID, messages []wire.Message) { r.handleReply(query, column, sender, messages) }
 	query.OnFailed = func() {

@@ -87,13 +87,18 @@ func (w *window) getDelay(priority Priority) (delay time.Duration) {
 	default:
 		delay = DrainTime
 	}
+	return max(delay, w.getRoundDelay(priority))
+}
+
+// getRoundDelay returns how long the next request must wait for a round.
+func (w *window) getRoundDelay(priority Priority) time.Duration {
 	// Late rounds can follow each other for longer than a custodian has to store an earlier one.
 	isPauseOver := priority == PriorityDue && w.context.HasRoundLasted(w.context.Config.Interval/6) &&
 		!w.context.Load.IsOverloaded()
-	if priority != PriorityUrgent && !isPauseOver {
-		delay = max(delay, w.context.GetIdleDelay(DrainTime))
+	if priority == PriorityUrgent || isPauseOver {
+		return 0
 	}
-	return delay
+	return w.context.GetIdleDelay(DrainTime)
 }
 
 // getPacingRate returns the spare downlink. Repairs have a deadline, so they yield only down to the rate that it needs.
