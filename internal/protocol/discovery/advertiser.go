@@ -76,6 +76,7 @@ type advertiser struct {
 
 	lastActivated   round.Number
 	lastActivatedAt time.Duration
+	isLastRoundLive bool
 	isAdvanceDue    bool
 
 	isWriting bool
@@ -171,8 +172,8 @@ func (a *advertiser) queueOffer(o offer) {
 // about the network's pace. A node that is catching up would otherwise start a
 // hold, or place a fall, at a round that is long past.
 func (a *advertiser) observeRound(number round.Number) {
-	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2
-	a.lastActivated, a.lastActivatedAt = number, a.context.Now
+	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2 && a.hasRecentRound(2)
+	a.lastActivated, a.lastActivatedAt, a.isLastRoundLive = number, a.context.Now, isLive
 	if isLive && len(a.durable.Schedule.Holds) > 0 {
 		// The delay keeps the write out of the round's confirmation.
 		a.context.After(a.context.Config.Interval/4, func() {
@@ -180,6 +181,12 @@ func (a *advertiser) observeRound(number round.Number) {
 			a.updateAdvertisement()
 		})
 	}
+}
+
+// hasRecentRound reports whether the last round was activated less than intervalCount intervals ago.
+// After a pause of the process, further rounds may have been released.
+func (a *advertiser) hasRecentRound(intervalCount int) bool {
+	return a.context.Now-a.lastActivatedAt < time.Duration(intervalCount)*a.context.Config.Interval
 }
 
 // observeOwnRecord takes a verified record of this node that a peer has.
@@ -287,7 +294,7 @@ func (a *advertiser) isDeferred(o offer) bool {
 // however slow the write is. The record still follows the write.
 func (a *advertiser) advanceHolds() {
 	a.isAdvanceDue = false
-	if a.context.IsCustodyUnconfirmed || len(a.durable.HistoryBeforeRise) > 0 {
+	if a.context.IsCustodyUnconfirmed || len(a.durable.HistoryBeforeRise) > 0 || !a.isLastRoundLive || !a.hasRecentRound(1) {
 		return
 	}
 	if schedule := a.durable.Schedule.Advance(a.context.Config.Parameters, a.context.NewestRound, a.context.Wall); !schedule.Equal(a.durable.Schedule) {

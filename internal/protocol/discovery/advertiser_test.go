@@ -312,3 +312,26 @@ func checkSentRecordsAreDurable(t *testing.T, n *testNode, actions []core.Action
 		}
 	}
 }
+
+func TestPauseDoesNotLowerTheCountOfReleasedRounds(t *testing.T) {
+	for _, isHeaderQueued := range []bool{false, true} {
+		c := startCluster(t, 3, 1)
+		n := c.nodes[2]
+		require.NoError(t, n.offerCustody(16))
+		require.NoError(t, n.offerCustody(0))
+		for range retentionRounds + 1 {
+			c.releaseRound()
+		}
+		// The next round ends the hold. The process is paused before or after it handles that header.
+		if !isHeaderQueued {
+			n.activateRound(c.newestRound + 1)
+		}
+		c.now += 8 * interval
+		if isHeaderQueued {
+			n.activateRound(c.newestRound + 1)
+			c.now += interval / 2
+		}
+		n.step(core.TimerExpired{})
+		require.Equal(t, 16, n.context.Custody.GetCount(c.newestRound+8))
+	}
+}
