@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -157,4 +158,16 @@ func TestRotationCanBeRepeatedAfterAFailedWriteOfTheRegistry(t *testing.T) {
 	require.NoError(t, os.RemoveAll(path+".tmp"))
 	n.updateNetwork("--rotate-registry-key")
 	n.requirePublication(1000)
+}
+
+// Otherwise a base that is stored but not sent would later revoke what was acknowledged meanwhile.
+func TestChosenBaseIsSignedDuringASuspension(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.updateNetwork("--rotate-publisher-key", fmt.Sprint("--base-round=", n.requirePublication(1000).Round.Number), "--yes")
+	file, err := network.Load(n.operatorFile)
+	require.NoError(t, err)
+	previous, err := file.WithoutUpdates().ApplyUpdates(slices.Concat(file.ListUpdatesAfter(0)[:file.Base.Version-1]...))
+	require.NoError(t, err)
+	require.True(t, previous.IsSuspended)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -90,7 +91,8 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 		return err
 	}
 	// A new user's first contact is the list in the file.
-	if len(f.addedBootstrap)+len(f.removedBootstrap) > 0 && !f.update.IsDryRun {
+	isListChanged := len(f.addedBootstrap) > 0 || !reflect.DeepEqual(file.Bootstrap, file.WithoutUpdates().Bootstrap)
+	if isListChanged && !f.update.IsDryRun {
 		if err := saveBootstrapList(*file, f.update.Change.AddedBootstrap); err != nil {
 			return err
 		}

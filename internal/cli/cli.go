@@ -34,6 +34,7 @@ func Execute(root *cobra.Command) int {
 	defer stop()
 	hasStarted := false
 	markStart(root, &hasStarted)
+	useDecimalIntegers(root)
 	root.SilenceErrors, root.SilenceUsage = true, true
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

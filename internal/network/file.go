@@ -108,15 +108,22 @@ func (f *File) applySettings(settings Settings) error {
 	return nil
 }
 
-// SetBootstrapNode validates node and adds it, or replaces the entry with its key.
-func (f *File) SetBootstrapNode(node BootstrapNode) error {
-	if len(node.Addresses) == 0 {
+func (b BootstrapNode) validateAddresses() error {
+	if len(b.Addresses) == 0 {
 		return errors.New("addresses is empty")
 	}
-	for _, address := range node.Addresses {
+	for _, address := range b.Addresses {
 		if err := ValidateAddress(address); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// SetBootstrapNode validates node and adds it, or replaces the entry with its key.
+func (f *File) SetBootstrapNode(node BootstrapNode) error {
+	if err := node.validateAddresses(); err != nil {
+		return err
 	}
 	if index := slices.IndexFunc(f.Bootstrap, func(other BootstrapNode) bool { return other.PublicKey.Equal(node.PublicKey) }); index >= 0 {
 		f.Bootstrap[index] = node

@@ -117,10 +117,13 @@ func Parse(text []byte) (*File, error) {
 		if entry.PublicKey == zero {
 			return nil, fmt.Errorf("bootstrap entry %d: public_key is required", index+1)
 		}
-		if err := file.SetBootstrapNode(BootstrapNode{PublicKey: entry.PublicKey[:], Addresses: entry.Addresses}); err != nil {
+		node := BootstrapNode{PublicKey: entry.PublicKey[:], Addresses: entry.Addresses}
+		if err := node.validateAddresses(); err != nil {
 			return nil, fmt.Errorf("bootstrap entry %d: %w", index+1, err)
 		}
+		file.Bootstrap = append(file.Bootstrap, node)
 	}
+	file.Bootstrap = MergeBootstrapNodes(file.Bootstrap)
 	return file, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -116,9 +117,18 @@ type consent struct {
 
 // countConsent takes a voter for live unless it is known to be down or never to have started.
 func (a assessment) countConsent(committee *membership.Committee, members Stakes) (counts consent) {
-	for _, id := range a.listVoters(committee) {
+	if committee == nil {
+		return counts
+	}
+	voters := a.listVoters(committee)
+	for _, id := range committee.Seats {
+		// Nodes delete the record of a removed publisher, so its seat then counts as a voter's.
+		_, isMember := members[id]
+		if isMember && !slices.Contains(voters, id) {
+			continue
+		}
 		counts.voterCount++
-		switch _, isMember := members[id]; {
+		switch {
 		case !isMember || a.directory != nil && a.getRecord(id) == nil:
 		case a.live != nil && a.live.GetRecord(id) == nil:
 			counts.downCount++

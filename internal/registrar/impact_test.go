@@ -98,3 +98,11 @@ func TestImpactCountsCoverageQuorumAndDisks(t *testing.T) {
 	require.Equal(t, []Comparison[int]{{49, 50}, {25, 26}, {49, 48}}, []Comparison[int]{impact.VoterCount, impact.Quorum, impact.StartedVoterCount})
 	require.Equal(t, []Rise{{member, Comparison[int]{8, 16}, Comparison[int64]{104_310_374_400, 208_620_748_800}}}, impact.Rises)
 }
+
+func TestSeatOfARemovedPublisherCountsAsAVoter(t *testing.T) {
+	generated := generateNetwork(t, 1)
+	members := NewStakes(generated.Registry.ListMembers())
+	delete(members, generated.Nodes[publisherIndex].NodeID)
+	counts := assessment{directory: generated.NewDirectory()}.countConsent(generated.Registry.GetCommittee(), members)
+	require.Equal(t, consent{voterCount: nodeCount, liveCount: nodeCount - 1}, counts)
+}

@@ -17,16 +17,33 @@ type keyFile string
 
 func (f keyFile) getSuccessorPath() string { return string(f) + ".new" }
 
-// loadSuccessor reads the successor, which it generates if there is none.
-func (f keyFile) loadSuccessor() (ed25519.PrivateKey, error) {
-	_, generated, err := ed25519.GenerateKey(nil)
-	if err == nil {
-		err = identity.WriteKeyFile(f.getSuccessorPath(), generated)
+// resolveKeyFile follows symbolic links, so that a new key stays on the volume of the old one.
+// The last target may be missing, as after an interrupted promotion.
+func resolveKeyFile(path string) keyFile {
+	const maxLinkCount = 40
+	for range maxLinkCount {
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if directory, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = directory + target // filepath.Join would resolve ".." without following links.
+		}
+		path = target
 	}
-	if err != nil && !errors.Is(err, fs.ErrExist) {
+	return keyFile(path)
+}
+
+// generateSuccessor returns a new key. That of a failed rotation may have leaked since, so it is set aside.
+func (f keyFile) generateSuccessor() (ed25519.PrivateKey, error) {
+	if err := os.Rename(f.getSuccessorPath(), string(f)+".unused"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	return identity.ReadKeyFile(f.getSuccessorPath())
+	_, generated, err := ed25519.GenerateKey(nil)
+	if err != nil {
+		return nil, err
+	}
+	return generated, identity.WriteKeyFile(f.getSuccessorPath(), generated)
 }
 
 // promoteSuccessor replaces the key if its successor is current.

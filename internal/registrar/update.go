@@ -61,6 +61,11 @@ func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*ne
 			fmt.Fprintf(r.Progress, "Warning: %#x is not the public key of a listed bootstrap node.\n", []byte(key))
 		}
 	}
+	for _, node := range update.Change.AddedBootstrap {
+		if id := identity.NodeID(node.PublicKey); u.registry.HasMember(id) {
+			return nil, fmt.Errorf("%s is a member's node ID, expected the public key that 'colonnade init' printed", id)
+		}
+	}
 	preview, err := r.Network.SignUpdate(u.key, update.Change)
 	if err == nil && len(preview.Bootstrap) == 0 {
 		err = errors.New("the update would leave no bootstrap node")
@@ -101,10 +106,10 @@ type updater struct {
 
 func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
 
-func (u *updater) getRegistryKeyFile() keyFile { return keyFile(u.getKeyPath()) }
+func (u *updater) getRegistryKeyFile() keyFile { return resolveKeyFile(u.getKeyPath()) }
 
 func (u *updater) getPublisherKeyFile() keyFile {
-	return keyFile(u.Network.GetSiblingPath(network.PublisherKeyFileName))
+	return resolveKeyFile(u.Network.GetSiblingPath(network.PublisherKeyFileName))
 }
 
 func (u *updater) promoteKeys() error {
@@ -210,6 +215,10 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	if err == nil && u.RotatesRegistryKey {
 		u.Change.GenuineCommittees, err = members.listGenuineCommittees(ctx)
 	}
+	var nextKey ed25519.PrivateKey
+	if err == nil {
+		nextKey, err = u.prepareKeys()
+	}
 	if err == nil && u.needsBase() {
 		err = u.setBase(ctx, members, seats)
 	}
@@ -217,7 +226,8 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 		return err
 	}
 	signingKey := u.key
-	if err := u.prepareKeys(); err != nil {
+	u.key = nextKey
+	if err := u.signRegistryIfStale(); err != nil {
 		return err
 	}
 	if seats != nil {
@@ -264,7 +274,10 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if err == nil && u.RotatesPublisherKey && base != nil && base.Term.IsSealing() {
 		err = u.setAnchors(ctx, members, base)
 	}
-	if err == nil && u.Base.Number == 0 {
+	if err == nil && u.Base.Number > 0 {
+		// If the update is stored but not sent, it must not revoke what is acknowledged until it is.
+		err = u.suspendPublishing(ctx)
+	} else if err == nil {
 		base, err = u.findBaseDuringSuspension(ctx, members, seats)
 	}
 	if err != nil {
@@ -341,25 +354,26 @@ func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *rou
 func (u *updater) suspendPublishing(ctx context.Context) error {
 	err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.Change.NewestRound, IsSuspended: true})
 	if err == nil {
-		fmt.Fprintln(u.Progress, "Publishing is suspended while the committee reports its last round.")
+		fmt.Fprintln(u.Progress, "Publishing is suspended until the update is complete.")
 	}
 	return err
 }
 
-func (u *updater) prepareKeys() error {
+// prepareKeys stores the new keys and names them in the change. It returns the next registry key.
+func (u *updater) prepareKeys() (ed25519.PrivateKey, error) {
 	if u.RotatesPublisherKey {
-		key, err := u.getPublisherKeyFile().loadSuccessor()
+		key, err := u.getPublisherKeyFile().generateSuccessor()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		u.Change.PublisherKey = identity.GetPublicKey(key)
 	}
-	if u.RotatesRegistryKey {
-		key, err := u.getRegistryKeyFile().loadSuccessor()
-		if err != nil {
-			return err
-		}
-		u.key, u.Change.RegistryKey = key, identity.GetPublicKey(key)
+	if !u.RotatesRegistryKey {
+		return u.key, nil
 	}
-	return u.signRegistryIfStale()
+	key, err := u.getRegistryKeyFile().generateSuccessor()
+	if err == nil {
+		u.Change.RegistryKey = identity.GetPublicKey(key)
+	}
+	return key, err
 }

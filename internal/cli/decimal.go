@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+var leadingZerosPattern = regexp.MustCompile(`^([+-]?)0+(\d)`)
+
+// decimalValue is an integer flag without pflag's rule that a leading zero means octal.
+type decimalValue struct{ pflag.Value }
+
+func (v decimalValue) Set(text string) error {
+	return v.Value.Set(leadingZerosPattern.ReplaceAllString(text, "$1$2"))
+}
+
+func useDecimalIntegers(command *cobra.Command) {
+	wrapFlag := func(flag *pflag.Flag) {
+		if kind := strings.TrimRight(flag.Value.Type(), "0123456789"); kind == "int" || kind == "uint" {
+			flag.Value = decimalValue{flag.Value}
+		}
+	}
+	command.Flags().VisitAll(wrapFlag)
+	command.PersistentFlags().VisitAll(wrapFlag)
+	for _, child := range command.Commands() {
+		useDecimalIntegers(child)
+	}
+}
