@@ -71,7 +71,9 @@ func (l *loopback) runRound(deliveredCount int, cellTime time.Duration) (rowCoun
 		clock := core.Clock{Now: l.Now + 10*time.Millisecond, SocketLag: l.socketLag}
 		for _, action := range l.Step(clock, core.TimerExpired{}) {
 			if sent, isSent := action.(core.Send); isSent {
-				notifyAfter(0, core.MessageReceived{Peer: publisher, Message: sent.Message})
+				for _, reporter := range l.records[:2] { // One member alone decides nothing.
+					notifyAfter(0, core.MessageReceived{Peer: reporter.NodeID, Message: sent.Message})
+				}
 			}
 		}
 	}
@@ -152,4 +154,17 @@ func TestRoundsDoNotGrowWhileMostReportersAreSilent(t *testing.T) {
 	l.window.addReport(l.records[0].NodeID, &wire.SamplingReport{RowCount: 1, Milliseconds: 300})
 	l.window.decideLimit()
 	require.Equal(t, 1, l.window.GetRowLimit())
+}
+
+func TestFalseReportsShrinkNothingWhileOtherMembersSendNone(t *testing.T) {
+	for rowCount, liarCount := range map[int]int{0: 2, 1: 1} {
+		l := newLoopback()
+		l.Step(l.Clock, core.RoundReleased{Header: &round.Header{Commitments: make([][]byte, rowCount)}})
+		for _, liar := range l.records[:liarCount] {
+			report := &wire.SamplingReport{RowCount: 1, Milliseconds: 3_600_000}
+			l.Step(l.Clock, core.MessageReceived{Peer: liar.NodeID, Message: report})
+		}
+		l.Step(core.Clock{Now: l.Now + interval}, core.TimerExpired{})
+		require.Equal(t, maxRows, l.window.GetRowLimit(), "rowCount %d", rowCount)
+	}
 }

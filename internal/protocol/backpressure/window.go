@@ -44,6 +44,8 @@ type Window struct {
 	rowLimit int
 	// hasDecided is set once reports have set rowLimit.
 	hasDecided bool
+	// isIdle is set if the last released round has no rows.
+	isIdle bool
 	// usualReportCount is the decayed peak of the number of reporters per decision.
 	usualReportCount int
 	// proposals holds each member's lowest limit since the last decision, and
@@ -81,7 +83,7 @@ func (w *Window) isFirstOverload() bool {
 func (w *Window) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.RoundReleased:
-		if event.Header.RowCount() == 0 { // Nobody reports on an idle network.
+		if w.isIdle = event.Header.RowCount() == 0; w.isIdle { // Nobody reports on an idle network.
 			w.rowLimit = min(round.RowCountLimit, 2*w.rowLimit)
 		}
 		clear(w.recentProposals)
@@ -119,17 +121,32 @@ func (w *Window) addReport(member identity.NodeID, report *wire.SamplingReport) 
 	}
 }
 
+// countIgnoredProposals returns how many of the lowest proposals decide nothing, however
+// few members report. After an empty round only late reports are honest, so it is the usual quarter then.
+func (w *Window) countIgnoredProposals() int {
+	directory := w.context.Directory
+	count := min(len(directory.ListRecords())-len(directory.ListPublishers()), reporterCount) / 4
+	if !w.isIdle { // Overloaded members may not report at all.
+		return min(count, 1)
+	}
+	return count
+}
+
 func (w *Window) decideLimit() {
-	if len(w.proposals) == 0 {
+	ignoredCount := w.countIgnoredProposals()
+	if len(w.proposals) <= ignoredCount && selectLimit(w.proposals, ignoredCount) < w.rowLimit {
+		if w.isIdle {
+			clear(w.proposals)
+		}
 		return
 	}
 	previousLimit := w.rowLimit
 	// Much faster sampling ends an overload, whatever the round before has needed.
-	recent := selectLimit(w.recentProposals)
+	recent := selectLimit(w.recentProposals, ignoredCount)
 	if 3*len(w.recentProposals) >= len(w.proposals) && recent >= min(2*w.rowLimit, round.RowCountLimit) {
 		w.rowLimit = recent
 	} else {
-		w.rowLimit = max(1, selectLimit(w.proposals))
+		w.rowLimit = max(1, selectLimit(w.proposals, ignoredCount))
 	}
 	// The members that are too overloaded to report would not allow a larger round.
 	if 4*len(w.proposals) < w.usualReportCount {
@@ -141,10 +158,10 @@ func (w *Window) decideLimit() {
 }
 
 // selectLimit returns the limit that suits three quarters of proposals, so that a few
-// slow or hostile members decide nothing, or 0 if there are none.
-func selectLimit(proposals map[identity.NodeID]int) int {
+// slow or hostile members decide nothing. It skips at least ignoredCount, or all but the highest, and is 0 if there are none.
+func selectLimit(proposals map[identity.NodeID]int, ignoredCount int) int {
 	if len(proposals) == 0 {
 		return 0
 	}
-	return slices.Sorted(maps.Values(proposals))[len(proposals)/4]
+	return slices.Sorted(maps.Values(proposals))[max(len(proposals)/4, min(ignoredCount, len(proposals)-1))]
 }
