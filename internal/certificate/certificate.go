@@ -3,8 +3,10 @@
 package certificate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -140,5 +142,14 @@ func (c *Certificate) checkReceipts() error {
 			return fmt.Errorf("node %s did not sign its receipt for round %d", receipt.GetSigner(), c.Header.Number)
 		}
 	}
-	return c.getElectorate().CheckQuorum(signers, "receipts")
+	return cmp.Or(c.getElectorate().CheckQuorum(signers, "receipts"), RejectPublisher(c.Header.Term, signers))
+}
+
+// RejectPublisher returns an error if signers include the publisher of term, which
+// can leave its own record out of an Electorate.
+func RejectPublisher(term round.Term, signers []identity.NodeID) error {
+	if publisher := identity.NodeID(term.Publisher); slices.Contains(signers, publisher) {
+		return fmt.Errorf("node %s signed as a voter, but is the term's publisher", publisher)
+	}
+	return nil
 }

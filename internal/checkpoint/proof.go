@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -101,5 +102,5 @@ func (p *Proof) readVotes(networkID round.Hash, encoded []byte) error {
 		}
 		p.Votes, signers = append(p.Votes, vote), append(signers, vote.GetSigner())
 	}
-	return p.CheckQuorum(signers, "votes")
+	return cmp.Or(p.CheckQuorum(signers, "votes"), certificate.RejectPublisher(p.Checkpoint.Term, signers))
 }

@@ -163,3 +163,13 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestPublisherThatOmitsItsRecordCannotVote(t *testing.T) {
+	valid := signProof(publisherKey, registryKey, 1, 2, 3)
+	contents := valid.Checkpoint.Contents
+	contents.Term.Publisher = round.Hash(identity.GetNodeID(getKey(3)))
+	signed := contents.Sign(publisherKey, file.NetworkID)
+	proof := checkpointtest.SignProof(file.NetworkID, signed, valid.Electorate, getKey(1), getKey(2), getKey(3))
+	_, err := checkpoint.VerifyProof(file, proof.Encode())
+	require.ErrorContains(t, err, "the term's publisher")
+}

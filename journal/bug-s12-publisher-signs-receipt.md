@@ -1,0 +1,14 @@
+# S12: the publisher's own receipt certified an unrecoverable round (partly fixed)
+
+**Found by** a model tester, with a mock publisher and 12 members. It released under 64 columns, left its record out of the certificate, and added its own receipt for 128. `verify` accepted that.
+
+**Cause.** A registry of up to 255 members is its own committee, publishers included. Only the optional records showed which seats do not vote.
+
+**Fix.** A certificate or a checkpoint's proof is invalid if the term's publisher is among its signers. Voters grant a term only to the node that it names, so that field cannot be false. Honest certificates never had such a receipt.
+
+**Still open.** The holder of a standby's identity can sign in the same way, and so can one voter that colludes. Either matters only if some quorum covers under 64 columns, so in committees of up to about 20 voters.
+An offline verifier cannot tell a standby from a full-custody voter, because the registry key signs neither roles nor custody counts, and members raise their counts themselves.
+Requiring 64 columns without any one signer would invalidate the honest certificates of small networks with one full-custody node. That was rejected by reasoning.
+
+**Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
+The reproducer's mock sent its certificate only if that verified. It now sends it in any case. The script passed once.
