@@ -50,7 +50,7 @@ func CheckBatches(batches []Batch) error {
 
 // Plan is what a Store must write for one batch.
 type Plan struct {
-	// IsSkipped is true for a pruned round and for a variant beyond MaxVariants.
+	// IsSkipped is true for a pruned round and for a variant that CanAddVariant refuses.
 	IsSkipped bool
 	// VariantIndex is the index of the batch's variant in its round. For a new
 	// variant it is the number of stored variants.
@@ -79,7 +79,7 @@ func PlanBatch(batch Batch, stored []Variant, oldest round.Number) (Plan, error)
 	if plan.VariantIndex >= 0 {
 		plan.Variant = stored[plan.VariantIndex]
 	} else {
-		plan.VariantIndex, plan.IsSkipped = len(stored), countVariants(stored, header.Term.Configuration) >= MaxVariants
+		plan.VariantIndex, plan.IsSkipped = len(stored), len(batch.Certificate) == 0 && !CanAddVariant(stored, header.Term)
 		plan.Variant = newVariant(header.Hash, header.ReleasedAt, header.RowCount(), batch.PinnedGroupCount)
 	}
 	plan.Variant.HasTerm, plan.Variant.Term, plan.Variant.ParentHash = !header.Term.IsZero(), header.Term, header.ParentHash
@@ -117,7 +117,7 @@ func (p *Plan) checkEvidence(number round.Number, stored []Variant, custody roun
 	case Round{Variants: p.UpdateVariants(slices.Clone(stored))}.IsEquivocated():
 		return fmt.Errorf("%w: round %d has several headers of one term", ErrVerdictRefused, number)
 	case p.IsSkipped:
-		return fmt.Errorf("%w: round %d is pruned or has %d variants", ErrVerdictRefused, number, MaxVariants)
+		return fmt.Errorf("%w: round %d is pruned or has %d variants", ErrVerdictRefused, number, len(stored))
 	case !missing.IsEmpty():
 		return fmt.Errorf("%w: round %d lacks custody columns %v", ErrVerdictRefused, number, missing.List())
 	default:
@@ -125,13 +125,22 @@ func (p *Plan) checkEvidence(number round.Number, stored []Variant, custody roun
 	}
 }
 
-func countVariants(variants []Variant, configuration uint64) (count int) {
-	for _, variant := range variants {
-		if variant.Term.Configuration == configuration {
-			count++
+// maxConfigurationVariants bounds the variants without a certificate for one round number and configuration.
+// Each failover can add one, and the store cannot tell which is the chain's.
+const maxConfigurationVariants = 4 * MaxVariants
+
+// CanAddVariant reports whether Store.Commit stores a further header of term without its certificate.
+func CanAddVariant(stored []Variant, term round.Term) bool {
+	termCount, configurationCount := 0, 0
+	for _, variant := range stored {
+		if variant.Term == term {
+			termCount++
+		}
+		if variant.Term.Configuration == term.Configuration {
+			configurationCount++
 		}
 	}
-	return count
+	return termCount < MaxVariants && configurationCount < maxConfigurationVariants
 }
 
 // UpdateVariants applies a plan that is not skipped to the variants from which

@@ -40,7 +40,8 @@ type RoundCertified struct {
 // MaxUncertifiedRounds bounds the memory of a publisher that has lost its quorum. Older rounds never count.
 const MaxUncertifiedRounds = 4096
 
-// HeaderUnproven reports a header of a revoked key that may be stored only with its certificate.
+// HeaderUnproven reports a header of a revoked key, or beyond the limit on variants, whose
+// certificate would let it be stored.
 type HeaderUnproven struct{ Round round.ID }
 
 // ChainRewound reports that Header, which is now Context.NewestHeader, starts a

@@ -18,7 +18,7 @@ type compareJob struct {
 	conflicts []core.EquivocationDetected
 	// reconfigured holds the rounds whose earlier variants are all of older configurations.
 	reconfigured []round.Number
-	// unproven are unanchored, and may have a certificate.
+	// unproven are unanchored or beyond store.MaxVariants, and may have a certificate.
 	unproven []*round.Header
 	// orphans name a parent that is not among the known variants of its round.
 	orphans []*round.Header
@@ -63,11 +63,19 @@ func (j *compareJob) admitHeader(header *round.Header, known, children []*round.
 		return false
 	}
 	var counts [3]int // Those of a lower, the same and a higher configuration.
+	var variants []store.Variant
 	for _, other := range known {
+		variants = append(variants, store.Variant{Term: other.Term})
 		counts[1+cmp.Compare(other.Term.Configuration, header.Term.Configuration)]++
 	}
+	// Failovers add variants too, so the limit must not exclude one that may be the chain's.
+	hasHighestTerm := !slices.ContainsFunc(known, func(other *round.Header) bool { return other.Term.Compare(header.Term) >= 0 })
+	isOverLimit := counts[1] >= store.MaxVariants
+	if isOverLimit && !header.Term.IsZero() {
+		j.unproven = append(j.unproven, header)
+	}
 	switch first := findConflict(known, header); {
-	case counts[1] >= store.MaxVariants:
+	case isOverLimit && !isParent && !hasHighestTerm, !store.CanAddVariant(variants, header.Term):
 		return false
 	case first != nil && counts[2] == 0:
 		j.conflicts = append(j.conflicts, core.EquivocationDetected{First: first, Second: header})
