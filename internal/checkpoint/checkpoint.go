@@ -13,8 +13,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// MaxGapCount bounds the gaps of a checkpoint. A further one displaces the oldest.
+// MaxGapCount bounds the gaps of a checkpoint. A further one displaces the oldest,
+// which has expired if all were added with the consent of Contents.CanAddRound.
 const MaxGapCount = 4096
+
+// unrestrictedGapCount unexpired gaps may follow each other at any distance.
+const unrestrictedGapCount = MaxGapCount / 2
 
 // Gap is a run of rounds that do not count: those after Previous, up to Last.
 type Gap struct {
@@ -106,6 +110,22 @@ func (c Contents) listGaps(first, last round.Number) []Gap {
 		end++
 	}
 	return c.Gaps[start:end]
+}
+
+// GetMinRoundAfterGap returns the lowest round number that may follow a further gap, or 0 if any may.
+// Beyond unrestrictedGapCount, gaps end so far apart that the oldest expires before it is displaced.
+func (c Contents) GetMinRoundAfterGap(parameters round.Parameters) round.Number {
+	count := len(c.Gaps)
+	if count < unrestrictedGapCount || c.isExpired(parameters, c.Gaps[count-unrestrictedGapCount].Last) {
+		return 0
+	}
+	distance := 2*parameters.GetWindowRounds(c.Round.Number)/(MaxGapCount-unrestrictedGapCount) + 1
+	return c.Gaps[count-1].Last + distance + 1
+}
+
+// CanAddRound reports whether counting round number next needs no gap, or one that GetMinRoundAfterGap allows.
+func (c Contents) CanAddRound(parameters round.Parameters, number round.Number) bool {
+	return number == c.Round.Number+1 || number >= c.GetMinRoundAfterGap(parameters)
 }
 
 // AddRound returns c extended to id, a descendant of Round that counts. The rounds

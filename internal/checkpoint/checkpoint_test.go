@@ -88,3 +88,15 @@ func TestSkippedNumbersExpireNoEarlierDecision(t *testing.T) {
 	require.True(t, contents.CountsRound(1))
 	require.True(t, contents.Extends(file.Parameters, countRounds(1, 3)))
 }
+
+func TestGapsAtTheHighestAllowedRateDisplaceOnlyExpiredOnes(t *testing.T) {
+	parameters := round.Parameters{RetentionRounds: 20_000}
+	contents := checkpoint.Contents{FirstRound: 1}
+	for number := round.Number(2); number < 6*parameters.RetentionRounds; number += 2 {
+		if contents.CanAddRound(parameters, number) {
+			contents = contents.AddRound(parameters, round.ID{Number: number})
+		}
+		require.LessOrEqual(t, contents.FirstRound, 1+number-min(number, 2*parameters.RetentionRounds))
+		require.Less(t, number-contents.Round.Number, 2*parameters.RetentionRounds/2000+1)
+	}
+}

@@ -58,8 +58,8 @@ type migration struct {
 	// rounds is descending.
 	rounds []inheritedRound
 	// searches is set once rounds is complete.
-	searches       []*certificateSearch
-	outageDeadline time.Duration
+	searches          []*certificateSearch
+	searchesStartedAt time.Duration
 }
 
 // start reads the chain from parent, which is nil in a new network.

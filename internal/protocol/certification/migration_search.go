@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -13,9 +14,10 @@ import (
 // maxMigrationSearches keeps the requests to one peer below maxQueuedRequests.
 const maxMigrationSearches = 64
 
-// outageTimeout is how long the searches wait while most sources are silent. A round that
-// they give up is never listed again, but no data is published until they end.
-const outageTimeout = 2 * time.Minute
+// silentSourceTimeout is how long the searches wait for a silent minority of the sources. A round that
+// they give up is never listed again, but no data is published until they end, and a large network
+// always has members that are down. It outlasts a restart during the upgrade.
+const silentSourceTimeout = time.Minute
 
 // certificateSearch asks every node that may have it for the certificate of an inherited round.
 type certificateSearch struct {
@@ -26,12 +28,14 @@ type certificateSearch struct {
 	askedOn    map[identity.NodeID]*core.Peer
 	askedAt    time.Duration
 	hasReplied map[identity.NodeID]bool
+	// silent holds the sources that had not replied at the last check.
+	silent []identity.NodeID
 	// jobCount counts the copies that are being verified.
 	jobCount int
 }
 
 func (m *migration) startSearches() {
-	m.outageDeadline = m.context.Now + outageTimeout
+	m.searchesStartedAt = m.context.Now
 	for index := range m.rounds {
 		if inherited := &m.rounds[index]; inherited.hasRows && !inherited.isCertified {
 			m.searches = append(m.searches, &certificateSearch{
@@ -62,7 +66,7 @@ func (m *migration) advanceSearches() {
 }
 
 // advanceSearch asks the sources that have not replied, and reports whether the search
-// has ended. Silent sources are awaited for requestTimeout, and until most of the
+// has ended. Silent sources are awaited for silentSourceTimeout, and until most of the
 // connected ones, and half of all, have replied.
 func (m *migration) advanceSearch(search *certificateSearch) bool {
 	if search.round.isCertified || search.jobCount > 0 {
@@ -70,12 +74,13 @@ func (m *migration) advanceSearch(search *certificateSearch) bool {
 	}
 	context, id := m.context, search.round.ID
 	sources, _ := certificate.ListSources(context.Directory, id.Number, context.Random.Shuffle)
-	var silentCount, connectedSilentCount int
+	connectedSilentCount := 0
+	search.silent = nil
 	for _, source := range sources {
 		if search.hasReplied[source.NodeID] || source.NodeID == context.Config.NodeID {
 			continue
 		}
-		silentCount++
+		search.silent = append(search.silent, source.NodeID)
 		peer, earlier := context.Peers.Get(source.NodeID), search.askedOn[source.NodeID]
 		if peer == nil {
 			if context.Peers.HasDialCapacity() {
@@ -93,12 +98,27 @@ func (m *migration) advanceSearch(search *certificateSearch) bool {
 				&wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
 		}
 	}
-	if len(search.hasReplied) < silentCount && context.Now < m.outageDeadline {
+	if len(search.silent) == 0 {
+		return true
+	}
+	if len(search.hasReplied) < len(search.silent) || context.Now-m.searchesStartedAt < silentSourceTimeout {
 		m.candidate.RecordProgress()
 		return false
 	}
-	return silentCount == 0 ||
-		context.Now-search.askedAt >= requestTimeout && len(search.hasReplied) > connectedSilentCount && m.isConnected()
+	return context.Now-search.askedAt >= requestTimeout && len(search.hasReplied) > connectedSilentCount && m.isConnected()
+}
+
+// listProblems describes the search with the most silent sources.
+func (m *migration) listProblems() []health.Problem {
+	if m == nil || len(m.searches) == 0 || m.context.Now-m.searchesStartedAt < requestTimeout {
+		return nil
+	}
+	search := slices.MaxFunc(m.searches, func(a, b *certificateSearch) int { return len(a.silent) - len(b.silent) })
+	return []health.Problem{health.NewStall(slices.SortedFunc(slices.Values(search.silent), identity.NodeID.Compare),
+		"the first checkpoint waits for %d nodes that may have the certificate of round %d",
+		len(search.silent), search.round.Number,
+	).WithRemedy("Start those nodes, or remove them from the registry. After %v, answers from half of the holders suffice.",
+		silentSourceTimeout)}
 }
 
 func (m *migration) handleReply(peer identity.NodeID, reply *wire.CertificateReply) {

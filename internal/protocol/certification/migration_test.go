@@ -1,6 +1,7 @@
 package certification_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -97,8 +99,33 @@ func TestFirstCheckpointWaitsWhileMostHoldersAreDown(t *testing.T) {
 	for _, node := range running {
 		node.Start()
 	}
-	network.Run(time.Minute)
+	network.Run(10 * time.Minute)
 	require.False(t, publisher.HasTerm())
+	require.Contains(t, fmt.Sprint(publisher.Machine.CollectProblems()), "waits for 4 nodes")
 	holder.Start()
 	require.Equal(t, ids[1], publisher.WaitForTerm().Checkpoint.Round)
+}
+
+// migrateWithoutHolder returns the first checkpoint's round number, if the only node
+// with the certificate of round 1 is down for downtime.
+func migrateWithoutHolder(t *testing.T, downtime time.Duration) round.Number {
+	network := protocoltest.NewNetwork(t, 0, 3)
+	running := slices.Clone(network.Nodes)
+	holder := network.StartStandby().Node
+	publisher, _ := storeOlderRounds(t, network, holder, []olderRound{{hasCertificate: true}})
+	for _, node := range running {
+		node.Start()
+	}
+	network.Run(downtime)
+	holder.Start()
+	return publisher.WaitForTerm().Checkpoint.Round.Number
+}
+
+func TestFirstCheckpointWaitsForARestartingHolder(t *testing.T) {
+	require.EqualValues(t, 1, migrateWithoutHolder(t, 45*time.Second))
+}
+
+func TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown(t *testing.T) {
+	number := migrateWithoutHolder(t, 5*time.Minute)
+	knownbug.ExpectFailure(t, "W34", func(t testing.TB) { require.EqualValues(t, 1, number) })
 }

@@ -38,7 +38,10 @@ func (c *Collector) ListProblems() []health.Problem {
 // ListProblems implements health.Reporter. It describes a checkpoint that is not committed.
 func (p *Proposer) ListProblems() []health.Problem {
 	current := p.proposal
-	if current == nil || !hasStalled(p.context, current.releasedAt) {
+	if current == nil {
+		return append(p.migration.listProblems(), p.listGapProblems()...)
+	}
+	if !hasStalled(p.context, current.releasedAt) {
 		return nil
 	}
 	number := current.Checkpoint.Round.Number
@@ -49,4 +52,16 @@ func (p *Proposer) ListProblems() []health.Problem {
 	missing := slices.DeleteFunc(slices.Clone(voters), func(id identity.NodeID) bool { return current.hasVoted[id] })
 	return []health.Problem{health.NewStall(missing, "the checkpoint of round %d has %d votes, and needs %d",
 		number, len(voters)-len(missing), membership.GetQuorum(len(voters)))}
+}
+
+// listGapProblems describes a complete round that the limit on gaps keeps from counting.
+func (p *Proposer) listGapProblems() []health.Problem {
+	index := p.findLastOverdueRound()
+	if index < 0 || p.committed.CanAddRound(p.context.Config.Parameters, p.undecided[index].id.Number) {
+		return nil
+	}
+	return []health.Problem{health.NewStall(nil,
+		"publishing was interrupted %d times, and the checkpoint has room for another gap only at round %d",
+		len(p.committed.Gaps), p.committed.GetMinRoundAfterGap(p.context.Config.Parameters),
+	).WithRemedy("Keep the publisher running until that round, and find out why it restarts or stalls so often.")}
 }

@@ -178,11 +178,12 @@ func (p *Proposer) proposeRounds() {
 		return
 	}
 	contents, next, decidedCount := p.committed.Contents, &proposal{}, 0
+	overdueIndex := p.findLastOverdueRound()
 	for index, current := range p.undecided {
-		if current.completedAt == 0 {
+		if current.completedAt == 0 || !contents.CanAddRound(p.context.Config.Parameters, current.id.Number) {
 			continue
 		}
-		if index > decidedCount && p.context.Now-current.completedAt < GiveUpDelay {
+		if index > decidedCount && index > overdueIndex {
 			break
 		}
 		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
@@ -193,6 +194,16 @@ func (p *Proposer) proposeRounds() {
 		p.undecided = slices.Delete(p.undecided, 0, decidedCount)
 		p.proposeContents(contents, next)
 	}
+}
+
+// findLastOverdueRound returns the highest index in undecided of a round that has been complete for GiveUpDelay, or -1.
+func (p *Proposer) findLastOverdueRound() int {
+	for index, current := range slices.Backward(p.undecided) {
+		if current.completedAt > 0 && p.context.Now-current.completedAt >= GiveUpDelay {
+			return index
+		}
+	}
+	return -1
 }
 
 func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal) {

@@ -2,6 +2,7 @@ package certification_test
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -157,4 +158,40 @@ func TestTermThatContinuesAnotherVariantOfTheCommittedRoundCommitsAgain(t *testi
 	child := publisher.ReleaseCertified()
 	publisher.ReleaseCommitted()
 	require.Equal(t, []checkpoint.Gap{{Previous: committed.ID, Last: child.Number}}, publisher.Checkpoint.Gaps)
+}
+
+func TestOlderRoundsThatCompleteDoNotRestartTheGiveUpDelay(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	isStalled := map[round.Number]bool{1: true, 2: true, 3: true}
+	restartWithFilter(publisher, func(message wire.Message) bool {
+		receipt, isReceipt := message.(*wire.Receipt)
+		return isReceipt && isStalled[receipt.Round]
+	})
+	first, late, third, last := publisher.Release(1), publisher.Release(1), publisher.Release(1), publisher.ReleaseCertified()
+	network.Run(certification.GiveUpDelay / 2)
+	isStalled[late.Number] = false
+	network.Run(certification.GiveUpDelay/2 + 2*time.Second)
+	require.True(t, publisher.IsCounted(late) && publisher.IsCounted(last))
+	require.False(t, publisher.IsCounted(first) || publisher.IsCounted(third))
+}
+
+// Each skipped round number causes a gap, as a restart does.
+func TestFrequentGapsDisplaceNoRetainedRound(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 1)
+	first := publisher.ReleaseCommitted()
+	for index := range checkpoint.MaxGapCount + 1 {
+		network.StoreColumns(publisher.SignRound(0), round.ColumnSet{}, network.Nodes...)
+		publisher.Release(0)
+		network.Run(100 * time.Millisecond)
+		if index == checkpoint.MaxGapCount/2 {
+			network.Run(2 * certification.GiveUpDelay)
+			require.Contains(t, fmt.Sprint(publisher.Machine.CollectProblems()), "has room for another gap only at round")
+		}
+	}
+	for range 128 {
+		publisher.Release(0)
+		network.Run(100 * time.Millisecond)
+	}
+	publisher.ReleaseCommitted()
+	require.True(t, publisher.IsCounted(first))
 }

@@ -1,0 +1,18 @@
+# W34: the upgrade to checkpoints omitted a round whose holders were silent (partly fixed)
+
+**Found by** a model that read the documented assumptions. It affects only a network that upgrades from a version without checkpoints.
+
+**Cause.** The first checkpoint counts a round that no later header vouches for only if its certificate is found. The publisher took 4 s of silence as proof that none exists, or two minutes if most holders were silent.
+
+**Fix.** While most holders are silent, the publisher waits without a timeout. It waits a minute for a silent minority, which outlasts a restart. `not_acknowledging` names the nodes and the remedy.
+
+**Still open.** If every node with the certificate stays down for longer, and they are a minority of the holders, the round is not listed. Its data stays fetchable.
+That state is indistinguishable from a round that was never certified, and both alternatives fail in that far more common case. Neither was built:
+
+- Waiting for every holder stops publishing while any one member is down, which is always so in a large network.
+- Counting a doubtful, readable round lists a submission that has no certificate and can never get one, because voters sign only in the current term. Its retry would be acknowledged with that reference, which breaks promise 6.
+
+**Cost.** Such an upgrade publishes nothing for a minute if some round is uncertified and one of its holders is down.
+
+**Tests.** `TestFirstCheckpointWaitsForARestartingHolder` failed without the fix, as did `TestFirstCheckpointWaitsWhileMostHoldersAreDown`, which now waits ten minutes instead of one.
+`TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown` is expected to fail.
