@@ -10,7 +10,17 @@ If the rest is unreachable, or after the existing deadline, the acknowledgement 
 
 Relaying through the hubs would spare the publisher's uplink, but needs signed confirmations and a protocol that members of 81e0f60 lack. It was not built.
 
-**Cost.** The publisher uploads more, and a round whose holders are mostly down now has reduced durability.
+**Cost.** A round whose holders are mostly down now has reduced durability, and may wait an interval for them.
+These figures are from one simulated run each of `reference`, with 6,000 members, scale 1, `kzg`, configured rates and 3 rounds. The second includes the new rules for seals and the other fixes up to b177aad.
+
+| | 81e0f60 | b177aad |
+|---|---|---|
+| Acceptance, p99 | 0.733 s | 0.734 s |
+| Stored certificate, p50 | 0.632 s | 0.887 s |
+| Submission, p50, with the wait for its round | 11.33 s | 11.63 s |
+| The publisher's upload per round | 21.7 MB | 35.5 MB |
+| Its handshakes per round | 0 | 213 |
+| Its core-seconds per round | 4.97 | 5.76 |
 
 **Tests.** `TestCertificateAndProofSurviveAnyHalfOfTheCustodiansOnceTheyAreReported` and `TestCertificateThatMostHoldersLackHasReducedDurability` failed without the fix.
 The reproducer asserted at most 8 copies. It now stops up to 10 of the 20 members, those with a copy. It passed once, with 17 copies.

@@ -28,8 +28,7 @@ type Outcome struct {
 	// Held are the columns that a signer still has after any half of their custodians is lost. More
 	// than half of their ordinary custodians have signed, and more than half of all their custodians.
 	Held round.ColumnSet
-	// Reduced is empty unless some column has no ordinary custodian. It then has the other
-	// columns for which more than half of all custodians have signed.
+	// Reduced are the other columns for which more than half of all custodians have signed.
 	Reduced round.ColumnSet
 	// Covered are the columns that have an ordinary custodian.
 	Covered round.ColumnSet
@@ -103,16 +102,16 @@ func (t *Tally) AddSigner(record *membership.Record, columns round.ColumnSet) {
 
 // GetOutcome applies the rule to the signers so far.
 func (t *Tally) GetOutcome() (outcome Outcome) {
-	held, counted := t.getColumnMargins()
 	for column, ordinaryCount := range t.ordinary.custodians {
 		if ordinaryCount > 0 {
 			outcome.Covered.Add(column)
 		}
 		switch {
-		case held[column] >= 0:
-			outcome.Held.Add(column)
-		case counted[column] >= 0:
+		case t.all.getMargin(column) < 0:
+		case t.ordinary.getMargin(column) < 0:
 			outcome.Reduced.Add(column)
+		default:
+			outcome.Held.Add(column)
 		}
 	}
 	return outcome
@@ -121,21 +120,10 @@ func (t *Tally) GetOutcome() (outcome Outcome) {
 // GetMargin returns how many of the signers a seal could do without, whichever they are.
 // It is a lower bound, and negative unless the outcome can seal.
 func (t *Tally) GetMargin() int {
-	_, counted := t.getColumnMargins()
-	slices.Sort(counted[:])
-	return counted[round.ColumnCount-round.DataColumnCount]
-}
-
-// getColumnMargins returns the signers that each column can lose and still be Held, or
-// still be Held or Reduced. A margin is negative if the column is not.
-func (t *Tally) getColumnMargins() (held, counted custody.Coverage) {
-	hasUncoveredColumn := t.ordinary.custodians.GetMinimum() == 0
-	for column := range round.ColumnCount {
-		held[column] = min(t.ordinary.getMargin(column), t.all.getMargin(column))
-		counted[column] = held[column]
-		if hasUncoveredColumn {
-			counted[column] = max(held[column], t.all.getMargin(column))
-		}
+	var margins custody.Coverage
+	for column := range margins {
+		margins[column] = t.all.getMargin(column)
 	}
-	return held, counted
+	slices.Sort(margins[:])
+	return margins[round.ColumnCount-round.DataColumnCount]
 }

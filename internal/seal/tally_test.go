@@ -50,18 +50,19 @@ func TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner(t *testing.T) {
 			return len(others) < (len(custodians)+1)/2
 		}
 		outcome := countSigners(directory, signers)
-		require.True(t, outcome.Reduced.IsEmpty())
 		for column := range round.ColumnCount {
 			ordinary := directory.ListCustodians(column)
-			expected := survivesAnyHalf(ordinary) && survivesAnyHalf(slices.Concat(ordinary, records[:1+fullCount]))
+			isCounted := survivesAnyHalf(slices.Concat(ordinary, records[:1+fullCount]))
+			expected := isCounted && survivesAnyHalf(ordinary)
+			require.Equal(t, isCounted && !expected, outcome.Reduced.Has(column))
 			require.Equal(t, expected, outcome.Held.Has(column), "column %d, fullCount %d", column, fullCount)
 		}
 	}
 }
 
-func TestFullCustodyNodesSufficeOnlyWhileAColumnHasNoOrdinaryCustodian(t *testing.T) {
+func TestMajorityOfFullCustodyNodesGivesOnlyReducedDurability(t *testing.T) {
 	records := newRecords(40, 200)
-	require.False(t, countSigners(membership.NewDirectory(records), records[:41]).CanSeal())
+	require.True(t, countSigners(membership.NewDirectory(records), records[:41]).IsDurabilityReduced())
 	small := membership.NewDirectory(records[:44])
 	outcome := countSigners(small, records[:21])
 	require.True(t, outcome.CanSeal())

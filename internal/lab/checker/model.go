@@ -112,10 +112,10 @@ func newModel(recorded *history.History, roundTime time.Duration) *model {
 		node.addFaultPeriods()
 		node.addRequirements(m.Run.StakePerGroup, m.getLivenessLimit())
 	}
+	m.addHoldings()
 	for _, released := range m.roundList {
 		released.isDurabilityReduced = released.isReductionClaimed && m.mayReduceDurability(released)
 	}
-	m.addHoldings()
 	m.addInventories()
 	return m
 }

@@ -9,12 +9,15 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
+// minReductionDelay is the least time for which a publisher awaits ordinary custodians that cover every column.
+const minReductionDelay = 2500 * time.Millisecond
+
 // checkSealEvidence verifies that, at a round's first acceptance, any half of
 // each column's custodians had stored enough to rebuild it.
 func (c *checker) checkSealEvidence(released *roundModel) {
 	if released.isReductionClaimed && !released.isDurabilityReduced {
 		c.addViolation(promiseRecovery, nil, released.Round, released.sealedAt,
-			"sealed with reduced durability, although every column has an ordinary custodian")
+			"sealed with reduced durability, although every column has an ordinary custodian, and waiting could have helped")
 	}
 	if released.sealedAt != maxTime && released.supersededAt != maxTime {
 		c.addViolation(promiseRecovery, nil, released.Round, max(released.sealedAt, released.supersededAt),
@@ -74,7 +77,8 @@ func (m *model) getKnownCustody(node *nodeModel, released *roundModel, until his
 	return pinned.Intersect(node.getColumns(groupCount))
 }
 
-// mayReduceDurability reports whether, as far as the publisher had to know, a column had no ordinary custodian.
+// mayReduceDurability reports whether, as far as the publisher had to know, a column had no ordinary
+// custodian, or the healthy nodes that had long stored the round were too few for full durability.
 func (m *model) mayReduceDurability(released *roundModel) bool {
 	var counts custodianCounts
 	for _, node := range m.nodes {
@@ -82,7 +86,9 @@ func (m *model) mayReduceDurability(released *roundModel) bool {
 			counts.addNode(node, m.getKnownCustody(node, released, released.sealedAt), round.ColumnSet{})
 		}
 	}
-	return counts.hasUncoveredColumn()
+	wait := span{released.sealedAt.Add(-minReductionDelay), released.sealedAt}
+	return counts.hasUncoveredColumn() ||
+		wait.start > released.At && m.countHealthyHolders(released, wait).countSealableColumns(false) < round.DataColumnCount
 }
 
 // checkSealDeadline verifies that a node that has sampled a round accepts it once
@@ -120,6 +126,13 @@ func (m *model) canSeal(released *roundModel, period span) bool {
 	if result, isKnown := released.sealable[period]; isKnown {
 		return result
 	}
+	released.sealable[period] = m.countHealthyHolders(released, period).countSealableColumns(true) >= round.DataColumnCount &&
+		m.canPublish(period) && m.isContinuedByNewestTerm(released, period.end)
+	return released.sealable[period]
+}
+
+// countHealthyHolders counts the custodians that were honest and healthy, and stored the round, throughout period.
+func (m *model) countHealthyHolders(released *roundModel, period span) *custodianCounts {
 	var counts custodianCounts
 	for _, node := range m.nodes {
 		if !node.hasJoined(period.end) {
@@ -131,9 +144,7 @@ func (m *model) canSeal(released *roundModel, period span) bool {
 		}
 		counts.addNode(node, node.getColumns(node.getHighestCount(period.end)), stored)
 	}
-	released.sealable[period] = counts.countSealableColumns(counts.hasUncoveredColumn()) >= round.DataColumnCount &&
-		m.canPublish(period) && m.isContinuedByNewestTerm(released, period.end)
-	return released.sealable[period]
+	return &counts
 }
 
 // isContinuedByNewestTerm reports whether the term that lasts at end has released the round or,

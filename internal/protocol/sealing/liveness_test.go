@@ -246,3 +246,27 @@ func TestSlowPublisherRequestsNoAttestationsWhileItSeeds(t *testing.T) {
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(6), n.Nodes...)
 	require.Empty(t, *requests)
 }
+
+func TestOneStoppedMemberWithManyColumnsOnlyReducesDurability(t *testing.T) {
+	n := startNetwork(t, 20, 2)
+	large := n.Members[0]
+	large.Inject(discovery.CustodyOffered{GroupCount: round.ColumnCount - 1})
+	n.Run(protocoltest.Interval)
+	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[1])
+	large.DiskDelay = protocoltest.Interval / 6
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members[1:]...)
+	n.Run(time.Second)
+	require.False(t, (*sealed)[0].IsDurabilityReduced, "a slow member is awaited")
+
+	large.Kill()
+	var headers []*round.Header
+	for range 3 * seal.MaxRequestRounds { // Their attestations do not fit the memory together.
+		headers = append(headers, n.publisher.Release(0))
+		n.Run(50 * time.Millisecond)
+	}
+	for _, header := range headers {
+		n.waitForAcceptance(3*protocoltest.Interval, header, n.Members[1:]...)
+	}
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members[1:]...)
+	require.True(t, (*sealed)[1].IsDurabilityReduced)
+}

@@ -185,16 +185,27 @@ func (s *sealer) sealIfHeld(c *collection) {
 	if !isFinal || !outcome.CanSeal() {
 		return
 	}
-	// Full-custody nodes attest first. Ordinary members get the time to give the round full durability.
-	isEarly := s.context.Now-c.startedAt < max(requestDelay, s.context.Config.GetVerdictTimeout()/3)
-	mayImprove := outcome.Covered.Len() >= round.DataColumnCount && (s.isProgressing(c) || isEarly)
-	if outcome.IsDurabilityReduced() && mayImprove {
+	if outcome.IsDurabilityReduced() && s.mayGainDurability(c, outcome) {
+		if slices.Contains(s.requested, c.id) { // The next request could evict its attestations.
+			s.nextRequestAt = max(s.nextRequestAt, s.context.Now+tickPeriod)
+		}
 		return
 	}
 	config := s.context.Config
 	signed := seal.Sign(config.Parameters, config.PublisherPrivateKey, c.id, outcome.IsDurabilityReduced())
 	s.spreadSeal(c, &signed)
 	s.table.AddSeals([]seal.Seal{signed})
+}
+
+// mayGainDurability reports whether ordinary members still get time to give the round
+// of c full durability. Full-custody nodes attest first, and would otherwise decide.
+func (s *sealer) mayGainDurability(c *collection, outcome seal.Outcome) bool {
+	now, timeout := s.context.Now, s.context.Config.GetVerdictTimeout()
+	if outcome.Covered == round.AllColumns() {
+		return now-c.count.changedAt < timeout/2
+	}
+	isEarly := now-c.startedAt < max(requestDelay, timeout/3)
+	return outcome.Covered.Len() >= round.DataColumnCount && (s.isProgressing(c) || isEarly)
 }
 
 // listOverdue returns the rounds whose seals have been missing for delay and that a poll
