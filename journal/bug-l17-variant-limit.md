@@ -12,4 +12,4 @@ Evicting a variant was rejected, because the logs are append-only and the evicte
 
 **Cost.** A hostile publisher can make a node store 16 variants of a round instead of 4. It could already use that space by signing more rounds.
 
-**Test.** All three cases of `TestMemberWithManyOtherVariantsStoresThatOfTheChain` failed without the fix. The first tester's unchanged reproducer passed once.
+**Test.** All three cases of `TestMemberWithManyOtherVariantsStoresThatOfTheChain` failed without the fix. Both unchanged reproducers passed once.

@@ -270,3 +270,20 @@ func TestOneStoppedMemberWithManyColumnsOnlyReducesDurability(t *testing.T) {
 	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(1), n.Members[1:]...)
 	require.True(t, (*sealed)[1].IsDurabilityReduced)
 }
+
+func TestOutageOfThePublisherReducesNoDurability(t *testing.T) {
+	n := startNetwork(t, 20, 2)
+	large := n.Members[0]
+	large.Inject(discovery.CustodyOffered{GroupCount: round.ColumnCount - 1})
+	n.Run(protocoltest.Interval)
+	sealed := protocoltest.CollectNotices[core.RoundSealed](n.Members[1])
+	large.DiskDelay = protocoltest.Interval / 6
+	header := n.publisher.Release(1)
+	n.Run(time.Second)
+	protocoltest.SetPartition(1, n.Publisher)
+	n.Run(protocoltest.Interval)
+	protocoltest.SetPartition(0, n.Publisher)
+	n.waitForAcceptance(2*protocoltest.Interval, header, n.Members[1:]...)
+	n.Run(time.Second)
+	require.False(t, (*sealed)[0].IsDurabilityReduced)
+}

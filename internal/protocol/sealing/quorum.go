@@ -2,6 +2,7 @@ package sealing
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -78,4 +79,20 @@ func (q *voterQuorum) renewReceipts() {
 	for _, id := range q.listVotersAhead() {
 		q.context.Send(id, &wire.ReceiptRequest{Rounds: []round.Number{q.receipts[id].Round}})
 	}
+}
+
+// getHeardTime returns the latest time since which a quorum of connected voters has sent messages, or 0.
+func (q *voterQuorum) getHeardTime() time.Duration {
+	voters := q.committee.ListVoters(q.context.Directory)
+	var times []time.Duration
+	for _, id := range voters {
+		if peer := q.context.Peers.Get(id); peer != nil {
+			times = append(times, peer.HeardAt)
+		}
+	}
+	slices.Sort(times)
+	if index := len(times) - membership.GetQuorum(len(voters)); index >= 0 {
+		return times[index]
+	}
+	return 0
 }

@@ -53,6 +53,8 @@ type signerCount struct {
 	excluded *membership.Record
 	// changedAt is when the last new attestation was verified.
 	changedAt time.Duration
+	// While a seal would have reduced durability, a quorum was heard regularly from connectedSince to quorumHeardAt.
+	connectedSince, quorumHeardAt time.Duration
 }
 
 func (c *signerCount) addSigner(signer identity.NodeID, columns round.ColumnSet) {
@@ -186,8 +188,8 @@ func (s *sealer) sealIfHeld(c *collection) {
 		return
 	}
 	if outcome.IsDurabilityReduced() && s.mayGainDurability(c, outcome) {
-		if slices.Contains(s.requested, c.id) { // The next request could evict its attestations.
-			s.nextRequestAt = max(s.nextRequestAt, s.context.Now+tickPeriod)
+		if entry := s.missing.byID[c.id]; entry != nil {
+			entry.requestedAt = 0 // It stays in the requests, so that other rounds do not evict its attestations.
 		}
 		return
 	}
@@ -202,7 +204,16 @@ func (s *sealer) sealIfHeld(c *collection) {
 func (s *sealer) mayGainDurability(c *collection, outcome seal.Outcome) bool {
 	now, timeout := s.context.Now, s.context.Config.GetVerdictTimeout()
 	if outcome.Covered == round.AllColumns() {
-		return now-c.count.changedAt < timeout/2
+		// Silence says something about custodians only while most voters are heard.
+		heardAt := now
+		if s.quorum != nil {
+			heardAt = s.quorum.getHeardTime()
+		}
+		if heardAt-c.count.quorumHeardAt > timeout/2 {
+			c.count.connectedSince = heardAt
+		}
+		c.count.quorumHeardAt = heardAt
+		return heardAt-max(c.count.changedAt, c.count.connectedSince) < timeout/2
 	}
 	isEarly := now-c.startedAt < max(requestDelay, timeout/3)
 	return outcome.Covered.Len() >= round.DataColumnCount && (s.isProgressing(c) || isEarly)
