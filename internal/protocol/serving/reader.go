@@ -41,6 +41,8 @@ type reader struct {
 	isSuspended bool
 	progressAt  time.Duration
 	delayTimer  *core.Timer
+	// keptAliveAt is when the reader began to wait for its turn, or last got a keep-alive.
+	keptAliveAt time.Duration
 }
 
 func (r *reader) countRequests() int { return len(r.requests) + len(r.metadataRequests) }

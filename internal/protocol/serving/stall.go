@@ -1,6 +1,10 @@
 package serving
 
-import "time"
+import (
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
 
 const (
 	// stallTimeout disconnects a peer whose connection accepts none of its data.
@@ -9,6 +13,9 @@ const (
 	// not disconnect: losses on this node's own uplink also block a connection this long.
 	suspendTimeout = 2 * time.Second
 	reviewPeriod   = suspendTimeout / 2
+	// keepAlivePeriod is the longest silence toward a client that waits for the uplink. A full uplink
+	// drops the acknowledgments of the client's own keep-alives, and those are not retransmitted.
+	keepAlivePeriod = 12 * time.Second
 )
 
 func (s *Server) scheduleReview() {
@@ -31,6 +38,12 @@ func (s *Server) reviewReaders() {
 		}
 		if reader.countRequests() > 0 || reader.unsentBytes > 0 {
 			peer.UsedAt = s.context.Now
+		}
+		if reader.state != readerReady || reader.unsentBytes > 0 || reader.keptAliveAt == 0 {
+			reader.keptAliveAt = s.context.Now
+		} else if s.context.Now-reader.keptAliveAt >= keepAlivePeriod && isContended[reader.group] && peer.Record == nil {
+			reader.keptAliveAt = s.context.Now
+			s.context.Send(peer.ID, &wire.Pong{})
 		}
 		if reader.unsentBytes == 0 && !reader.isSuspended {
 			continue
