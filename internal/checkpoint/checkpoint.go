@@ -85,6 +85,11 @@ func SelectNewest(checkpoints ...*Checkpoint) (newest *Checkpoint) {
 // answer is final for FirstRound to Round.Number, and false for other numbers.
 func (c Contents) CountsRound(number round.Number) bool { return c.CountsRange(number, number) }
 
+// IsGivenUp reports whether the round with this number is known not to count.
+func (c Contents) IsGivenUp(number round.Number) bool {
+	return c.FirstRound <= number && number <= c.Round.Number && !c.CountsRound(number)
+}
+
 // CountsRange reports whether every round from first to last counts. A submission
 // counts if this holds from the round of its reference to that of its index entry.
 func (c Contents) CountsRange(first, last round.Number) bool {

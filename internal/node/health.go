@@ -65,6 +65,7 @@ func (n *Node) diagnoseNode(status *Status, symptoms health.Symptoms, connection
 	symptoms.NeedsRelay = connections.Reachability == transport.ReachabilityUnreachable
 	symptoms.AddressChange, symptoms.DuplicateAddress = health.AddressChange(connections.AddressChange), connections.DuplicateAddress
 	symptoms.CommitDelay, symptoms.VerifyDelay = n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVerify].getBusyDuration()
+	symptoms.StoreError = cmp.Or(n.getReadFailure(), symptoms.StoreError)
 	symptoms.DiskUsedBytes, symptoms.DiskFreeBytes, symptoms.DiskRequiredBytes = status.DiskUsedBytes, status.DiskFreeBytes, status.DiskRequiredBytes
 	status.Health, status.Problems = health.Diagnose(symptoms)
 }

@@ -69,10 +69,12 @@ type Node struct {
 	machine  *protocol.Machine
 	observed observations
 
-	loop      *eventLoop
-	pools     [core.QueueCount]*jobPool
-	gossip    *gossip.Service
-	publisher *publisher.Publisher
+	disk        *store.Disk
+	readMonitor *vfs.ReadMonitor
+	loop        *eventLoop
+	pools       [core.QueueCount]*jobPool
+	gossip      *gossip.Service
+	publisher   *publisher.Publisher
 	// authenticator is safe for concurrent use.
 	authenticator authenticator
 	registry      atomic.Pointer[membership.Registry]
@@ -147,12 +149,13 @@ func (n *Node) loadPublisherKey() error {
 }
 
 func (n *Node) openStore() error {
-	disk, err := store.Open(n.FS, filepath.Join(n.DataDirectory, StoreDirectoryName),
+	n.readMonitor = vfs.NewReadMonitor(n.FS)
+	disk, err := store.Open(n.readMonitor, filepath.Join(n.DataDirectory, StoreDirectoryName),
 		store.Options{NetworkID: n.Network.NetworkID, RetentionRounds: n.Network.RetentionRounds, IsOwnCustody: custody.NewColumnCache(n.config.NodeID).IsCustodySet})
 	if err != nil {
 		return err
 	}
-	n.Store, n.closers = disk, append(n.closers, disk.Close)
+	n.Store, n.disk, n.closers = disk, disk, append(n.closers, disk.Close)
 	return nil
 }
 
@@ -238,6 +241,8 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	n.loadProgress()
 	group.Go(func() error { n.logProblems(ctx); return nil })
+	group.Go(func() error { n.forwardStoreChanges(ctx); return nil })
+	group.Go(func() error { n.recheckStoreFiles(ctx); return nil })
 	group.Go(func() error { n.monitorLoss(ctx); return nil })
 	n.loop.run(ctx, countingSource{n.Transport, &n.observed})
 	for _, pool := range n.pools {

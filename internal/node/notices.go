@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -93,6 +95,9 @@ func (n *Node) handleNotice(notice core.Event) {
 		n.instruments.equivocations.Inc()
 		n.Logger.Error("publisher signed two headers", "round", notice.First.Number, "first_hash", notice.First.Hash, "second_hash", notice.Second.Hash)
 	case core.CommitFailed:
+		if errors.Is(notice.Err, store.ErrVerdictRefused) {
+			break
+		}
 		n.instruments.failedCommits.Inc()
 		if n.observed.getRecentCommitError(n.machine.Now) == nil {
 			n.Logger.Error("store write failed", "error", notice.Err)

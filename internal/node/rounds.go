@@ -56,7 +56,7 @@ type RoundState struct {
 	Variants []round.Hash
 }
 
-// GetRound returns the verdict on a round, or ErrExpired. Acceptance is read
+// GetRound returns the verdict on a round, ErrExpired, or ErrBackfilling if the store cannot tell. Acceptance is read
 // from the store, so it is durable. Asking starts the sampling of a round from
 // before the node joined.
 func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, error) {
@@ -82,9 +82,14 @@ func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, e
 
 func (n *Node) readRoundState(view serving.View, number round.Number) (RoundState, error) {
 	state := RoundState{ID: round.ID{Number: number}, Status: VerdictPending}
+	// A header can be lost or restored during the listing.
+	mayHaveVerdict := number <= view.NewestRound && n.disk.MayHaveVerdict(number)
 	stored, err := n.findRound(view, number)
-	variant, isStored := serving.SelectVariant(stored, round.Hash{})
+	variant, isStored := view.SelectVariant(stored, round.Hash{})
 	if !isStored {
+		if err == nil && (mayHaveVerdict || number <= view.NewestRound && n.disk.MayHaveVerdict(number)) {
+			err = n.refuseUnreadRound(number, store.ErrNotFound)
+		}
 		return state, err
 	}
 	state.Hash, state.ReleasedAt, state.SampledAt = variant.Hash, variant.ReleasedAt, variant.SampledAt
@@ -95,11 +100,10 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 	}
 	if variant.IsAccepted {
 		state.Verdict, err = n.Store.ReadVerdict(state.ID)
-		if err == nil {
-			state.Status, state.SampledAt = VerdictAccepted, cmp.Or(state.SampledAt, state.Verdict.AcceptedAt)
-		} else {
-			n.requestRepair(number, err)
+		if err != nil {
+			return state, n.refuseUnreadRound(number, err)
 		}
+		state.Status, state.SampledAt = VerdictAccepted, cmp.Or(state.SampledAt, state.Verdict.AcceptedAt)
 	}
 	return state, nil
 }
@@ -110,7 +114,16 @@ func (n *Node) GetSamplingTime(accepted core.RoundAccepted) time.Time {
 	return cmp.Or(variant.SampledAt, accepted.Verdict.AcceptedAt)
 }
 
-// findRound returns what is stored for number, which may be nothing, or ErrExpired.
+// refuseUnreadRound returns the refusal for a read of a round that failed with cause.
+func (n *Node) refuseUnreadRound(number round.Number, cause error) error {
+	if oldest, _ := n.Store.GetBounds(); number < oldest {
+		return fmt.Errorf("round %d: %w", number, ErrExpired)
+	}
+	n.requestRepair(number, cause)
+	return fmt.Errorf("round %d is unreadable: %w", number, ErrBackfilling)
+}
+
+// findRound returns what is stored for number, which may be nothing, or a refusal.
 func (n *Node) findRound(view serving.View, number round.Number) (store.Round, error) {
 	if number > view.NewestRound {
 		return store.Round{}, nil // The publisher stores a round before its release.
@@ -120,7 +133,7 @@ func (n *Node) findRound(view serving.View, number round.Number) (store.Round, e
 		return store.Round{}, fmt.Errorf("round %d: %w", number, ErrExpired)
 	}
 	if err != nil {
-		n.requestRepair(number, err)
+		return store.Round{}, n.refuseUnreadRound(number, err)
 	}
 	if len(rounds) == 0 {
 		return store.Round{}, nil
@@ -140,14 +153,14 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 		return nil, err
 	}
 	refusal := refusals[view.ClassifyMissingHeader(id.Number)]
-	if variant, isStored := serving.SelectVariant(stored, id.Hash); isStored {
+	if variant, isStored := view.SelectVariant(stored, id.Hash); isStored {
 		header, err := n.Store.ReadHeader(round.ID{Number: id.Number, Hash: variant.Hash})
-		if err == nil {
-			return header, nil
+		if err != nil {
+			return nil, n.refuseUnreadRound(id.Number, err)
 		}
-		n.requestRepair(id.Number, err)
-		refusal = ErrBackfilling
-	} else if err := n.Inject(ctx, serving.RepairNeeded{Number: id.Number, UnseenHash: id.Hash}); err != nil {
+		return header, nil
+	}
+	if err := n.Inject(ctx, serving.RepairNeeded{Number: id.Number, UnseenHash: id.Hash}); err != nil {
 		return nil, err
 	}
 	return nil, fmt.Errorf("round %d: %w", id.Number, refusal)

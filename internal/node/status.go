@@ -124,7 +124,7 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 		PeerCount:           len(machine.Peers.List()), DirectoryRecordCount: membership.RecordCount,
 		MeasuredUplinkMbit: float64(rates.Uplink) / 1e6, MeasuredDownlinkMbit: float64(rates.Downlink) / 1e6,
 		DiskRequiredBytes: custody.GetStorageBytes(groupCount, machine.Config.RetentionRounds, meanRowCount, n.config.ProofBytes),
-		DamagedReadCount:  machine.Retention.GetStatus().DamageCount,
+		DamagedReadCount:  n.disk.GetDamageCount(),
 	}
 	if n.publisher != nil {
 		status.Publisher = new(readPublisherStatus(machine))

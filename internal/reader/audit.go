@@ -83,6 +83,8 @@ type auditRun struct {
 	liveMembers []*membership.Record
 	// rowReads maps a round number to its *rowRead.
 	rowReads sync.Map
+	// earlierWindowEnd is the result of findEarlierWindowEnd.
+	earlierWindowEnd round.Number
 }
 
 // rowRead is an attempt to read one row of a round. isComplete is valid once finished is closed.
@@ -151,6 +153,9 @@ func (a *auditRun) getAuditableWindow(newest round.Number) round.Window {
 	file, now := a.GetNetwork(), a.scheduler.getTime().Add(a.clockLag)
 	window := file.GetWindow(newest, now.Add(max(clockMarginRounds*file.Interval, file.GetRetention()/clockMarginsPerWindow)))
 	window.FirstRound, _ = coverage.GetAuditableRange(file.Parameters, newest, 0)
+	if a.earlierWindowEnd > 0 {
+		window.FirstRound = max(window.FirstRound, a.earlierWindowEnd+clockMarginRounds)
+	}
 	return window
 }
 
@@ -168,8 +173,7 @@ func (a *auditRun) findFirstRound(ctx context.Context, window round.Window) (rou
 
 // isGivenUp reports whether the checkpoint says that a round does not count.
 func (a *auditRun) isGivenUp(number round.Number) bool {
-	decided := a.committed
-	return decided != nil && decided.FirstRound <= number && number <= decided.Round.Number && !decided.CountsRound(number)
+	return a.committed != nil && a.committed.IsGivenUp(number)
 }
 
 // selectRounds sets newestRound, headers and the range of the inventory.
@@ -180,6 +184,13 @@ func (a *auditRun) selectRounds(ctx context.Context) error {
 	}
 	newestAge := a.scheduler.getTime().Sub(newest.ReleasedAt)
 	a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, -newestAge)
+	if file := a.GetNetwork(); file.GetPruningLimit(newest.Number) > file.GetFirstRetainedRound(newest.Number) {
+		answers, err := a.collectNewestHeaders(ctx, absenceQuorum)
+		if err != nil {
+			return err
+		}
+		a.earlierWindowEnd = a.findEarlierWindowEnd(ctx, answers)
+	}
 	window := a.getAuditableWindow(newest.Number)
 	first, err := a.findFirstRound(ctx, window)
 	if err != nil {

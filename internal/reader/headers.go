@@ -177,7 +177,11 @@ func (r *Reader) checkExpiry(ctx context.Context, number round.Number) error {
 	answers, err := r.collectNewestHeaders(ctx, absenceQuorum)
 	isPruned := err == nil && answers.isPruned(number) && answers.countPruned(number) >= round.GetExpiryQuorum(r.countMembers(ctx))
 	if newest := round.SelectNewest(answers.headers); newest != nil && isPruned {
-		if first := r.GetNetwork().GetFirstRetainedRound(newest.Number); number < first {
+		first := r.GetNetwork().GetFirstRetainedRound(newest.Number)
+		if number >= first {
+			first = r.findEarlierWindowEnd(ctx, answers)
+		}
+		if number < first {
 			return fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", ErrExpired, number, first)
 		}
 	}

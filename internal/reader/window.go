@@ -67,6 +67,34 @@ func (r *Reader) checkRetained(ctx context.Context, window round.Window, number 
 	})
 }
 
+// findEarlierWindowEnd returns the round below which members had pruned when a delayed update
+// lengthened the window, or 0. Most of answers, which hold newest headers, must claim it,
+// and the release time of that round must be outside the window.
+func (r *Reader) findEarlierWindowEnd(ctx context.Context, answers headerAnswers) (bound round.Number) {
+	file, newest := r.GetNetwork(), round.SelectNewest(answers.headers)
+	if newest == nil {
+		return 0
+	}
+	quorum := round.GetExpiryQuorum(r.countMembers(ctx))
+	for _, oldest := range answers.oldestRounds {
+		if answers.isPruned(oldest-1) && answers.countPruned(oldest-1) >= quorum {
+			bound = max(bound, min(oldest, file.GetPruningLimit(newest.Number)))
+		}
+	}
+	if bound <= file.GetFirstRetainedRound(newest.Number) {
+		return 0
+	}
+	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node supplied its oldest header")
+	defer cancel()
+	// Without a header the claims stay unproven.
+	oldest, _ := r.collectHeaders(ctx, bound, 1, absenceQuorum, func(headers []*round.Header) bool { return len(headers) > 0 })
+	cutoff := r.getWindow(newest.Number, newest).Cutoff
+	if len(oldest.headers) == 0 || slices.ContainsFunc(oldest.headers, func(header *round.Header) bool { return !header.ReleasedAt.Before(cutoff) }) {
+		return 0
+	}
+	return bound
+}
+
 // ReadWindow returns the retention window that ends at round last. Its time is the newest
 // header's, or the local one if that is earlier, so that neither alone can shorten it.
 func (r *Reader) ReadWindow(ctx context.Context, last round.Number) (round.Window, error) {
@@ -74,5 +102,9 @@ func (r *Reader) ReadWindow(ctx context.Context, last round.Number) (round.Windo
 	if err != nil {
 		return round.Window{}, err
 	}
-	return r.GetNetwork().GetWindow(last, slices.MinFunc([]time.Time{newest.ReleasedAt, r.scheduler.getTime()}, time.Time.Compare)), nil
+	return r.getWindow(last, newest), nil
+}
+
+func (r *Reader) getWindow(last round.Number, newest *round.Header) round.Window {
+	return r.GetNetwork().GetWindow(last, slices.MinFunc([]time.Time{newest.ReleasedAt, r.scheduler.getTime()}, time.Time.Compare))
 }

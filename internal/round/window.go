@@ -23,6 +23,16 @@ const MaxExpiryQuorum = 3
 // GetExpiryQuorum returns how many of a registry's members must have pruned a round before it counts as expired.
 func GetExpiryQuorum(memberCount int) int { return max(1, min(MaxExpiryQuorum, memberCount/2)) }
 
+// GetPruningLimit returns a round that no node has pruned when newest is the newest, however
+// late each update arrived. It is the start of the shortest window of any configuration.
+func (p Parameters) GetPruningLimit(newest Number) Number {
+	roundCount := p.GetWindowRounds(newest)
+	for _, earlier := range p.EarlierConfigurations {
+		roundCount = min(roundCount, earlier.RetentionRounds)
+	}
+	return newest - min(newest, roundCount) + 1
+}
+
 // updateDelayRounds allows for the rounds between the signing of an update and its arrival at a node.
 const updateDelayRounds = 64
 

@@ -13,22 +13,22 @@ const attachmentFlags = flagCertificate | flagSeal
 
 // ReadCertificate implements Store.
 func (d *Disk) ReadCertificate(id round.ID) ([]byte, error) {
-	return d.readAttachment(id, "certificate", func(variant *storedVariant) location { return variant.certificate })
+	return d.readAttachment(id, "certificate", flagCertificate, func(variant *storedVariant) location { return variant.certificate })
 }
 
 // ReadSeal implements Store.
 func (d *Disk) ReadSeal(id round.ID) ([]byte, error) {
-	return d.readAttachment(id, "seal", func(variant *storedVariant) location { return variant.seal })
+	return d.readAttachment(id, "seal", flagSeal, func(variant *storedVariant) location { return variant.seal })
 }
 
-func (d *Disk) readAttachment(id round.ID, name string, locate func(*storedVariant) location) ([]byte, error) {
+func (d *Disk) readAttachment(id round.ID, name string, flag byte, locate func(*storedVariant) location) ([]byte, error) {
 	var item location
 	var attachment []byte
 	err := d.readVariant(id, func(variant *storedVariant) bool {
 		item = locate(variant)
 		return item.size > 0
 	}, func(source *segment) error {
-		return source.readItem(item, &descriptor{id: id, itemBytes: item.size}, func(encoded []byte) (err error) {
+		return source.readItem(item, &descriptor{flags: flag, id: id, itemBytes: item.size}, func(encoded []byte) (err error) {
 			attachment, err = decodeAttachment(id, encoded, source.seed)
 			return err
 		})

@@ -23,7 +23,9 @@ type storedVariant struct {
 	header, certificate, seal location
 	// hasLineage is set once Term and ParentHash are read from the header.
 	hasLineage bool
-	extents    []extent
+	// isHeaderLost is set while a tombstone has withdrawn the header.
+	isHeaderLost bool
+	extents      []extent
 }
 
 // location is the position of one item in a log. The zero value means absent.
@@ -91,17 +93,25 @@ func (c *catalog) applyEntry(entry *descriptor) {
 	}
 }
 
+// isHeaderRestoredBy reports whether entry makes the other items of a variant visible again.
+func (c *catalog) isHeaderRestoredBy(entry *descriptor) bool {
+	variant := c.findVariant(entry.id)
+	return variant != nil && variant.isHeaderLost && entry.itemBytes > 0 && !entry.hasFlag(attachmentFlags|flagTombstone)
+}
+
 // appendRounds appends the listed rounds in [first, last].
 func (c *catalog) appendRounds(rounds []Round, first, last round.Number) []Round {
 	for number := max(first, c.first); number <= last && c.covers(number); number++ {
-		var listed []Variant
+		listed := Round{Number: number}
 		for index := range c.getVariants(number) {
 			if variant := &c.getVariants(number)[index]; variant.hasHeader() {
-				listed = append(listed, variant.Variant)
+				listed.Variants = append(listed.Variants, variant.Variant)
+			} else {
+				listed.HasLostHeader = true
 			}
 		}
-		if listed != nil {
-			rounds = append(rounds, Round{Number: number, Variants: listed})
+		if listed.Variants != nil {
+			rounds = append(rounds, listed)
 		}
 	}
 	return rounds
@@ -126,7 +136,7 @@ func (v *storedVariant) applyRecord(entry *descriptor) {
 	case entry.hasFlag(flagSeal):
 		v.seal, v.IsSealed = item, true
 	case entry.itemBytes > 0:
-		v.header = item
+		v.header, v.isHeaderLost = item, false
 	}
 	if !entry.columns.IsEmpty() {
 		v.withdrawColumns(func(*extent) round.ColumnSet { return entry.columns })
@@ -138,7 +148,7 @@ func (v *storedVariant) applyRecord(entry *descriptor) {
 
 func (v *storedVariant) applyTombstone(entry *descriptor) {
 	if entry.itemBytes > 0 && v.header.recordOffset == entry.offset {
-		v.header = location{}
+		v.header, v.isHeaderLost = location{}, true
 	}
 	if entry.itemBytes > 0 && v.certificate.recordOffset == entry.offset {
 		v.certificate, v.IsCertified = location{}, false

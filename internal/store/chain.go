@@ -36,7 +36,8 @@ type Chain struct {
 }
 
 // MarkSuperseded sets IsSuperseded in rounds, which are in ascending order. The
-// only stored variant of a round up to the newest counts as the chain's.
+// only stored variant of a round up to the newest counts as the chain's, unless
+// the header of another is lost.
 func (c Chain) MarkSuperseded(rounds []Round) {
 	if c.Newest == nil {
 		return
@@ -45,7 +46,7 @@ func (c Chain) MarkSuperseded(rounds []Round) {
 	var parent round.ID
 	for _, listed := range slices.Backward(rounds) {
 		term := c.Newest.Term
-		if listed.Number <= c.Newest.Number {
+		if listed.Number <= c.Newest.Number && !c.mayLackChainHeader(listed) {
 			if !hasSeveralTerms(listed.Variants) {
 				continue
 			}
@@ -61,6 +62,15 @@ func (c Chain) MarkSuperseded(rounds []Round) {
 			listed.Variants[index].IsSuperseded = variantTerm != term && variantTerm.Compare(c.Newest.Term) < 0
 		}
 	}
+}
+
+// mayLackChainHeader reports whether a round has lost a header, and no child names a remaining one.
+func (c Chain) mayLackChainHeader(listed Round) bool {
+	if !listed.HasLostHeader {
+		return false
+	}
+	hash := c.findHash(listed.Number)
+	return !slices.ContainsFunc(listed.Variants, func(variant Variant) bool { return variant.Hash == hash })
 }
 
 // getTerm returns the term of a variant, or that of the newest header if it is unreadable.

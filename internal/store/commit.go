@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -35,8 +37,8 @@ type record struct {
 }
 
 // Commit implements Store. It takes one fsync for each group: the batches of
-// one segment, up to maxGroupBytes of them. A batch is never split. After an
-// error, each item may be stored or not.
+// one segment, up to maxGroupBytes of them. A batch is never split. The
+// items of a batch that failed may still appear at the next Open.
 func (d *Disk) Commit(batches ...Batch) error {
 	if err := CheckBatches(batches); err != nil {
 		return err
@@ -46,30 +48,45 @@ func (d *Disk) Commit(batches ...Batch) error {
 	if d.isClosed {
 		return ErrClosed
 	}
+	return d.commitBatches(batches)
+}
+
+// commitBatches is Commit for a caller that holds closeMutex.
+func (d *Disk) commitBatches(batches []Batch) error {
 	if err := d.updateNewestHeader(batches, false); err != nil {
 		return err
 	}
-	findSegment := func(batch Batch) round.Number { return d.segments.getFirstRound(batch.Header.Number) }
-	pending := slices.SortedStableFunc(slices.Values(batches), func(a, b Batch) int { return cmp.Compare(findSegment(b), findSegment(a)) })
-	var refusals error
+	findSegment := func(index int) round.Number { return d.segments.getFirstRound(batches[index].Header.Number) }
+	pending, batchErrors := make([]int, len(batches)), make([]error, len(batches))
+	for index := range pending {
+		pending[index] = index
+	}
+	slices.SortStableFunc(pending, func(a, b int) int { return cmp.Compare(findSegment(b), findSegment(a)) })
 	for len(pending) > 0 {
-		count, groupBytes := 1, countDataBytes(pending[0])
-		for ; count < len(pending) && findSegment(pending[count]) == findSegment(pending[0]); count++ {
-			groupBytes += countDataBytes(pending[count])
-			if groupBytes > maxGroupBytes {
+		group, groupBytes := []Batch{batches[pending[0]]}, countDataBytes(batches[pending[0]])
+		for _, index := range pending[1:] {
+			groupBytes += countDataBytes(batches[index])
+			if findSegment(index) != findSegment(pending[0]) || groupBytes > maxGroupBytes {
 				break
 			}
+			group = append(group, batches[index])
 		}
-		refusal, err := d.commitGroup(pending[:count])
+		refusals, err := d.commitGroup(group)
 		if err == nil {
-			err = d.updateNewestHeader(pending[:count], true)
+			for groupIndex, refusal := range refusals {
+				batchErrors[pending[groupIndex]] = refusal
+			}
+			pending, err = pending[len(group):], d.updateNewestHeader(group, true)
 		}
 		if err != nil {
-			return fmt.Errorf("commit round %d: %w", pending[0].Header.Number, err)
+			err = fmt.Errorf("commit round %d: %w", group[0].Header.Number, err)
+			for _, index := range pending {
+				batchErrors[index] = err
+			}
+			return NewCommitError(append(batchErrors, err)) // pending may be empty.
 		}
-		pending, refusals = pending[count:], errors.Join(refusals, refusal)
 	}
-	return refusals
+	return NewCommitError(batchErrors)
 }
 
 func countDataBytes(batch Batch) (byteCount int) {
@@ -81,20 +98,19 @@ func countDataBytes(batch Batch) (byteCount int) {
 	return byteCount
 }
 
-func (d *Disk) commitGroup(batches []Batch) (refusals, err error) {
+// commitGroup returns one element of refusals for each batch, unless it fails.
+func (d *Disk) commitGroup(batches []Batch) (refusals []error, err error) {
 	target := d.segments.acquire(batches[0].Header.Number, true)
 	if target == nil {
 		// Every batch is pruned, so the plan reads no catalog.
-		_, refusals = planRecords(batches, nil, 0, d.segments.getOldest())
+		_, refusals = planRecords(batches, nil, 0, math.MaxUint64)
 		return refusals, nil
 	}
 	defer d.segments.release(target)
 	target.lockWrites()
 	defer target.unlockWrites()
-	if !target.isWritable || target.isLogReplaced() {
-		if err := target.load(); err != nil {
-			return nil, err
-		}
+	if err := target.prepareAppend(); err != nil {
+		return nil, err
 	}
 	var incomplete []round.ID
 	target.mutex.RLock()
@@ -130,7 +146,7 @@ func (d *Disk) commitGroup(batches []Batch) (refusals, err error) {
 }
 
 // planRecords returns the records, from offset on, that hold what stored lacks.
-func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Number) (records []record, refusals error) {
+func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Number) (records []record, refusals []error) {
 	plannedVariants := map[round.Number][]Variant{}
 	plannedHeaders := map[round.ID]bool{}
 	for _, batch := range batches {
@@ -143,7 +159,7 @@ func planRecords(batches []Batch, stored *catalog, offset int64, oldest round.Nu
 			}
 		}
 		plan, err := PlanBatch(batch, variants, oldest)
-		refusals = errors.Join(refusals, err)
+		refusals = append(refusals, err)
 		if plan.IsSkipped {
 			continue
 		}
@@ -207,6 +223,12 @@ func (s *segment) appendRecords(records []record) error {
 		flag |= os.O_CREATE
 	}
 	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
+	// A missing parent of the segment directory is not created, because its volume may be unmounted.
+	if directory := filepath.Dir(s.pathStem); errors.Is(err, fs.ErrNotExist) && s.fileSystem.MakeDirectory(directory) == nil {
+		if err = s.fileSystem.SyncDirectory(filepath.Dir(directory)); err == nil {
+			log, err = s.fileSystem.OpenFile(s.pathStem+logSuffix, flag)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -219,9 +241,10 @@ func (s *segment) appendRecords(records []record) error {
 	}
 	if err != nil {
 		// Truncation returns the space. If it fails too, load handles the tail.
-		s.isWritable = false
+		s.isWritable, s.failedRecord = false, new(records[0].descriptor)
 		return errors.Join(err, log.Truncate(start))
 	}
+	s.failedRecord = nil
 	s.logBytes.Store(records[len(records)-1].getEnd())
 	return nil
 }

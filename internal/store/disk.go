@@ -43,13 +43,15 @@ type Options struct {
 // of rounds. The package comment specifies the files and their recovery.
 //
 // Its memory use does not depend on the number of stored rounds, except for a
-// few hundred bytes for each segment. Between calls only its lock file is open.
+// few hundred bytes for each segment and unreadable record. Between calls only its lock file is open.
 type Disk struct {
 	lock     io.Closer
 	metadata *valueDirectory
 	states   *valueDirectory
 	segments *segmentTable
-	newest   newestHeader
+	// quarantine holds the segments that were renamed because they stayed unreadable.
+	quarantine *segmentTable
+	newest     newestHeader
 
 	// closeMutex is held for reading during each write, and guards isClosed.
 	closeMutex sync.RWMutex
@@ -96,9 +98,18 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 	if err != nil {
 		return err
 	}
-	d.segments, err = openSegmentTable(fileSystem, segmentDirectory, options, d.durableOldest)
+	d.segments, err = openSegmentTable(fileSystem, segmentDirectory, segmentNameFormat, options, d.durableOldest)
 	if err != nil {
 		return err
+	}
+	d.quarantine, err = openSegmentTable(fileSystem, segmentDirectory, quarantineNameFormat, options, d.durableOldest)
+	if err != nil {
+		return err
+	}
+	if len(d.quarantine.segments) == 0 {
+		d.quarantine.roundCount = d.segments.roundCount
+	} else if len(d.segments.segments) == 0 {
+		d.segments.roundCount = d.quarantine.roundCount
 	}
 	for _, first := range slices.Backward(d.segments.listFirstRounds(d.durableOldest, math.MaxUint64)) {
 		var newest round.Number
@@ -175,6 +186,10 @@ func (d *Disk) PruneBefore(number round.Number) error {
 	for _, candidate := range expired {
 		removalErr = errors.Join(removalErr, d.segments.removeSegment(candidate))
 	}
+	_, quarantined := d.quarantine.raiseOldest(number)
+	for _, candidate := range quarantined {
+		removalErr = errors.Join(removalErr, d.quarantine.removeSegment(candidate))
+	}
 	if boundErr != nil && len(expired) > 0 {
 		boundErr = d.writeOldest(oldest)
 	}
@@ -182,6 +197,20 @@ func (d *Disk) PruneBefore(number round.Number) error {
 		return fmt.Errorf("prune before round %d: %w", number, err)
 	}
 	return nil
+}
+
+// LowerOldest implements Store.
+func (d *Disk) LowerOldest(number round.Number) error {
+	d.closeMutex.RLock()
+	defer d.closeMutex.RUnlock()
+	if d.isClosed {
+		return ErrClosed
+	}
+	d.pruneMutex.Lock()
+	defer d.pruneMutex.Unlock()
+	d.segments.lowerOldest(number)
+	d.quarantine.lowerOldest(number)
+	return d.writeOldest(d.segments.getOldest())
 }
 
 func (d *Disk) writeOldest(oldest round.Number) error {

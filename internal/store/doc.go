@@ -55,8 +55,10 @@
 //
 // Until backfill repairs it, each kind of damage loses the following:
 //
-//   - Bytes of a column, header, seal or certificate, or a read error: that item. The
+//   - Bytes of a column, header, seal or certificate, or a bad sector: that item. The
 //     verdict stays.
+//   - A log that cannot be opened, or whose last descriptor or unindexed records cannot be
+//     read: the segment, until it is readable. Meanwhile its rounds are neither listed nor absent.
 //   - A descriptor in the log or in the index: nothing, unless it is the log's last
 //     descriptor, which loses its record.
 //   - Both copies of a descriptor: that record, and those up to the next valid index entry.
@@ -64,4 +66,6 @@
 //   - A missing or swapped log: the segment.
 //   - Segments of another node: its verdicts. Headers and columns are kept.
 //   - An index, "format", "oldest", or one of a small value's two copies: nothing.
+//
+// Disk.TakeChanges reports each loss and each return. Disk.RecheckFiles repeats failed reads.
 package store

@@ -27,11 +27,13 @@ type loader struct {
 	last    *descriptor
 	// isIndexStale is true if the index file differs from entries.
 	isIndexStale bool
+	// hasLoss is true if the files lack an item that they have held.
+	hasLoss bool
 }
 
 // load replaces the catalog with what the files hold, and repairs the files so
 // that records can be appended. If only the repair fails, the segment is loaded
-// but not writable. The caller holds writeLock.
+// but not writable. Any other error becomes its failure. The caller holds writeLock.
 func (s *segment) load() error {
 	s.isWritable = false
 	s.indexMutex.Lock()
@@ -42,13 +44,16 @@ func (s *segment) load() error {
 	if err == nil {
 		defer l.log.Close()
 	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+		return s.setFailure(err)
 	}
-	s.logBytes.Store(l.logSize)
 
 	lastGroup, err := l.replayFiles()
 	if err != nil {
-		return fmt.Errorf("load %s: %w", s.pathStem, err)
+		return s.setFailure(fmt.Errorf("load %s: %w", s.pathStem, err))
+	}
+	l.hasLoss = l.logSize < s.logBytes.Swap(l.logSize) || l.hasLoss
+	if failed := s.failedRecord; failed != nil && len(lastGroup) > 0 && lastGroup[0].offset == failed.offset && lastGroup[0].id == failed.id {
+		lastGroup = nil // Commit has reported these records as not stored.
 	}
 	if err = l.recoverLastGroup(lastGroup); err == nil && l.isIndexStale {
 		// The rewrite is durable, or stale entries could return after a power
@@ -63,7 +68,14 @@ func (s *segment) load() error {
 	}
 	s.mutex.Lock()
 	s.catalog, s.tail = l.result, l.last
+	for _, withdrawn := range s.unreadable {
+		s.catalog.applyEntry(&withdrawn.tombstone)
+	}
 	s.mutex.Unlock()
+	_ = s.setFailure(nil)
+	if l.hasLoss {
+		s.reportDamage(s.getRange())
+	}
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", s.pathStem, err)
 	}
@@ -78,7 +90,10 @@ func (l *loader) replayFiles() (lastGroup []descriptor, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := l.replayIndex(l.trimIndex(indexed)); err != nil {
+	if indexed, err = l.trimIndex(indexed); err != nil {
+		return nil, err
+	}
+	if err := l.replayIndex(indexed); err != nil {
 		return nil, err
 	}
 	records, err := l.scanDescriptors(l.logSize)
@@ -134,19 +149,23 @@ func (l *loader) decodeEntry(encoded []byte) (descriptor, bool) {
 
 // trimIndex drops the entries after the last record that the log confirms. That
 // handles a log that is missing, truncated, older than its index or swapped.
-func (l *loader) trimIndex(entries []descriptor) []descriptor {
+func (l *loader) trimIndex(entries []descriptor) ([]descriptor, error) {
 	keptCount := len(entries)
 	for index := len(entries) - 1; index >= 0; index-- {
 		if entries[index].hasFlag(flagTombstone) {
 			continue
 		}
+		isContained, err := l.containsRecord(l.log, l.logSize, &entries[index])
+		if err != nil && !l.isQuarantined {
+			return nil, err
+		}
 		// An I/O error does not disprove an entry, and every read is checked.
-		if isContained, err := l.containsRecord(l.log, l.logSize, &entries[index]); isContained || err != nil {
+		if isContained || err != nil {
 			break
 		}
-		keptCount, l.isIndexStale = index, true
+		keptCount, l.isIndexStale, l.hasLoss = index, true, true
 	}
-	return entries[:keptCount]
+	return entries[:keptCount], nil //nolint:nilerr // A quarantined log is read item by item.
 }
 
 // replayIndex applies entries, and scans the log wherever they leave a gap.
@@ -166,6 +185,7 @@ func (l *loader) replayIndex(entries []descriptor) error {
 			if err != nil {
 				return err
 			}
+			l.hasLoss = l.hasLoss || l.isIndexStale && getLogEnd(l.last) < entry.offset
 		}
 		l.addEntry(entry)
 	}
@@ -212,6 +232,7 @@ func (l *loader) adoptRecords(records []descriptor) error {
 		l.isIndexStale = true
 		if tombstone != nil {
 			l.addEntry(tombstone)
+			l.hasLoss = true
 		}
 	}
 	return nil

@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -44,18 +46,26 @@ func (d *Disk) readVariant(id round.ID, locate func(*storedVariant) bool, read f
 // ListRounds implements Store.
 func (d *Disk) ListRounds(first, last round.Number) ([]Round, error) {
 	rounds, err := d.listStoredRounds(first, last)
-	Chain{Newest: d.GetNewestHeader(), ReadHeader: d.ReadHeader, ListVariants: func(number round.Number) []Variant {
+	// Without a descendant or a term, the chain rule could select a superseded variant.
+	var chainErr error
+	Chain{Newest: d.GetNewestHeader(), ReadHeader: func(id round.ID) (*round.Header, error) {
+		header, readErr := d.ReadHeader(id)
+		if !errors.Is(readErr, ErrNotFound) {
+			chainErr = cmp.Or(chainErr, readErr)
+		}
+		return header, readErr
+	}, ListVariants: func(number round.Number) []Variant {
 		listed, listErr := d.listStoredRounds(number, number)
-		err = errors.Join(err, listErr)
+		chainErr = cmp.Or(chainErr, errors.Unwrap(listErr))
 		if len(listed) == 0 {
 			return nil
 		}
 		return listed[0].Variants
 	}}.MarkSuperseded(rounds)
-	if err != nil {
-		return nil, err
+	if chainErr != nil {
+		return nil, &listError{unreadable: []Range{{first, last}}, cause: chainErr}
 	}
-	return rounds, nil
+	return rounds, err
 }
 
 // listStoredRounds is ListRounds without Variant.IsSuperseded.
@@ -65,19 +75,32 @@ func (d *Disk) listStoredRounds(first, last round.Number) ([]Round, error) {
 		return nil, nil
 	}
 	var rounds []Round
+	var failure listError
 	for _, segmentFirst := range d.segments.listFirstRounds(first, last) {
 		source := d.segments.acquire(segmentFirst, false)
 		if source == nil {
 			continue
 		}
-		var err error
-		rounds, err = source.appendRounds(rounds, first, last)
+		extended, err := source.appendRounds(rounds, first, last)
 		d.segments.release(source)
-		if err != nil {
-			return nil, fmt.Errorf("list rounds %d to %d: %w", first, last, err)
+		if err == nil {
+			rounds = extended
+		} else {
+			failure.unreadable, failure.cause = append(failure.unreadable, source.getRange()), cmp.Or(failure.cause, err)
 		}
 	}
+	if failure.cause != nil {
+		return rounds, new(failure)
+	}
 	return rounds, nil
+}
+
+// MayHaveVerdict reports whether a round is unreadable, or has a verdict that ListRounds omits with its lost header.
+func (d *Disk) MayHaveVerdict(number round.Number) (hasVerdict bool) {
+	err := d.inspectSegment(number, func(stored *catalog) {
+		hasVerdict = slices.ContainsFunc(stored.getVariants(number), func(variant storedVariant) bool { return variant.IsAccepted && !variant.hasHeader() })
+	})
+	return hasVerdict || err != nil
 }
 
 // ReadHeader implements Store.

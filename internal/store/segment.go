@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,6 +32,13 @@ type segment struct {
 	seed       uint32
 	// isOwnCustody is Options.IsOwnCustody.
 	isOwnCustody func(round.ColumnSet) bool
+	changes      *changeLog
+	// isQuarantined is set for a segment of Disk.quarantine, which is read item by item whatever fails.
+	isQuarantined bool
+	// isRemoved is set before pruning deletes the files.
+	isRemoved atomic.Bool
+	// failedCheckCount counts the calls of recheckLog since failure was set.
+	failedCheckCount atomic.Int64
 	// logBytes and indexBytes are the sizes of the files.
 	logBytes, indexBytes atomic.Int64
 
@@ -40,16 +48,23 @@ type segment struct {
 	// isWritable is false until a load has succeeded completely, and again after
 	// a failed write. writeLock guards it.
 	isWritable bool
+	// failedRecord is the first record of the last append if that failed, or nil. writeLock guards it.
+	failedRecord *descriptor
 
 	// indexMutex serializes writes to the index file.
 	indexMutex sync.Mutex
 
-	// mutex guards catalog and tail. It is never held during I/O.
+	// mutex guards the fields from catalog to backoff. It is never held during I/O.
 	mutex sync.RWMutex
 	// catalog is nil while the segment is not loaded.
 	catalog *catalog
 	// tail is the last record of the log, or nil if the log is empty.
 	tail *descriptor
+	// failure is not nil while the segment as a whole is unreadable.
+	failure error
+	// unreadable is keyed by record offset.
+	unreadable map[int64]unreadableRecord
+	backoff    checkBackoff
 
 	// userCount is guarded by the mutex of segmentTable.
 	userCount int
@@ -57,6 +72,16 @@ type segment struct {
 
 func (s *segment) lockWrites()   { s.writeLock <- struct{}{} }
 func (s *segment) unlockWrites() { <-s.writeLock }
+
+func (s *segment) getRange() Range {
+	return Range{s.first, s.first + min(s.roundCount-1, math.MaxUint64-s.first)}
+}
+
+func (s *segment) reportDamage(changed Range) {
+	if !s.isRemoved.Load() {
+		s.changes.recordDamage(changed)
+	}
+}
 
 func (s *segment) getTail() *descriptor {
 	s.mutex.RLock()
@@ -89,8 +114,10 @@ func (s *segment) inspectCatalog(inspect func(*catalog)) error {
 	}
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	inspect(s.catalog)
-	return nil
+	if s.failure == nil {
+		inspect(s.catalog)
+	}
+	return s.failure
 }
 
 func (s *segment) isLoaded() bool {
@@ -129,48 +156,63 @@ func (s *segment) openLog(flag int) (vfs.File, int64, error) {
 
 // isLogReplaced reports whether the log was removed, truncated, extended or
 // swapped since it was loaded. The caller holds writeLock.
-func (s *segment) isLogReplaced() bool {
+func (s *segment) isLogReplaced() (bool, error) {
 	tail := s.getTail()
 	log, logBytes, err := s.openLog(os.O_RDONLY)
-	if err != nil {
-		return tail != nil || !errors.Is(err, fs.ErrNotExist)
+	if errors.Is(err, fs.ErrNotExist) {
+		return tail != nil, nil
+	} else if err != nil {
+		return false, err
 	}
 	defer log.Close()
-	if logBytes != getLogEnd(tail) {
-		return true
-	}
-	if tail == nil {
-		return false
+	if tail == nil || logBytes != tail.getEnd() {
+		return logBytes != getLogEnd(tail), nil
 	}
 	isContained, err := s.containsRecord(log, logBytes, tail)
-	return err != nil || !isContained
+	return err == nil && !isContained, err
 }
 
-// readItem reads the item at a location and passes it to decode, which fails
-// only for a wrong checksum. If the item is damaged, readItem withdraws it with
-// tombstone and returns an error that matches ErrDamaged.
-func (s *segment) readItem(item location, tombstone *descriptor, decode func([]byte) error) error {
-	encoded := make([]byte, item.size)
+func (s *segment) readLog(item location) ([]byte, error) {
 	log, err := s.fileSystem.OpenFile(s.pathStem+logSuffix, os.O_RDONLY)
-	if err == nil {
-		_, err = log.ReadAt(encoded, item.offset)
-		err = errors.Join(err, log.Close())
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if err != nil {
+		return nil, err
 	}
+	encoded := make([]byte, item.size)
+	_, err = log.ReadAt(encoded, item.offset)
+	return encoded, errors.Join(err, log.Close())
+}
+
+// isTailUnreadable distinguishes an unreadable log from a bad sector, by reading its last descriptor.
+func (s *segment) isTailUnreadable() bool {
+	tail := s.getTail()
+	if tail == nil || s.isQuarantined {
+		return false
+	}
+	_, err := s.readLog(location{offset: tail.offset, size: descriptorBytes})
+	return isIOError(err)
+}
+
+// readItem reads the item at a location and passes it to decode, which fails only for a
+// wrong checksum. If the item alone is damaged or unreadable, readItem withdraws it with tombstone,
+// whose flags are the item's attachment flag, and returns an error that matches ErrDamaged.
+func (s *segment) readItem(item location, tombstone *descriptor, decode func([]byte) error) error {
+	encoded, err := s.readLog(item)
+	if isIOError(err) && s.isTailUnreadable() {
+		return s.setFailure(err)
+	}
+	attachmentFlag := tombstone.flags
+	tombstone.flags, tombstone.offset = flagTombstone, item.recordOffset
 	// An I/O error can be transient and a file can be put back, so only a wrong
 	// checksum is recorded in the index.
-	isPermanent := err == nil
-	if err == nil {
-		if err = decode(encoded); err == nil {
-			return nil
-		}
-	}
-	tombstone.flags, tombstone.offset = flagTombstone, item.recordOffset
-	s.applyEntries(*tombstone)
-	if isPermanent {
+	if err != nil {
+		s.addUnreadable(unreadableRecord{tombstone: *tombstone, attachmentFlag: attachmentFlag, probe: item})
+	} else if err = decode(encoded); err != nil {
 		err = errors.Join(err, s.appendToIndex(*tombstone))
+	} else {
+		return nil
 	}
+	s.applyEntries(*tombstone)
+	s.reportDamage(Range{tombstone.id.Number, tombstone.id.Number})
 	return fmt.Errorf("%w: %s%s at offset %d: %w", ErrDamaged, s.pathStem, logSuffix, item.offset, errors.Join(err, s.reloadIfReplaced()))
 }
 
@@ -180,21 +222,39 @@ func (s *segment) reloadIfReplaced() error {
 	select {
 	case s.writeLock <- struct{}{}:
 		defer s.unlockWrites()
-		if s.isWritable && s.isLogReplaced() {
-			return s.load()
+		if s.isWritable {
+			return s.prepareAppend()
 		}
 	default:
 	}
 	return nil
 }
 
+// prepareAppend loads the segment unless the catalog is known to describe the log. The caller holds writeLock.
+func (s *segment) prepareAppend() error {
+	if s.isWritable && s.getFailure() == nil {
+		isReplaced, err := s.isLogReplaced()
+		if isReplaced {
+			defer s.changes.recordChange(s.getRange())
+		} else if err == nil {
+			return nil
+		}
+	}
+	return s.load()
+}
+
 func (s *segment) applyEntries(entries ...descriptor) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range entries {
-		s.catalog.applyEntry(&entries[index])
-		if !entries[index].hasFlag(flagTombstone) {
-			s.tail = new(entries[index])
+		entry := &entries[index]
+		if s.catalog.isHeaderRestoredBy(entry) {
+			s.changes.recordChange(Range{entry.id.Number, entry.id.Number})
+		}
+		s.catalog.applyEntry(entry)
+		if !entry.hasFlag(flagTombstone) {
+			s.tail = new(*entry)
+			s.removeReplacedItems(entry)
 		}
 	}
 }

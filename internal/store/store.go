@@ -8,14 +8,15 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// MaxVariants bounds the headers kept for one round number and configuration.
+// MaxVariants bounds the headers kept for one round number and term.
 const MaxVariants = 4
 
 var (
 	// ErrNotFound reports that the item is not stored.
 	ErrNotFound = errors.New("not stored")
-	// ErrDamaged reports a failed checksum or a truncated or missing file. The
-	// store no longer lists the item, so that it can be written again.
+	// ErrDamaged reports a failed checksum, a bad sector or a truncated or missing file.
+	// The store no longer lists the item, so that it can be written again. Any error
+	// but these two says nothing about what is stored.
 	ErrDamaged = errors.New("stored data is damaged")
 )
 
@@ -28,7 +29,8 @@ type Store interface {
 	// highest number in that term, or nil.
 	GetNewestHeader() *round.Header
 	// ListRounds describes the rounds in [first, last] that have a header, in
-	// ascending order. It reads no column data.
+	// ascending order. It reads no column data. With an error it still returns the
+	// rounds for which IsRoundUnreadable is false.
 	ListRounds(first, last round.Number) ([]Round, error)
 	// ReadHeader returns a stored header.
 	ReadHeader(id round.ID) (*round.Header, error)
@@ -42,11 +44,15 @@ type Store interface {
 	ReadSeal(id round.ID) ([]byte, error)
 	// Commit writes all batches. If it returns nil, they and everything they
 	// refer to survive power loss. Items that are already stored are skipped, as
-	// are pruned rounds and variants beyond MaxVariants. A verdict or sampling is refused
-	// unless its custody columns are stored and the round is not equivocated.
+	// are pruned rounds and variants that CanAddVariant refuses. A verdict or sampling is refused
+	// unless its custody columns are stored and the round is not equivocated. GetBatchError
+	// returns the result of one batch. The error matches ErrVerdictRefused only if no write failed.
 	Commit(batches ...Batch) error
 	// PruneBefore deletes the rounds below number. Space is freed by segment.
 	PruneBefore(number round.Number) error
+	// LowerOldest lets the rounds from number on, which is 1 or more, be stored again. Pruned
+	// rounds whose segment still exists may return. After an error it holds until a restart.
+	LowerOldest(number round.Number) error
 	// ReadState returns the value last written under key.
 	ReadState(key string) ([]byte, error)
 	// WriteState atomically and durably replaces the value under key, a name of
@@ -100,6 +106,8 @@ type Round struct {
 	Number round.Number
 	// Variants has one entry per stored header, the first stored first.
 	Variants []Variant
+	// HasLostHeader is set if a further variant is not listed because its header is damaged.
+	HasLostHeader bool
 }
 
 // Variant describes what is stored under one header.

@@ -29,6 +29,9 @@ const (
 type segmentTable struct {
 	fileSystem vfs.FS
 	directory  string
+	// nameFormat is segmentNameFormat or quarantineNameFormat.
+	nameFormat string
+	changes    *changeLog
 	roundCount uint64
 	seed       uint32
 	// isOwnCustody is Options.IsOwnCustody.
@@ -44,8 +47,8 @@ type segmentTable struct {
 	idle []*segment
 }
 
-// openSegmentTable lists the segments in directory. It opens none of them.
-func openSegmentTable(fileSystem vfs.FS, directory string, options Options, oldest round.Number) (*segmentTable, error) {
+// openSegmentTable lists the segments in directory whose names have nameFormat. It opens none of them.
+func openSegmentTable(fileSystem vfs.FS, directory, nameFormat string, options Options, oldest round.Number) (*segmentTable, error) {
 	files, err := fileSystem.ListDirectory(directory)
 	if err != nil {
 		return nil, err
@@ -53,6 +56,8 @@ func openSegmentTable(fileSystem vfs.FS, directory string, options Options, olde
 	table := &segmentTable{
 		fileSystem:   fileSystem,
 		directory:    directory,
+		nameFormat:   nameFormat,
+		changes:      newChangeLog(),
 		seed:         computeSeed(options.NetworkID[:]),
 		isOwnCustody: options.IsOwnCustody,
 		oldest:       oldest,
@@ -72,8 +77,8 @@ func (t *segmentTable) addFile(file fs.FileInfo) error {
 	suffix := filepath.Ext(file.Name())
 	stem := strings.TrimSuffix(file.Name(), suffix)
 	var first, roundCount uint64
-	parsedCount, _ := fmt.Sscanf(stem, segmentNameFormat, &first, &roundCount)
-	if parsedCount != 2 || stem != fmt.Sprintf(segmentNameFormat, first, roundCount) || (suffix != logSuffix && suffix != indexSuffix) {
+	parsedCount, _ := fmt.Sscanf(stem, t.nameFormat, &first, &roundCount)
+	if parsedCount != 2 || stem != fmt.Sprintf(t.nameFormat, first, roundCount) || (suffix != logSuffix && suffix != indexSuffix) {
 		return nil
 	}
 	t.roundCount = cmp.Or(t.roundCount, roundCount)
@@ -96,13 +101,15 @@ func (t *segmentTable) getFirstRound(number round.Number) round.Number {
 func (t *segmentTable) ensureSegment(first round.Number) *segment {
 	if t.segments[first] == nil {
 		t.segments[first] = &segment{
-			fileSystem:   t.fileSystem,
-			pathStem:     filepath.Join(t.directory, fmt.Sprintf(segmentNameFormat, first, t.roundCount)),
-			first:        first,
-			roundCount:   t.roundCount,
-			seed:         t.seed,
-			isOwnCustody: t.isOwnCustody,
-			writeLock:    make(chan struct{}, 1),
+			fileSystem:    t.fileSystem,
+			pathStem:      filepath.Join(t.directory, fmt.Sprintf(t.nameFormat, first, t.roundCount)),
+			first:         first,
+			roundCount:    t.roundCount,
+			seed:          t.seed,
+			isOwnCustody:  t.isOwnCustody,
+			changes:       t.changes,
+			isQuarantined: t.nameFormat == quarantineNameFormat,
+			writeLock:     make(chan struct{}, 1),
 		}
 	}
 	return t.segments[first]
@@ -157,6 +164,13 @@ func (t *segmentTable) listFirstRounds(first, last round.Number) []round.Number 
 	return firstRounds
 }
 
+// listSegments returns all segments in ascending order, without acquiring them.
+func (t *segmentTable) listSegments() []*segment {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.SortedFunc(maps.Values(t.segments), func(a, b *segment) int { return cmp.Compare(a.first, b.first) })
+}
+
 func (t *segmentTable) getOldest() round.Number {
 	oldest, _ := t.getBounds()
 	return oldest
@@ -177,6 +191,12 @@ func (t *segmentTable) raiseNewest(number round.Number) {
 	t.newest = max(t.newest, number)
 }
 
+func (t *segmentTable) lowerOldest(number round.Number) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.oldest = min(t.oldest, number)
+}
+
 // raiseOldest returns the new bound and the segments that lie below it.
 func (t *segmentTable) raiseOldest(number round.Number) (oldest round.Number, expired []*segment) {
 	t.mutex.Lock()
@@ -192,14 +212,16 @@ func (t *segmentTable) raiseOldest(number round.Number) (oldest round.Number, ex
 	return t.oldest, expired
 }
 
-// removeSegment deletes a segment that raiseOldest returned.
+// removeSegment deletes a segment that raiseOldest returned, or a quarantined one.
 func (t *segmentTable) removeSegment(expired *segment) error {
 	t.mutex.Lock()
 	// The user count keeps unload away from the segment for good.
 	expired.userCount++
 	t.idle = slices.DeleteFunc(t.idle, func(candidate *segment) bool { return candidate == expired })
 	t.mutex.Unlock()
+	expired.isRemoved.Store(true)
 	if err := expired.removeFiles(); err != nil {
+		expired.isRemoved.Store(false)
 		return err
 	}
 	t.mutex.Lock()

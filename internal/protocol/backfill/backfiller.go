@@ -98,6 +98,8 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		b.handleCommit(event.Batch)
 	case core.CommitFailed:
 		b.suspendTasks(event.Err)
+	case core.StoreChanged:
+		b.reloadRounds(event.Rounds)
 	case serving.RepairNeeded:
 		b.repairRound(event.Number, event.Err)
 	case fetch.DamageFound:
@@ -158,9 +160,23 @@ func (b *Backfiller) suspendTasks(err error) {
 	}
 }
 
-// repairRound handles a read that found a column missing or, with err, damaged.
+// reloadRounds discards what the tasks and the inventory know about the stored items of changed.
+func (b *Backfiller) reloadRounds(changed store.Range) {
+	for _, t := range slices.Clone(b.tasks) {
+		if changed.Contains(t.round.Header.Number) {
+			b.closeTask(t, stateQueued)
+			if t.priority != fetch.PriorityBackground {
+				b.expediteRound(t.round.Header.Number)
+			}
+		}
+	}
+	b.inventory.isUncounted = true
+	b.scanRounds(changed.First, changed.Last)
+}
+
+// repairRound handles a read that found a column missing or, with err, damaged or unreadable.
 func (b *Backfiller) repairRound(number round.Number, err error) {
-	if err == nil {
+	if err == nil || errors.Is(err, store.ErrNotFound) || b.inventory.getEntry(number).state == stateUnreadable {
 		if b.inventory.getEntry(number).state == stateComplete {
 			b.scanRounds(number, number)
 		}

@@ -26,6 +26,8 @@ const (
 	stateStarted
 	// stateWaiting lacks columns that no source had. It may still have a task.
 	stateWaiting
+	// stateUnreadable cannot be listed, nor written, until core.StoreChanged.
+	stateUnreadable
 	stateCount
 )
 
@@ -38,6 +40,9 @@ type entry struct {
 	state                  entryState
 	// canRebuild is set if 64 columns are stored.
 	canRebuild bool
+	// isPromised is set if an incomplete variant has a seal, a verdict or a certificate,
+	// and isInChain if one is not superseded.
+	isPromised, isInChain bool
 }
 
 // page holds the entries of pageRounds rounds from first on.

@@ -19,7 +19,8 @@ const maxGatheringDoublings = 12
 // startRebuild rebuilds from the store as soon as that holds 64 columns and a
 // download fails. Otherwise members rebuild by stripe, if no full-custody node does.
 func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bool) {
-	if s := b.findSurvey(t.round.Header.Number); s != nil {
+	s := b.findSurvey(t.round.Header.Number)
+	if s != nil {
 		b.applySurvey(s, t)
 	}
 	if t.rebuild.IsRunning() || !t.mayRebuild || !t.hasFailed && t.download.Unsourced.Intersect(missing).IsEmpty() {
@@ -40,6 +41,10 @@ func (b *Backfiller) startRebuild(t *task, missing round.ColumnSet, isFailing bo
 		return
 	case t.round.NeedsSampling() && missing.Contains(t.round.Custody.Union(t.round.Samples)):
 		return // If 64 columns existed, one of these would, except with a probability below 2^-16.
+	case s != nil && s.followsRebuild && !b.rebuilder.HasQueuedRound() && !b.hasCustodian(request.Header.Number, missing):
+		// No peer would share these stripes, and a rebuilder starts only a few in each interval.
+		s.followsRebuild = false
+		b.rebuilder.RebuildRound(request)
 	case !missing.Intersect(advertised).IsEmpty():
 		request.Columns = b.rebuilder.SelectColumns(request.Header, missing.Intersect(advertised), request.Attempt)
 		b.rebuilder.RequestStripes(request)

@@ -26,7 +26,8 @@ func TestAnnouncementsOfAnotherVariantAreRetriedWithBackoff(t *testing.T) {
 	require.Equal(t, lost.Number, publisher.ReleaseCertified().Number)
 	member.Inject(core.MessageReceived{Peer: network.FullNodes[0].ID, Message: &wire.HeaderPush{Header: lost.Encode()}})
 	network.Run(2 * time.Minute)
-	require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+	require.True(t, member.Machine.Backfill.NeedsDownload(lost.Number))
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount, "an abandoned round is not counted")
 
 	queryCount := 0
 	member.Observe = func(step engine.Step) {

@@ -26,11 +26,7 @@ func (b *Backfiller) scanAllRounds() {
 	b.inventory.newestRound, b.inventory.isUncounted = b.context.NewestRound, true
 	b.scanRounds(1, b.context.NewestRound)
 	if gap := b.syncer.GetGap(); gap.First < gap.End {
-		b.context.ScanRounds(func(stored store.Round) {
-			if gap.Contains(stored.Number) {
-				b.scanRounds(stored.Number, stored.Number)
-			}
-		})
+		b.context.ScanRange(store.Range{First: gap.First, Last: gap.End - 1}, func(stored store.Round) { b.scanRounds(stored.Number, stored.Number) })
 	}
 }
 
@@ -86,7 +82,11 @@ func (b *Backfiller) startScan() {
 		if job.err != nil {
 			b.context.After(b.context.Config.Interval/2, func() { b.scanRounds(job.first, job.last) })
 		}
-		for number := job.first; number <= job.last && job.err == nil; number++ {
+		for number := job.first; number <= job.last; number++ {
+			if store.IsRoundUnreadable(job.err, number) && b.isRetained(number) {
+				b.inventory.setEntry(number, entry{state: stateUnreadable, missingCount: uint16(b.table.GetAdvertisedColumns(number).Len())})
+				continue
+			}
 			stored := store.Round{Number: number}
 			if len(job.rounds) > 0 && job.rounds[0].Number == number {
 				stored, job.rounds = job.rounds[0], job.rounds[1:]
@@ -115,10 +115,18 @@ func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 			deficit.queried, deficit.missingCount = deficit.queried.Union(missing), deficit.missingCount+uint16(missing.Len())
 			deficit.canRebuild = deficit.canRebuild || variant.Columns.Len() >= round.DataColumnCount
 			deficit.rowCount = max(deficit.rowCount, uint16(variant.RowCount))
+			if !missing.IsEmpty() {
+				deficit.isPromised = deficit.isPromised || variant.IsSealed || variant.IsAccepted || variant.IsCertified
+				deficit.isInChain = deficit.isInChain || !variant.IsSuperseded
+			}
 		}
 		if deficit.missingCount > 0 || b.table.NeedsVerdict(stored, variant) {
 			deficit.state = stateQueued
 		}
+	}
+	hasChainVariant := slices.ContainsFunc(stored.Variants, func(variant store.Variant) bool { return !variant.IsSuperseded })
+	if stored.HasLostHeader && !hasChainVariant && stored.Number <= b.context.GetChainHeight() {
+		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount + uint16(advertised.Len())}
 	}
 	return deficit
 }

@@ -16,8 +16,8 @@ const maxRemainingTime = 365 * 24 * time.Hour
 // Status describes the work that is left.
 type Status struct {
 	// MissingColumnCount is the number of advertised round and column pairs that
-	// are not stored, without those that confirmation is delivering. It is at least
-	// 1 while IsScanning is set, so 0 always means complete.
+	// are not stored, without those that confirmation is delivering and the unobtainable ones of
+	// abandoned rounds. It is at least 1 while IsScanning is set, so 0 always means complete.
 	MissingColumnCount int
 	// UnobtainableColumnCount of them are at no connected member. It is 0 while no member responds.
 	UnobtainableColumnCount int
@@ -80,13 +80,21 @@ func (b *Backfiller) GetStatus() Status {
 	for _, p := range b.inventory.pages {
 		isAnswered, announced := b.getAnswers(p)
 		for index, deficit := range p.entries[:] {
+			isUnobtainable := deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0
+			if isUnobtainable && b.isAbandoned(p.first+round.Number(index), deficit) {
+				continue
+			}
 			status.MissingColumnCount += int(deficit.missingCount)
-			if deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0 {
+			if isUnobtainable {
 				status.UnobtainableColumnCount += int(deficit.missingCount)
 			} else if deficit.rowCount > 0 {
 				cellCount, sizedColumnCount = cellCount+int64(deficit.missingCount)*int64(deficit.rowCount), sizedColumnCount+int64(deficit.missingCount)
 			}
 		}
+	}
+	for _, unproven := range b.syncer.ListUnprovenRounds() {
+		roundCount := min(unproven.Last-unproven.First+1, b.context.Config.RetentionRounds)
+		status.MissingColumnCount += int(roundCount) * b.table.GetAdvertisedColumns(unproven.Last).Len()
 	}
 	meanRowCount := float64(b.context.Config.MaxRows)
 	if sizedColumnCount > 0 {
@@ -98,6 +106,16 @@ func (b *Backfiller) GetStatus() Status {
 		status.MissingColumnCount = max(status.UnobtainableColumnCount+1, status.MissingColumnCount)
 	}
 	return status
+}
+
+// isAbandoned reports whether the incomplete variants of a round were never promised, and
+// are superseded or given up by a checkpoint.
+func (b *Backfiller) isAbandoned(number round.Number, deficit entry) bool {
+	if deficit.isPromised || deficit.rowCount == 0 {
+		return false
+	}
+	proof := b.context.Proof
+	return !deficit.isInChain || proof != nil && proof.Checkpoint.IsGivenUp(number)
 }
 
 // mayBeStale reports whether the network may know later rounds or a higher advertisement.

@@ -14,8 +14,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// maxSurveyCount waiting rounds, the newest, are surveyed at a time.
-const maxSurveyCount = 8
+// maxSurveyCount waiting rounds, the newest, are surveyed at a time. Those that have proved
+// unrecoverable count only toward maxOpenSurveyCount, so that they do not block older ones.
+const maxSurveyCount, maxOpenSurveyCount = 8, 64
 
 // survey asks each supplier once for all its columns of a round that has waited long. The holder
 // of the 64th column makes a rebuild possible, but would announce only what this node needs for itself.
@@ -36,6 +37,10 @@ type survey struct {
 	recoverableAt time.Duration
 	// gatherings has an entry for each variant of which this node has tried to download 64 columns.
 	gatherings map[round.Hash]gatheringBackoff
+	// isRebuilt is set once a task that asked for a rebuild has obtained a column.
+	isRebuilt bool
+	// followsRebuild is set if the survey has replaced that of a rebuilt round.
+	followsRebuild bool
 }
 
 // probe requests one row of some columns from a publisher, which may withhold what it stores.
@@ -59,7 +64,13 @@ func (b *Backfiller) findSurvey(number round.Number) *survey {
 
 // selectSurveys makes the surveys follow the waiting rounds.
 func (b *Backfiller) selectSurveys() {
+	// After one old round was rebuilt, the next probably can be too. It is tried before its survey,
+	// whose delay and rate-limited queries would otherwise bound the rate of a long backfill.
+	hasRebuilt := slices.ContainsFunc(b.surveys, func(s *survey) bool {
+		return s.isRebuilt && b.inventory.getEntry(s.number).state == stateComplete
+	})
 	var current []*survey
+	activeCount := 0
 	for number := range b.inventory.iterateRounds(stateWaiting, b.context.NewestRound) {
 		s := b.findSurvey(number)
 		if s == nil {
@@ -68,16 +79,23 @@ func (b *Backfiller) selectSurveys() {
 				claims: map[*supplier]round.ColumnSet{}, gatherings: map[round.Hash]gatheringBackoff{},
 			}
 			s.startTimer = b.context.After(b.context.Config.GetVerdictTimeout()/3, b.scheduleTasks)
+			if hasRebuilt && !b.isRecent(number) {
+				s.followsRebuild = true
+				b.retryRound(number)
+			}
 		}
-		if current = append(current, s); len(current) == maxSurveyCount {
+		if s.retryTimer.IsPending() || b.context.Now-s.createdAt < 2*b.context.Config.GetVerdictTimeout() {
+			activeCount++
+		}
+		if current = append(current, s); activeCount == maxSurveyCount || len(current) == maxOpenSurveyCount {
 			break
 		}
 	}
 	for _, s := range b.surveys {
 		switch state := b.inventory.getEntry(s.number).state; {
 		case slices.Contains(current, s):
-		case (state == stateQueued || state == stateStarted) && len(current) < maxSurveyCount:
-			current = append(current, s) // A further variant or column interrupts the wait.
+		case (state == stateQueued || state == stateStarted) && activeCount < maxSurveyCount:
+			current, activeCount = append(current, s), activeCount+1 // A further variant or column interrupts the wait.
 		default:
 			s.startTimer.Stop()
 			s.retryTimer.Stop()

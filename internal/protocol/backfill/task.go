@@ -234,6 +234,9 @@ func (t *task) listAnnouncers(column int) (records []*membership.Record) {
 // addColumn also passes a column of an active round to confirmation, which relays it.
 func (b *Backfiller) addColumn(t *task, chunks []commitment.VerifiedChunk) {
 	t.hasObtained, t.refusalCount, t.isDemoted = true, 0, false
+	if s := b.findSurvey(t.round.Header.Number); s != nil && t.rebuild != nil {
+		s.isRebuilt = true
+	}
 	b.applyPriority(t)
 	t.round.AddColumn(chunks, false)
 	if t.round.GetMissingColumns().IsEmpty() {

@@ -61,6 +61,8 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		k.context.Every(assignmentCheckIntervals*k.context.Config.Interval, k.updateAssignment)
+	case core.StoreChanged:
+		k.context.ScanRange(event.Rounds, k.searchMissingCertificates)
 	case core.HeaderUnproven:
 		if id := event.Round; k.searches[id] == nil && len(k.isUnproven) < maxProofSearches {
 			k.searches[id], k.isUnproven[id] = &search{id: id}, true
@@ -106,12 +108,18 @@ func (k *Keeper) updateAssignment() {
 		return
 	}
 	k.context.ScanRounds(func(stored store.Round) {
-		for _, variant := range stored.Variants {
-			if variant.HasTerm && !variant.IsCertified && !variant.IsSuperseded && added.Has(int(stored.Number%round.ColumnCount)) {
-				k.startSearch(round.ID{Number: stored.Number, Hash: variant.Hash})
-			}
+		if added.Has(int(stored.Number % round.ColumnCount)) {
+			k.searchMissingCertificates(stored)
 		}
 	})
+}
+
+func (k *Keeper) searchMissingCertificates(stored store.Round) {
+	for _, variant := range stored.Variants {
+		if variant.HasTerm && !variant.IsCertified && !variant.IsSuperseded {
+			k.startSearch(round.ID{Number: stored.Number, Hash: variant.Hash})
+		}
+	}
 }
 
 // startSearch obtains a certificate if this node is a holder and lacks it.

@@ -215,17 +215,19 @@ func (c *Context) NewHeaderBatch(header *round.Header) store.Batch {
 }
 
 // Commit stores batches and raises BatchCommitted, RoundSampled, RoundSealed and
-// RoundAccepted, or CommitFailed. onFinished may be nil.
+// RoundAccepted for each one that succeeds, and then CommitFailed unless all do.
+// onFinished may be nil. store.GetBatchError applies to its argument.
 func (c *Context) Commit(queue Queue, batches []store.Batch, onFinished func(error)) {
 	job := &commitJob{queue: queue, batches: batches}
 	c.StartJob(job, func() {
-		if job.err != nil {
-			c.Notify(CommitFailed{Err: job.err})
-		} else {
-			for _, batch := range batches {
+		for index, batch := range batches {
+			if store.GetBatchError(job.err, index) == nil {
 				c.Notify(BatchCommitted{Batch: batch})
 				c.notifyVerdict(batch)
 			}
+		}
+		if job.err != nil {
+			c.Notify(CommitFailed{Err: job.err})
 		}
 		if onFinished != nil {
 			onFinished(job.err)

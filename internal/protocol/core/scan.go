@@ -10,29 +10,44 @@ import (
 // scanPageRounds is the number of rounds that one job of a scan lists.
 const scanPageRounds = 1024
 
-// ScanRounds calls visit for every readable stored round, in ascending order and
-// over many steps.
-func (c *Context) ScanRounds(visit func(store.Round)) { c.scanPage(1, scanPageRounds, visit) }
+// StoreChanged is an event that stored items of Rounds were lost, became unreadable or
+// are back. The driver raises it whichever call to the store found that, so a component
+// that drops a round after a failed read learns when to look at it again.
+type StoreChanged struct {
+	EventMarker
+	Rounds store.Range
+}
 
-func (c *Context) scanPage(first round.Number, roundCount uint64, visit func(store.Round)) {
+// ScanRounds is ScanRange for all rounds.
+func (c *Context) ScanRounds(visit func(store.Round)) {
+	c.ScanRange(store.Range{First: 1, Last: math.MaxUint64}, visit)
+}
+
+// ScanRange calls visit for every readable stored round in scanned, in ascending order
+// and over many steps.
+func (c *Context) ScanRange(scanned store.Range, visit func(store.Round)) {
+	c.scanPage(scanned.First, scanned.Last, scanPageRounds, visit)
+}
+
+func (c *Context) scanPage(first, limit round.Number, roundCount uint64, visit func(store.Round)) {
 	var rounds []store.Round
 	var oldest, newest, last round.Number
 	c.RunFunction(QueueBackground, func(resources Resources) {
 		oldest, newest = resources.Store.GetBounds()
 		first = max(first, oldest)
-		last = first + min(roundCount-1, math.MaxUint64-first)
-		rounds, _ = resources.Store.ListRounds(first, last) // Backfill reports and repairs an unreadable segment.
+		last = min(limit, first+min(roundCount-1, math.MaxUint64-first))
+		rounds, _ = resources.Store.ListRounds(first, last) // StoreChanged follows when the others are readable.
 	}, func() {
 		for _, stored := range rounds {
 			visit(stored)
 		}
 		switch {
-		case last >= newest:
+		case last >= min(newest, limit):
 		case len(rounds) > 0:
-			c.scanPage(last+1, scanPageRounds, visit)
+			c.scanPage(last+1, limit, scanPageRounds, visit)
 		default:
 			// A publisher can sign any number, so gaps are crossed in growing pages.
-			c.scanPage(last+1, 2*min(roundCount, math.MaxInt64), visit)
+			c.scanPage(last+1, limit, 2*min(roundCount, math.MaxInt64), visit)
 		}
 	})
 }

@@ -72,7 +72,8 @@ func (s *Syncer) compareHeads() {
 	for _, id := range s.chooseMembers(count, nil) {
 		s.comparedAt = now
 		isSupported := s.context.Peers.Get(id).Capabilities.Has(wire.CapabilityChainHead)
-		if isOverdue && !isSupported || now-s.polledAt >= floorPollIntervals*interval {
+		_, isClockAhead := s.getExpiryTime()
+		if isOverdue && !isSupported || isClockAhead || now-s.polledAt >= floorPollIntervals*interval {
 			s.polledAt = now
 			s.requestNewestHeader(id)
 		} else {

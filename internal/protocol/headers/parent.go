@@ -1,16 +1,19 @@
 package headers
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
 	// A search ends after maxParentAttempts, at doubling distances, because a
-	// publisher can name a parent that does not exist.
+	// publisher can name a parent that does not exist. One with unproven rounds goes on.
 	maxParentAttempts = quickParentAttempts + 8
 	// The first attempts follow each other after parentRetryDelay. After a partition, most
 	// members lack the parent at first, and its columns may be due within one interval.
@@ -22,10 +25,29 @@ const (
 	parentPageDelay  = time.Second
 )
 
+// parentSearch looks for the parent of an orphan.
+type parentSearch struct {
+	child *round.Header
+	// unproven is the result of findUnprovenRounds at the last review.
+	unproven store.Range
+	// attempt numbers the next request, which timer delays.
+	attempt int
+	timer   *core.Timer
+}
+
 // isOrphan reports whether child names another parent than the known variants of
 // the previous round, which means that the publisher signed one more.
 func isOrphan(child *round.Header, parents []*round.Header) bool {
 	return len(parents) > 0 && !hasVariant(parents, child.ParentHash)
+}
+
+func appendOrphans(orphans, children, parents []*round.Header) []*round.Header {
+	for _, child := range children {
+		if isOrphan(child, parents) {
+			orphans = append(orphans, child)
+		}
+	}
+	return orphans
 }
 
 // checkStoredParents resumes the searches that a restart interrupted. Any stored header up
@@ -43,53 +65,83 @@ func (s *Syncer) checkStoredParents(last round.Number) {
 		var parents []*round.Header
 		for number := first; number <= last; number++ {
 			children := readVariants(resources.Store, number)
-			for _, child := range children {
-				if isOrphan(child, parents) {
-					orphans = append(orphans, child)
-				}
-			}
-			parents = children
+			orphans, parents = appendOrphans(orphans, children, parents), children
 		}
 	}, func() {
-		for _, child := range orphans {
-			s.startParentSearch(child)
-		}
+		s.updateParentSearches(orphans, nil)
 		s.context.After(parentPageDelay, func() { s.checkStoredParents(first) })
 	})
 }
 
-func (s *Syncer) startParentSearch(child *round.Header) {
-	if !s.parentSearches[child.ID] && len(s.parentSearches) < maxParentSearches {
-		s.parentSearches[child.ID] = true
-		if child.Number+urgentRoundCount >= s.context.NewestRound {
-			s.requestParent(child, 0)
-		} else {
-			s.requestParent(child, quickParentAttempts)
+// updateParentSearches starts the searches of orphans, and ends those for which recorded has the
+// parent. One review does both, so that rounds below a new orphan are never proven in between.
+func (s *Syncer) updateParentSearches(orphans, recorded []*round.Header) {
+	var reviewed []*parentSearch
+	for _, search := range s.parentSearches {
+		if hasVariant(recorded, search.child.ParentHash) {
+			reviewed = append(reviewed, search)
 		}
+	}
+	slices.SortFunc(reviewed, func(a, b *parentSearch) int { return bytes.Compare(a.child.Hash[:], b.child.Hash[:]) })
+	for _, child := range orphans {
+		if s.parentSearches[child.ID] == nil && len(s.parentSearches) < maxParentSearches {
+			search := &parentSearch{child: child}
+			if child.Number+urgentRoundCount < s.context.NewestRound {
+				search.attempt = quickParentAttempts
+			}
+			s.parentSearches[child.ID], reviewed = search, append(reviewed, search)
+		}
+	}
+	if len(reviewed) > 0 {
+		s.reviewParentSearches(reviewed...)
 	}
 }
 
-func (s *Syncer) requestParent(child *round.Header, attempt int) {
-	peers := s.chooseMembers(parentFetchCount, nil)
+// reviewParentSearches compares searches with the store, and continues those that are due.
+func (s *Syncer) reviewParentSearches(searches ...*parentSearch) {
+	base, isMissing, unproven := s.context.Config.Network.Base, make([]bool, len(searches)), make([]store.Range, len(searches))
+	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
+		for index, search := range searches {
+			if parents := readVariants(resources.Store, search.child.Number-1); isOrphan(search.child, parents) {
+				isMissing[index], unproven[index] = true, findUnprovenRounds(resources.Store, base, search.child, parents)
+			}
+		}
+	}, func() {
+		for index, search := range searches {
+			search.unproven = unproven[index]
+			switch {
+			case s.parentSearches[search.child.ID] != search:
+			case !isMissing[index] || search.attempt >= maxParentAttempts && search.unproven.Last == 0:
+				search.timer.Stop()
+				delete(s.parentSearches, search.child.ID)
+			case !search.timer.IsPending():
+				search.timer = s.context.After(s.requestParent(search), func() { s.reviewParentSearches(search) })
+			}
+		}
+		s.updateUnprovenRounds()
+	})
+}
+
+// requestParent returns the delay before the next attempt. Every other attempt also asks for
+// the parent's unproven ancestors. A reply with all their variants may have no room for the parent.
+func (s *Syncer) requestParent(search *parentSearch) time.Duration {
+	attempt, peerCount, roundCount := search.attempt, parentFetchCount, uint64(1)
+	if search.unproven.Last > 0 && attempt%2 == 0 {
+		roundCount = min(search.child.Number-search.unproven.First, wire.MaxRoundsPerRequest)
+	}
+	if roundCount > urgentRoundCount {
+		peerCount = 1
+	}
+	peers := s.chooseMembers(peerCount, nil)
 	if len(peers) == 0 { // An outage of this node uses up no attempts.
-		s.context.After(pollTimeout, func() { s.requestParent(child, attempt) })
-		return
+		return pollTimeout
 	}
 	for _, peer := range peers {
-		s.sendRequest(peer, child.Number-1, 1, func(*wire.HeadersReply) {})
+		s.sendRequest(peer, search.child.Number-roundCount, int(roundCount), func(*wire.HeadersReply) {})
 	}
-	delay := parentRetryDelay
-	if attempt >= quickParentAttempts {
-		delay = pollTimeout << (attempt - quickParentAttempts)
+	search.attempt++
+	if attempt < quickParentAttempts {
+		return parentRetryDelay
 	}
-	s.context.After(delay, func() {
-		var parents []*round.Header
-		s.context.RunFunction(core.QueueBackground, func(resources core.Resources) { parents = readVariants(resources.Store, child.Number-1) }, func() {
-			if isOrphan(child, parents) && attempt+1 < maxParentAttempts {
-				s.requestParent(child, attempt+1)
-			} else {
-				delete(s.parentSearches, child.ID)
-			}
-		})
-	})
+	return pollTimeout << (min(attempt, maxParentAttempts-1) - quickParentAttempts)
 }

@@ -94,6 +94,7 @@ func (s *Syncer) recordBatch() {
 	job, waiters := &compareJob{isUnanchored: s.listUnanchored(r.queue), headers: r.queue}, r.waiters
 	r.queue, r.waiters = nil, nil
 	finishBatch := func(error) {
+		s.updateParentSearches(job.orphans, job.headers)
 		for _, header := range job.headers {
 			delete(r.known, header.ID)
 		}
@@ -111,9 +112,6 @@ func (s *Syncer) recordBatch() {
 		}
 		for _, conflict := range job.conflicts {
 			s.reportEquivocation(conflict)
-		}
-		for _, child := range job.orphans {
-			s.startParentSearch(child)
 		}
 		s.requestProof(job.unproven)
 		var batches []store.Batch

@@ -137,6 +137,7 @@ func (s *Syncer) handleReply(peer identity.NodeID, reply *wire.HeadersReply) {
 			s.context.ObserveHeader(header)
 		}
 		if !answered.isSolicited {
+			s.recordClock(peer, reply.WallTimeMilliseconds)
 			s.updateFloorRound(oldestReport{peer: peer, oldest: reply.OldestRound})
 		}
 		answered.onFinished(reply)
@@ -150,12 +151,11 @@ func (s *Syncer) updateFloorRound(latest oldestReport) {
 	if len(s.oldestReports) < max(round.GetExpiryQuorum(s.context.MemberCount), min(floorQuorum, s.countRequiredReplies())) {
 		return
 	}
-	newest := s.context.NewestRound
-	floor := newest - min(newest, s.context.Config.GetWindowRounds(newest)) + 1
+	floor := latest.oldest
 	for _, report := range s.oldestReports {
 		floor = min(floor, report.oldest)
 	}
-	s.RaiseFloorRound(floor)
+	s.adoptPrunedBound(floor)
 }
 
 // verifyJob checks the signatures of a reply's headers. It skips those of a

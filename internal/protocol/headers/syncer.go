@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -30,13 +31,16 @@ type Syncer struct {
 	requests     []*request
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
+	clockReports  []clockReport
+	floorProbe    floorProbe
 	// catchUp is nil once the node has caught up.
 	catchUp *catchUp
 	// comparedAt and polledAt are the times of the last periodic comparison and poll.
 	comparedAt, polledAt time.Duration
 	recorder             recorder
-	// parentSearches holds the headers whose parent is being searched for.
-	parentSearches map[round.ID]bool
+	// parentSearches is keyed by the header whose parent is being searched for.
+	parentSearches map[round.ID]*parentSearch
+	unprovenRounds []store.Range
 	soughtHeaders  []soughtHeader
 	evidenceQueue  []queuedEvidence
 	// unreported holds the conflicts that await EquivocationRecorded.
@@ -48,7 +52,7 @@ type Syncer struct {
 // NewSyncer returns a syncer that has not caught up.
 func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
 	return &Syncer{
-		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{}, parentSearches: map[round.ID]bool{},
+		context: context, floorRound: max(1, initial.OldestRound), missCounts: map[round.Number]int{}, parentSearches: map[round.ID]*parentSearch{},
 		catchUp:  &catchUp{isPeerCaughtUp: map[identity.NodeID]bool{}},
 		recorder: recorder{known: map[round.ID]bool{}, reported: map[round.ID]bool{}},
 	}
@@ -69,6 +73,9 @@ func (s *Syncer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		s.start()
+	case core.StoreChanged:
+		s.context.ScanRange(event.Rounds, s.inspectStoredRound)
+		s.checkTermChanges(event.Rounds.First-1, event.Rounds.Last+1)
 	case core.PeerConnected:
 		if s.catchUp != nil {
 			s.pollNewMembers()
@@ -86,6 +93,8 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		s.recordHeader(event.Header)
 		s.relayIfMissed(event.Header)
 		s.stopSeeking(event.Header.ID)
+	case core.ChainRewound:
+		s.floorProbe.replyCount = 0
 	case core.RoundReleased:
 		if event.Header.IsNewerThan(s.context.NewestHeader) {
 			s.context.ObserveHeader(event.Header)
@@ -121,11 +130,13 @@ func (s *Syncer) start() {
 		s.catchUp.isStoreRead = true
 		s.continueCatchUp()
 	})
+	s.checkTermChanges(1, s.context.NewestRound)
 	s.context.ScanRounds(s.inspectStoredRound)
 	s.checkStoredParents(s.context.NewestRound)
 	s.context.Repeat(func() time.Duration { return max(s.context.Config.Interval/8, 50*time.Millisecond) }, func() {
 		s.compareHeads()
 		s.requestSoughtHeader()
+		s.probeBelowFloor()
 		s.announceEquivocatedRounds()
 	})
 }

@@ -140,6 +140,9 @@ func (r *Rebuilder) RebuildRound(request *Request) {
 	r.startNextRound()
 }
 
+// HasQueuedRound reports whether a call of RebuildRound waits for an earlier one.
+func (r *Rebuilder) HasQueuedRound() bool { return len(r.queue) > 0 }
+
 // RequestStripes asks each stripe's rebuilder, or else its substitutes. A request
 // without columns does not run.
 func (r *Rebuilder) RequestStripes(request *Request) {

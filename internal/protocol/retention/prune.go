@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,8 +14,8 @@ import (
 const scanRounds = 256
 
 // pruner deletes a round only when it and every older stored round are beyond the
-// window by the local clock, and a round a whole window higher exists. So neither
-// a wrong clock nor any header alone causes early pruning.
+// window by the local clock and the members', and a round a whole window higher exists.
+// So neither a wrong clock nor any header causes early pruning.
 //
 // Age runs from local storage if the round was then the newest, and otherwise
 // from the earlier of release and local storage.
@@ -25,6 +26,8 @@ type pruner struct {
 	newestID round.ID
 	state    agesState
 	isBusy   bool
+	// retainedRound is the lowest retained round below the floor that awaits lowerBound, or 0.
+	retainedRound round.Number
 }
 
 // agesState relates pruner.ages to the store.
@@ -39,6 +42,9 @@ const (
 func (p *pruner) getWindow() time.Duration { return p.context.Config.Network.GetRetention() }
 
 func (p *pruner) observeHeader(header *round.Header) {
+	if header.Number < p.syncer.GetFloorRound() {
+		p.retainIfInWindow(header)
+	}
 	// The newest round of an earlier run is verified again at each start.
 	isRepeated := header.ID == p.newestID || p.newestID == round.ID{Number: header.Number}
 	// A stale peer's header, or a rotation's base, is the newest here without being new. Its
@@ -57,6 +63,29 @@ func (p *pruner) observeHeader(header *round.Header) {
 	case isNewest || !isPostdated && p.ages.isPostdated(header.Number):
 		p.recordStorage(header.Number)
 	}
+}
+
+// retainIfInWindow handles a chain that has rewound below the floor, and reuses pruned numbers.
+func (p *pruner) retainIfInWindow(header *round.Header) {
+	if window := p.syncer.GetWindow(); header.Number < window.FirstRound || header.ReleasedAt.Before(window.Cutoff) {
+		return
+	}
+	if p.retainedRound == 0 {
+		p.context.After(0, p.lowerBound) // One write serves all headers of a reply.
+	}
+	p.retainedRound = min(cmp.Or(p.retainedRound, header.Number), header.Number)
+}
+
+func (p *pruner) lowerBound() {
+	number := p.retainedRound
+	p.retainedRound = 0
+	p.context.StartTask(core.QueueBackground, func(resources core.Resources) error { return resources.Store.LowerOldest(number) }, func(err error) {
+		if err != nil {
+			p.context.Notify(core.CommitFailed{Err: err})
+		}
+		p.status.OldestRound = min(p.status.OldestRound, number)
+		p.syncer.LowerFloorRound(number)
+	})
 }
 
 func (p *pruner) getPostdatedLimit() time.Time {
@@ -112,14 +141,14 @@ func (p *pruner) continueWork() {
 // pruneRounds waits until the node has reached a member, whose handshake shows
 // that the window in the network file is the network's.
 func (p *pruner) pruneRounds() {
-	newest := p.context.GetChainHeight()
-	lastCandidate := newest - min(newest, p.context.Config.GetWindowRounds(newest))
-	if lastCandidate < p.status.OldestRound || p.context.IsCustodyProvisional {
+	window := p.syncer.GetWindow()
+	lastCandidate := window.FirstRound - 1
+	if lastCandidate < p.status.OldestRound || p.context.IsCustodyProvisional || !p.syncer.HasComparedClocks() {
 		return
 	}
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
-		cutoff: p.context.Wall.Round(0).Add(-p.getWindow()), postdatedLimit: p.getPostdatedLimit(),
+		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(),
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {
@@ -143,7 +172,7 @@ func (p *pruner) pruneRounds() {
 }
 
 // pruneJob prunes the oldest stored rounds up to the first that is not expired.
-// Rounds without a header are pruned when a later round is, or below expiredBelow.
+// Rounds without a readable header are pruned when a later round is, or below expiredBelow.
 type pruneJob struct {
 	ages                        ages
 	lastCandidate, expiredBelow round.Number
@@ -162,22 +191,20 @@ func (j *pruneJob) Run(resources core.Resources) {
 	if j.oldest > j.lastCandidate {
 		return
 	}
-	rounds, last, err := j.listOldestRounds(resources.Store)
-	if bound := j.findBound(rounds, last); err == nil && bound > j.oldest {
-		err = resources.Store.PruneBefore(bound)
+	if bound := j.findBound(j.listOldestRounds(resources.Store)); bound > j.oldest {
+		j.err = resources.Store.PruneBefore(bound)
 	}
-	j.err = err
 	j.oldest, _ = resources.Store.GetBounds()
 }
 
 // listOldestRounds lists the candidates up to last. It doubles the range until that has a stored round.
-func (j *pruneJob) listOldestRounds(source store.Store) (rounds []store.Round, last round.Number, err error) {
-	for last = j.oldest - 1; err == nil && len(rounds) == 0 && last < j.lastCandidate; {
+func (j *pruneJob) listOldestRounds(source store.Store) (rounds []store.Round, last round.Number) {
+	for last = j.oldest - 1; len(rounds) == 0 && last < j.lastCandidate; {
 		first := last + 1
 		last += min(j.lastCandidate-last, max(scanRounds, first-j.oldest))
-		rounds, err = source.ListRounds(first, last)
+		rounds, _ = source.ListRounds(first, last) // An unreadable segment must not stop pruning.
 	}
-	return rounds, last, err
+	return rounds, last
 }
 
 func (j *pruneJob) findBound(rounds []store.Round, last round.Number) round.Number {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
-	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -21,8 +20,6 @@ type RoundsPruned struct{ core.EventMarker }
 type Status struct {
 	// OldestRound is the lowest round that is not pruned.
 	OldestRound round.Number
-	// DamageCount counts the failed reads, from the scrub or any other reader.
-	DamageCount int
 	// PruneError is the error of the last attempt to prune, or nil.
 	PruneError error
 }
@@ -60,10 +57,6 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	case headers.CaughtUp:
 		if event.NewestHeader != nil {
 			k.pruner.observeHeader(event.NewestHeader)
-		}
-	case serving.RepairNeeded:
-		if event.Err != nil {
-			k.status.DamageCount++
 		}
 	}
 }

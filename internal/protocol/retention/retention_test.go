@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -93,9 +94,10 @@ func TestScrubFindsAndRepairsDamageUnasked(t *testing.T) {
 	member, id := network.Members[0], network.Headers[4].ID
 	column := member.Machine.GetCustodyColumns(id.Number).List()[0]
 	member.Store.DamageColumn(id, column)
+	repairs := protocoltest.CollectNotices[serving.RepairNeeded](member)
 	network.Run(windowRounds / 2 * protocoltest.Interval)
 
-	require.Equal(t, 1, member.Machine.Retention.GetStatus().DamageCount)
+	require.Len(t, slices.DeleteFunc(*repairs, func(repair serving.RepairNeeded) bool { return repair.Err == nil }), 1)
 	stored, err := member.Store.ReadColumn(id, column)
 	require.NoError(t, err)
 	require.True(t, network.IsReleasedData(stored.Chunk()))

@@ -60,6 +60,14 @@ func (j *scrubJob) Run(resources core.Resources) {
 				_, err = resources.Store.ReadVerdict(id)
 				j.recordError(err)
 			}
+			if variant.IsCertified {
+				_, err = resources.Store.ReadCertificate(id)
+				j.recordError(err)
+			}
+			if variant.IsSealed {
+				_, err = resources.Store.ReadSeal(id)
+				j.recordError(err)
+			}
 			if variant.RowCount == 0 {
 				continue
 			}

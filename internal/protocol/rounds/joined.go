@@ -20,6 +20,10 @@ const (
 
 const undecidedRound = round.Number(math.MaxUint64)
 
+// maxJoinDuration bounds the time before a restart that counts as part of the first catch-up.
+// The clock of the first start may have been wrong by any amount.
+const maxJoinDuration = time.Hour
+
 // joinState is the durable record of when the node joined.
 type joinState struct {
 	// number is the first round that gets a verdict without being asked for. It is 0
@@ -92,7 +96,7 @@ func (t *Table) loadJoinState() {
 	}, func() {
 		joined.joinState, joined.firstStartedAt = stored, cmp.Or(stored.firstStartedAt, wall)
 		// A clock that was set back makes the node sample more rounds, not fewer.
-		joined.startedAt = startedAt - wall.Sub(joined.firstStartedAt).Abs()
+		joined.startedAt = startedAt - min(wall.Sub(joined.firstStartedAt).Abs(), maxJoinDuration)
 		if stored.number != undecidedRound {
 			t.context.Notify(JoinedRoundChanged{})
 		} else if stored.firstStartedAt.IsZero() {

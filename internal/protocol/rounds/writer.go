@@ -123,7 +123,7 @@ func (w *writer) commitRounds(context *core.Context) {
 	context.Commit(w.jobQueue, batches, func(err error) {
 		w.isRunning = false
 		for index, r := range rounds {
-			r.finishWrite(batches[index], err)
+			r.finishWrite(batches[index], store.GetBatchError(err, index))
 		}
 		w.commitRounds(context)
 	})

@@ -63,6 +63,8 @@ func (s *Service) HandleEvent(event core.Event) {
 		s.handleMessage(event)
 	case core.Started:
 		s.context.ScanRounds(s.inspectStoredRound)
+	case core.StoreChanged:
+		s.context.ScanRange(event.Rounds, s.inspectStoredRound)
 	case core.HeaderVerified:
 		s.observeHeader(event.Header)
 	case core.RoundReleased:

@@ -2,6 +2,7 @@ package serving
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/custody"
@@ -24,6 +25,8 @@ type View struct {
 	// NewestRound is the highest released round that the node knows. The
 	// publisher stores a round before its release and must not serve it yet.
 	NewestRound round.Number
+	// UnprovenRounds may have only superseded headers, so they are served by hash alone.
+	UnprovenRounds []store.Range
 
 	// columns caches the custody columns for the count that is its length.
 	columns round.ColumnSet
@@ -62,6 +65,14 @@ func SelectVariant(stored store.Round, hash round.Hash) (selected store.Variant,
 	return selected, isFound
 }
 
+// SelectVariant is the function of that name, but the zero hash selects nothing in UnprovenRounds.
+func (v View) SelectVariant(stored store.Round, hash round.Hash) (selected store.Variant, isFound bool) {
+	if hash == (round.Hash{}) && slices.ContainsFunc(v.UnprovenRounds, func(r store.Range) bool { return r.Contains(stored.Number) }) {
+		return store.Variant{}, false
+	}
+	return SelectVariant(stored, hash)
+}
+
 // ReadColumn reads and classifies one column. A zero id.Hash selects the default
 // variant. A stored column is served whether or not it is advertised, and a
 // store error is never reported as anything but missing data.
@@ -77,7 +88,7 @@ func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
 		rounds, err = source.ListRounds(id.Number, id.Number)
 	}
 	if err == nil && len(rounds) > 0 {
-		variant, isStored := SelectVariant(rounds[0], id.Hash)
+		variant, isStored := v.SelectVariant(rounds[0], id.Hash)
 		result.Round.Hash = variant.Hash
 		if variant.RowCount > 0 && variant.Columns.Has(column) {
 			result.Column, err = source.ReadColumn(result.Round, column)

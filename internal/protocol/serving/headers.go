@@ -7,6 +7,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (j *headersJob) Run(resources core.Resources) {
 	replyBytes := 0
 	for _, header := range headers {
 		replyBytes += len(header.Encode())
-		if replyBytes > maxReplyBytes {
+		if replyBytes > maxReplyBytes || len(j.reply.Headers) == store.MaxVariants*wire.MaxRoundsPerRequest {
 			break
 		}
 		j.reply.Headers = append(j.reply.Headers, header.Encode())
@@ -88,6 +89,7 @@ func (s *Server) prepareHeadersRead(reader *reader, request *wire.HeadersRequest
 		first: request.FirstRound, last: request.FirstRound + uint64(max(request.RoundCount, 1)) - 1, newest: s.context.NewestHeader,
 		reply: &wire.HeadersReply{RequestId: request.RequestId, NewestRound: s.context.GetChainHeight(), IsCatchingUp: !s.syncer.IsCaughtUp(), IsVoteIntact: s.context.IsVoteIntact},
 	}
+	job.reply.WallTimeMilliseconds = s.context.Wall.UnixMilli()
 	if request.FirstRound == 0 {
 		job.first, job.last = job.reply.NewestRound, job.reply.NewestRound
 	}

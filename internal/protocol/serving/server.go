@@ -84,7 +84,7 @@ func (s *Server) GetView() View {
 	return View{
 		columns: s.getAdvertisedColumns(),
 		NodeID:  s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed,
-		FloorRound: s.syncer.GetFloorRound(), NewestRound: s.context.NewestRound,
+		UnprovenRounds: s.syncer.ListUnprovenRounds(), FloorRound: s.syncer.GetFloorRound(), NewestRound: s.context.NewestRound,
 	}
 }
 

@@ -3,7 +3,6 @@
 package storetest
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -240,15 +239,15 @@ func (m *Memory) Commit(batches ...store.Batch) error {
 	if m.writeErr != nil {
 		return m.writeErr
 	}
-	var refusals error
+	var refusals []error
 	for _, batch := range batches {
 		plan, err := store.PlanBatch(batch, m.variants[batch.Header.Number], m.oldest)
-		refusals = errors.Join(refusals, err)
+		refusals = append(refusals, err)
 		if !plan.IsSkipped {
 			m.applyPlan(batch.Header, plan)
 		}
 	}
-	return refusals
+	return store.NewCommitError(refusals)
 }
 
 func (m *Memory) applyPlan(header *round.Header, plan store.Plan) {
@@ -292,6 +291,14 @@ func (m *Memory) PruneBefore(number round.Number) error {
 		delete(m.variants, pruned)
 	}
 	m.oldest = number
+	return nil
+}
+
+// LowerOldest implements store.Store.
+func (m *Memory) LowerOldest(number round.Number) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.oldest = min(m.oldest, number)
 	return nil
 }
 

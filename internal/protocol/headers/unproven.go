@@ -1,0 +1,91 @@
+package headers
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+const (
+	// maxBisectionCount bounds the rounds that one search for changes of the term reads.
+	maxBisectionCount  = 1024
+	unprovenPageRounds = 256
+)
+
+// ListUnprovenRounds returns the rounds whose stored headers may all be superseded, because the
+// chain names a missing parent above them. The caller must not modify the result.
+func (s *Syncer) ListUnprovenRounds() []store.Range { return s.unprovenRounds }
+
+func (s *Syncer) updateUnprovenRounds() {
+	s.unprovenRounds = nil
+	for _, search := range s.parentSearches {
+		if search.unproven.Last > 0 {
+			s.unprovenRounds = append(s.unprovenRounds, search.unproven)
+		}
+	}
+}
+
+// findUnprovenRounds returns the rounds between the orphan child and the last round that its branch must
+// share with the stored one. It returns zero unless child is the chain's, and of another term than parents.
+func findUnprovenRounds(source store.Store, base network.Base, child *round.Header, parents []*round.Header) store.Range {
+	_, variant, isStored := store.FindVariant(source, child.ID)
+	if variant.IsSuperseded || !isStored && !child.IsNewerThan(source.GetNewestHeader()) ||
+		slices.ContainsFunc(parents, func(parent *round.Header) bool { return parent.Term == child.Term }) {
+		return store.Range{}
+	}
+	shared := findSettledRound(source, child.Number-2)
+	// An update's base can supersede settled rounds too.
+	if parents[0].Term.Configuration < base.Version && base.Version <= child.Term.Configuration {
+		if base.Header == nil {
+			return store.Range{First: 1, Last: child.Number - 1}
+		}
+		shared = min(shared, base.Header.Number)
+	}
+	return store.Range{First: shared + 1, Last: child.Number - 1}
+}
+
+// findSettledRound returns the highest round up to last that has a seal, a verdict or
+// a certificate, or that ends a whole page without stored rounds, or else 0.
+func findSettledRound(source store.Store, last round.Number) round.Number {
+	for ; last > 0; last -= min(last, unprovenPageRounds) {
+		rounds, err := source.ListRounds(last-min(last, unprovenPageRounds)+1, last)
+		if len(rounds) == 0 && err == nil {
+			break
+		}
+		for _, stored := range slices.Backward(rounds) {
+			if slices.ContainsFunc(stored.Variants, func(v store.Variant) bool { return v.IsSealed || v.IsAccepted || v.IsCertified }) {
+				return stored.Number
+			}
+		}
+	}
+	return last
+}
+
+// checkTermChanges finds, by bisection, the orphans where the stored terms change from one round
+// of [first, last] to the next. Those are the ones that make superseded headers look like the chain's.
+func (s *Syncer) checkTermChanges(first, last round.Number) {
+	first, last = max(first, s.floorRound), min(last, s.context.NewestRound)
+	if first >= last {
+		return
+	}
+	var orphans []*round.Header
+	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
+		remainingCount := maxBisectionCount
+		var bisectRange func(low, high round.Number, lower, upper []*round.Header)
+		bisectRange = func(low, high round.Number, lower, upper []*round.Header) {
+			if high == low+1 {
+				orphans = appendOrphans(orphans, upper, lower)
+			} else if remainingCount > 0 && !slices.EqualFunc(lower, upper, func(a, b *round.Header) bool { return a.Term == b.Term }) {
+				remainingCount--
+				middle := low + (high-low)/2
+				variants := readVariants(resources.Store, middle)
+				bisectRange(middle, high, variants, upper)
+				bisectRange(low, middle, lower, variants)
+			}
+		}
+		bisectRange(first, last, readVariants(resources.Store, first), readVariants(resources.Store, last))
+	}, func() { s.updateParentSearches(orphans, nil) })
+}

@@ -1,0 +1,88 @@
+package retention_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+func TestFastClockAndAHighNumberPruneNothing(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		network := newNetwork(t)
+		network.Run(5 * time.Second)
+		network.RunRounds(3, 1)
+		member := network.Members[0]
+		pushHeader(network, signEmptyRound(t, network, 300, engine.StartTime.Add(network.Now())))
+		member.ClockOffset = 1000 * time.Hour
+		if isRestarted {
+			protocoltest.RestartWithDisk(member, member.Store)
+		}
+		network.Run(4 * protocoltest.Interval)
+		require.EqualValues(t, 1, getOldestRound(member))
+		network.Run(windowRounds * protocoltest.Interval)
+		require.EqualValues(t, 4, getOldestRound(member))
+	}
+}
+
+func TestBackfillEndsAtPrunedRoundsAfterAShorterInterval(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	network.RunRounds(3*windowRounds, 1)
+	member, oldest := network.Members[0], getOldestRound(network.Members[1])
+	file := *network.GetNetworkFile()
+	file.Scheme, file.RegistryKey = "kzg", identity.GetPublicKey(member.Key)
+	updated, err := file.SignUpdate(member.Key, networkfile.Change{NewestRound: 1, Interval: protocoltest.Interval / 2})
+	require.NoError(t, err)
+	protocoltest.RestartWithDisk(member, storetest.NewMemory())
+	network.Run(time.Millisecond)
+	for _, node := range network.Nodes {
+		node.Machine.SetNetwork(updated)
+	}
+	network.Run(4 * protocoltest.Interval)
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_EXPIRED, member.Machine.Serving.GetView().ClassifyMissingHeader(oldest-2))
+	for _, header := range network.Headers[oldest:] {
+		require.True(t, protocoltest.ListStoredColumns(member, header.ID).Contains(member.Record.Columns))
+	}
+}
+
+func TestChainThatRewindsBelowThePrunedRoundsIsStored(t *testing.T) {
+	// The member learns of the new chain while that is below its bound, or after it has passed the bound.
+	for _, chainLength := range []int{6, 2*windowRounds + 4} {
+		network := newNetwork(t)
+		network.Run(time.Millisecond)
+		member, config := network.Members[0], network.Publisher.Machine.Config
+		protocoltest.KillAll(network.Nodes...)
+		storeBranch := func(counter uint64, length int, nodes ...*engine.Node) (headers []*round.Header) {
+			fields := round.HeaderFields{NetworkID: config.NetworkID, ReleasedAt: engine.StartTime, Term: round.Term{Counter: counter}}
+			for range length {
+				header, err := fields.Sign(config.PublisherPrivateKey)
+				require.NoError(t, err)
+				network.StoreColumns(network.GetRound(header), round.AllColumns(), nodes...)
+				headers, fields.Parent = append(headers, header), header.ID
+			}
+			return headers
+		}
+		storeBranch(1, 3*windowRounds, member)
+		require.NoError(t, member.Store.PruneBefore(2*windowRounds+1))
+		chain := storeBranch(2, chainLength, network.Members[1:]...)
+		for _, node := range network.Members {
+			node.Start()
+		}
+		network.Run(3 * protocoltest.Interval)
+		for _, header := range chain[max(0, chainLength-windowRounds):] {
+			result := member.Machine.Serving.GetView().ReadColumn(member.Store, round.ID{Number: header.Number}, 0)
+			require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, result.Status, "round %d of %d", header.Number, chainLength)
+			require.Equal(t, header.ID, result.Round)
+		}
+	}
+}

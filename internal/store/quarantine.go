@@ -1,0 +1,130 @@
+package store
+
+import (
+	"errors"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// quarantineNameFormat is segmentNameFormat for a quarantined segment.
+	quarantineNameFormat = segmentNameFormat + ".unreadable"
+	// maxSalvageBackoff bounds the checks between two attempts to read a quarantined segment.
+	maxSalvageBackoff = 64
+)
+
+// quarantineSegment renames the files of an unreadable segment, so that its rounds count as absent and
+// can be stored again. It does so only if the rest of the disk works, and overwrites no quarantined log.
+func (d *Disk) quarantineSegment(failed *segment) {
+	failed.lockWrites()
+	defer failed.unlockWrites()
+	format, err := d.metadata.readValue(formatKey)
+	if err != nil || d.metadata.writeValue(formatKey, format) != nil {
+		return
+	}
+	err = failed.load()
+	if failed.getFailure() == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+		return
+	}
+	target := d.quarantine.acquire(failed.first, true)
+	if target == nil {
+		return
+	}
+	defer d.quarantine.release(target)
+	if target.logBytes.Load() > 0 || failed.fileSystem.Rename(failed.pathStem+logSuffix, target.pathStem+logSuffix) != nil {
+		return
+	}
+	target.logBytes.Store(failed.logBytes.Swap(0))
+	// A load rebuilds the index of either log, and the first append syncs the directory too.
+	_ = failed.fileSystem.Rename(failed.pathStem+indexSuffix, target.pathStem+indexSuffix)
+	_ = failed.fileSystem.SyncDirectory(filepath.Dir(failed.pathStem))
+	_ = failed.loadAllItems() // It records its own failure.
+}
+
+// loadAllItems is load without the withdrawals of unreadable items.
+func (s *segment) loadAllItems() error {
+	s.mutex.Lock()
+	s.unreadable = nil
+	s.mutex.Unlock()
+	return s.load()
+}
+
+// salvageSegments copies what is readable in quarantined segments back, since no peer may have
+// it. It deletes such a segment once the store has all its intact items.
+func (d *Disk) salvageSegments() {
+	for _, candidate := range d.quarantine.listSegments() {
+		source := d.quarantine.acquire(candidate.first, false)
+		if source == nil {
+			continue
+		}
+		if source.backoff.tryAttempt(maxSalvageBackoff) && d.salvageSegment(source) == nil && !source.needsRecheck() {
+			_ = d.quarantine.removeSegment(source) // The next attempt repeats it.
+		}
+		d.quarantine.release(source)
+	}
+}
+
+func (d *Disk) salvageSegment(source *segment) error {
+	source.lockWrites()
+	err := source.loadAllItems()
+	source.unlockWrites()
+	if err != nil {
+		return err
+	}
+	rounds, err := source.appendRounds(nil, d.segments.getOldest(), source.getRange().Last)
+	for _, listed := range rounds {
+		for _, variant := range listed.Variants {
+			if err := d.salvageVariant(round.ID{Number: listed.Number, Hash: variant.Hash}, variant); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+// salvageVariant commits the readable items of a quarantined variant that the store lacks.
+func (d *Disk) salvageVariant(id round.ID, quarantined Variant) (failure error) {
+	isRead := func(err error) bool {
+		if !IsMissingOrDamaged(err) {
+			failure = errors.Join(failure, err)
+		}
+		return err == nil
+	}
+	source := &Disk{segments: d.quarantine}
+	header, err := d.ReadHeader(id)
+	if IsMissingOrDamaged(err) {
+		header, err = source.ReadHeader(id)
+	}
+	if !isRead(err) {
+		return failure
+	}
+	_, stored, _ := FindVariant(d, id)
+	batch := Batch{Header: header, PinnedGroupCount: quarantined.PinnedGroupCount}
+	for column := range quarantined.Columns.Subtract(stored.Columns).All() {
+		if chunk, err := source.ReadColumn(id, column); isRead(err) && header.RowCount() > 0 {
+			batch.Columns = append(batch.Columns, []commitment.VerifiedChunk{chunk})
+		}
+	}
+	if !stored.IsSealed {
+		batch.Seal, err = source.ReadSeal(id)
+		isRead(err)
+	}
+	if !stored.IsCertified {
+		batch.Certificate, err = source.ReadCertificate(id)
+		isRead(err)
+	}
+	if verdict, err := source.ReadVerdict(id); isRead(err) {
+		batch.Verdict = &verdict
+	}
+	if stored.Hash == id.Hash && len(batch.Columns)+len(batch.Seal)+len(batch.Certificate) == 0 && (stored.IsAccepted || batch.Verdict == nil) {
+		return failure
+	}
+	if err := d.commitBatches([]Batch{batch}); !errors.Is(err, ErrVerdictRefused) {
+		failure = errors.Join(failure, err)
+	}
+	d.segments.changes.recordChange(Range{id.Number, id.Number})
+	return failure
+}

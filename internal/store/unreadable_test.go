@@ -1,0 +1,209 @@
+package store_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+)
+
+// failOperations fails the next count operations of kind on the paths that start with prefix.
+func (s *filledStore) failOperations(kind faultfs.Kind, prefix string, count int) {
+	s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if operation.Kind != kind || !strings.HasPrefix(operation.Path, prefix) || count == 0 {
+			return nil
+		}
+		count--
+		return syscall.EIO
+	})
+}
+
+func (s *filledStore) repeatRecheck(count int) {
+	for range count {
+		s.RecheckFiles()
+	}
+}
+
+const unlimitedCount = -1
+
+var firstSegment, secondSegment = store.Range{First: 1, Last: 4}, store.Range{First: 5, Last: 8}
+
+func TestLossThatACommitFindsIsReported(t *testing.T) {
+	for name, removeData := range map[string]func(string) error{
+		"deleted log":       os.Remove,
+		"truncated log":     func(path string) error { return os.Truncate(path, 1000) },
+		"deleted directory": func(path string) error { return os.RemoveAll(filepath.Dir(path)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newFilledStore(t, buildAcceptedBatches(t))
+			require.Empty(t, s.TakeChanges())
+			require.NoError(t, removeData(s.logs[1]))
+			require.NoError(t, s.Commit(s.batches[7]))
+			require.Len(t, s.GetChangeSignal(), 1)
+			require.Equal(t, []store.Range{secondSegment}, s.TakeChanges())
+			require.Equal(t, 1, s.GetDamageCount())
+		})
+	}
+}
+
+func TestUnreadableItemIsListedAgainOnceItIsReadable(t *testing.T) {
+	s := newFilledStore(t, buildAcceptedBatches(t))
+	s.failOperations(faultfs.KindRead, s.logs[0], 1)
+	_, err := s.ReadHeader(s.batches[1].Header.ID)
+	require.ErrorIs(t, err, store.ErrDamaged)
+	require.Len(t, listRounds(t, s), 7)
+	require.True(t, s.MayHaveVerdict(2))
+	require.Equal(t, []store.Range{{First: 2, Last: 2}}, s.TakeChanges())
+	s.RecheckFiles()
+	require.Equal(t, []store.Range{firstSegment}, s.TakeChanges())
+	requireStored(t, s, s.batches...)
+}
+
+func TestReplacedItemIsNotReadAgain(t *testing.T) {
+	s := newFilledStore(t, buildAcceptedBatches(t))
+	s.failOperations(faultfs.KindRead, s.logs[0], 1)
+	_, err := s.ReadColumn(s.batches[1].Header.ID, 3)
+	require.ErrorIs(t, err, store.ErrDamaged)
+	require.NoError(t, s.Commit(s.batches[1]))
+	s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		t.Errorf("unexpected operation %v", operation)
+		return nil
+	})
+	s.repeatRecheck(100)
+}
+
+func TestUnreadableLogIsNeitherAbsentNorLost(t *testing.T) {
+	for _, kind := range []faultfs.Kind{faultfs.KindOpen, faultfs.KindRead} {
+		s := newFilledStore(t, buildAcceptedBatches(t))
+		s.failOperations(kind, s.directory, unlimitedCount)
+		_, err := s.ReadHeader(s.batches[0].Header.ID)
+		require.ErrorIs(t, err, syscall.EIO)
+		require.False(t, store.IsMissingOrDamaged(err))
+		rounds, err := s.ListRounds(1, 8)
+		require.Len(t, rounds, 4)
+		require.True(t, store.IsRoundUnreadable(err, 4))
+		require.False(t, store.IsRoundUnreadable(err, 5))
+		s.repeatRecheck(100)
+		require.ErrorIs(t, s.GetFailure(), syscall.EIO)
+		require.FileExists(t, s.logs[0], "a failure of the whole disk quarantines nothing")
+		require.Equal(t, []store.Range{firstSegment}, s.TakeChanges())
+
+		s.fileSystem.SetHook(nil)
+		s.RecheckFiles()
+		require.NoError(t, s.GetFailure())
+		require.Equal(t, []store.Range{firstSegment}, s.TakeChanges())
+		requireStored(t, s, s.batches...)
+	}
+}
+
+// newQuarantiningStore returns a store whose first segment is unreadable under any name, and quarantined.
+func newQuarantiningStore(t *testing.T) *filledStore {
+	batches := buildAcceptedBatches(t)
+	batches[2].Seal, batches[2].Certificate = []byte("seal"), []byte("certificate")
+	s := newFilledStore(t, batches)
+	damaged, err := os.Stat(s.logs[0])
+	require.NoError(t, err)
+	s.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if info, err := os.Stat(operation.Path); err == nil && operation.Kind == faultfs.KindRead && os.SameFile(info, damaged) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	_, err = s.ReadHeader(batches[0].Header.ID)
+	require.ErrorIs(t, err, syscall.EIO)
+	s.repeatRecheck(30)
+	require.NoError(t, s.GetFailure())
+	require.Len(t, listRounds(t, s), 4)
+	require.NoError(t, s.Commit(batches[0]))
+	requireStored(t, s, batches[0])
+	return s
+}
+
+func TestQuarantinedLogIsSalvagedOnceItIsReadable(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		s := newQuarantiningStore(t)
+		if isRestarted {
+			s.reopen()
+		}
+		s.repeatRecheck(200)
+		s.fileSystem.SetHook(nil)
+		s.repeatRecheck(64)
+		requireStored(t, s, s.batches...)
+		require.Empty(t, findFiles(t, s.directory, "segments/0*.unreadable.*"))
+		s.requireRepairable()
+	}
+}
+
+func TestQuarantinedLogIsPruned(t *testing.T) {
+	s := newQuarantiningStore(t)
+	require.Len(t, findFiles(t, s.directory, "segments/0*.unreadable.*"), 2)
+	require.NoError(t, s.PruneBefore(5))
+	require.Len(t, findFiles(t, s.directory, "segments/0*"), 2)
+}
+
+func TestListingOfAnUnreadableRoundWithTwoHeadersEnds(t *testing.T) {
+	s := newFilledStore(t, nil)
+	first := commitChain(t, s, round.Term{Counter: 1}, round.ID{}, 2)
+	commitChain(t, s, round.Term{Counter: 2}, first[0].ID, 6)
+	s.failOperations(faultfs.KindRead, findFiles(t, s.directory, "segments/*.log")[0], 1000)
+	_, err := s.ListRounds(1, 4)
+	require.ErrorIs(t, err, syscall.EIO)
+}
+
+func TestLostHeaderOfTheChainDoesNotPromoteASupersededOne(t *testing.T) {
+	for _, isChainHeaderLost := range []bool{true, false} {
+		s := newFilledStore(t, nil)
+		first := commitChain(t, s, round.Term{Counter: 1}, round.ID{}, 2)
+		second := commitChain(t, s, round.Term{Counter: 2}, first[0].ID, 2)
+		commitChain(t, s, round.Term{Counter: 3}, second[1].ID, 3)
+		lost, expected := second[0], first[1:]
+		if !isChainHeaderLost {
+			lost, expected = first[1], nil
+		}
+		path := findFiles(t, s.directory, "segments/*.log")[0]
+		flipByte(t, path, bytes.Index(readFile(t, path), lost.Encode())+50)
+		_, err := s.ReadHeader(lost.ID)
+		require.ErrorIs(t, err, store.ErrDamaged)
+		for range 2 {
+			requireSuperseded(t, s, expected...)
+			s.reopen()
+		}
+		require.NoError(t, s.Commit(store.Batch{Header: lost}))
+		require.Equal(t, []store.Range{{First: 2, Last: 2}}, s.TakeChanges())
+		requireSuperseded(t, s, first[1])
+	}
+}
+
+// Each file operation of a commit that spans two segments fails in turn, alone and with all later ones.
+func TestCommitReportsExactlyTheBatchesThatItStored(t *testing.T) {
+	batches := buildAcceptedBatches(t)
+	for _, failureCount := range []int{1, 1000} {
+		for firstFailure, operationCount := 0, 1; firstFailure < operationCount; firstFailure++ {
+			s := newFilledStore(t, nil)
+			require.NoError(t, s.PruneBefore(2))
+			operationCount = 0
+			s.fileSystem.SetHook(func(faultfs.Operation) error {
+				if operationCount++; operationCount > firstFailure && operationCount <= firstFailure+failureCount {
+					return syscall.EIO
+				}
+				return nil
+			})
+			commitErr := s.Commit(batches...)
+			operationCount++ // A failure ends the commit early.
+			s.fileSystem.SetHook(nil)
+			require.NoError(t, s.Commit(store.Batch{Header: batches[3].Header}, store.Batch{Header: batches[7].Header}))
+			for index, batch := range batches {
+				_, err := s.ReadVerdict(batch.Header.ID)
+				require.Equal(t, err == nil, store.GetBatchError(commitErr, index) == nil, "batch %d, operation %d: %v", index, firstFailure, commitErr)
+			}
+		}
+	}
+}
