@@ -9,6 +9,8 @@
 **Fix.** A node that starts with an empty or copied store accepts nothing until its record check succeeds. It recognizes a copy as [a voter does](bug-w4-restored-voters.md), and remembers the state across restarts. The recovered count is then the least that any pending round may use.
 
 **Cost.** A new or restored node's first verdict waits for most of its sample, normally 8 members. Full-custody nodes do not wait. Making every start wait would also cover snapshots of a volume. It was not done, because an intact member could then accept no sealed round while most members are out of reach.
+In one simulated run of `restart-churn` with 256 members, the commit with this fix and those of W25, W27 and H25 raised the p99 of acceptance from 0.82 to 0.85 s.
+After it, 188 ordinary seeds had no violation. One of 32 slow-link seeds (1640023) stored a round late, as it did before these changes.
 
 **What remains.** A node that is restored from a snapshot older than its last rise can still accept with the old count until it hears of the rise.
 

@@ -159,8 +159,8 @@ func (n *nodeState) applyDiskFault(fault scenario.Fault) {
 	}
 }
 
-// dropUnreplicatedCustody releases a node that lost its disk in a partition from a
-// rise of its count that no running node has learned of. Nothing could recover that.
+// dropUnreplicatedCustody takes from the clients a record that was lost with a disk in a partition,
+// before any running node had learned of it. What the node has promised stays in force.
 func (n *nodeState) dropUnreplicatedCustody() {
 	var newest *membership.Record
 	for _, peer := range n.simulation.nodes {
@@ -171,8 +171,7 @@ func (n *nodeState) dropUnreplicatedCustody() {
 		}
 	}
 	number := n.simulation.newestRound
-	if newest != nil && !newest.GetColumns(number).Contains(n.getPromisedColumns(number)) {
-		n.promised, n.advertised, n.requiredCount = nil, newest.Custody, 0
+	if newest != nil && n.Record != nil && !newest.GetColumns(number).Contains(n.Record.GetColumns(number)) {
 		n.ReplaceRecord(newest)
 	}
 }

@@ -178,8 +178,8 @@ func (n *nodeState) observeRequiredCount() {
 	if !n.isDisturbed && n.requiredCount > 0 {
 		return
 	}
-	previous := n.requiredCount
-	n.requiredCount = n.Machine.Discovery.GetStatus().RequiredGroupCount
+	previous, status := n.requiredCount, n.Machine.Discovery.GetStatus()
+	n.requiredCount = min(status.RequiredGroupCount, status.PromisedHistory.GetCurrentCount())
 	if n.requiredCount < previous {
 		last := n.simulation.newestRound + n.simulation.plan.RetentionRounds
 		n.promised = n.promised.Merge(limitHistory(custody.NewHistory(previous), last))
