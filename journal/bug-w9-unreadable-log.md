@@ -6,7 +6,7 @@ A model tester found this bug.
 
 **Cause.** A read error was taken for a replaced log, whose reload listed the items again. Backfill counted nothing for a failed listing, and pruning gave up after one.
 
-**Fix.** A segment whose log cannot be opened, or whose last descriptor cannot be read, is unreadable as a whole. Its rounds count as missing, `store_failure` names the file, and pruning treats them like rounds without a header. After 30 failed checks, and a successful write of another file, the store renames the segment, so that backfill can store its rounds again.
+**Fix.** A segment whose log cannot be opened, or whose last descriptor cannot be read, is unreadable as a whole. Its rounds count as missing, `store_failure` names the file, and pruning treats them like rounds without a header. After 30 failed checks, and a successful write of another file, the store renames the segment, so that backfill can store its rounds again. A start does so at once for the newest segment.
 
 Renaming alone could turn a transient fault on every node into a loss. So the store keeps trying the renamed log, and copies back what it can read. It overwrites no renamed log, and deletes one only when it is copied or expired.
 

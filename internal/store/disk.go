@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -111,9 +112,18 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 	} else if len(d.segments.segments) == 0 {
 		d.segments.roundCount = d.quarantine.roundCount
 	}
+	hasQuarantined := false
 	for _, first := range slices.Backward(d.segments.listFirstRounds(d.durableOldest, math.MaxUint64)) {
 		var newest round.Number
-		if err := d.inspectSegment(first, func(stored *catalog) { newest = stored.findNewest() }); err != nil {
+		err := d.inspectSegment(first, func(stored *catalog) { newest = stored.findNewest() })
+		// The newest round must be known now, so a bad sector cannot wait for RecheckFiles.
+		if errors.Is(err, syscall.EIO) {
+			failed := d.segments.acquire(first, false)
+			d.quarantineSegment(failed)
+			err, hasQuarantined = failed.inspectCatalog(func(stored *catalog) { newest = stored.findNewest() }), true
+			d.segments.release(failed)
+		}
+		if err != nil {
 			return err
 		}
 		if newest > 0 {
@@ -121,7 +131,10 @@ func (d *Disk) initialize(fileSystem vfs.FS, directory string, options Options) 
 			break
 		}
 	}
-	return d.loadNewestHeader()
+	if err = d.loadNewestHeader(); err == nil && hasQuarantined {
+		d.salvageSegments()
+	}
+	return err
 }
 
 // checkFormat refuses a store of a newer version or another network. A missing or

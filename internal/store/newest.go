@@ -35,7 +35,7 @@ func (d *Disk) loadNewestHeader() error {
 	_, d.newest.highestNumber = d.GetBounds()
 	highest := d.newest.highestNumber
 	rounds, err := d.listStoredRounds(highest-min(highest, d.segments.roundCount), highest)
-	if err != nil {
+	if IsRoundUnreadable(err, highest) {
 		return err
 	}
 	newest, isFound := d.newest.written, false

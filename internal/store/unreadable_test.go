@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
@@ -205,5 +207,46 @@ func TestCommitReportsExactlyTheBatchesThatItStored(t *testing.T) {
 				require.Equal(t, err == nil, store.GetBatchError(commitErr, index) == nil, "batch %d, operation %d: %v", index, firstFailure, commitErr)
 			}
 		}
+	}
+}
+
+// badSectorFS fails the reads that start at offset in one file, under any name.
+type badSectorFS struct {
+	vfs.FS
+	damaged fs.FileInfo
+	offset  int64
+}
+
+type badSectorFile struct {
+	vfs.File
+	offset int64
+}
+
+func (b badSectorFS) OpenFile(path string, flag int) (vfs.File, error) {
+	file, err := b.FS.OpenFile(path, flag)
+	if info, _ := os.Stat(path); err == nil && os.SameFile(info, b.damaged) {
+		file = badSectorFile{file, b.offset}
+	}
+	return file, err
+}
+
+func (b badSectorFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset == b.offset {
+		return 0, syscall.EIO
+	}
+	return b.File.ReadAt(buffer, offset)
+}
+
+func TestBadSectorAtTheLastDescriptorLosesNothingAndPreventsNoStart(t *testing.T) {
+	for logIndex := range 2 {
+		s := newFilledStore(t, buildAcceptedBatches(t))
+		damaged, err := os.Stat(s.logs[logIndex])
+		require.NoError(t, err)
+		require.NoError(t, os.Link(s.logs[logIndex], filepath.Join(s.directory, "link")), "the link prevents the reuse of the inode")
+		require.NoError(t, s.Close())
+		s.Disk = openDisk(t, badSectorFS{s.fileSystem, damaged, damaged.Size() / 4 * 3}, s.directory)
+		require.Equal(t, s.batches[7].Header.ID, s.GetNewestHeader().ID)
+		s.repeatRecheck(30)
+		requireStored(t, s, s.batches...)
 	}
 }
