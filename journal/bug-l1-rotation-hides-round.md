@@ -16,12 +16,18 @@ A round of an earlier term must also be an ancestor of the term's parent (`seali
 
 The lab's engine can sign rounds in a term that was never elected, and many component tests use those. Such a term has the counter 0 and no voters, so its rounds are sealed as before. No publisher process signs one.
 
+**Limit.** If every copy of a term's first header is lost, nothing shows which unsealed rounds of the term before it are in the chain. They stay `pending`. None of them was acknowledged.
+
+**A mistake on the way.** The first version took headers of term 0 for unelected ones too. A status request then crashed a publisher that had such rounds and no term yet, which existing tests and a model tester showed.
+
 **Cost.** Nothing is accepted without a quorum of voters. A term's last unsealed rounds wait for the first round of the next term, so for an election, where a standby used to seal them after about 4 s.
 A healthy round waits no longer: with 6,000 simulated members at full size, the p99 went from 0.733 to 0.734 s (`bug-l10-few-certificate-copies.md` has the runs).
 A devnet of 81e0f60 with 16 members kept accepting and acknowledging while half of its nodes, then the publishers, and after a failover the rest were upgraded (one run).
 
 **Tests.** `TestCustodianMajorityWithoutAVoterQuorumSealsNothing` and `TestSupersededRoundIsNeverSealed` failed without the fix. `TestUnsealedRoundsOfSeveralEarlierTermsAreSealedWithTheirDescendant` covers liveness.
 The checker now reports any sealed round that is superseded. Its liveness rule needs a healthy quorum and, after a failover, a round of the new term.
+
+Seeds 710,000 to 710,139 had no violation at 0123dce.
 
 Five tests required the old rule, and keep their deadlines:
 

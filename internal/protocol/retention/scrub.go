@@ -25,6 +25,9 @@ func (k *Keeper) scrubNextRound() {
 	k.context.StartJob(job, func() {
 		k.isScrubbing = false
 		k.scrubCursor++
+		if job.hasLostSeal {
+			k.context.Notify(core.StoreChanged{Rounds: store.Range{First: job.number, Last: job.number}})
+		}
 		if job.err != nil || job.isIncomplete {
 			k.context.Notify(serving.RepairNeeded{Number: job.number, Err: job.err})
 		}
@@ -41,7 +44,9 @@ type scrubJob struct {
 	// isIncomplete is set if a header, a verdict or one of columns is not listed. A
 	// segment whose log was lost while it was not in memory loads without an error.
 	isIncomplete bool
-	err          error
+	// hasLostSeal is set if an accepted variant lacks its seal, which an earlier process may have withdrawn.
+	hasLostSeal bool
+	err         error
 }
 
 func (*scrubJob) GetQueue() core.Queue { return core.QueueScrub }
@@ -54,8 +59,9 @@ func (j *scrubJob) Run(resources core.Resources) {
 		for _, variant := range stored.Variants {
 			j.isIncomplete = j.isIncomplete || !variant.IsAccepted || !variant.Columns.Contains(j.columns)
 			id := round.ID{Number: j.number, Hash: variant.Hash}
-			_, err = resources.Store.ReadHeader(id)
+			header, err := resources.Store.ReadHeader(id)
 			j.recordError(err)
+			j.hasLostSeal = j.hasLostSeal || err == nil && header.Term.IsSealing() && variant.IsAccepted && !variant.IsSealed
 			if variant.IsAccepted {
 				_, err = resources.Store.ReadVerdict(id)
 				j.recordError(err)

@@ -66,6 +66,16 @@ func (s *Service) inspectStoredRound(stored store.Round) {
 	}
 }
 
+// inspectChangedRound also seeks the seal of an accepted round, which members that catch up need.
+func (s *Service) inspectChangedRound(stored store.Round) {
+	s.inspectStoredRound(stored)
+	for _, variant := range stored.Variants {
+		if variant.IsAccepted && variant.HasTerm && !variant.IsSealed && !variant.IsSuperseded {
+			s.awaitSeal(round.ID{Number: stored.Number, Hash: variant.Hash})
+		}
+	}
+}
+
 // prefetchSeal is awaitSeal for a round that may not be sampled.
 func (s *Service) prefetchSeal(id round.ID) {
 	if entry := s.missing.byID[id]; entry != nil {
@@ -132,7 +142,7 @@ func (s *Service) startPoll() {
 	})
 }
 
-// stateJob reads the stored variant of each round, or nil if it is missing or equivocated.
+// stateJob reads the stored variant of each round, or nil if it is missing, equivocated or from before seals.
 type stateJob struct {
 	ids      []round.ID
 	variants []*store.Variant
@@ -143,6 +153,9 @@ func (*stateJob) GetQueue() core.Queue { return core.QueueRead }
 func (j *stateJob) Run(resources core.Resources) {
 	j.variants = make([]*store.Variant, len(j.ids))
 	for index, id := range j.ids {
+		if header, err := resources.Store.ReadHeader(id); err == nil && !header.Term.IsSealing() {
+			continue
+		}
 		if stored, variant, isFound := store.FindVariant(resources.Store, id); isFound && !stored.IsEquivocated() {
 			j.variants[index] = &variant
 		}
@@ -163,7 +176,8 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 			unsealed = append(unsealed, entry)
 		case variant == nil && !isStale: // The listing may have failed.
 		case variant == nil || variant.IsSealed,
-			variant.SampledAt.IsZero() && isStale && (variant.IsSuperseded || entry.pollCount >= prefetchPollCount):
+			variant.SampledAt.IsZero() && !variant.IsAccepted && isStale &&
+				(variant.IsSuperseded || entry.pollCount >= prefetchPollCount):
 			s.missing.removeRound(id)
 		case s.findSeal(id) != nil:
 			known = append(known, *s.findSeal(id))

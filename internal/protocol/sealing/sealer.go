@@ -141,9 +141,11 @@ func (s *sealer) handleTick() {
 	}
 }
 
-// isUnelected reports whether header, which may be nil, has a term without voters. Elected terms count
-// from 1, so only a driver that signs rounds itself, as the lab's engine can, needs such a round sealed.
-func isUnelected(header *round.Header) bool { return header != nil && header.Term.Counter == 0 }
+// isUnelected reports whether header, which may be nil, needs a seal but has a term without voters.
+// Elected terms count from 1, so only a driver that signs rounds itself, as the lab's engine can, has one.
+func isUnelected(header *round.Header) bool {
+	return header != nil && header.Term.IsSealing() && header.Term.Counter == 0
+}
 
 func (s *sealer) canSign() bool {
 	return (s.quorum != nil || isUnelected(s.context.NewestHeader)) && s.context.Config.HasPublisherKey() && !s.isSuspended()

@@ -64,7 +64,7 @@ func (s *Service) HandleEvent(event core.Event) {
 	case core.Started:
 		s.context.ScanRounds(s.inspectStoredRound)
 	case core.StoreChanged:
-		s.context.ScanRange(event.Rounds, s.inspectStoredRound)
+		s.context.ScanRange(event.Rounds, s.inspectChangedRound)
 	case core.HeaderVerified:
 		s.observeHeader(event.Header)
 	case core.RoundReleased:

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -27,4 +28,22 @@ func TestBurstOfSealRequestsCausesOneReadForEachPeer(t *testing.T) {
 		n.Run(time.Second)
 		require.Len(t, *replies, 2*(burstIndex+1))
 	}
+}
+
+func TestScrubRestoresTheSealOfAnAcceptedRound(t *testing.T) {
+	n := startNetwork(t, 8, 1)
+	member, header := n.Members[0], n.Publisher.Machine.NewestHeader
+	verdict, err := member.Store.ReadVerdict(header.ID)
+	require.NoError(t, err)
+	batch, disk := n.GetRound(header).GetBatch(member.Record.Columns), storetest.NewMemory()
+	batch.Verdict = &verdict
+	batch.Certificate, err = n.Publisher.Store.ReadCertificate(header.ID)
+	require.NoError(t, err)
+	n.publisher.ReleaseCommitted()
+	require.NoError(t, disk.Commit(batch))
+	protocoltest.RestartWithDisk(member, disk)
+	require.True(t, n.RunUntil(2*protocoltest.Interval, func() bool {
+		_, err := disk.ReadSeal(header.ID)
+		return err == nil
+	}))
 }
