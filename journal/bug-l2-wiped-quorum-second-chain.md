@@ -12,7 +12,7 @@ A seat counts as removed only if the registry is at least as new as the committe
 - Consent by half took seats without a record for seats that had left the registry.
 - A wiped first committee of two nodes could answer completely, and start a chain while the committee that had replaced it was down. The registry's committee must now answer too, unless half of it is intact.
 
-If no intact voter answers and the committee has acted, the election waits as well. That is the election's part of L4: restored nodes cannot know that the registry has grown.
+If under half of a committee that has signed rounds is intact, the election waits even when all answer; see [W60](bug-w60-stale-voter-skips-launch.md). That is the election's part of L4: restored nodes cannot know that the registry has grown.
 
 A launch with an absent seat looks exactly like a wipe, so `colonnade network launch` confirms it. The confirmation lives in the publisher's memory until the next checkpoint. A stored flag or a signed update would survive the next wipe.
 The publisher accepts it only while nothing else is missing, and only if it has the operator's registry version. It does not waive a voter that has a record, in a committee that has acted. `devnet` confirms once every node that it started has answered. The lab confirms in a publisher's first process.
@@ -21,7 +21,7 @@ The publisher accepts it only while nothing else is missing, and only if it has 
 It finds a retraction if a timeout replaces answers, if restored voters count as intact, if the registry's committee is not asked, or if a recovering voter adopts nothing.
 
 **Cost in availability.** Nothing changes while half of the voters answer from intact disks. A launch needs every registered seat, or the command. After most voters lose their disks, seats that never started need the command too.
-A network whose voters are all restored or moved at once needs it even if all are up. No message changed, and nothing was added to a round.
+An election after most voters were wiped, restored or moved needs it even if all are up. No message changed, and nothing was added to a round.
 
 **What remains.** If the publisher and every member of its registry are wiped, and that registry is an old copy, they are a new network with all members up. They start a chain unless a newer member reaches them first.
 The first election after rounds of term 0 still needs only three fifths, because no voter has a vote yet and one dead seat would block that upgrade.
@@ -29,4 +29,4 @@ The first election after rounds of term 0 still needs only three fifths, because
 **Tests.** `TestWipedQuorumDoesNotStartASecondChain`, `TestWipedFirstCommitteeWaitsForTheRegisteredOne` and the others in `election/launch_test.go`; `TestRestoredNetworkContinuesAfterTheLaunchCommand` and `TestCopiedDevnetResumes` on real processes.
 The fixture of the two tests of the first checkpoint now gives its voters stored votes, as an older network has.
 
-**Reproducers.** `known02` waited for the unsafe election. It now gives that 90 s, as before, and otherwise starts the intact nodes before it publishes and rotates. `known03` no longer fails if no publisher is elected, and goes on to check that nothing is acknowledged.
+**Reproducers.** `known02` waited for the unsafe election. It now gives that 90 s, as before, and otherwise starts the intact nodes, and confirms the launch once all have answered, before it publishes and rotates. `known03` no longer fails if no publisher is elected, and goes on to check that nothing is acknowledged.

@@ -10,11 +10,11 @@
 The directory is included because a backup of hard links shares the file. Renaming and `chmod` change neither value; the change time, which an earlier release used, did. A vote of an earlier release counts as intact, and is rewritten at the start.
 Only Linux was run. The code for macOS, FreeBSD and Windows was only compiled.
 
-**What remains.** A snapshot of a volume keeps both values. A voter that is rolled back in that way, while the intact voters are silent, cannot be told from one that lost power before those voters died. The same holds for a backup that an earlier release made, and on a Linux file system without birth times.
+**What remains.** A snapshot of a volume keeps both values. A voter that is rolled back in that way, while the intact voters are silent, cannot be told from one that lost power before those voters died. The same holds for the original directory that a move left behind, as a model tester showed on real processes. It also holds for a backup that an earlier release made, and on a Linux file system without birth times.
 These count against the overlap of the quorums, as before: 26 of 255. Waiting for every voter after each general restart would be safe, but one dead voter would then block it.
 Waiting for four fifths would tolerate 76, and would turn a power cut with a quarter of the voters missing into an outage that needs the operator. It was not built.
 
-**Cost in availability.** A moved or restored voter does not vote until a publisher readmits it. If more than half are moved at once, every voter must answer. If all are, the operator must run `network launch`; see [L2](bug-l2-wiped-quorum-second-chain.md). Each vote costs two more `statx` calls.
+**Cost in availability.** A moved or restored voter does not vote until a publisher readmits it. If those and the absent voters exceed half, every voter must answer, and before an election the operator must run `network launch`; see [L2](bug-l2-wiped-quorum-second-chain.md). Each vote costs two more `statx` calls.
 
 **Tests.** `TestVotersWithCopiedFilesCannotHideACertifiedRound`, `TestVoteFileIsIntactAfterARenameAndNotAfterACopy`, `TestVoteOfAnEarlierReleaseIsIntactAndItsLaterCopyIsNot` and `TestNodesThatMoveInTurnNeedNoConfirmation`.
 `TestVotersWithSnapshotsBeyondTheOverlapCannotHideACertifiedRound` is expected to fail, and shows what remains.

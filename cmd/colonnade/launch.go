@@ -28,7 +28,7 @@ func newNetworkLaunchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "launch --network PATH --api URL --token-file PATH",
 		Short: "Let a publisher start although the voters cannot rule out newer rounds",
-		Long: "Let a publisher start a new network while registered voters are absent, or continue after every voter was restored or moved. " +
+		Long: "Let a publisher start a new network while registered voters are absent, or continue after most voters were wiped, restored or moved. " +
 			"Rounds that only absent nodes know are given up, so the command shows what is missing and asks first. It applies to one election.",
 		Args: cobra.NoArgs, RunE: f.launchNetwork,
 	}

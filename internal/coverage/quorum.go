@@ -110,7 +110,10 @@ func AssessMargins(directory *membership.Directory, committees Committees, getFi
 	isLive := func(record *membership.Record) bool { return committees.CountsAsLive(getFinding(record.NodeID)) }
 	m.Sealing = assessSealing(directory, isLive)
 	if acting := committees.Acting; acting != nil {
-		m.Quorum, m.Committee.Version = assessQuorum(acting.GetQuorumStatus(directory, isLive)), acting.Version
+		canVote := func(record *membership.Record) bool {
+			return isLive(record) && !getFinding(record.NodeID).IsVoteRecovering
+		}
+		m.Quorum, m.Committee.Version = assessQuorum(acting.GetQuorumStatus(directory, canVote)), acting.Version
 		if next := committees.Registered; next != nil && next.Version > acting.Version &&
 			!slices.Equal(next.ListVoters(directory), acting.ListVoters(directory)) {
 			m.Committee.PendingVersion = next.Version

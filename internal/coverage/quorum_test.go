@@ -119,3 +119,11 @@ func TestSuspendedNetworkCannotCommit(t *testing.T) {
 	committees := FindCommittees(&network.File{IsSuspended: true}, signRegistry(t, 1, records), nil, nil, nil)
 	require.Equal(t, []string{"committing lost"}, describeRisks(AssessMargins(membership.NewDirectory(records), committees, markDown(nil))))
 }
+
+func TestRecoveringVotersCountForSealsAndNotForTheQuorum(t *testing.T) {
+	records := newRecords(100)
+	committees := Committees{Acting: signRegistry(t, 1, records).GetCommittee(), IsSealing: true}
+	getFinding := assignFinding(Finding{IsLive: true, IsVoteRecovering: true}, records[:60])
+	margins := AssessMargins(membership.NewDirectory(records), committees, getFinding)
+	require.Equal(t, []string{"committing lost", "electing lost"}, describeRisks(margins))
+}

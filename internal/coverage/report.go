@@ -16,7 +16,9 @@ type Finding struct {
 	IsLive bool
 	// IsOutdated is set if the member is known to run a version without seals and checkpoints.
 	IsOutdated bool
-	Outcome    Outcome
+	// IsVoteRecovering is set for a voter with a new or restored disk that no publisher has readmitted.
+	IsVoteRecovering bool
+	Outcome          Outcome
 	// Cell is the cell of a data failure, or zero.
 	Cell      Cell
 	CheckedAt time.Time

@@ -122,6 +122,7 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 	err = r.RunConcurrently(ctx, len(records), auditWorkerCount, func(ctx context.Context, index int) error {
 		record := records[order[index]]
 		finding, checkCount := a.auditMember(ctx, record)
+		finding.IsVoteRecovering = !finding.IsDown() && a.isVoteRecovering(ctx, record, committees.Acting)
 		mutex.Lock()
 		defer mutex.Unlock()
 		findings[record.NodeID] = finding
@@ -283,6 +284,17 @@ func (a *auditRun) auditMember(ctx context.Context, member *membership.Record) (
 		a.readInventory(ctx, member, &a.inventory)
 	}
 	return finding, checkCount
+}
+
+// isVoteRecovering reports whether member is a voter of the newest term, and states that it lacks its vote.
+func (a *auditRun) isVoteRecovering(ctx context.Context, member *membership.Record, acting *membership.Committee) bool {
+	if !member.CanVote() || !acting.HasSeat(member.NodeID) || acting.Hash != a.newestTerm.Committee || !a.newestTerm.IsSealing() {
+		return false
+	}
+	ctx, cancel := a.withTimeout(ctx, a.timeout, "no reply")
+	defer cancel()
+	reply, err := a.ReadHeadersFrom(ctx, member, 0, 1)
+	return err == nil && !reply.IsVoteIntact
 }
 
 // checkCells draws one round from each of CellCount equal parts of a.headers.

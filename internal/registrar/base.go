@@ -36,7 +36,7 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 		if tip != nil && s.isCommitteeReplaced(tip.Term) {
 			committees = s.listConsentingCommittees()
 		}
-		for _, committee := range committees {
+		for _, committee := range s.addForgottenSuccessor(committees) {
 			if cause := s.checkAnswers(committee); cause != nil {
 				err, ids = cause, committee.ListVoters(s.directory)
 			}

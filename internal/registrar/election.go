@@ -16,7 +16,21 @@ func (s *memberScan) listConsentingCommittees() []*membership.Committee {
 	if registered != nil && granted.Committee == registered.Hash && !s.isCommitteeReplaced(granted) {
 		return []*membership.Committee{s.acting, registered}
 	}
-	return []*membership.Committee{s.acting}
+	return s.addForgottenSuccessor([]*membership.Committee{s.acting})
+}
+
+// addForgottenSuccessor adds the registry's committee unless half of each of committees has answered
+// from intact disks. The others may have forgotten that it took over.
+func (s *memberScan) addForgottenSuccessor(committees []*membership.Committee) []*membership.Committee {
+	registered := s.registry.GetCommittee()
+	if registered != nil && slices.ContainsFunc(committees, func(committee *membership.Committee) bool { return !s.isHalfIntact(committee) }) {
+		return append(committees, registered)
+	}
+	return committees
+}
+
+func (s *memberScan) isHalfIntact(committee *membership.Committee) bool {
+	return 2*s.countIntactVoters(committee) >= len(committee.ListVoters(s.directory))
 }
 
 // chooseRotatedSeats returns the seats that a new registry key must sign, or nil for those of the registry. No term

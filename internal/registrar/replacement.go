@@ -99,7 +99,7 @@ func (s *memberScan) checkSilentVoters(lost []identity.NodeID) error {
 		silent := slices.DeleteFunc(slices.Clone(voters), func(id identity.NodeID) bool {
 			return s.hasAnswered(id) || !s.registry.HasMember(id) || slices.Contains(lost, id)
 		})
-		if len(silent) > 0 && 2*s.countIntactVoters(committee) < len(voters) {
+		if len(silent) > 0 && !s.isHalfIntact(committee) {
 			return fmt.Errorf("%s, so %d silent voters may be cut off with acknowledged rounds", s.describeAnswers(committee), len(silent))
 		}
 	}

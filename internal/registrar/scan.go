@@ -186,7 +186,7 @@ func (s *memberScan) checkAnswers(committee *membership.Committee) error {
 		return errNoCommittee
 	}
 	status, intactCount := s.getQuorumStatus(committee), s.countIntactVoters(committee)
-	if status.ElectionMargin >= 0 && 2*intactCount >= status.VoterCount || status.LiveCount == status.VoterCount {
+	if status.ElectionMargin >= 0 && s.isHalfIntact(committee) || status.LiveCount == status.VoterCount {
 		return nil
 	}
 	return fmt.Errorf("%d of the %d voters answered, %d with a stored vote; expected all, or %d that include half with intact disks",

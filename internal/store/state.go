@@ -77,17 +77,28 @@ func (d *Disk) ReadState(key string) ([]byte, error) {
 
 // WriteState implements Store.
 func (d *Disk) WriteState(key string, value []byte) error {
-	return d.generateState(key, func(string) ([]byte, error) { return value, nil })
+	return d.runStateWrite(key, func() error { return d.states.writeValue(key, value) })
 }
 
 // WriteStateWithID implements Store.
 func (d *Disk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
-	return d.generateState(key, func(temporaryPath string) ([]byte, error) {
+	valueBytes, reservePath := 0, filepath.Join(d.states.path, key+reserveSuffix)
+	encodeWithID := func(temporaryPath string) ([]byte, error) {
 		stateID, err := d.states.getFileID(temporaryPath)
 		if err != nil {
 			return nil, err
 		}
-		return encodeValue(stateID)
+		value, err := encodeValue(stateID)
+		valueBytes = len(value)
+		return value, err
+	}
+	return d.runStateWrite(key, func() error {
+		err := d.states.generateValue(key, encodeWithID)
+		if vfs.IsDiskFull(err) && d.states.fileSystem.Remove(reservePath) == nil {
+			err = d.states.generateValue(key, encodeWithID)
+		}
+		_ = extendReserve(d.states.fileSystem, reservePath, int64(2*valueBytes+reserveGrowthBytes)) // It keeps what fits.
+		return err
 	})
 }
 
@@ -99,7 +110,7 @@ func (d *Disk) GetStateID(key string) (string, error) {
 	return d.states.getFileID(filepath.Join(d.states.path, key))
 }
 
-func (d *Disk) generateState(key string, encodeValue func(temporaryPath string) ([]byte, error)) error {
+func (d *Disk) runStateWrite(key string, write func() error) error {
 	if err := CheckStateKey(key); err != nil {
 		return err
 	}
@@ -108,7 +119,7 @@ func (d *Disk) generateState(key string, encodeValue func(temporaryPath string) 
 	if d.isClosed {
 		return ErrClosed
 	}
-	return d.states.generateValue(key, encodeValue)
+	return write()
 }
 
 // IsCopied reports whether a value that was written with writtenID is now in another file. Without

@@ -59,6 +59,7 @@ type Store interface {
 	// lower-case letters, digits and hyphens.
 	WriteState(key string, value []byte) error
 	// WriteStateWithID is WriteState for a value that includes its own GetStateID.
+	// It also reserves the space for the next such write, which then succeeds on a full disk.
 	WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error
 	// GetStateID identifies the file that holds the value of key. The result differs in a
 	// copy of the store, but not in a snapshot of its volume. It is empty if the file

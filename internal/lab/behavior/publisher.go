@@ -75,6 +75,7 @@ type publisher struct {
 // restrictions. It calls onDisclosure, during Step, when the first chunk of a
 // column of a restricted round leaves.
 func WrapPublisher(machine *protocol.Machine, restrictions []Restriction, onDisclosure func(id round.ID, column int)) protocol.Stepper {
+	machine.AddComponents(launchOperator{machine})
 	if len(restrictions) == 0 {
 		return machine
 	}

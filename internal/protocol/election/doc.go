@@ -26,8 +26,8 @@
 // and once half of the voters, or all others, have granted the term.
 //
 // With under half of the voters intact, a poll needs the reply of every registered
-// seat and, once the committee has acted, of one intact voter. No timeout replaces
-// those, because a wiped network looks like a new one. Only LaunchConfirmed does.
+// seat. No timeout replaces those, because a wiped network looks like a new one. Only
+// LaunchConfirmed does. If that committee has signed rounds, an election always needs it.
 package election
 
 import (

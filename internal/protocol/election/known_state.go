@@ -167,8 +167,14 @@ func (k *knownState) getActiveTerm() round.Term {
 // hasActed reports whether a committee is that of the active term or of a later
 // claim. The election of the active term has retired all earlier committees.
 func (k *knownState) hasActed(known *knownCommittee) bool {
-	active, claimed := k.getActiveTerm(), known.lastClaim.getTerm()
-	return known.Hash == active.Committee && !k.isReplaced(active) || claimed.Compare(active) > 0 && !k.isReplaced(claimed)
+	claimed := known.lastClaim.getTerm()
+	return k.isActive(known) || claimed.Compare(k.getActiveTerm()) > 0 && !k.isReplaced(claimed)
+}
+
+// isActive reports whether a committee is that of the active term.
+func (k *knownState) isActive(known *knownCommittee) bool {
+	active := k.getActiveTerm()
+	return known.Hash == active.Committee && !k.isReplaced(active)
 }
 
 // findFirstCommittee returns the committee without whose consent no chain starts, or nil if it is unknown.

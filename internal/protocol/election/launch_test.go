@@ -1,11 +1,14 @@
 package election_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -44,6 +47,8 @@ func TestWipedQuorumDoesNotStartASecondChain(t *testing.T) {
 	require.Nil(t, publisher.Machine.Directory.GetRecord(intact[0].ID))
 	require.ElementsMatch(t, []identity.NodeID{intact[0].ID, intact[1].ID}, publisher.Machine.Candidate.GetStatus().PendingLaunch.SilentVoters)
 	startAll(intact...)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 1))
 	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
 }
 
@@ -155,4 +160,20 @@ func TestPublisherReportsARoundOfAnUnknownCommittee(t *testing.T) {
 	network.StoreColumns(network.GetRound(header), round.ColumnSet{}, network.FullNodes[0])
 	requireNoTerm(t, network, publisher)
 	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Message, "knows the committee of the newest round")
+}
+
+// The intact voter may have been down while the others consented to a committee that is now silent.
+func TestIntactMinorityDoesNotReplaceTheConfirmation(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	for _, node := range network.FullNodes[1:] {
+		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
+	}
+	publisher.Restart(publisher.Store.CopyFiles())
+	requireNoTerm(t, network, publisher)
+	require.True(t, slices.ContainsFunc(network.FullNodes[1].Machine.CollectProblems(), func(problem health.Problem) bool {
+		return strings.Contains(problem.Message, "does not vote")
+	}))
+	require.NoError(t, confirmLaunch(t, network, publisher, 1))
+	publisher.ReleaseCommitted()
 }

@@ -169,10 +169,10 @@ func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCo
 func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replies, voters electorate) bool {
 	votes := answers.countVotes(incumbent, voters)
 	isInformed := c.hasAllHistory(votes, answers, voters)
-	if c.known.hasActed(incumbent) {
-		// If every voter was restored, so may be the registry, which then lacks the members that know more.
-		isInformed = isInformed && (votes.intactCount > 0 || voters.isLaunchConfirmed)
-	} else {
+	if c.known.isActive(incumbent) {
+		// The registry may be restored too, and the few intact voters may have missed a later committee.
+		isInformed = isInformed && (votes.isHalfIntact() || voters.isLaunchConfirmed)
+	} else if !c.known.hasActed(incumbent) {
 		isInformed = isInformed || voters.isLaunchConfirmed
 	}
 	return votes.hasConsent() && isInformed && (!votes.dependsOnDisks() || c.hasAwaitedSilentVoters(votes))

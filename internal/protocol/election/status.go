@@ -75,7 +75,7 @@ func (c *Candidate) ListProblems() []health.Problem {
 			"and %d that may know newer rounds have not answered, such as %s.", len(silent), silent[0]).
 			WithRemedy("Start those members. If they have never run, use 'colonnade network launch'.")
 	case status.PendingLaunch != nil:
-		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because every voter has a new or restored disk, so the registry may be outdated.").
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because most voters have new or restored disks, so the registry may be outdated.").
 			WithRemedy("Start all members, and run 'colonnade network launch' with the newest registry.")
 	case quorum.Quorum == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no committee.").
@@ -99,7 +99,7 @@ func (c *Candidate) ListProblems() []health.Problem {
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the last committee have answered from an intact, writable disk.").
 			WithRemedy(lostVotersRemedy)
 	case c.isAwaitingReadmission():
-		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because members that lost their disks vote only once half of the committee has answered from an intact disk.").
+		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because members with new, restored or moved disks vote only once half of the committee has answered from an intact disk.").
 			WithRemedy(lostVotersRemedy)
 	case quorum.ColumnCount < round.DataColumnCount:
 		problem = health.TooFewMembers.NewProblem("No submission is acknowledged, because the connected committee members custody %d columns and a certificate needs %d.",
@@ -120,4 +120,15 @@ func (c *Candidate) isAwaitingReadmission() bool {
 	return c.committee.GetQuorumStatus(c.context.Directory, func(record *membership.Record) bool {
 		return c.context.Peers.Get(record.NodeID) != nil && c.reportedNonces[record.NodeID] == 0
 	}).Margin < 0
+}
+
+// ListProblems implements health.Reporter. A readmission normally takes less than one lease.
+func (v *Voter) ListProblems() []health.Problem {
+	context := v.context
+	hasSeat := v.hasSeat || context.Proof != nil && context.Proof.Committee.HasSeat(context.Config.NodeID)
+	if v.recoveryNonce == 0 || !hasSeat || v.polledAt == 0 || context.Now-v.polledAt < 3*context.Config.GetVerdictTimeout() {
+		return nil
+	}
+	return []health.Problem{health.QuorumAtRisk.NewProblem("This node does not vote, because its disk is new, restored or moved, and no publisher has readmitted it.").
+		WithRemedy("Keep this node running and tell the cooperative. The publisher's status names what it awaits.")}
 }

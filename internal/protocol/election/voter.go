@@ -2,6 +2,7 @@ package election
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type Voter struct {
 	isCatchingUp bool
 	// recoveryNonce is not 0 while the node is recovering.
 	recoveryNonce uint64
+	// polledAt is the time of the first poll that this process answered, or 0.
+	polledAt time.Duration
 	// hasSeenLiveRound shows that NewestHeader is current, even after a rollback of the volume.
 	hasSeenLiveRound bool
 	// leaseEndsAt is the end of the lease of the promised claim.
@@ -133,7 +136,7 @@ func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll, isStoreFai
 	// by a process with the same identity must, or the two would take turns.
 	isHolder := peer == holder.getNodeID() && (ownTerm.IsZero() || ownTerm.Compare(holder.getTerm()) >= 0)
 	state := v.describeState(poll.Known)
-	state.IsStoreFailing = isStoreFailing
+	state.IsStoreFailing, v.polledAt = isStoreFailing, cmp.Or(v.polledAt, v.context.Now)
 	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt && v.isCurrent(holder.getTerm())
 	// A publisher from before checkpoints must not start a claim, which would end the current term.
 	state.IsLeased = state.IsLeased ||
