@@ -22,5 +22,13 @@ These figures are from one simulated run each of `reference`, with 6,000 members
 | Its handshakes per round | 0 | 213 |
 | Its core-seconds per round | 4.97 | 5.76 |
 
+**A mistake on the way.** The first version added receivers after 0.5 s without progress. On a slow uplink, its own pushes caused that silence, and `home-publisher` collapsed to a p99 of 59 s.
+The wait now starts after twice their transfer time (`TestSlowPublisherAddsNoReceiversWhileItsPushesAreInTransit`). That scenario, simulated once each with `kzg`, at 81e0f60 and with all of these fixes:
+
+| `home-publisher` | Acceptance, p99 | Submission, p50 |
+|---|---|---|
+| 256 members, scale 8 | 3.39 s, 4.07 s | 16.2 s, 17.2 s |
+| 1,500 members, scale 4, configured rates | 3.88 s, 4.08 s | 15.1 s, 18.6 s |
+
 **Tests.** `TestCertificateAndProofSurviveAnyHalfOfTheCustodiansOnceTheyAreReported` and `TestCertificateThatMostHoldersLackHasReducedDurability` failed without the fix.
 The reproducer asserted at most 8 copies. It now stops up to 10 of the 20 members, those with a copy. It passed once, with 17 copies.

@@ -8,12 +8,16 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // fullCustodyPushCount is the number of full-custody nodes in each push.
 const fullCustodyPushCount = 2
+
+// transferTimeRatio allows for retransmissions and other traffic on the uplink.
+const transferTimeRatio = 2
 
 // distribution tracks the first copies of a certificate, or of a checkpoint's proof.
 // The other holders fetch theirs.
@@ -32,7 +36,8 @@ type distribution struct {
 
 	// isWritten is set once the publisher's own write has ended, even if it failed.
 	isWritten bool
-	pushedAt  time.Duration
+	// sentUntil is when the uplink should have carried all pushes so far.
+	sentUntil time.Duration
 	// receivers has an entry for each node that was sent the push.
 	receivers map[identity.NodeID]*receiver
 	// requiredCount ordinary members must store a copy: most of those in the first push.
@@ -62,7 +67,7 @@ func (d *distribution) start(needsMajority bool) {
 	pushedCount := d.sendPushes()
 	d.requiredCount = min(pushedCount, membership.GetQuorum(pushedCount))
 	if needsMajority {
-		d.majority = newCustodianMajority(d.context, d.number)
+		d.majority = newCustodianMajority(d.context, d.number, d.receivers)
 		d.pushToTargets()
 	}
 }
@@ -147,7 +152,7 @@ func (d *distribution) sendPushes() int {
 	for _, record := range slices.Concat(ordinary, fullCustody, publishers) {
 		d.sendPush(record)
 	}
-	d.pushedAt = d.context.Now
+	d.sentUntil = max(d.sentUntil, d.context.Now)
 	return len(ordinary)
 }
 
@@ -156,10 +161,14 @@ func (d *distribution) sendPush(record *membership.Record) {
 		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
 	}
 	d.context.Send(record.NodeID, d.push)
+	transferTime := upload.GetTransferTime(wire.GetFrameBytes(d.push), d.context.Link.GetUplink())
+	d.sentUntil = max(d.sentUntil, d.context.Now) + transferTimeRatio*transferTime
 }
 
+// repeatPushes adds no receivers while the earlier pushes may only be waiting for the uplink.
 func (d *distribution) repeatPushes() {
-	if d.context.Now-d.pushedAt >= checkPeriod {
+	isOverdue := d.context.Now-d.sentUntil >= checkPeriod
+	if isOverdue {
 		d.sendPushes()
 	}
 	if d.majority.isReached() {
@@ -171,7 +180,9 @@ func (d *distribution) repeatPushes() {
 			d.context.Peers.KeepAlive(target.connection)
 		}
 	}
-	d.majority.widenIfStalled()
+	if isOverdue {
+		d.majority.widenIfStalled()
+	}
 	d.pushToTargets()
 }
 

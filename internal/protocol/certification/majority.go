@@ -27,22 +27,28 @@ type custodianMajority struct {
 	progressAt   time.Duration
 }
 
-func newCustodianMajority(context *core.Context, number round.Number) *custodianMajority {
+// newCustodianMajority prefers receivers, which were sent a copy already, and then connected holders.
+func newCustodianMajority(
+	context *core.Context, number round.Number, receivers map[identity.NodeID]*receiver,
+) *custodianMajority {
 	directory := context.Directory
 	sources, _ := certificate.ListSources(directory, number, context.Random.Shuffle)
 	holders := certificate.ListHolders(directory, number, certificate.MinHolderCount, nil)
-	var connected, others []*membership.Record
+	var pushed, connected, others []*membership.Record
 	for _, index := range context.Random.Perm(len(holders)) {
-		if holder := holders[index]; context.Peers.Get(holder.NodeID) != nil {
+		if holder := holders[index]; receivers[holder.NodeID] != nil {
+			pushed = append(pushed, holder)
+		} else if context.Peers.Get(holder.NodeID) != nil {
 			connected = append(connected, holder)
 		} else if !context.Peers.HasFailedDial(holder.NodeID) {
 			others = append(others, holder)
 		}
 	}
-	count := min(max(certificate.MinHolderCount, len(holders)*firstTargetPercent/100+1), len(connected)+len(others))
+	ordered := slices.Concat(pushed, connected, others)
+	count := min(max(certificate.MinHolderCount, len(holders)*firstTargetPercent/100+1), len(ordered))
 	return &custodianMajority{
 		context: context, tally: seal.NewTally(directory, number), missing: sources, progressAt: context.Now,
-		firstTargets: slices.Concat(slices.Concat(connected, others)[:count], directory.ListFullCustody()),
+		firstTargets: slices.Concat(ordered[:count], directory.ListFullCustody()),
 	}
 }
 

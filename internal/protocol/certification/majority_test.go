@@ -10,9 +10,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // newDenseNetwork is newNetwork with members that have groupCount columns each.
@@ -62,4 +64,24 @@ func TestCertificateThatMostHoldersLackHasReducedDurability(t *testing.T) {
 	}
 	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return hasCertificate(network, publisher.Node, header.ID) }))
 	require.True(t, publisher.WaitForCertificate(header).IsDurabilityReduced)
+}
+
+func TestSlowPublisherAddsNoReceiversWhileItsPushesAreInTransit(t *testing.T) {
+	const memberCount = 64
+	network := protocoltest.NewCustomNetwork(t, memberCount, 1, protocoltest.SetPublisherUplink(500e3))
+	publisher := network.NewSigner(network.Publisher)
+	publisher.WaitForTerm()
+	network.Run(3 * protocoltest.Interval)
+	observe, pushCount := publisher.Observe, 0
+	publisher.Observe = func(step engine.Step) {
+		observe(step)
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if _, isPush := send.Message.(*wire.CheckpointPush); isPush {
+				pushCount++
+			}
+		}
+	}
+	publisher.ReleaseCommitted()
+	require.Less(t, pushCount, 2*certificate.MinHolderCount)
 }
