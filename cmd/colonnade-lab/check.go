@@ -29,9 +29,11 @@ func newCheckCommand() *cobra.Command {
 
 // checkHistory checks a sorted history and writes the results.
 func (f *outputFlags) checkHistory(command *cobra.Command, recorded *history.History) error {
-	violations, err := checker.Check(recorded)
+	checked, err := checker.Check(recorded)
 	if err != nil {
 		return fmt.Errorf("check history: %w", err)
 	}
-	return f.writeResults(command, recorded, report.Build(recorded, violations))
+	result := report.Build(recorded, checked.Violations)
+	result.SkippedRules = checked.SkippedRules
+	return f.writeResults(command, recorded, result)
 }

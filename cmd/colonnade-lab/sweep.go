@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -54,12 +56,12 @@ func newSweepCommand() *cobra.Command {
 	return command
 }
 
-// runSweep prints the first violation of each schedule that has one.
+// runSweep prints the first violation of each schedule that has one, and how many schedules skipped each rule.
 func runSweep(ctx context.Context, output io.Writer, generateScenario func(seed uint64) string, firstSeed, count uint64, workerCount int) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
 	var mutex sync.Mutex
-	failedCount := 0
+	failedCount, skipCounts := 0, map[string]int{}
 	for offset := uint64(0); offset < count && ctx.Err() == nil; offset++ {
 		group.Go(func() error {
 			result, err := simulateSchedule(ctx, generateScenario(firstSeed+offset))
@@ -71,7 +73,12 @@ func runSweep(ctx context.Context, output io.Writer, generateScenario func(seed 
 			if err != nil {
 				failedCount++
 				fmt.Fprintf(output, "seed %d: %v\n", firstSeed+offset, err)
-			} else if violations := result.Report.Violations; len(violations) > 0 {
+				return nil
+			}
+			for _, skipped := range result.Report.SkippedRules {
+				skipCounts[skipped.Rule+": "+skipped.Reason]++
+			}
+			if violations := result.Report.Violations; len(violations) > 0 {
 				failedCount++
 				first := violations[0]
 				fmt.Fprintf(output, "seed %d: %d violations, first: promise %d, %s, round %d: %s\n",
@@ -82,6 +89,9 @@ func runSweep(ctx context.Context, output io.Writer, generateScenario func(seed 
 	}
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	for _, description := range slices.Sorted(maps.Keys(skipCounts)) {
+		fmt.Fprintf(output, "skipped in %d schedules: %s\n", skipCounts[description], description)
 	}
 	if failedCount > 0 {
 		return fmt.Errorf("%d of %d schedules have a violation", failedCount, count)

@@ -32,6 +32,7 @@ func (c *checker) checkAcceptance() {
 		}
 	}
 	c.checkEquivocationOrder()
+	c.checkSealOrder()
 	draws := map[*roundModel][]round.ColumnSet{}
 	for _, node := range c.nodes {
 		if !node.isHonest() {
@@ -39,8 +40,12 @@ func (c *checker) checkAcceptance() {
 		}
 		accepted := c.checkVerdicts(node)
 		for _, released := range c.roundList {
-			c.checkSamplingDeadline(node, released)
-			c.checkSealDeadline(node, released)
+			if len(released.variants) > 1 {
+				c.skipRule("sampling and acceptance deadlines", "the publisher equivocated", released.Round)
+			} else {
+				c.checkSamplingDeadline(node, released)
+				c.checkSealDeadline(node, released)
+			}
 			verdict, isAccepted := accepted[released]
 			if samples, isValid := parseColumns(verdict.SampledColumns); isAccepted && isValid && len(verdict.CustodyColumns) <= maxComparedGroupCount {
 				draws[released] = append(draws[released], samples)
@@ -92,6 +97,7 @@ func (c *checker) checkVerdicts(node *nodeModel) map[*roundModel]history.Verdict
 			c.addViolation(promiseAcceptance, node, verdict.Round, verdict.At, "accepted header %v, which was never released", verdict.HeaderHash)
 		case verdict.Status == statusAccepted:
 			c.checkVerdictColumns(node, released, verdict)
+			c.checkVerdictSeal(node, released, verdict)
 			if previous, isKnown := accepted[released]; isKnown {
 				c.checkVerdictUnchanged(node, released, previous, verdict)
 			}
@@ -181,7 +187,7 @@ func (c *checker) checkOpenVerdict(node *nodeModel, released *roundModel, verdic
 func (c *checker) checkSamplingDeadline(node *nodeModel, released *roundModel) {
 	// Before seals, a publisher had a verdict only on the rounds whose certificate it saw.
 	isExempt := node.isPublisher() && !released.Term.IsSealing()
-	if released.isPreloaded || len(released.variants) > 1 || isExempt || !node.hasJoined(released.At-1) {
+	if released.isPreloaded || isExempt || !node.hasJoined(released.At-1) {
 		return
 	}
 	period := span{released.At, min(node.getSamplingTime(released), c.end)}

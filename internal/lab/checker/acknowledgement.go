@@ -53,8 +53,24 @@ func (c *checker) checkReference(submission history.Submission) {
 		} else if released.Term.IsSealing() && released.sealedAt > submission.End {
 			c.addViolation(promiseAcknowledgement, publisher, release.Round, submission.End,
 				"acknowledged submission %d without a seal", submission.Number)
+		} else if released.Term.IsSealing() && !c.isCommitted(released, submission.End) {
+			if c.mayLackRecords(publisher, span{submission.End, submission.End.Add(storageTime)}) {
+				c.skipRule("checkpoint before acknowledgement", reasonEndedProcess, release.Round)
+				continue
+			}
+			c.addViolation(promiseAcknowledgement, publisher, release.Round, submission.End,
+				"acknowledged submission %d before its checkpoint", submission.Number)
 		}
 	}
+}
+
+// isCommitted reports whether a checkpoint had decided the round by until. Every term starts with one.
+func (m *model) isCommitted(released *roundModel, until history.Time) bool {
+	return m.findNewestTerm(until).Term.Compare(released.Term) > 0 ||
+		slices.ContainsFunc(m.Checkpoints, func(checkpoint history.Transition) bool {
+			last, _ := m.findVariant(round.ID{Number: checkpoint.Round, Hash: checkpoint.HeaderHash})
+			return checkpoint.At <= until && last != nil && last.Term == released.Term && last.Round >= released.Round
+		})
 }
 
 // checkReply verifies that a publisher with a working disk answers in bounded time.
@@ -69,11 +85,27 @@ func (c *checker) checkReply(submission history.Submission) {
 			"submission %d had no reply %v after the last commit, expected at most %v",
 			submission.Number, submission.End.Sub(progressAt), limit)
 	}
+	// A simulated queue has no size limit.
+	if c.isSimulated() && submission.Outcome == "queue_full" && !c.isExpiring(submission) {
+		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End,
+			"submission %d has outcome queue_full, although its first round was not about to expire", submission.Number)
+	}
 	// The lab records a timeout for a request that the end of the run cuts short.
 	if !slices.Contains(retryableOutcomes, submission.Outcome) && submission.Outcome != history.OutcomeOK && submission.Outcome != history.OutcomeTimeout {
 		c.addViolation(promiseAcknowledgement, publisher, 0, submission.End, "submission %d has outcome %q, expected a reference or a retryable error (error %q)",
 			submission.Number, submission.Outcome, submission.Error)
 	}
+}
+
+// isExpiring reports whether, at its reply, a part of the submission was half a retention window old, in rounds or in time.
+func (m *model) isExpiring(submission history.Submission) bool {
+	roundCount := m.Run.RetentionRounds / 2
+	return slices.ContainsFunc(m.Releases, func(release history.Release) bool {
+		successors := m.rounds[release.Round+roundCount]
+		isOld := submission.End.Sub(release.At) >= time.Duration(roundCount)*m.Run.Interval ||
+			len(successors) > 0 && successors[0].At <= submission.End
+		return isOld && slices.ContainsFunc(release.Parts, func(part history.Part) bool { return part.Submission == submission.Number })
+	})
 }
 
 // findLastCommit returns when a publisher last committed a checkpoint by until.

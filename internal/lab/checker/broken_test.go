@@ -170,8 +170,9 @@ to_class = "full"
 [checks]
 reads_per_node = 16
 `, defects)
-	violations, err := Check(recorded)
+	result, err := Check(recorded)
 	require.NoError(t, err)
+	violations := result.Violations
 	assertViolation(t, violations, promiseAcceptance, "member-0", "8 distinct columns")
 	assertViolation(t, violations, promiseServing, "member-1", "SHA-256")
 	assertViolation(t, violations, promiseCustody, "member-2", "throttled")
@@ -180,8 +181,9 @@ reads_per_node = 16
 		assert.Contains(t, defects, violation.Node, "%+v", violation)
 	}
 	// The run ends before the deadlines of the default interval.
-	violations, err = checkHistory(recorded, 4*time.Second)
+	result, err = checkHistory(recorded, 4*time.Second)
 	require.NoError(t, err)
+	violations = result.Violations
 	assertViolation(t, violations, promiseRebuilding, "member-3", "after the rebuild deadline")
 	assertViolation(t, violations, promiseRecovery, "member-3", "live custodian lacks")
 }
@@ -195,8 +197,9 @@ settle = "4s"
 # A start makes the lab read verdicts, here before the publisher signs round 1 again.
 event = [{ action = "restart", round = 1, offset = "-20s", share = 1, duration = "100ms" }]
 `, map[string]defect{"*": defectVolatileStore})
-	violations, err := Check(recorded)
+	result, err := Check(recorded)
 	require.NoError(t, err)
+	violations := result.Violations
 	assertViolation(t, violations, promiseAcceptance, "member-0", "after it was accepted")
 	assertViolation(t, violations, promiseRecovery, "", "recovery failed")
 	assertViolation(t, violations, promiseAcknowledgement, "publisher-0", "superseded")

@@ -31,21 +31,27 @@ const (
 // deadlines. A shorter interval does not shorten them.
 const defaultInterval = 12 * time.Second
 
-// Check returns the violations in a sorted history, ordered by time. Repeated
-// violations of one rule by one node in one round are reported once, with their
-// count. An error means that the history is malformed.
-func Check(recorded *history.History) ([]history.Violation, error) {
+// Result is what the checker finds in a history.
+type Result struct {
+	// Violations is ordered by time. Repeated violations of one rule by one node
+	// in one round are reported once, with their count.
+	Violations   []history.Violation
+	SkippedRules []history.SkippedRule
+}
+
+// Check applies all rules to a sorted history. An error means that the history is malformed.
+func Check(recorded *history.History) (Result, error) {
 	return checkHistory(recorded, max(recorded.Run.Interval, defaultInterval))
 }
 
 // checkHistory is Check with the duration of one round in a deadline as a parameter.
-func checkHistory(recorded *history.History, roundTime time.Duration) ([]history.Violation, error) {
+func checkHistory(recorded *history.History, roundTime time.Duration) (Result, error) {
 	if err := validateHistory(recorded); err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	c := &checker{model: newModel(recorded, roundTime), repeatCounts: map[violationKey]int{}}
 	if err := c.computeColumnDigests(); err != nil {
-		return nil, err
+		return Result{}, err
 	}
 	c.checkRun()
 	c.checkAcceptance()
@@ -63,7 +69,7 @@ func checkHistory(recorded *history.History, roundTime time.Duration) ([]history
 		}
 	}
 	slices.SortStableFunc(c.violations, func(a, b history.Violation) int { return cmp.Compare(a.At, b.At) })
-	return c.violations, nil
+	return Result{Violations: c.violations, SkippedRules: c.skippedRules}, nil
 }
 
 type violationKey struct {
@@ -78,6 +84,7 @@ type checker struct {
 	violations   []history.Violation
 	keys         []violationKey
 	repeatCounts map[violationKey]int
+	skippedRules []history.SkippedRule
 }
 
 // addViolation records a violation. node is nil and number is 0 if none applies.
@@ -92,6 +99,22 @@ func (c *checker) addViolation(promise int, node *nodeModel, number round.Number
 		violation.Node = node.Name
 	}
 	c.violations, c.keys = append(c.violations, violation), append(c.keys, key)
+}
+
+// skipRule records that rule was not applied to the rounds with numbers, or without any to the whole run.
+func (c *checker) skipRule(rule, reason string, numbers ...round.Number) {
+	index := slices.IndexFunc(c.skippedRules, func(other history.SkippedRule) bool {
+		return other.Rule == rule && other.Reason == reason
+	})
+	if index < 0 {
+		index, c.skippedRules = len(c.skippedRules), append(c.skippedRules, history.SkippedRule{Rule: rule, Reason: reason})
+	}
+	skipped := &c.skippedRules[index]
+	for _, number := range numbers {
+		if position, isListed := slices.BinarySearch(skipped.Rounds, number); !isListed {
+			skipped.Rounds = slices.Insert(skipped.Rounds, position, number)
+		}
+	}
 }
 
 // validateHistory rejects the values that the model cannot represent. The

@@ -26,8 +26,9 @@ func runHistoryCases(t *testing.T, promise int, cases []historyCase) {
 			f := newFixture(t, plan)
 			testCase.change(f)
 			f.Sort()
-			violations, err := Check(f.History)
+			result, err := Check(f.History)
 			require.NoError(t, err)
+			violations := result.Violations
 			if testCase.expected == "" {
 				require.Empty(t, violations)
 				return
@@ -208,10 +209,23 @@ func TestCustodyRules(t *testing.T) {
 			f.addStatus(memberIndex, 8, 30)
 		}},
 		{"set shrinks with the disk", "expected at least 16", func(f *fixture) { shrinkAfterWipe(f) }},
-		{"provisional set after a disk loss", "", func(f *fixture) { shrinkAfterWipe(f).IsCustodyProvisional = true }},
+		{"provisional set after a wipe", "expected at least 16", func(f *fixture) { shrinkAfterWipe(f).IsCustodyProvisional = true }},
+		{"provisional set after a restore", "", func(f *fixture) {
+			shrinkAfterWipe(f).IsCustodyProvisional = true
+			for index, fault := range f.Faults {
+				if fault.Action == scenario.ActionWipeDisk {
+					f.Faults[index].Action = scenario.ActionRestoreDisk
+				}
+			}
+		}},
 		{"rise is lost with the disk inside a partition", "expected at least 16", func(f *fixture) { wipeAfterIsolatedRise(f, 28) }},
 		{"no set after a disk loss", "", func(f *fixture) {
 			status := shrinkAfterWipe(f)
+			status.AdvertisedColumns, status.IsCustodyProvisional = nil, true
+		}},
+		{"no set long after a disk loss", "states no custody set", func(f *fixture) {
+			f.restartMember(30, scenario.ActionKill, scenario.ActionWipeDisk)
+			status := f.addStatus(memberIndex, 8, 70)
 			status.AdvertisedColumns, status.IsCustodyProvisional = nil, true
 		}},
 		{"no set with an intact disk", "expected at least 8", func(f *fixture) {

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -33,7 +35,8 @@ func (c *checker) checkStatuses(node *nodeModel) {
 	previousCount, knownAt := 0, minTime
 	for _, status := range node.statuses {
 		if status.AdvertisedColumns == nil && status.IsCustodyProvisional && node.findLastDamage(status.End) >= knownAt {
-			continue // The node states no set until its new disk has the advertisement.
+			c.checkUnknownCustody(node, status)
+			continue
 		}
 		knownAt = status.At
 		advertised, isValid := parseColumns(status.AdvertisedColumns)
@@ -46,8 +49,8 @@ func (c *checker) checkStatuses(node *nodeModel) {
 		if node.findLastCustodyChange(c.getWindowStart(status.End)) == minTime {
 			expectedCount = max(expectedCount, previousCount)
 		}
-		// After a disk loss only peers know a count that the configuration does not have.
-		lostAt := node.findLastDiskLoss(status.End)
+		// A restored snapshot looks intact, so only peers know of a later rise.
+		lostAt := node.findLastFault(status.End, scenario.ActionRestoreDisk)
 		isRecovering := status.At.Sub(lostAt) < c.getLivenessLimit() ||
 			!node.isReachable(span{status.At.Add(-c.roundTime), status.At})
 		if lostAt != minTime && isRecovering && status.IsCustodyProvisional {
@@ -58,6 +61,22 @@ func (c *checker) checkStatuses(node *nodeModel) {
 		if advertised.Len() < expectedCount {
 			c.addViolation(promiseCustody, node, 0, status.At, "advertises %d columns, expected at least %d", advertised.Len(), expectedCount)
 		}
+	}
+}
+
+// checkUnknownCustody verifies that a node with a new disk states a set within the liveness limit,
+// if three quarters of the nodes can answer its record check.
+func (c *checker) checkUnknownCustody(node *nodeModel, status history.Status) {
+	window, healthyCount := span{status.At.Add(-c.getLivenessLimit()), status.At}, 0
+	for _, other := range c.nodes {
+		if other.isHonest() && other.isHealthy(window) {
+			healthyCount++
+		}
+	}
+	hasRun := slices.ContainsFunc(c.roundList, func(released *roundModel) bool { return !released.isPreloaded && released.At <= window.start })
+	if hasRun && 4*healthyCount >= 3*len(c.nodes) && node.isHealthy(window) && node.isRegistered(window) &&
+		node.findLastDamage(status.End) < window.start {
+		c.addViolation(promiseCustody, node, 0, status.At, "states no custody set after %v among healthy nodes", c.getLivenessLimit())
 	}
 }
 

@@ -88,13 +88,15 @@ func (m *model) isVerdictPossible(released *roundModel, stored storedRound) bool
 	if !released.Term.IsSealing() {
 		return !stored.node.isPublisher()
 	}
-	return !stored.IsSampled || m.canSeal(released, span{m.inventoryAt, m.inventoryAt}) ||
+	return !stored.IsSampled ||
+		m.canSeal(released, span{m.inventoryAt, m.inventoryAt}) && m.isContinuedByNewestTerm(released, m.inventoryAt) ||
 		slices.ContainsFunc(released.variants[0].stores, func(other storedRound) bool { return other.IsAccepted })
 }
 
 // checkInventories verifies the stores at the end of a simulation.
 func (c *checker) checkInventories() {
 	if len(c.Inventories) == 0 {
+		c.skipRule("final content of the stores", "only a simulation records it")
 		return
 	}
 	c.visitOutstanding(func(stored storedRound) {

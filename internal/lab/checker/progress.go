@@ -61,7 +61,8 @@ func (c *checker) checkQueueProgress(submission history.Submission) {
 			return
 		}
 		if released.At > submission.At && len(released.Fragments) > 0 {
-			return // Long submissions share the rounds, and may all end late.
+			c.skipRule("progress of the queue", "long submissions share the rounds, and may all end late", released.Round)
+			return
 		} else if released.At > submission.At {
 			roundCount++
 		}
@@ -141,10 +142,18 @@ func (m *model) canElect(period span) bool {
 		slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isPublisher() && node.isHealthy(period) })
 }
 
-// countHealthyVoters counts the voters that were honest and healthy throughout period,
-// or none if they have fewer than 64 columns among them. Unless all were, a member that
-// lost its disk counts only once a later certificate shows that it could recover.
-func (m *model) countHealthyVoters(period span) (voters fraction) {
+// countHealthyVoters is surveyVoters, but counts none if they have fewer than 64 columns among them.
+func (m *model) countHealthyVoters(period span) fraction {
+	voters, columns := m.surveyVoters(period)
+	if columns.Len() < round.DataColumnCount {
+		voters.matching = 0
+	}
+	return voters
+}
+
+// surveyVoters counts the voters that were honest and healthy throughout period, and returns their columns.
+// Unless all were, a member that lost its disk counts only once a later certificate shows that it could recover.
+func (m *model) surveyVoters(period span) (voters fraction, columns round.ColumnSet) {
 	recoveredAt := minTime
 	for _, certificate := range m.Certificates {
 		if certificate.At <= period.start && !m.isDelayedByPause(certificate) {
@@ -153,7 +162,6 @@ func (m *model) countHealthyVoters(period span) (voters fraction) {
 	}
 	isWorking := func(node *nodeModel) bool { return node.isHonest() && node.isHealthy(period) }
 	isComplete := !slices.ContainsFunc(m.nodes, func(node *nodeModel) bool { return node.isVoter() && !isWorking(node) })
-	var columns round.ColumnSet
 	for _, node := range m.nodes {
 		lostAt, recovery := node.findLastDiskLoss(period.end), span{recoveredAt.Add(-m.roundTime), recoveredAt}
 		canVote := isComplete || lostAt == minTime && !node.IsAbsent || lostAt < recovery.start && node.isHealthy(recovery)
@@ -170,10 +178,7 @@ func (m *model) countHealthyVoters(period span) (voters fraction) {
 			voters.total++
 		}
 	}
-	if columns.Len() < round.DataColumnCount {
-		voters.matching = 0
-	}
-	return voters
+	return voters, columns
 }
 
 // isDelayedByPause reports whether a publisher formed a certificate as it resumed. Its receipts then precede the pause.

@@ -29,6 +29,9 @@ func (c *checker) checkRecovery() {
 	deadlines := map[*roundModel]history.Time{}
 	for _, released := range c.roundList {
 		deadlines[released] = c.getStorageDeadline(released)
+		if !released.isPreloaded && released.Behavior != scenario.ReleaseHonest && released.firstAcceptedAt != maxTime {
+			c.skipRule("storage deadline after the first acceptance", "the release was dishonest", released.Round)
+		}
 		c.checkCommitDeadline(promiseRecovery, released, released.HeaderHash, deadlines[released], "the first acceptance")
 		c.checkSealEvidence(released)
 		// A seal of reduced durability may rest on the other nodes' copies, as far as checkSealEvidence allows.

@@ -33,6 +33,7 @@ func (c *checker) checkRun() {
 		}
 	}
 	c.checkTraffic()
+	c.checkCommitRecords()
 }
 
 func (c *checker) checkAnswered(node *nodeModel, request history.Request, route string) {
@@ -45,7 +46,9 @@ func (c *checker) checkAnswered(node *nodeModel, request history.Request, route 
 func (c *checker) checkTraffic() {
 	firstLiveIndex := slices.IndexFunc(c.roundList, func(released *roundModel) bool { return !released.isPreloaded })
 	if firstLiveIndex < 0 || len(c.Acceptances) == 0 {
-		if !c.isAcceptanceImpossible(firstLiveIndex) {
+		if c.isAcceptanceImpossible(firstLiveIndex) {
+			c.skipRule("all rules about accepted rounds", "the faults allowed no acceptance")
+		} else {
 			c.addViolation(promiseNone, nil, 0, c.end, "insufficient traffic: no live round was released and accepted")
 		}
 		return

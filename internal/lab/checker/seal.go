@@ -9,8 +9,46 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// minReductionDelay is the least time for which a publisher awaits ordinary custodians that cover every column.
+// A publisher awaits ordinary custodians that cover every column for half an interval, and at least minReductionDelay.
 const minReductionDelay = 2500 * time.Millisecond
+
+// checkSealOrder verifies that no node accepts a round of a sealing term before it has the seal.
+func (c *checker) checkSealOrder() {
+	type nodeRound struct {
+		node     int
+		released *roundModel
+	}
+	sealTimes := map[nodeRound]history.Time{}
+	for _, seal := range slices.Backward(c.Seals) {
+		released, _ := c.findRound(seal.Round, seal.HeaderHash, seal.At)
+		sealTimes[nodeRound{seal.Node, released}] = seal.At
+	}
+	for _, acceptance := range c.Acceptances {
+		node := c.nodes[acceptance.Node]
+		released, _ := c.findRound(acceptance.Round, acceptance.HeaderHash, acceptance.At)
+		sealedAt, isSealed := sealTimes[nodeRound{node.Index, released}]
+		switch {
+		case released == nil || !released.Term.IsSealing() || !node.isHonest() || isSealed && sealedAt <= acceptance.At:
+		case c.mayLackRecords(node, span{released.At, acceptance.At}):
+			c.skipRule("seal before acceptance", reasonEndedProcess, released.Round)
+		default:
+			c.addViolation(promiseAcceptance, node, released.Round, acceptance.At, "accepted without the seal")
+		}
+	}
+}
+
+// checkVerdictSeal verifies an "accepted" of the API, which may precede the node's own record of the seal.
+func (c *checker) checkVerdictSeal(node *nodeModel, released *roundModel, verdict history.Verdict) {
+	if !released.Term.IsSealing() || released.sealedAt <= verdict.End.Add(c.getClockError()) {
+		return
+	}
+	period := span{released.At, verdict.End.Add(storageTime)}
+	if slices.ContainsFunc(c.nodes, func(other *nodeModel) bool { return other.isPublisher() && c.mayLackRecords(other, period) }) {
+		c.skipRule("seal before acceptance", reasonEndedProcess, released.Round)
+	} else {
+		c.addViolation(promiseAcceptance, node, released.Round, verdict.End, "status is accepted before any node has the seal")
+	}
+}
 
 // checkSealEvidence verifies that, at a round's first acceptance, any half of
 // each column's custodians had stored enough to rebuild it.
@@ -24,17 +62,17 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 			"sealed, although a higher term superseded this round")
 	}
 	acceptedAt := released.firstAcceptedAt
-	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime || !c.hasAllCommits() {
+	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime ||
+		c.skipWithoutCommits("custodians' copies at the first acceptance", released, acceptedAt) {
 		return
 	}
+	c.checkSealQuorum(released)
 	var counts custodianCounts
 	ownWrite := span{released.At.Add(-c.roundTime), released.At.Add(storageTime)}
 	for _, node := range c.nodes {
 		stored := node.listCommittedColumns(released, round.Hash{}, acceptedAt.Add(c.getClockError()))
 		custody := c.getKnownCustody(node, released, acceptedAt)
-		// A process may end before it reports a commit.
-		isUnreported := !c.isSimulated() && node.stopped.hasOverlap(span{released.At, acceptedAt.Add(storageTime)})
-		if !node.isHonest() || isUnreported {
+		if !node.isHonest() || c.mayLackRecords(node, span{released.At, acceptedAt.Add(storageTime)}) {
 			stored = round.AllColumns()
 		}
 		// A publisher's commit of its own round has no record. The store refuses its sampling without it.
@@ -53,6 +91,34 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 	if count := counts.countSealableColumns(released.isDurabilityReduced); count < round.DataColumnCount {
 		c.addViolation(promiseRecovery, nil, released.Round, acceptedAt,
 			"accepted while most custodians of only %d columns had stored them", count)
+	}
+}
+
+// checkSealQuorum verifies that most voters had stored a round at its first acceptance,
+// unless a later round existed, whose receipts count for it.
+func (c *checker) checkSealQuorum(released *roundModel) {
+	until := released.firstAcceptedAt.Add(c.getClockError())
+	if slices.ContainsFunc(c.rounds[released.Round+1], func(next *roundModel) bool { return next.At <= until }) {
+		return
+	}
+	var voters fraction
+	for _, node := range c.nodes {
+		if node.findLastFault(until, scenario.ActionRegister, scenario.ActionUnregister) != minTime {
+			c.skipRule("voters' copies at the first acceptance", "the committee may have changed", released.Round)
+			return
+		}
+		if !node.isVoter() {
+			continue
+		}
+		voters.total++
+		if !node.listCommittedColumns(released, round.Hash{}, until).IsEmpty() || !node.isHonest() ||
+			c.mayLackRecords(node, span{released.At, until.Add(storageTime)}) {
+			voters.matching++
+		}
+	}
+	if !voters.isMajority() {
+		c.addViolation(promiseRecovery, nil, released.Round, released.firstAcceptedAt,
+			"accepted while only %d of %d voters had stored it", voters.matching, voters.total)
 	}
 }
 
@@ -86,7 +152,7 @@ func (m *model) mayReduceDurability(released *roundModel) bool {
 			counts.addNode(node, m.getKnownCustody(node, released, released.sealedAt), round.ColumnSet{})
 		}
 	}
-	wait := span{released.sealedAt.Add(-minReductionDelay), released.sealedAt}
+	wait := span{released.sealedAt.Add(-max(minReductionDelay, m.Run.Interval/2)), released.sealedAt}
 	return counts.hasUncoveredColumn() ||
 		wait.start > released.At && m.countHealthyHolders(released, wait).countSealableColumns(false) < round.DataColumnCount
 }
@@ -95,7 +161,7 @@ func (m *model) mayReduceDurability(released *roundModel) bool {
 // most custodians, a quorum and a publisher are within reach.
 func (c *checker) checkSealDeadline(node *nodeModel, released *roundModel) {
 	sampledAt, end := node.getSamplingTime(released), min(node.getAcceptanceTime(released), c.end)
-	if sampledAt == maxTime || len(released.variants) > 1 {
+	if sampledAt == maxTime {
 		return
 	}
 	// All nodes share the windows, so that canSeal is computed once for each.
@@ -103,12 +169,16 @@ func (c *checker) checkSealDeadline(node *nodeModel, released *roundModel) {
 	first := released.At.Add(sampledAt.Sub(released.At).Truncate(step) + step)
 	for start := first; start.Add(c.getLivenessLimit()) <= end; start = start.Add(step) {
 		window := span{start, start.Add(c.getSealLimit(start))}
-		if window.end <= end && released.isCurrent(window.end) && c.isRetained(released, window.end) &&
-			node.isHealthy(window) && node.findLastDamage(window.end) < released.At && c.canSeal(released, window) {
+		if window.end > end || !released.isCurrent(window.end) || !c.isRetained(released, window.end) ||
+			!node.isHealthy(window) || node.findLastDamage(window.end) >= released.At || !c.canSeal(released, window) {
+			continue
+		}
+		if c.isContinuedByNewestTerm(released, window.end) {
 			c.addViolation(promiseAcceptance, node, released.Round, window.end,
 				"sampled but still pending after most custodians and a publisher were healthy for %v", window.end.Sub(start))
 			return
 		}
+		c.skipRule("acceptance deadline", "no current term has released the round or a descendant", released.Round)
 	}
 }
 
@@ -126,8 +196,10 @@ func (m *model) canSeal(released *roundModel, period span) bool {
 	if result, isKnown := released.sealable[period]; isKnown {
 		return result
 	}
+	// Unlike a certificate, a seal needs no 64 columns among the voters.
+	voters, _ := m.surveyVoters(period)
 	released.sealable[period] = m.countHealthyHolders(released, period).countSealableColumns(true) >= round.DataColumnCount &&
-		m.canPublish(period) && m.isContinuedByNewestTerm(released, period.end)
+		(m.canElect(period) || m.hasHealthyLeader(period) && voters.isMajority())
 	return released.sealable[period]
 }
 
@@ -169,11 +241,4 @@ func (n *nodeModel) getHighestCount(until history.Time) int {
 		}
 	}
 	return groupCount
-}
-
-// hasAllCommits reports whether the history has every node's commits.
-func (m *model) hasAllCommits() bool {
-	return len(m.Commits) > 0 && !slices.ContainsFunc(m.Faults, func(fault history.Fault) bool {
-		return fault.Cause == history.CauseHostFailure && fault.Action != scenario.ActionStart
-	})
 }

@@ -22,8 +22,9 @@ func (f *fixture) sealRound() {
 	f.extendRun()
 	f.Terms[0].Term.Nonce = round.NewSealingNonce(1)
 	f.Releases[8].Term = f.Terms[0].Term
-	f.Seals = []history.Seal{{Transition: newTransition(scenario.PublisherIndex, 108.8)}}
+	f.Checkpoints = []history.Transition{newTransition(scenario.PublisherIndex, 108.95)}
 	for _, node := range f.plan.Nodes {
+		f.Seals = append(f.Seals, history.Seal{Transition: newTransition(node.Index, 108.8)})
 		columns := history.Columns{ColumnSet: node.Columns}
 		f.Commits = append(f.Commits, history.Commit{Transition: newTransition(node.Index, 108.4), Columns: columns})
 		f.Samplings = append(f.Samplings, newTransition(node.Index, 108.6))
@@ -43,9 +44,29 @@ func (f *fixture) addEmptyRound() {
 	f.Certificates = append(f.Certificates, history.Certificate{
 		At: next.At, Round: next.Round, HeaderHash: next.HeaderHash,
 	})
-	f.Seals = append(f.Seals, history.Seal{Transition: *history.NewTransition(next.GetID(), 0, next.At)})
 	for _, node := range f.Nodes {
+		f.Seals = append(f.Seals, history.Seal{Transition: *history.NewTransition(next.GetID(), node.Index, next.At)})
 		f.Acceptances = append(f.Acceptances, *history.NewTransition(next.GetID(), node.Index, next.At))
+	}
+}
+
+func (f *fixture) removeMemberSeal() { f.Seals = slices.Delete(f.Seals, memberIndex, memberIndex+1) }
+
+// sealWithReducedDurability moves the seal of acknowledgedRound and all that depends on it to a second.
+func (f *fixture) sealWithReducedDurability(second float64) {
+	at := convertSecond(second)
+	for index := range f.Seals {
+		f.Seals[index].At, f.Seals[index].IsDurabilityReduced = at, true
+		f.keepPending(index)
+		f.addAcceptance(index, acknowledgedRound.Number, second)
+	}
+	f.Checkpoints[0].At, f.Submissions[0].End = at, at
+}
+
+// limitCommittee leaves seats only to the last voterCount nodes.
+func (f *fixture) limitCommittee(voterCount int) {
+	for index := range f.Nodes {
+		f.Nodes[index].HasSeat = index >= len(f.Nodes)-voterCount
 	}
 }
 
@@ -103,6 +124,29 @@ func TestSampledRoundRules(t *testing.T) {
 		{"healthy", "", func(f *fixture) { f.addInventories(); f.addPendingVerdict("pending", 1) }},
 		{"sampled round is unavailable", "expected pending", func(f *fixture) { f.addPendingVerdict("unavailable", 1) }},
 		{"sampling is forgotten", "without sampled_at", func(f *fixture) { f.addPendingVerdict("pending", 0) }},
+		{"acceptance without a seal", "accepted without the seal", (*fixture).removeMemberSeal},
+		{"acceptance before the seal", "accepted without the seal", func(f *fixture) { f.Seals[memberIndex].At = convertSecond(109.1) }},
+		{"kill before the record of the seal", "", func(f *fixture) {
+			f.removeMemberSeal()
+			f.addFault(memberIndex, scenario.ActionKill, 108.7)
+			f.addFault(memberIndex, scenario.ActionStart, 108.8)
+		}},
+		{"kill before the release, and no seal", "accepted without the seal", func(f *fixture) {
+			f.removeMemberSeal()
+			f.restartMember(107.2, scenario.ActionKill)
+		}},
+		{"verdict before any seal", "before any node has the seal", func(f *fixture) {
+			f.addVerdict(memberIndex, 9, 108.6).HeaderHash = acknowledgedRound.Hash
+		}},
+		{"pending with a quorum that has few columns", "still pending", func(f *fixture) {
+			f.keepPending(memberIndex)
+			f.limitCommittee(3)
+		}},
+		{"pending without a quorum", "", func(f *fixture) {
+			f.keepPending(memberIndex)
+			f.limitCommittee(3)
+			f.killMembers(2)
+		}},
 		{"seal never arrives", "still pending", func(f *fixture) { f.keepPending(memberIndex) }},
 		{"publisher has no verdict", "still pending", func(f *fixture) { f.keepPending(scenario.PublisherIndex) }},
 		{"pending without a publisher", "", func(f *fixture) {
@@ -155,6 +199,7 @@ func TestStorageRules(t *testing.T) {
 				f.Commits[node.Index].Columns.ColumnSet = f.getColumns(node.Index, 127)
 			}
 			for _, node := range f.Nodes[memberIndex+14:] {
+				f.Nodes[node.Index].HasSeat = false
 				f.delayNode(node.Index, 112)
 			}
 		}},
@@ -169,6 +214,33 @@ func TestStorageRules(t *testing.T) {
 			f.Releases = append(f.Releases, variant)
 		}},
 		{"needless reduction", "every column has", func(f *fixture) { f.Seals[0].IsDurabilityReduced = true }},
+		{"reduction among healthy members", "every column has", func(f *fixture) { f.sealWithReducedDurability(114.5) }},
+		{"reduction after the wait for stopped members", "", func(f *fixture) {
+			f.hitOtherMembers(scenario.ActionKill, 108.5)
+			f.sealWithReducedDurability(114.5)
+		}},
+		{"reduction before the wait ends", "every column has", func(f *fixture) {
+			f.hitOtherMembers(scenario.ActionKill, 108.5)
+			f.sealWithReducedDurability(112)
+		}},
+		{"most custodians were down since before the release", "most custodians of only", func(f *fixture) {
+			for _, node := range f.Nodes[memberIndex+14:] {
+				f.addFault(node.Index, scenario.ActionKill, 100)
+				f.addFault(node.Index, scenario.ActionStart, 111)
+				f.delayNode(node.Index, 112)
+			}
+		}},
+		{"a minority has 64 columns long after a host failure", "most custodians of only", func(f *fixture) {
+			f.failMemberHost(30)
+			for _, node := range f.Nodes[memberIndex+14:] {
+				f.delayNode(node.Index, 112)
+			}
+		}},
+		{"most custodians are few voters", "only 1 of 3 voters", func(f *fixture) {
+			f.limitCommittee(3)
+			f.delayNode(len(f.Nodes)-1, 112)
+			f.delayNode(len(f.Nodes)-2, 112)
+		}},
 		{"commit in time", "", func(f *fixture) { f.delayNode(memberIndex, 120) }},
 		{"late commit", "after the first acceptance", func(f *fixture) { f.delayNode(memberIndex, 122) }},
 		{"commit after an outage", "", func(f *fixture) { isolateMember(f, 116); f.delayNode(memberIndex, 161) }},
@@ -192,7 +264,16 @@ func TestStorageRules(t *testing.T) {
 
 func TestSealedAcknowledgementRules(t *testing.T) {
 	runSealedCases(t, promiseAcknowledgement, []historyCase{
-		{"reply before the seal", "without a seal", func(f *fixture) { f.Seals[0].At = convertSecond(109.5) }},
+		{"reply before the seal", "without a seal", func(f *fixture) {
+			f.Certificates[0].At, f.Submissions[0].End = convertSecond(108.5), convertSecond(108.7)
+		}},
+		{"reply before the checkpoint", "before its checkpoint", func(f *fixture) { f.Checkpoints[0].At = convertSecond(109.5) }},
+		{"checkpoint of an earlier round", "before its checkpoint", func(f *fixture) {
+			f.Checkpoints[0].Round, f.Checkpoints[0].HeaderHash = lastFixtureRound.Number, lastFixtureRound.Hash
+		}},
+		{"simulated queue refuses a new submission", "not about to expire", func(f *fixture) {
+			f.Run.Mode, f.Submissions[0].Outcome = history.ModeSimulation, "queue_full"
+		}},
 		{"queue stalls", "acknowledged nothing", func(f *fixture) {
 			f.Submissions[0].Outcome, f.Submissions[0].At = "not_certified", convertSecond(107.5)
 			for range livenessRoundCount {

@@ -35,14 +35,20 @@ func (m *model) getCommitLimit(roundCount int) time.Duration {
 func (c *checker) checkCommitDeadline(
 	promise int, released *roundModel, hash round.Hash, deadline history.Time, cause string,
 ) {
-	if !c.hasAllCommits() || released.RowCount == 0 || deadline > c.end || !c.isRetained(released, deadline) {
+	rule := "storage deadline after " + cause
+	if released.RowCount == 0 || deadline == maxTime || !c.isRetained(released, deadline) || c.skipWithoutCommits(rule, released, deadline) {
 		return
 	}
 	for _, node := range c.nodes {
 		missing := c.getPinnedColumns(node, released).Subtract(node.listCommittedColumns(released, hash, deadline))
-		// As with a rise, a node that has just joined may not have advertised its columns by the release.
-		isAdvertised := node.hasJoined(released.At.Add(-c.Run.Interval / 4))
-		if !missing.IsEmpty() && isAdvertised && c.isLiveCustodian(node, released, deadline) {
+		switch {
+		case missing.IsEmpty() || !c.isLiveCustodian(node, released, deadline):
+		case deadline > c.end:
+			c.skipRule(rule, "the run ended first", released.Round)
+		case !node.hasJoined(released.At.Add(-c.Run.Interval / 4)):
+			// As with a rise, it may not have advertised its columns by the release.
+			c.skipRule(rule, "a node joined within a quarter interval before the release", released.Round)
+		default:
 			c.addViolation(promise, node, released.Round, deadline, "had not stored %d of its columns %v after the release, "+
 				"at the deadline after "+cause, missing.Len(), deadline.Sub(released.At).Round(time.Millisecond))
 		}
@@ -79,7 +85,8 @@ func (m *model) isOutage(released *roundModel, at history.Time) bool {
 // checkMemberCopies verifies that a round would have survived the loss of the
 // publishers and the full-custody nodes at a time at which claim was made about it.
 func (c *checker) checkMemberCopies(promise int, released *roundModel, at history.Time, claim string) {
-	if at == maxTime || released.isPreloaded || released.RowCount == 0 || !c.hasAllCommits() {
+	if at == maxTime || released.isPreloaded || released.RowCount == 0 ||
+		c.skipWithoutCommits("members' copies of a round that is "+claim, released, at) {
 		return
 	}
 	var onMembers, onAny, covered round.ColumnSet

@@ -97,3 +97,11 @@ type Violation struct {
 	At      Time         `json:"at,omitempty"`
 	Message string       `json:"message"`
 }
+
+// SkippedRule is a rule of the checker that could not be applied to all of a history.
+type SkippedRule struct {
+	Rule   string `json:"rule"`
+	Reason string `json:"reason"`
+	// Rounds is ascending. It is empty if the rule was skipped for the whole run.
+	Rounds []round.Number `json:"rounds,omitempty"`
+}

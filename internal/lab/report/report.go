@@ -35,6 +35,8 @@ type Report struct {
 	// HostCPUPeak is the highest busy share, 0 to 1, of any host during confirmation.
 	HostCPUPeak float64             `json:"host_cpu_peak"`
 	Violations  []history.Violation `json:"violations"`
+	// SkippedRules is set by the caller of Build.
+	SkippedRules []history.SkippedRule `json:"skipped_rules,omitempty"`
 	// Caveats say why the latency figures may not be representative.
 	Caveats []string `json:"caveats"`
 	// SkippedEvents lists the scenario's faults that did not happen as written.

@@ -66,6 +66,14 @@ func TestSummaryNamesSkippedEvents(t *testing.T) {
 	require.Regexp(t, `event\[3\] +old_disk at 41.0 s: no node is left`, summary.String())
 }
 
+func TestSummaryNamesSkippedRules(t *testing.T) {
+	result := Build(newTestHistory(1), nil)
+	result.SkippedRules = []history.SkippedRule{{Rule: "deadline", Reason: "a host failed", Rounds: []uint64{2, 3}}}
+	var summary strings.Builder
+	require.NoError(t, result.WriteSummary(&summary))
+	require.Regexp(t, `deadline +rounds \[2 3\]: a host failed`, summary.String())
+}
+
 func TestAMemberThatNeverAcceptsCountsAsInfinite(t *testing.T) {
 	h := newTestHistory(2)
 	addAcceptance(h, 1, time.Second)

@@ -80,6 +80,16 @@ func (r *Report) listFigures() []figure {
 	for _, event := range r.SkippedEvents[:min(len(r.SkippedEvents), maxListedEvents)] {
 		add(true, fmt.Sprintf("  event[%d]", event.Index), "%s at %.1f s: %s", event.Action, event.Seconds, event.Reason)
 	}
+	add(len(r.SkippedRules) > 0, "Skipped rules", "%d", len(r.SkippedRules))
+	for _, skipped := range r.SkippedRules {
+		scope := "whole run"
+		if count := len(skipped.Rounds); count > maxListedEvents {
+			scope = fmt.Sprintf("%d rounds", count)
+		} else if count > 0 {
+			scope = fmt.Sprintf("rounds %v", skipped.Rounds)
+		}
+		add(true, "  "+skipped.Rule, "%s: %s", scope, skipped.Reason)
+	}
 	return figures
 }
 

@@ -151,7 +151,7 @@ func (p *publisherState) handleReply(submission *history.Submission, acknowledge
 	case err == nil:
 		submission.Reference = acknowledgement.Reference
 		p.finishSubmission(submission, history.OutcomeOK)
-		if !workload.IsReplyLost(acknowledgement) {
+		if !workload.IsReplyLost(acknowledgement, p.node.simulation.plan.HasStandby()) {
 			p.node.Inject(publishing.Delivered{Acknowledgement: acknowledgement})
 		}
 		p.node.raiseSignal(scenario.SignalAcknowledgement, submission.Reference.Round.Number)

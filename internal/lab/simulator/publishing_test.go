@@ -45,9 +45,9 @@ func checkWithDefect(t *testing.T, name string, breakPublisher func(*protocol.Ma
 	addDefect(s.nodes[scenario.PublisherIndex], breakPublisher)
 	result, err := s.run(t.Context())
 	require.NoError(t, err)
-	violations, err := checker.Check(result.History)
+	checked, err := checker.Check(result.History)
 	require.NoError(t, err)
-	return violations
+	return checked.Violations
 }
 
 func requireViolation(t *testing.T, violations []history.Violation, promise int, expected string) {

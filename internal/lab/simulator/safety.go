@@ -67,6 +67,9 @@ func (n *nodeState) checkVerdict(header *round.Header, verdict store.Verdict) {
 	}
 	stored := n.getStoredVariant(header.ID)
 	lost := n.damaged[header.ID]
+	if header.Term.IsSealing() && !stored.IsSealed {
+		n.addViolation(1, number, "accepted without a stored seal")
+	}
 	switch {
 	case !stored.IsAccepted:
 		n.addViolation(1, number, "accepted without a stored verdict")
@@ -164,6 +167,9 @@ func (n *nodeState) recordStoredVariant(id round.ID, variant store.Variant) {
 	n.addRecord(&history.Record{Commit: &commit})
 	if !variant.SampledAt.IsZero() {
 		n.addRecord(&history.Record{Sampling: transition})
+	}
+	if variant.IsSealed { // The publisher's record has the seal's durability.
+		n.addRecord(&history.Record{Seal: &history.Seal{Transition: *transition}})
 	}
 }
 

@@ -294,10 +294,10 @@ func (s *simulation) buildResult() (*Result, error) {
 	if err != nil {
 		return nil, fmt.Errorf("check history: %w", err)
 	}
-	violations = append(violations, checked...)
+	violations = append(violations, checked.Violations...)
 	slices.SortStableFunc(violations, func(a, b history.Violation) int { return cmp.Compare(a.At, b.At) })
 	result := &Result{History: s.history, Report: report.Build(s.history, violations), Figures: &s.figures}
-	result.Report.Simulation = result.Figures
+	result.Report.Simulation, result.Report.SkippedRules = result.Figures, checked.SkippedRules
 	return result, nil
 }
 

@@ -46,7 +46,7 @@ func (d *publisherDriver) Step(clock core.Clock, event core.Event) []core.Action
 	case publishing.Submitted:
 		d.spool.AddSubmission(typed.Submission)
 	case publishing.Delivered:
-		if workload.IsReplyLost(typed.Acknowledgement) {
+		if workload.IsReplyLost(typed.Acknowledgement, d.worker.spec.HasStandby) {
 			return nil
 		}
 	}

@@ -215,11 +215,15 @@ func (o observer) Step(clock core.Clock, event core.Event) []core.Action {
 	if changed, ok := event.(core.AddressesChanged); ok {
 		o.worker.emit(Event{Addresses: changed.Addresses})
 	}
+	startedAt := history.Now()
 	actions := o.Stepper.Step(clock, event)
 	for _, action := range actions {
 		switch action := action.(type) {
 		case core.Notice:
 			if record := history.ConvertNotice(action.Event, o.worker.spec.Index, history.Now()); record != nil {
+				if record.Checkpoint != nil {
+					record.Checkpoint.At = startedAt // Its acknowledgements leave before the step ends.
+				}
 				o.worker.emit(Event{Record: record})
 			} else if _, isGrant := action.Event.(election.TermGranted); isGrant {
 				o.worker.emit(Event{HasGranted: true})

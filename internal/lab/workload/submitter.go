@@ -20,8 +20,8 @@ func GetNamespace(number uint64) string { return namespacePrefix + strconv.Forma
 
 // IsReplyLost reports whether a publisher must not learn of an acknowledgement's delivery. The Submitters of
 // several publishers send the same bytes without a key, which is a retry only if no earlier reply has arrived.
-func IsReplyLost(acknowledgement publishing.Acknowledgement) bool {
-	return strings.HasPrefix(acknowledgement.Namespace, namespacePrefix)
+func IsReplyLost(acknowledgement publishing.Acknowledgement, hasStandby bool) bool {
+	return hasStandby && strings.HasPrefix(acknowledgement.Namespace, namespacePrefix)
 }
 
 // Submitter decides what a client submits to one publisher: the data for each
