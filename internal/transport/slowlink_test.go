@@ -46,6 +46,13 @@ func waitUntilIdle(t *testing.T, connection *quic.Conn) {
 	})
 }
 
+// hasSentProbe reports whether a probe followed the last message of s. The receiver cannot distinguish one from a keep-alive.
+func hasSentProbe(s *session) bool {
+	s.prober.mutex.Lock()
+	defer s.prober.mutex.Unlock()
+	return s.prober.timer != nil && s.prober.remainingCount < maxProbeCount
+}
+
 func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 	receiverLink := listenOnLink(t, 0, link.Profile{})
 	sender := openTestTransport(t, 1, Options{PacketConn: listenOnLink(t, 0, link.Profile{})})
@@ -63,7 +70,9 @@ func TestProbesFollowAMessageWhileRetransmissionIsSlow(t *testing.T) {
 	sender.Perform(core.Send{Peer: receiver.nodeID, Message: &wire.Ping{Nonce: 1}})
 	// This packet reaches the sender, and acknowledges nothing.
 	receiver.Perform(core.Send{Peer: sender.nodeID, Message: &wire.Ping{Nonce: 2}})
-	waitUntil(t, "a probe follows a message that has no acknowledgment", func() bool { return probeCount.Load() > previousCount })
+	waitUntil(t, "a probe follows a message that has no acknowledgment", func() bool {
+		return probeCount.Load() > previousCount && hasSentProbe(sender.getReportedSession(receiver.nodeID))
+	})
 }
 
 func TestProbeFollowsAnAcknowledgedMessageWhileTheRoundTripIsInflated(t *testing.T) {
@@ -72,7 +81,12 @@ func TestProbeFollowsAnAcknowledgedMessageWhileTheRoundTripIsInflated(t *testing
 	probeCount := countProbes(receiver)
 	// A pause has left this estimate, and the new sample shows an acknowledgment.
 	stats := quic.ConnectionStats{LatestRTT: time.Millisecond, SmoothedRTT: time.Second, MeanDeviation: time.Second}
-	sender.getReportedSession(receiver.nodeID).sendProbeIfNeeded(stats)
+	probed := sender.getReportedSession(receiver.nodeID)
+	waitUntil(t, "the prober sends a probe", func() bool {
+		probed.scheduleProbes()
+		probed.sendProbeIfNeeded(stats)
+		return hasSentProbe(probed)
+	})
 	waitUntil(t, "a probe follows", func() bool { return probeCount.Load() > 0 })
 }
 

@@ -56,17 +56,36 @@ func (m unmeasuredMachine) Step(clock core.Clock, event core.Event) []core.Actio
 	return m.Machine.Step(clock, event)
 }
 
-func TestHubThatClaimsAFastLinkLosesItsChildren(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 32, 3)
-	liar := network.FullNodes[0]
+// startNetworkWithSlowHub returns a settled network, its hub that claims a fast link, and that hub's child count.
+func startNetworkWithSlowHub(t *testing.T, seed uint64) (network *protocoltest.Network, liar *engine.Node, claimedCount int) {
+	network = protocoltest.NewNetwork(t, 32, 3, func(options *engine.Options) { *options = engine.NewOptions(seed) })
+	liar = network.FullNodes[0]
 	liar.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return unmeasuredMachine{machine} }
 	liar.Host.Link.UplinkBitsPerSecond, liar.Host.Link.DownlinkBitsPerSecond = 25e6, 25e6
 	network.Run(2 * settleTime)
-	claimedCount := countChildren(liar)
+	claimedCount = countChildren(liar)
 	require.Greater(t, claimedCount, countChildren(network.FullNodes[1])/2)
+	return network, liar, claimedCount
+}
+
+func TestHubThatClaimsAFastLinkLosesItsChildren(t *testing.T) {
+	network, liar, claimedCount := startNetworkWithSlowHub(t, 1)
 	network.RunRounds(3, 48)
 	for range 2 {
 		require.Less(t, countChildren(liar), claimedCount/10)
 		network.Run(protocoltest.Interval - time.Second)
+	}
+}
+
+// A member tries a late hub once more, in round 3 or, with seed 3, in round 4.
+func TestSlowHubStaysWithoutChildrenAfterOneRetry(t *testing.T) {
+	for seed := uint64(2); seed <= 4; seed++ {
+		network, liar, claimedCount := startNetworkWithSlowHub(t, seed)
+		for number := 1; number <= 6; number++ {
+			network.RunRounds(1, 48)
+			if number == 1 || number >= 4 {
+				require.Less(t, countChildren(liar), claimedCount/10, "seed %d, after round %d", seed, number)
+			}
+		}
 	}
 }

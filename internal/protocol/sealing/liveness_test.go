@@ -111,10 +111,11 @@ func TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled(t *testing.T) {
 	for _, node := range n.Members[6:] {
 		node.Start()
 	}
+	deadline := n.Now() + protocoltest.Interval
 	require.True(t, n.RunUntil(protocoltest.Interval, n.publisher.HasTerm))
 	n.publisher.Release(0)
 	for _, header := range headers {
-		n.waitForAcceptance(protocoltest.Interval, header, n.Members...)
+		n.waitForAcceptance(deadline-n.Now(), header, n.Members...)
 	}
 }
 
