@@ -1,10 +1,13 @@
 package transport
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"sync"
 	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
 )
 
 const (
@@ -16,19 +19,27 @@ const (
 	// subnetShare limits one public IPv4 address or IPv6 /56 to this fraction of
 	// the handshakes and of the client connections.
 	subnetShare = 4
+	// Unregistered nodes have their own limit, which is this fraction of the clients'.
+	unregisteredShare = 2
+	// minUnregisteredLifetime is the age from which a new unregistered node may replace
+	// another's session. It suffices to download the registry and the directory.
+	minUnregisteredLifetime = 30 * time.Second
 )
+
+var errEvicted = errors.New("a newer unregistered node needs the connection's capacity")
 
 // admission decides which inbound connections to accept.
 type admission struct {
-	handshakes, members, clients quota
-	pauses                       pauseDetector
+	handshakes, members, clients, unregistered quota
+	pauses                                     pauseDetector
 }
 
 func newAdmission(limits Limits) *admission {
 	return &admission{
-		handshakes: quota{name: "handshakes", limit: maxHandshakeCount},
-		members:    quota{name: "member connections", limit: limits.MemberConnections},
-		clients:    quota{name: "client connections", limit: limits.ClientConnections},
+		handshakes:   quota{name: "handshakes", limit: maxHandshakeCount},
+		members:      quota{name: "member connections", limit: limits.MemberConnections},
+		clients:      quota{name: "client connections", limit: limits.ClientConnections},
+		unregistered: quota{name: "connections of unregistered nodes", limit: max(1, limits.ClientConnections/unregisteredShare)},
 	}
 }
 
@@ -41,24 +52,83 @@ func (a *admission) isRetryRequired() bool {
 
 // admitPeer takes capacity for one connection. Members are authenticated, so
 // any number of them may share an address.
-func (a *admission) admitPeer(isMember bool, address netip.Addr) (release func(), err error) {
+func (a *admission) admitPeer(isMember bool, address netip.Addr) (charged *quota, release func(), err error) {
+	charged = &a.clients
 	if isMember {
-		return a.members.acquire(netip.Addr{})
+		charged, address = &a.members, netip.Addr{}
 	}
-	return a.clients.acquire(address)
+	release, err = charged.acquire(address)
+	return charged, release, err
+}
+
+// admitNodeLocked moves an unregistered node's connection out of the clients' quota,
+// because a node never closes it. Only nodes announce capabilities.
+func (s *session) admitNodeLocked() error {
+	c, a := s.connection, s.transport.admission
+	if c.quota != &a.clients || s.peerHello.capabilities == 0 {
+		return nil
+	}
+	var evicted *session
+	if a.unregistered.isFull() {
+		evicted = s.transport.findEvictableSessionLocked()
+	}
+	if evicted != nil {
+		evicted.closeLocked(network.ConnResourceLimitExceeded, errEvicted)
+		evicted.connection.releaseSlot()
+	}
+	releaseSlot, err := a.unregistered.acquire(c.getRemoteAddress().Addr())
+	if err != nil {
+		return err
+	}
+	if evicted != nil {
+		evicted.connection.releaseSlot = c.releaseSlot // Its queued events still count.
+	} else {
+		c.releaseSlot()
+	}
+	c.quota, c.releaseSlot = &a.unregistered, releaseSlot
+	return nil
+}
+
+// findEvictableSessionLocked returns the oldest session of an unregistered node, or nil
+// if that is younger than minUnregisteredLifetime.
+func (t *Transport) findEvictableSessionLocked() (oldest *session) {
+	openedAt := time.Now().Add(-minUnregisteredLifetime)
+	for _, state := range t.peers {
+		if s := state.current; s != nil && s.connection.quota == &t.admission.unregistered && s.openedAt.Before(openedAt) {
+			oldest, openedAt = s, s.openedAt
+		}
+	}
+	return oldest
+}
+
+// updateQuota moves the connection of a peer that has been registered since its handshake to the members' quota.
+func (s *session) updateQuota() {
+	t, c := s.transport, s.connection
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	members := &t.admission.members
+	if c.quota == nil || c.quota == members || !s.isOpenLocked() || !t.options.IsMember(c.nodeID) {
+		return
+	}
+	if !members.isFull() {
+		if releaseSlot, err := members.acquire(netip.Addr{}); err == nil {
+			c.releaseSlot()
+			c.quota, c.releaseSlot = members, releaseSlot
+		}
+	}
 }
 
 // SetClientLoad selects the limit of Limits.GetClientLimit. Open connections stay open.
 func (t *Transport) SetClientLoad(isHigh bool) {
-	clients := &t.admission.clients
-	clients.mutex.Lock()
-	defer clients.mutex.Unlock()
-	clients.limit = t.options.Limits.GetClientLimit(isHigh)
+	limit := t.options.Limits.GetClientLimit(isHigh)
+	t.admission.clients.setLimit(limit)
+	t.admission.unregistered.setLimit(max(1, limit/unregisteredShare))
 }
 
 // HadInboundPeerWithin reports whether a connection that a peer dialed was open during the last period.
 func (t *Transport) HadInboundPeerWithin(period time.Duration) bool {
-	return t.admission.members.wasUsedWithin(period) || t.admission.clients.wasUsedWithin(period)
+	return t.admission.members.wasUsedWithin(period) || t.admission.clients.wasUsedWithin(period) ||
+		t.admission.unregistered.wasUsedWithin(period)
 }
 
 // getPublicSubnet returns an IPv4 address or an IPv6 /56, or the zero value unless address is public.
@@ -105,6 +175,18 @@ func (q *quota) acquire(address netip.Addr) (release func(), err error) {
 			delete(q.bySubnet, subnet)
 		}
 	}), nil
+}
+
+func (q *quota) setLimit(limit int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.limit = limit
+}
+
+func (q *quota) isFull() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.usedCount >= q.limit
 }
 
 func (q *quota) wasUsedWithin(period time.Duration) bool {

@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -117,4 +118,47 @@ func TestInboundPeerIsRememberedAfterItDisconnects(t *testing.T) {
 	expectEvent[core.PeerDisconnected](t, node)
 	waitUntil(t, "the connection is released", func() bool { return !node.HadInboundPeerWithin(0) })
 	require.True(t, node.HadInboundPeerWithin(time.Hour))
+}
+
+func TestUnregisteredNodesLeaveCapacityForClients(t *testing.T) {
+	var areRegistered atomic.Bool
+	node := openTestTransport(t, 0, Options{
+		Limits: Limits{ClientConnections: 4}, IsMember: func(identity.NodeID) bool { return areRegistered.Load() },
+	})
+	go runEventLoop(node, func(core.Event) {})
+	dialAsNode := func(keyIndex int) *Transport {
+		dialer := openTestTransport(t, keyIndex, Options{Capabilities: wire.ProtocolCapabilities})
+		dialer.Perform(newDial(node))
+		waitForEvent(t, dialer)
+		return dialer
+	}
+	oldest := dialAsNode(1)
+	waitUntil(t, "the first session is open", func() bool { return len(node.listSessions()) == 1 })
+	for index := range 3 {
+		dialAsNode(2 + index)
+	}
+	waitUntil(t, "no node counts as a client", func() bool {
+		clientCount, _ := node.admission.clients.getCounts()
+		return clientCount == 0
+	})
+	require.Len(t, node.listSessions(), 2)
+
+	for _, s := range node.listSessions() {
+		node.mutex.Lock()
+		s.openedAt = s.openedAt.Add(-time.Minute)
+		node.mutex.Unlock()
+	}
+	dialAsNode(5)
+	expectEvent[core.PeerDisconnected](t, oldest)
+	for index := range 3 {
+		client := openTestTransport(t, 10+index, Options{IsDialOnly: true})
+		client.Perform(newDial(node))
+		expectEvent[core.PeerConnected](t, client)
+	}
+
+	areRegistered.Store(true)
+	waitUntil(t, "the registered peers count as members", func() bool {
+		status := node.GetStatus()
+		return status.InboundMemberCount == 5 && status.InboundClientCount == 0
+	})
 }

@@ -30,6 +30,8 @@ type connection struct {
 	quic   *quic.Conn
 	// isRelayed is set if the connection's packets pass through a relay.
 	isRelayed bool
+	// quota is the one that an inbound connection counts toward, or nil.
+	quota *quota
 	// releaseSlot returns the capacity that an inbound connection took.
 	releaseSlot   func()
 	sessionTimer  *time.Timer
@@ -77,7 +79,7 @@ func (t *Transport) admitConnection(conn network.Conn, inner *quic.Conn, peerCon
 	state, isMember := getConnectionState(inner), t.options.IsMember(nodeID)
 	c.expectsStream = state.isInbound
 	if state.isInbound {
-		c.releaseSlot, err = t.admission.admitPeer(isMember, c.getRemoteAddress().Addr())
+		c.quota, c.releaseSlot, err = t.admission.admitPeer(isMember, c.getRemoteAddress().Addr())
 		if err != nil {
 			return nil, err
 		}

@@ -135,6 +135,9 @@ func (s *session) activate(isDeciding bool) error {
 	if t.connections[s.connection.Conn] == nil {
 		return network.ErrNoConn
 	}
+	if err := s.admitNodeLocked(); err != nil {
+		return err
+	}
 	s.state = t.ensurePeerLocked(s.connection.nodeID)
 	if previous := s.state.current; previous != nil {
 		if err := s.replacePreviousLocked(previous, isDeciding); err != nil {

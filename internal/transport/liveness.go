@@ -44,6 +44,7 @@ func (t *Transport) monitorSessions() {
 func (t *Transport) checkSessions() {
 	for _, s := range t.listSessions() {
 		s.checkLiveness()
+		s.updateQuota()
 	}
 	t.Flush()
 }

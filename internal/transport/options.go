@@ -17,7 +17,7 @@ import (
 type Limits struct {
 	// MemberConnections bounds inbound connections from members.
 	MemberConnections int
-	// ClientConnections bounds inbound connections from everyone else.
+	// ClientConnections bounds inbound connections from clients. Unregistered nodes get half as many more.
 	ClientConnections int
 }
 

@@ -26,6 +26,7 @@ type Status struct {
 	// DuplicateAddress is that of another process with this node's identity, if a peer has recently reported one.
 	DuplicateAddress netip.AddrPort `json:"duplicate_address,omitzero"`
 	// InboundMemberCount and InboundClientCount are the connections that count toward Limits.
+	// The latter includes those of unregistered nodes.
 	InboundMemberCount int `json:"inbound_member_count"`
 	InboundClientCount int `json:"inbound_client_count"`
 	// RefusedCount is the number of handshakes and connections refused for capacity.
@@ -96,15 +97,16 @@ func (t *Transport) GetStatus() Status {
 	_, refusedHandshakeCount := t.admission.handshakes.getCounts()
 	memberCount, refusedMemberCount := t.admission.members.getCounts()
 	clientCount, refusedClientCount := t.admission.clients.getCounts()
+	unregisteredCount, refusedUnregisteredCount := t.admission.unregistered.getCounts()
 	datagrams := t.endpoint.datagrams.getCounters()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	status := Status{
 		Addresses: t.location.addresses, Reachability: t.location.reachability, AddressChange: t.location.change,
 		DuplicateAddress: t.getDuplicateAddressLocked(), ConnectionCount: len(t.connections),
-		InboundMemberCount: memberCount, InboundClientCount: clientCount, ParameterMismatchCount: t.parameterMismatchCount.Load(),
+		InboundMemberCount: memberCount, InboundClientCount: clientCount + unregisteredCount, ParameterMismatchCount: t.parameterMismatchCount.Load(),
 		IncompatibleVersion: t.versionMismatch.getValue(), MissingFamily: t.familyMismatch.getValue(),
-		RefusedCount: refusedHandshakeCount + refusedMemberCount + refusedClientCount,
+		RefusedCount: refusedHandshakeCount + refusedMemberCount + refusedClientCount + refusedUnregisteredCount,
 		Traffic:      make(map[string]Traffic, len(t.traffic.byType)), Datagrams: datagrams,
 	}
 	for name, traffic := range t.traffic.byType {
