@@ -73,22 +73,52 @@ func (f *firewallState) recordCheck(results []dialBack) {
 	}
 }
 
+// familyFirewalls has a state for each IP family, because a firewall has separate rules for each.
+type familyFirewalls struct{ ipv4, ipv6 firewallState }
+
+func (f *familyFirewalls) getState(ip netip.Addr) *firewallState {
+	if ip.Is4() {
+		return &f.ipv4
+	}
+	return &f.ipv6
+}
+
+// isFirewalled is the result for IPv4, which most dialers need, or else for IPv6.
+func (f *familyFirewalls) isFirewalled() bool {
+	return f.ipv4.isFirewalled() || f.ipv4.checkCount == 0 && f.ipv6.isFirewalled()
+}
+
+// isUnproven is also true if the node has sessions only over IPv6, which say nothing about IPv4.
+func (f *familyFirewalls) isUnproven() bool {
+	return f.ipv4.isUnproven() || f.ipv6.isUnproven() || f.ipv4.checkCount == 0 && f.ipv6.checkCount >= firewallCheckCount
+}
+
 // checkFirewall tests whether a node without NAT receives packets that it did not solicit.
 func (m *addressManager) checkFirewall() {
 	if len(m.translated) > 0 {
-		m.firewall = firewallState{}
+		m.firewall = familyFirewalls{}
 		return
 	}
-	observations := m.transport.listObservations()
-	if len(observations) == 0 {
-		return
+	observationsByState := map[*firewallState][]observation{}
+	for _, observed := range m.transport.listObservations() {
+		state := m.firewall.getState(observed.observer)
+		observationsByState[state] = append(observationsByState[state], observed)
 	}
+	var checks sync.WaitGroup
+	for state, observations := range observationsByState {
+		checks.Go(func() { state.runCheck(observations) })
+	}
+	checks.Wait()
+}
+
+// runCheck requests dial-backs from the sessions of observations, which must not be empty.
+func (f *firewallState) runCheck(observations []observation) {
 	rand.Shuffle(len(observations), func(i, j int) {
 		observations[i], observations[j] = observations[j],
 			observations[i]
 	})
 	results := []dialBack{observations[0].session.requestDialBack()}
-	if !m.firewall.isSufficient(results[0]) {
+	if !f.isSufficient(results[0]) {
 		results = make([]dialBack, min(len(observations), dialBackPeerCount))
 		var calls sync.WaitGroup
 		for index := range results {
@@ -96,16 +126,18 @@ func (m *addressManager) checkFirewall() {
 		}
 		calls.Wait()
 	}
-	m.firewall.recordCheck(results)
+	f.recordCheck(results)
 }
 
 // isAdvertisedAddressBlocked is false for a configured address that dial-backs do not test, such as a load balancer's.
 func (m *addressManager) isAdvertisedAddressBlocked() bool {
+	if len(m.configured) == 0 {
+		return m.firewall.isFirewalled()
+	}
 	literals := parseAddressSet(m.configured).literals
-	isTested := len(m.configured) == 0 || slices.ContainsFunc(m.elected, func(elected electedAddress) bool {
-		return slices.Contains(literals, elected.address)
-	})
-	return m.firewall.isFirewalled() && isTested
+	// The IPv4 address comes first.
+	index := slices.IndexFunc(m.elected, func(elected electedAddress) bool { return slices.Contains(literals, elected.address) })
+	return index >= 0 && m.firewall.getState(m.elected[index].address.Addr()).isFirewalled()
 }
 
 // closeReservations makes the members choose another relay.

@@ -38,3 +38,31 @@ func TestFirewallState(t *testing.T) {
 		require.True(t, state.isUnproven(), "%s: the proof expires", name)
 	}
 }
+
+func TestDialBackProvesOnlyItsOwnFamily(t *testing.T) {
+	ipv4, ipv6 := netip.MustParseAddr("203.0.113.1"), netip.MustParseAddr("2001:db8::1")
+	for name, test := range map[string]struct {
+		results      []dialBack
+		needsRelays  bool
+		reachability Reachability
+	}{
+		"both open":     {[]dialBack{{sender: ipv4, hasArrived: true}, {sender: ipv6, hasArrived: true}}, false, ReachabilityPublic},
+		"IPv4 filtered": {[]dialBack{{sender: ipv4}, {sender: ipv6, hasArrived: true}}, true, ReachabilityUnreachable},
+		"IPv6 filtered": {[]dialBack{{sender: ipv6}, {sender: ipv4, hasArrived: true}}, true, ReachabilityPublic},
+		"IPv4 untested": {[]dialBack{{sender: ipv6, hasArrived: true}}, true, ReachabilityPublic},
+	} {
+		t.Run(name, func(t *testing.T) {
+			manager := addressManager{
+				socketAddresses: []netip.AddrPort{netip.AddrPortFrom(ipv4.Next(), 7594), netip.AddrPortFrom(ipv6.Next(), 7594)},
+				mapper:          newPortMapper(openTestTransport(t, 1, Options{})),
+			}
+			for range firewallCheckCount {
+				for _, result := range test.results {
+					manager.firewall.getState(result.sender).recordCheck([]dialBack{result})
+				}
+			}
+			require.Equal(t, test.needsRelays, manager.needsRelays())
+			require.Equal(t, test.reachability, manager.getReachability(nil))
+		})
+	}
+}

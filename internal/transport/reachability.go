@@ -75,7 +75,7 @@ type addressManager struct {
 	reservations        map[*session]*reservation
 	refusedBy           map[*session]bool
 	mapper              *portMapper
-	firewall            firewallState
+	firewall            familyFirewalls
 	changeDetector
 }
 

@@ -1,0 +1,11 @@
+# W56: a dial-back over IPv6 hid an IPv4 firewall
+
+A model tester of the operator's tools found it. A dual-stack member whose firewall filtered only IPv4 reported `public`, took no relay, and was unreachable for IPv4 clients.
+
+**Cause.** One `firewallState` took the dial-backs of both families.
+
+**Fix.** Each family has its own state and checks. A node takes relays if either is unproven, or if only IPv6 could be tested. The reported reachability follows IPv4, so a node whose IPv6 alone is filtered stays a relay for others.
+
+**Cost.** One more dial-back every 10 s on a dual-stack node.
+
+**Test.** `TestDialBackProvesOnlyItsOwnFamily` fails if both families share one state. The tester's script passes.
