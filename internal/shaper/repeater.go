@@ -1,6 +1,8 @@
 package shaper
 
 import (
+	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -17,6 +19,11 @@ const (
 	repeatTimeout    = 8 * time.Second
 	// minRepeatSpacing limits all repeated packets together to 480 kbit/s, because many nodes may be dead.
 	minRepeatSpacing = 20 * time.Millisecond
+	// Each repeat to a host that has not answered a handshake adds silentPeriodStep to its period, also
+	// for later dials. A member can name any address in its record.
+	silentPeriodStep = 20 * time.Millisecond
+	// The counts of those repeats are reset beyond maxSilentHostCount hosts.
+	maxSilentHostCount = 1 << 14
 )
 
 // Repeater sends a client's last QUIC packets to a node again until that answers. A full downlink
@@ -25,6 +32,13 @@ const (
 type Repeater[Key comparable, Packet any] struct {
 	flights []*unansweredFlight[Key, Packet]
 	freeAt  time.Duration
+	// silentHosts holds the hosts that have not answered the last handshake.
+	silentHosts map[netip.Addr]*silentHost
+}
+
+type silentHost struct {
+	repeatCount int
+	freeAt      time.Duration
 }
 
 type unansweredFlight[Key comparable, Packet any] struct {
@@ -32,6 +46,8 @@ type unansweredFlight[Key comparable, Packet any] struct {
 	packets          []Packet
 	repeatCount      int
 	dueAt, expiresAt time.Duration
+	// host is set by MarkUnvalidated.
+	host netip.Addr
 }
 
 // AddPacket records a packet of at least MinRepeatedBytes that was written to key.
@@ -46,6 +62,28 @@ func (r *Repeater[Key, Packet]) AddPacket(now time.Duration, key Key, packet Pac
 	f := r.flights[index]
 	f.packets = append(f.packets[max(0, len(f.packets)+1-maxRepeatedCount):], packet)
 	f.dueAt, f.expiresAt = max(f.dueAt, now+repeatPeriod), now+repeatTimeout
+}
+
+// MarkUnvalidated follows AddPacket for the first packet of a handshake. The repeats to
+// all such keys of host share a growing period, until RecordAnswer.
+func (r *Repeater[Key, Packet]) MarkUnvalidated(key Key, host netip.Addr) {
+	if r.silentHosts == nil || len(r.silentHosts) > maxSilentHostCount {
+		r.silentHosts = map[netip.Addr]*silentHost{}
+	}
+	for _, f := range r.flights {
+		if f.key == key && !f.host.IsValid() {
+			f.host, r.silentHosts[host] = host, cmp.Or(r.silentHosts[host], &silentHost{})
+		}
+	}
+}
+
+// RecordAnswer records that key has sent a packet of a handshake.
+func (r *Repeater[Key, Packet]) RecordAnswer(key Key) {
+	for _, f := range r.flights {
+		if f.key == key {
+			delete(r.silentHosts, f.host)
+		}
+	}
 }
 
 // RemovePackets forgets the packets to key. The driver calls it if a handshake fails, and for each
@@ -78,6 +116,14 @@ func (r *Repeater[Key, Packet]) Dequeue(now time.Duration) (packet Packet, ok bo
 	f := r.findNextFlight()
 	if f == nil || now < max(f.dueAt, r.freeAt) {
 		return packet, false
+	}
+	if host := r.silentHosts[f.host]; host != nil {
+		if now < host.freeAt {
+			f.dueAt = min(host.freeAt, now+repeatPeriod)
+			return packet, false
+		}
+		host.repeatCount++
+		host.freeAt = now + repeatPeriod + time.Duration(host.repeatCount)*silentPeriodStep
 	}
 	f.repeatCount, f.dueAt, r.freeAt = f.repeatCount+1, now+repeatPeriod, now+minRepeatSpacing
 	return f.packets[f.repeatCount%len(f.packets)], true

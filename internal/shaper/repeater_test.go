@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -37,4 +38,23 @@ func TestRepeatsToManyDeadNodesShareOneRate(t *testing.T) {
 	}
 	require.Len(t, r.flights, maxFlowCount)
 	require.LessOrEqual(t, countRepeats(&r)[0], int(repeatTimeout/minRepeatSpacing))
+}
+
+func TestRepeatsToASilentHostBackOffAcrossDialsAndPorts(t *testing.T) {
+	var r Repeater[int, int]
+	var now time.Duration
+	startDial := func() {
+		now += time.Minute
+		for port := range 4 {
+			r.AddPacket(now, port, 0)
+			r.MarkUnvalidated(port, netip.MustParseAddr("203.0.113.1"))
+		}
+	}
+	for _, maxCount := range []int{24, 12, 10} {
+		startDial()
+		require.LessOrEqual(t, countRepeats(&r)[0], maxCount)
+	}
+	startDial()
+	r.RecordAnswer(0)
+	require.Greater(t, countRepeats(&r)[0], 4*70)
 }

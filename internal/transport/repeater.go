@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"cmp"
 	"net"
 	"net/netip"
 	"slices"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/shaper"
 )
+
+// The first byte of a QUIC version 1 Initial packet has these bits (RFC 9000, section 17.2.2).
+const initialPacketMask, initialPacketBits = 0xf0, 0xc0
 
 // socketRepeater drives a shaper.Repeater with a client's QUIC packets. A node has a nil one, which does nothing.
 type socketRepeater struct {
@@ -42,13 +46,23 @@ func (r *socketRepeater) recordWrite(payload []byte, to net.Addr) {
 	for packet := range slices.Chunk(bytes.Clone(payload), minPacketBytes) {
 		r.queue.AddPacket(time.Since(r.origin), toAddrPort(to), repeatedPacket{packet, to})
 	}
+	if payload[0]&initialPacketMask == initialPacketBits {
+		address := toAddrPort(to)
+		r.queue.MarkUnvalidated(address, cmp.Or(getPublicSubnet(address.Addr()).Addr(), address.Addr()))
+	}
 	r.scheduleLocked()
 }
 
 // recordRead takes a received packet that is no datagram.
 func (r *socketRepeater) recordRead(payload []byte, from net.Addr) {
-	if r != nil && len(payload) > 0 && payload[0]&quicHeaderBits == quicHeaderBits&^longHeaderBit {
+	switch {
+	case r == nil || !isQUICPacket(payload):
+	case payload[0]&longHeaderBit == 0:
 		r.removePackets(from)
+	default:
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.queue.RecordAnswer(toAddrPort(from))
 	}
 }
 

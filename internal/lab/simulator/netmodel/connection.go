@@ -162,6 +162,8 @@ func (e *endpoint) receivePacket(received *packet, readyAt time.Duration) {
 		e.heardAt, e.isStreamHeard = e.host.now, true
 		if e.state == stateOpen || received.data.start >= int64(handshakeFlights[1]) {
 			e.host.repeater.RemovePackets(e) // The flights after TLS have short headers.
+		} else {
+			e.host.repeater.RecordAnswer(e)
 		}
 		if received.ack.largest != 0 {
 			e.receiveAck(&received.ack)

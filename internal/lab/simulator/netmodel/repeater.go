@@ -1,6 +1,11 @@
 package netmodel
 
-import "github.com/cobalt-relay/colonnade/internal/shaper"
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"github.com/cobalt-relay/colonnade/internal/shaper"
+)
 
 // clientRepeater is a client process's part of the product's repeater.
 type clientRepeater struct {
@@ -11,6 +16,11 @@ type clientRepeater struct {
 func (e *endpoint) recordClientPacket(sent packet) {
 	if h := e.host; h.PeerClass == ClassClient && !e.isRelayed && sent.bytes >= shaper.MinRepeatedBytes {
 		h.repeater.AddPacket(h.now, e, shapedPacket{sent, e})
+		if e.state == stateHandshake && !e.isStreamHeard {
+			var address [4]byte
+			binary.BigEndian.PutUint32(address[:], uint32(e.peer.host.Index))
+			h.repeater.MarkUnvalidated(e, netip.AddrFrom4(address))
+		}
 		h.scheduleRepeat()
 	}
 }
