@@ -96,7 +96,9 @@ func (t *Table) loadJoinState() {
 	}, func() {
 		joined.joinState, joined.firstStartedAt = stored, cmp.Or(stored.firstStartedAt, wall)
 		// A clock that was set back makes the node sample more rounds, not fewer.
-		joined.startedAt = startedAt - min(wall.Sub(joined.firstStartedAt).Abs(), maxJoinDuration)
+		elapsed := wall.Sub(joined.firstStartedAt).Abs()
+		// A publisher that resumes releases two rounds at once, and the next up to a quarter of an interval early.
+		joined.startedAt = startedAt - min(elapsed+t.context.Config.Interval*5/4, maxJoinDuration)
 		if stored.number != undecidedRound {
 			t.context.Notify(JoinedRoundChanged{})
 		} else if stored.firstStartedAt.IsZero() {
