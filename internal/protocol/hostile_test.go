@@ -170,3 +170,19 @@ func TestSearchForAnotherParentOutlastsSilentPeers(t *testing.T) {
 	h.run(interval/2, h.answerHonestly)
 	require.True(t, h.machine.Equivocated[equivocatedRound])
 }
+
+func TestReconnectingRenewsTheControlAllowanceOnce(t *testing.T) {
+	h, _, _ := startMember(t)
+	peer := h.ids[honestIndex]
+	var pingCounts [3]int
+	for index := range pingCounts {
+		h.deliver(core.PeerConnected{Peer: peer})
+		for connection := h.machine.Peers.Get(peer); h.machine.Peers.IsOpen(connection); pingCounts[index]++ {
+			h.receive(peer, &wire.Ping{})
+		}
+		h.run(time.Millisecond, h.answerHonestly)
+		h.deliver(core.PeerDisconnected{Peer: peer})
+	}
+	require.InEpsilon(t, pingCounts[0], pingCounts[1], 0.1)
+	require.Less(t, pingCounts[2], pingCounts[0]/10)
+}

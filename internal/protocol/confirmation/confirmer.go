@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -52,6 +53,7 @@ type Confirmer struct {
 	// lastArchivedRound is the highest round that is stored but not in memory.
 	lastArchivedRound round.Number
 	early             earlyMessages
+	dropped           map[identity.NodeID]droppedChunks
 	verifier          *fetch.Verifier
 	// outbox merges the control traffic of one step into one message per peer and round.
 	outbox []outgoingControl
@@ -74,6 +76,7 @@ func (c *Confirmer) HandleEvent(event core.Event) {
 	case core.MessageReceived:
 		c.handleMessage(c.context.Peers.Get(event.Peer), event.Message)
 	case core.PeerDisconnected:
+		delete(c.dropped, event.Peer)
 		for _, state := range c.rounds {
 			state.removePeer(event.Peer)
 		}
@@ -163,16 +166,17 @@ func (c *Confirmer) markArchived(header *round.Header) {
 func (c *Confirmer) addRound(header *round.Header) *roundState {
 	config := c.context.Config
 	state := &roundState{
-		header:      header,
-		trace:       c.startTrace(header),
-		releasedAt:  c.context.Now,
-		hopTime:     c.overlay.GetCapacity().HopTime,
-		plan:        c.overlay.GetPlan(),
-		startedAt:   c.context.Now,
-		deadlineAt:  c.context.Now + config.GetVerdictTimeout(),
-		stripeCount: config.CountStripes(header.RowCount()),
-		peers:       map[*core.Peer]*peerState{},
-		exactSlots:  map[*membership.Record]map[uint32]time.Duration{},
+		header:        header,
+		trace:         c.startTrace(header),
+		releasedAt:    c.context.Now,
+		hopTime:       c.overlay.GetCapacity().HopTime,
+		plan:          c.overlay.GetPlan(),
+		startedAt:     c.context.Now,
+		deadlineAt:    c.context.Now + config.GetVerdictTimeout(),
+		stripeCount:   config.CountStripes(header.RowCount()),
+		peers:         map[*core.Peer]*peerState{},
+		requestCounts: map[requestKey]int{},
+		exactSlots:    map[*membership.Record]map[uint32]time.Duration{},
 	}
 	state.chunkBytes = config.GetChunkBytes(header.RowCount())/max(1, state.stripeCount) + upload.ChunkOverheadBytes
 	state.stripes = make([]stripeState, state.stripeCount)

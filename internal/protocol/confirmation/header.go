@@ -93,6 +93,7 @@ func (c *Confirmer) activateRound(header *round.Header, sender *core.Peer, age t
 	c.planDeliveries(state)
 	c.planFetches(state)
 	c.replayEarlyMessages(header.Number)
+	c.requestDroppedChunks(state)
 }
 
 // relayHeader sends the header to the header subscribers and announces it
@@ -114,12 +115,14 @@ func (c *Confirmer) relayHeader(state *roundState) {
 // ask for the header. It reports false if the round is too old for that.
 func (c *Confirmer) bufferEarlyMessage(peer *core.Peer, message wire.Message, number round.Number) bool {
 	if !c.canActivate(number) {
+		c.recordDroppedMessage(peer, message)
 		return false
 	}
 	early := &c.early
 	size := wire.GetFrameBytes(message) + earlyEntryBytes
 	peerBytes := early.peerBytes[peer] + size
 	if peerBytes > maxEarlyBytesPerPeer || peerBytes > reservedEarlyBytes && early.totalBytes+size > maxEarlyBytes {
+		c.recordDroppedMessage(peer, message)
 		return true
 	}
 	if early.peerBytes == nil {
@@ -137,7 +140,9 @@ func (c *Confirmer) bufferEarlyMessage(peer *core.Peer, message wire.Message, nu
 // queryHeader asks one more sender of an early message for its header.
 func (c *Confirmer) queryHeader() {
 	early, now := &c.early, c.context.Now
-	early.takeEntries(func(entry earlyMessage) bool { return now-entry.receivedAt > earlyTimeout })
+	for _, expired := range early.takeEntries(func(entry earlyMessage) bool { return now-entry.receivedAt > earlyTimeout }) {
+		c.recordDroppedMessage(expired.peer, expired.message)
+	}
 	for _, entry := range early.entries {
 		if _, isQueried := early.queriedAt[entry.peer]; !isQueried {
 			early.queriedAt[entry.peer] = now

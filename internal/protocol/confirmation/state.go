@@ -56,9 +56,10 @@ type roundState struct {
 	rebuilt round.ColumnSet
 
 	// columns has an entry for each column in custody, samples or temporary.
-	columns [round.ColumnCount][]chunkState
-	stripes []stripeState
-	peers   map[*core.Peer]*peerState
+	columns       [round.ColumnCount][]chunkState
+	stripes       []stripeState
+	peers         map[*core.Peer]*peerState
+	requestCounts map[requestKey]int
 
 	// awaitedCount is the number of chunks that have not arrived.
 	awaitedCount  int

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
@@ -17,6 +18,15 @@ import (
 // maxUncustodiedColumns bounds what a peer may ask for outside its custody in
 // one round: its samples and its temporary custody.
 const maxUncustodiedColumns = 2 * sampling.SampleCount
+
+// maxAllowanceCount is how many connections of one member can use up their request limits in one round.
+const maxAllowanceCount = 4
+
+// requestKey identifies a member's requests inside or outside its custody, across its connections.
+type requestKey struct {
+	peer  identity.NodeID
+	class upload.Class
+}
 
 // delivery is the commitment to send one chunk to one peer, at most once on each connection.
 type delivery struct {
@@ -123,9 +133,14 @@ func (c *Confirmer) forwardChunk(state *roundState, chunk *chunkState) {
 
 // handleDemand handles the parts of a control message that ask for chunks.
 func (c *Confirmer) handleDemand(state *roundState, peer *core.Peer, message *wire.ChunkControl) {
+	requested := slices.Sorted(slices.Values(message.Request))
 	for _, index := range message.Cancel {
 		if chunk := state.findChunk(index); chunk != nil {
-			c.cancelDelivery(state, chunk, peer)
+			_, isRequestedAgain := slices.BinarySearch(requested, index)
+			c.cancelDelivery(state, chunk, peer, isRequestedAgain)
+			if isRequestedAgain {
+				continue
+			}
 			state.cancelCount++
 			if state.cancelCount == 1+int(delayedShare*float64(state.deliveryCount)) {
 				c.context.Notify(core.RoundDelayed{})
@@ -191,10 +206,12 @@ func (c *Confirmer) acceptRequest(state *roundState, chunk *chunkState, peer *co
 	if !peer.Record.Columns.Has(chunk.column) {
 		class, count, columnLimit = upload.ClassSample, &peerState.sampleRequestCount, maxUncustodiedColumns
 	}
-	if *count >= columnLimit*state.stripeCount {
+	key := requestKey{peer.ID, class}
+	if limit := columnLimit * state.stripeCount; *count >= limit || state.requestCounts[key] >= maxAllowanceCount*limit {
 		return false
 	}
 	*count++
+	state.requestCounts[key]++
 	switch {
 	case state.isOwn && !peer.Record.IsFullCustody():
 		class = upload.ClassRebuild
@@ -214,10 +231,11 @@ func (c *Confirmer) isForwarder(state *roundState, chunk *chunkState, member *me
 	return !member.IsFullCustody() && state.isRelay(member, chunk)
 }
 
-func (c *Confirmer) cancelDelivery(state *roundState, chunk *chunkState, peer *core.Peer) {
+// cancelDelivery withdraws a queued delivery. With isRequestedAgain it also forgets a sent one, which peer has dropped.
+func (c *Confirmer) cancelDelivery(state *roundState, chunk *chunkState, peer *core.Peer, isRequestedAgain bool) {
 	chunk.watchers = slices.DeleteFunc(chunk.watchers, func(watcher *core.Peer) bool { return watcher == peer })
 	chunk.deliveries = slices.DeleteFunc(chunk.deliveries, func(pending *delivery) bool {
-		if pending.item.Peer != peer.ID || !pending.item.Cancel() {
+		if pending.item.Peer != peer.ID || !pending.item.Cancel() && !isRequestedAgain {
 			return false
 		}
 		state.deliveryCount -= pending.getBudgetCost()

@@ -139,6 +139,17 @@ func (t *PeerTable) chargeHandshake() {
 	t.handshakesEndAt = min(max(t.handshakesEndAt, now)+duration, now+maxBacklog)
 }
 
+// chargeInboundHandshake leaves half of the budget to members, whatever the rate of the clients' handshakes.
+func (t *PeerTable) chargeInboundHandshake(id identity.NodeID) {
+	if link, now := t.context.Link, t.context.Now; t.context.Directory.GetRecord(id) == nil {
+		if now < t.nextClientChargeAt {
+			return
+		}
+		t.nextClientChargeAt = now + 2*GetHandshakeTime(min(link.GetUplink(), link.GetDownlink()))
+	}
+	t.chargeHandshake()
+}
+
 // chargeFailedDial accounts for the repeated first flights of a dial, where the uplink is slow enough to notice.
 func (t *PeerTable) chargeFailedDial() {
 	if t.context.Link.GetUplink() < SlowUplink {

@@ -82,6 +82,8 @@ type PeerTable struct {
 	// handshakesEndAt is when the handshakes so far have had their share of the link.
 	handshakesEndAt  time.Duration
 	firstHandshakeAt time.Duration
+	// nextClientChargeAt is the earliest time at which the handshake of a non-member is charged.
+	nextClientChargeAt time.Duration
 }
 
 func newPeerTable(context *Context) *PeerTable {
@@ -238,7 +240,7 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 		t.shortenDialBackoffs()
 	}
 	if !t.IsDialing(event.Peer) {
-		t.chargeHandshake()
+		t.chargeInboundHandshake(event.Peer)
 	}
 	delete(t.dials, event.Peer)
 	if t.IsBanned(event.Peer) {

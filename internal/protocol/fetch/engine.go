@@ -19,7 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
-// Priority orders queries. Within one priority the oldest goes first, but in PriorityDue the newest round.
+// Priority orders queries. Within one priority the oldest goes first, but in PriorityDue and PriorityRecent the newest round.
 // A lower priority still gets a share of the downlink: see getShare.
 type Priority int
 
@@ -140,7 +140,11 @@ func (e *Engine) HandleEvent(event core.Event) {
 		}
 		delete(e.sources, event.Peer)
 	case core.PeerConnected, core.DialFailed, core.RelayRequired:
-		e.window.chargeHandshake()
+		if connected, isConnected := event.(core.PeerConnected); isConnected && e.context.Directory.GetRecord(connected.Peer) == nil {
+			e.window.chargeClientHandshake()
+		} else {
+			e.window.chargeHandshake()
+		}
 		e.peersChangedAt = e.context.Now
 		e.schedulePass(0)
 	}
@@ -267,7 +271,7 @@ func (e *Engine) enqueue(query *Query) {
 		for index < len(queue) && queue[index].IsMetadata {
 			index++
 		}
-	case query.Priority == PriorityDue:
+	case query.Priority == PriorityDue || query.Priority == PriorityRecent:
 		for index = len(queue); index > 0 && queue[index-1].number < query.number; {
 			index--
 		}

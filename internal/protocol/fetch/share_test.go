@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -60,4 +61,34 @@ func TestRoundInProgressOvertakesQueuedReads(t *testing.T) {
 		s.sendRows(s.sent[index], served, 0, 1)
 	}
 	require.True(t, own.IsComplete())
+}
+
+func TestHandshakesOfClientsLeaveCapacityForBackfillAndDials(t *testing.T) {
+	s := newScript(t, 1)
+	s.context.Link.SetMeasuredRates(core.LinkRates{Uplink: 2e6, Downlink: 2e6})
+	hasDialCapacity := false
+	for index := range 1000 {
+		if index == 500 {
+			s.startRequest(fetch.Request{Columns: round.NewColumnSet(5), Priority: fetch.PriorityBackground})
+			hasDialCapacity = false
+		}
+		s.step(core.PeerConnected{Peer: identity.NodeID{1}})
+		s.step(core.PeerDisconnected{Peer: identity.NodeID{1}})
+		s.wait(10 * time.Millisecond)
+		hasDialCapacity = hasDialCapacity || s.context.Peers.HasSpareDialCapacity()
+	}
+	require.NotEmpty(t, s.sent)
+	require.True(t, hasDialCapacity)
+}
+
+func TestSamplesOvertakeTheCustodyRiseOfEarlierRounds(t *testing.T) {
+	s := newScript(t, 1)
+	s.step(fetch.Call{Function: func(engine *fetch.Engine) {
+		newer := *s.round.Header
+		newer.Number++
+		engine.Start(&fetch.Request{Header: s.round.Header, Priority: fetch.PriorityRecent, Columns: round.DataColumns()})
+		samples := round.NewColumnSet(100)
+		engine.Start(&fetch.Request{Header: &newer, Priority: fetch.PriorityRecent, Columns: samples, Samples: samples})
+	}})
+	require.Equal(t, 100, s.sent[0].column)
 }

@@ -39,6 +39,8 @@ type window struct {
 	deliveredAt  time.Duration
 	// chargedAt is the time of the last request.
 	chargedAt time.Duration
+	// nextClientChargeAt is the earliest time at which the handshake of a non-member is charged.
+	nextClientChargeAt time.Duration
 	// linkFreeAt is when the replies to the paced requests so far have had their time. Each priority
 	// counts them at no less than its own rate, so a slowly paced request does not block a higher priority.
 	linkFreeAt [priorityCount]time.Duration
@@ -139,6 +141,14 @@ func (w *window) chargeHandshake() {
 		if freeAt := max(w.linkFreeAt[priority], w.context.Now); freeAt < w.context.Now+time.Second {
 			w.linkFreeAt[priority] = freeAt + w.getLinkTime(core.HandshakeBytes, priority, priority)
 		}
+	}
+}
+
+// chargeClientHandshake leaves half of each pacer's time to requests, whatever the rate of the clients' handshakes.
+func (w *window) chargeClientHandshake() {
+	if w.context.Now >= w.nextClientChargeAt {
+		w.nextClientChargeAt = w.context.Now + 2*w.getLinkTime(core.HandshakeBytes, PriorityBackground, PriorityBackground)
+		w.chargeHandshake()
 	}
 }
 

@@ -63,6 +63,7 @@ type Meter struct {
 	responder     responder
 	advertisement advertisement
 	congestion    congestion
+	lossCheck     lossCheck
 	directions    [2]directionState
 	// isStarted is set once the stored rates are read.
 	isStarted bool
@@ -88,6 +89,7 @@ func NewMeter(context *core.Context, scheduler *upload.Scheduler) *Meter {
 		context: context, scheduler: scheduler, advertisement: advertisement{context: context},
 		responder:  responder{context: context, bursts: map[identity.NodeID]*incomingBurst{}},
 		directions: [2]directionState{unknown, unknown}, congestion: congestion{context: context},
+		lossCheck: lossCheck{context: context},
 	}
 }
 
@@ -130,6 +132,9 @@ func (m *Meter) HandleEvent(event core.Event) {
 		}
 		if chunk, isChunk := event.Message.(*wire.Chunk); isChunk && chunk.RequestId != 0 {
 			m.replyReceivedAt = m.context.Now
+		}
+		if pong, isPong := event.Message.(*wire.Pong); isPong {
+			m.lossCheck.handlePong(event.Peer, pong)
 		}
 		m.answerProbe(event.Peer, event.Message)
 	}
@@ -207,9 +212,12 @@ func (m *Meter) addSample(sample core.LinkSampled) {
 	window := m.context.Config.Interval / 2
 	switch {
 	case sample.IsLossy || sample.IsSaturated:
-		if m.congestion.recordLoss(); m.congestion.isOverflow(sample.IsSaturated) {
+		if m.congestion.recordLoss(); m.congestion.isOverflow(sample.IsSaturated) && !m.lossCheck.isLossRefuted() {
 			m.lowerAssumedUplink()
 			m.lowerMeasuredUplink(sample.IsSaturated, window)
+		}
+		if !m.isHub() {
+			m.lossCheck.startCheck()
 		}
 	case sample.IsCongested:
 		m.addCongestion(rate, window)

@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -36,9 +37,10 @@ type controller struct {
 	share float64
 	// linkTime is the link time of the stored data since the last ping.
 	linkTime time.Duration
-	// nonce is that of the unanswered ping, or 0. It was sent at sentAt, behind a
+	// nonce is that of the unanswered ping, or 0. It was sent to peer at sentAt, behind a
 	// message of messageTime, and isPaced is set if the share limited the transfers.
 	nonce               uint64
+	peer                identity.NodeID
 	sentAt, messageTime time.Duration
 	isPaced             bool
 	// previousDelay is the last sample. A peer's own queues inflate a sample, so
@@ -66,7 +68,7 @@ func (q *QueueMonitor) HandleEvent(event core.Event) {
 		}
 	case *wire.Pong:
 		for index := range q.controllers {
-			if c := &q.controllers[index]; c.nonce == message.Nonce && c.nonce != 0 {
+			if c := &q.controllers[index]; c.nonce == message.Nonce && c.nonce != 0 && c.peer == received.Peer {
 				// A connection that was opened behind the queue has it in its round trip.
 				peer, roundTrip := q.context.Peers.Get(received.Peer), q.context.Now-c.sentAt
 				peer.AddRoundTripSample(min(roundTrip, peer.RoundTrip))
@@ -88,7 +90,8 @@ func (q *QueueMonitor) addMessage(c *controller, linkTime time.Duration) {
 	c.isPaced, c.linkTime = 4*c.linkTime > 3*elapsed, 0
 	if members := listMembers(q.context); len(members) > 0 {
 		c.nonce, c.sentAt, c.messageTime = q.context.AllocateID(), q.context.Now, linkTime
-		q.context.Send(members[q.context.Random.IntN(len(members))].ID, &wire.Ping{Nonce: c.nonce})
+		c.peer = members[q.context.Random.IntN(len(members))].ID
+		q.context.Send(c.peer, &wire.Ping{Nonce: c.nonce})
 	}
 }
 

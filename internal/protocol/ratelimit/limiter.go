@@ -43,11 +43,13 @@ type bucket struct {
 type Limiter struct {
 	context *core.Context
 	buckets map[identity.NodeID]bucket
+	// isRenewed holds the members whose bucket a disconnection has reset within burstIntervalCount intervals.
+	isRenewed map[identity.NodeID]bool
 }
 
 // NewLimiter returns a limiter without peers.
 func NewLimiter(context *core.Context) *Limiter {
-	return &Limiter{context: context, buckets: map[identity.NodeID]bucket{}}
+	return &Limiter{context: context, buckets: map[identity.NodeID]bucket{}, isRenewed: map[identity.NodeID]bool{}}
 }
 
 // HandleEvent implements core.Component.
@@ -58,8 +60,26 @@ func (l *Limiter) HandleEvent(event core.Event) {
 			l.chargePeer(l.context.Peers.Get(event.Peer), cost)
 		}
 	case core.PeerDisconnected:
-		delete(l.buckets, event.Peer)
+		l.renewBucket(event.Peer)
 	}
+}
+
+// renewBucket resets the bucket of a disconnected peer. A member's is reset at most once in
+// the time that it needs to refill.
+func (l *Limiter) renewBucket(id identity.NodeID) {
+	if l.isRenewed[id] {
+		return
+	}
+	if l.buckets[id].usedCost > 0 && l.context.Directory.GetRecord(id) != nil {
+		l.isRenewed[id] = true
+		l.context.After(burstIntervalCount*l.context.Config.Interval, func() {
+			delete(l.isRenewed, id)
+			if l.context.Peers.Get(id) == nil {
+				delete(l.buckets, id)
+			}
+		})
+	}
+	delete(l.buckets, id)
 }
 
 func getCost(message wire.Message) int {

@@ -91,20 +91,29 @@ func (s *Server) openStripe(id round.ID, index int) *stripe {
 	if position := slices.IndexFunc(s.stripes, func(open *stripe) bool { return open.id == id && open.index == index }); position >= 0 {
 		return s.stripes[position]
 	}
-	idle := slices.IndexFunc(s.stripes, func(open *stripe) bool { return len(open.waiters) == 0 })
-	if s.startCount >= 2*maxStripeCount || len(s.stripes) >= maxStripeCount && idle < 0 {
+	if len(s.stripes) >= 2*maxStripeCount {
 		return nil
 	}
-	if len(s.stripes) >= maxStripeCount {
-		s.closeStripe(s.stripes[idle])
-	}
-	s.startCount++
-	s.context.After(s.context.Config.Interval, func() { s.startCount-- })
 	opened := &stripe{id: id, index: index, replyCounts: map[identity.NodeID]int{}}
 	s.stripes = append(s.stripes, opened)
 	var header *round.Header // It stays nil if it is not stored or not readable.
 	s.context.RunFunction(core.QueueRead, func(resources core.Resources) { header, _ = resources.Store.ReadHeader(id) }, func() { s.startGathering(opened, header) })
 	return opened
+}
+
+// tryAdmitStripe counts a stripe whose header is stored toward the limits, and closes an idle one if necessary.
+func (s *Server) tryAdmitStripe() bool {
+	started := slices.DeleteFunc(slices.Clone(s.stripes), func(open *stripe) bool { return open.gathering == nil })
+	idle := slices.IndexFunc(started, func(open *stripe) bool { return len(open.waiters) == 0 })
+	if s.startCount >= 2*maxStripeCount || len(started) >= maxStripeCount && idle < 0 {
+		return false
+	}
+	if len(started) >= maxStripeCount {
+		s.closeStripe(started[idle])
+	}
+	s.startCount++
+	s.context.After(s.context.Config.Interval, func() { s.startCount-- })
+	return true
 }
 
 func (s *Server) closeStripe(closed *stripe) {
@@ -117,7 +126,8 @@ func (s *Server) closeStripe(closed *stripe) {
 
 func (s *Server) startGathering(current *stripe, header *round.Header) {
 	config := s.context.Config
-	if header == nil || current.index >= config.CountStripes(header.RowCount()) || !slices.Contains(s.stripes, current) {
+	if header == nil || current.index >= config.CountStripes(header.RowCount()) || !slices.Contains(s.stripes, current) ||
+		!s.tryAdmitStripe() {
 		s.closeStripe(current)
 		return
 	}

@@ -1,0 +1,24 @@
+# S19: one peer's claims cost others bandwidth and time
+
+Models found these by reading. Each test in the table failed before its fix.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Reported losses at three members lowered a measured uplink from 1,000 to 2 Mbit/s. | Each report starts pings to 16 random members. If three quarters meet no queue, the next report lowers nothing. | `TestReportedLossesLowerTheUplinkOnlyIfOtherMembersConfirmThem` |
+| Any peer's `Pong` with a guessed nonce measured the queue, and cut backfill to a third. | Only the pinged peer's counts. | `TestOnlyThePingedPeerMeasuresTheQueue` |
+| Requests for stripes of unknown rounds used up a rebuilder's limit. | A stripe counts once its header has been read. | `TestRequestsForUnknownRoundsDoNotThrottleRebuilding` |
+| Clients' handshakes could take the whole dial budget and all of backfill's pacer. | They are charged for at most half of each. | `TestHandshakesOfClientsLeaveCapacityForBackfillAndDials` |
+| Reconnecting renewed a round's request limits. | A member gets four allowances in a round. | `TestReconnectingRenewsTheRequestLimitsOnlyAFewTimes` |
+| Reconnecting renewed the control allowance. | A member's is renewed once in four intervals. | `TestReconnectingRenewsTheControlAllowanceOnce` |
+
+I rejected requiring losses at most active peers: between rounds, three peers that keep sending are most of them.
+
+**Cost.** Up to 16 pings a second while losses are reported.
+
+## Still open
+
+- Three members can lower an estimate of up to 5 Mbit/s, or that of a node with fewer than eight member peers. The pings would add to a real overflow there. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
+- A false claim of a 64th column causes a few downloads, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
+- The optional `gossipsub` design keeps about 100 bytes for each identity inside its library. See [hostile-peers.md](hostile-peers.md). I did not work on it.
+
+One lead was left unchanged: the shaper writes to the socket under its mutex. It is paced to under 5 Mbit/s, and I found no way for a peer to block that write.
