@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -73,4 +74,16 @@ func TestRepeatedRestartsAreNoDuplicates(t *testing.T) {
 		require.Zero(t, restarted.GetStatus().DuplicateAddress)
 		closeSilently(t, restarted)
 	}
+}
+
+func TestYoungerOfTwoProcessesWithOneIdentityGetsNoOtherPeer(t *testing.T) {
+	peer, older := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
+	younger := openTestTransport(t, 2, Options{})
+	connectPair(t, younger, peer)
+	older.Perform(newDial(peer))
+	expectEvent[core.PeerDisconnected](t, younger)
+	waitUntil(t, "the duplicate is reported", func() bool { return younger.GetStatus().DuplicateAddress.IsValid() })
+	younger.Perform(newDial(openTestTransport(t, 3, Options{})))
+	event := waitForEvent(t, younger)
+	knownbug.ExpectFailure(t, "P20", func(t testing.TB) { require.IsType(t, core.DialFailed{}, event) })
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -130,4 +131,22 @@ func TestDialBackComesFromAThirdNode(t *testing.T) {
 	require.Equal(t, dialBack{sender: third.endpoint.localAddress.Addr(), hasArrived: true}, s.requestDialBack())
 	connectPair(t, third, node)
 	require.True(t, s.requestDialBack().wasContacted)
+}
+
+func TestIPv6OnlyMemberReachesAnIPv4OnlyMember(t *testing.T) {
+	t.Parallel()
+	internet := netnstest.NewInternet(t)
+	ipv4Host, ipv6Host, relayHost := internet.AddHost(netnstest.NoNAT), internet.AddHost(netnstest.NoNAT), internet.AddHost(netnstest.NoNAT)
+	ipv6Host.DisableIPv4()
+	target, targetEvents := openOnWildcard(t, ipv4Host, 1, ipv4Host.Address)
+	dialer, dialerEvents := openOnWildcard(t, ipv6Host, 2, ipv6Host.EnableIPv6())
+	relay, _ := openOnWildcard(t, relayHost, 3, relayHost.EnableIPv6(), relayHost.Address)
+	checkReachable(t, target, targetEvents, relay)
+	checkReachable(t, dialer, dialerEvents, relay)
+	dialer.Perform(newDial(target))
+	waitUntil(t, "the dial has ended", func() bool {
+		_, isPending := dialer.getDialAddresses(target.nodeID)
+		return !isPending
+	})
+	knownbug.ExpectFailure(t, "P20", func(t testing.TB) { require.Equal(t, 2, dialer.GetStatus().ConnectionCount) })
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -31,25 +32,39 @@ func TestWipedMemberKnowsItsRatesBeforeItSignsARecord(t *testing.T) {
 	assertMeasuredRates(t, member, rates)
 }
 
+// isUplinkLoweredByPartition reports whether an unmeasured node's estimate falls below a quarter when a partition ends.
+func isUplinkLoweredByPartition(t *testing.T, seed uint64, keptPeerCount int) bool {
+	network := protocoltest.NewNetwork(t, 24, 1, func(options *engine.Options) { *options = engine.NewOptions(seed) })
+	node := network.FullNodes[0]
+	setRates(node, core.LinkRates{Uplink: 125e6, Downlink: 125e6})
+	network.Run(2 * time.Second)
+	require.False(t, node.Machine.Link.IsUplinkKnown())
+	node.Inject(fetch.Call{Function: func(e *fetch.Engine) {
+		context := e.GetContext()
+		context.Every(500*time.Millisecond, func() { // A candidate polls its voters as often.
+			for _, peer := range context.Peers.List() {
+				context.Send(peer.ID, &wire.Ping{Nonce: 1})
+			}
+		})
+	}})
+	side := append([]*engine.Node{node}, network.Members[:keptPeerCount]...)
+	protocoltest.SetPartition(1, side...)
+	network.Run(8 * time.Second)
+	assumed := node.Machine.Link.GetUplink()
+	protocoltest.SetPartition(0, side...)
+	return network.RunUntil(20*time.Second, func() bool { return node.Machine.Link.GetUplink() < assumed/4 })
+}
+
 func TestPartitionDoesNotMakeAnUnmeasuredUplinkCongested(t *testing.T) {
 	for seed := range uint64(4) {
-		network := protocoltest.NewNetwork(t, 24, 1, func(options *engine.Options) { *options = engine.NewOptions(seed) })
-		node := network.FullNodes[0]
-		setRates(node, core.LinkRates{Uplink: 125e6, Downlink: 125e6})
-		network.Run(2 * time.Second)
-		require.False(t, node.Machine.Link.IsUplinkKnown())
-		node.Inject(fetch.Call{Function: func(e *fetch.Engine) {
-			context := e.GetContext()
-			context.Every(500*time.Millisecond, func() { // A candidate polls its voters as often.
-				for _, peer := range context.Peers.List() {
-					context.Send(peer.ID, &wire.Ping{Nonce: 1})
-				}
-			})
-		}})
-		protocoltest.SetPartition(1, node)
-		network.Run(8 * time.Second)
-		assumed := node.Machine.Link.GetUplink()
-		protocoltest.SetPartition(0, node)
-		require.False(t, network.RunUntil(20*time.Second, func() bool { return node.Machine.Link.GetUplink() < assumed/4 }))
+		require.False(t, isUplinkLoweredByPartition(t, seed, 0))
 	}
+}
+
+func TestPartialPartitionDoesNotMakeAnUnmeasuredUplinkCongested(t *testing.T) {
+	isLowered := false
+	for seed := range uint64(8) {
+		isLowered = isLowered || isUplinkLoweredByPartition(t, seed, 1)
+	}
+	knownbug.AllowFailure(t, "P7", func(t testing.TB) { require.False(t, isLowered) })
 }

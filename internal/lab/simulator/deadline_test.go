@@ -1,0 +1,83 @@
+package simulator
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
+)
+
+// delayPattern matches the checker's messages about a missed deadline or an unanswered read.
+const delayPattern = `\ds after (the release|the first acceptance|the (rebuild )?deadline|a full-custody node)|still pending after|^gave no answer`
+
+func loadLinkPlan(t *testing.T, name string) *scenario.Plan {
+	file, err := scenario.Load("../../../scenarios/links/" + name + ".toml")
+	require.NoError(t, err)
+	plan, err := file.Resolve(scenario.Overrides{})
+	require.NoError(t, err)
+	return plan
+}
+
+// runWithDelays requires that plan causes no wrong answer and that all nodes catch up.
+// It returns a test that fails if a deadline was missed or a read got no answer.
+func runWithDelays(t *testing.T, plan *scenario.Plan, hosts HostLayout) func(testing.TB) {
+	result, err := Run(t.Context(), plan, Options{WorkerCount: 1, Hosts: hosts})
+	require.NoError(t, err)
+	for _, violation := range result.Report.Violations {
+		require.Regexp(t, delayPattern, violation.Message, "%+v", violation)
+	}
+	return func(t testing.TB) { require.Empty(t, result.Report.Violations) }
+}
+
+func TestReadsAreAnsweredAfterUplinksFall(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, "P1", runWithDelays(t, loadLinkPlan(t, "reads-on-slow-links"), HostLayout{}))
+}
+
+func TestReadsAreAnsweredOnAFloodedDownlink(t *testing.T) {
+	t.Parallel()
+	knownbug.AllowFailure(t, "P1", runWithDelays(t, loadLinkPlan(t, "flooded-reads"), HostLayout{}))
+}
+
+func TestFaultsOnSlowLinksMissNoDeadline(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for _, seed := range []uint64{9000149, 9000181, 9000268, 9000378, 9000501} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			knownbug.AllowFailure(t, "P2", runWithDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{}))
+		})
+	}
+}
+
+func TestLinksTooSlowForAReleasedRoundMissNoDeadline(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "P3", runWithDelays(t, loadLinkPlan(t, "links-below-floor"), HostLayout{}))
+}
+
+// All members share one core with a seventh of the modeled speed.
+func TestMembersWithoutEnoughCPUTimeMissNoDeadline(t *testing.T) {
+	t.Parallel()
+	hosts := HostLayout{Count: 4, DedicatedCount: 3, ComputerOptions: netmodel.ComputerOptions{CoreCount: 1, Slowdown: 7}}
+	knownbug.AllowFailure(t, "P4", runWithDelays(t, resolvePlan(t, "members = 24\nrounds = 3\nwarm_up = \"60s\""), hosts))
+}
+
+func TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode(t *testing.T) {
+	t.Parallel()
+	plan := resolvePlan(t, `
+members = 48
+rounds = 2
+scale = 8
+settle = "48s"
+full_custody = { count = 0 }
+class = [{ name = "poor", share = 0.4, link = "poor" }]
+link.poor = { uplink_mbit = 10, downlink_mbit = 25, queue = "300ms", jitter = "2ms", loss = 0.005 }
+release = [{ rounds = [2], behavior = "withhold", column_count = 80 }]
+event = [{ action = "kill", class = "publisher", round = 2, trigger = "acceptance", duration = "24s" }]
+`)
+	knownbug.AllowFailure(t, "P5", runWithDelays(t, plan, HostLayout{}))
+}
