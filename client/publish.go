@@ -50,7 +50,7 @@ type SubmitOptions struct {
 	isKeyGenerated bool
 }
 
-// Publication is the acknowledgement of data whose rounds are all certified.
+// Publication is the acknowledgement of data whose rounds are all certified and committed.
 type Publication struct {
 	Reference Reference `json:"reference"`
 	// IsDurabilityReduced is set if too few ordinary members hold the data for it to
@@ -81,8 +81,8 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 	return published.Reference, err
 }
 
-// Submit streams data to the publisher, and returns once all its rounds are
-// certified. After an error the data may still be published. Repeating the call
+// Submit streams data to the publisher, and returns once a committed checkpoint counts all
+// its rounds. After an error the data may still be published. Repeating the call
 // within an hour then returns that copy's reference, unless the publisher had sent
 // a reply that was lost: options.IdempotencyKey covers that case too. Submit waits for
 // a running data.Read, so the caller may rewind data as soon as it returns.

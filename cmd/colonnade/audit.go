@@ -28,7 +28,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit --network PATH",
 		Short: "Spot-check every member, and report lost rounds, coverage and margins",
 		Long: "Read random cells of retained rounds from every member, without being one, and verify them.\n" +
-			"The exit status is 1 if a round is lost, if too few members are up to seal, commit or elect,\n" +
+			"The exit status is 1 if a round is lost or undecided, if too few members are up to seal, commit or elect,\n" +
 			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.",
 		Args: cobra.NoArgs,
 	}

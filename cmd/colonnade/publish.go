@@ -61,7 +61,7 @@ func newPublishCommand() *cobra.Command {
 		Use:   "publish FILE --api URL --token-file PATH",
 		Short: "Publish a file and print its reference",
 		Long: "Publish FILE, or standard input if FILE is -, and print its reference on standard output.\n" +
-			"The command returns once all rounds that hold the data are certified.",
+			"The command returns once a committed checkpoint counts all rounds that hold the data.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			publisher, err := flags.loadPublisher()
