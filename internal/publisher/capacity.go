@@ -45,12 +45,12 @@ type Usage struct {
 
 // GetUsage returns the usage of each namespace that has any.
 func (p *Publisher) GetUsage() map[string]Usage {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	usages := map[string]Usage{}
 	for namespace, total := range p.ledger.getTotals() {
 		usages[namespace] = Usage{Acknowledged: total}
 	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	for held := range p.allocations {
 		usage := usages[held.namespace]
 		usage.Queued.addSubmission(held.bytes)

@@ -241,6 +241,8 @@ type host struct {
 	operatorToken tokens.Credential
 	// onRelease, if not nil, runs on the event loop.
 	onRelease func(*round.Header)
+	// jobDelay precedes each job of the machine.
+	jobDelay time.Duration
 
 	disk *store.Disk
 	// kill stops the machine without waiting, and stop also closes the store.
@@ -309,6 +311,7 @@ func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post fun
 			notice, _ := action.(core.Notice)
 			if job, ok := action.(core.RunJob); ok {
 				running.Go(func() {
+					time.Sleep(h.jobDelay)
 					job.Job.Run(resources)
 					post(core.JobFinished{ID: job.ID})
 				})

@@ -100,7 +100,18 @@ func (l *ledger) getPath(target segment) string {
 // getTotals returns a map that is never modified.
 func (l *ledger) getTotals() map[string]Volume { return *l.totals.Load() }
 
-// appendRecords durably stores records, and adds finished to the totals.
+// addToTotals needs Publisher.mutex, so that GetUsage counts each submission once.
+func (l *ledger) addToTotals(finished []publishing.Submission) {
+	totals := maps.Clone(l.getTotals())
+	for _, submission := range finished {
+		total := totals[submission.Namespace]
+		total.addSubmission(submission.Length)
+		totals[submission.Namespace] = total
+	}
+	l.totals.Store(&totals)
+}
+
+// appendRecords durably stores records, and the totals of the namespaces of finished.
 func (l *ledger) appendRecords(records []publishing.Acknowledgement, finished []publishing.Submission) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -132,14 +143,11 @@ func (l *ledger) deleteFiles(names []string) (err error) {
 }
 
 func (l *ledger) appendLine(finished []publishing.Submission) error {
-	totals := maps.Clone(l.getTotals())
+	totals := l.getTotals()
 	line := ledgerLine{WrittenAt: l.options.Now(), Records: l.unwritten, Totals: map[string]Volume{}, Undeleted: l.undeleted}
 	for _, submission := range finished {
-		total := totals[submission.Namespace]
-		total.addSubmission(submission.Length)
-		totals[submission.Namespace], line.Totals[submission.Namespace] = total, total
+		line.Totals[submission.Namespace] = totals[submission.Namespace]
 	}
-	l.totals.Store(&totals)
 	var last segment
 	if len(l.segments) > 0 {
 		last = l.segments[len(l.segments)-1]

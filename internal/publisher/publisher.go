@@ -204,6 +204,7 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
 	case err == nil:
 		isDelivered.Store(true)
+		p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
 		// This fails only if the machine has stopped. The same bytes then remain a retry.
 		_ = p.options.Inject(context.WithoutCancel(ctx), publishing.Delivered{Acknowledgement: result})
 		return result, nil

@@ -143,3 +143,16 @@ func TestRetryWithoutAnObtainableSealReportsReducedDurability(t *testing.T) {
 		require.True(t, retry.IsDurabilityReduced)
 	})
 }
+
+func TestAnsweredRetryIsNotCountedAsQueued(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.jobDelay = time.Millisecond
+		h.startPublisher()
+		h.publishKeyed("key", 1)
+		require.NoError(t, h.openPublisher())
+		retry := h.startKeyedSubmission("key", []byte{1})
+		h.startTerm()
+		h.requirePublished(retry, []byte{1})
+		require.Equal(t, publisher.Usage{Acknowledged: publisher.Volume{SubmissionCount: 1, Bytes: 1}}, h.GetUsage()[round.DefaultNamespace])
+	})
+}

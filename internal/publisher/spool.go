@@ -105,6 +105,7 @@ func (p *Publisher) Record(records []publishing.Acknowledgement) error {
 			delete(p.allocations, file.allocation)
 		}
 	}
+	p.ledger.addToTotals(finished)
 	p.mutex.Unlock()
 	return p.ledger.appendRecords(records, finished)
 }
