@@ -24,7 +24,7 @@ It finds a retraction if a timeout replaces answers, if restored voters count as
 An election after most voters were wiped, restored or moved needs it even if all are up. No message changed, and nothing was added to a round.
 
 **What remains.** If the publisher and every member of its registry are wiped, and that registry is an old copy, they are a new network with all members up. They start a chain unless a newer member reaches them first.
-The first election after rounds of term 0 still needs only three fifths, because no voter has a vote yet and one dead seat would block that upgrade.
+[L23](bug-l23-election-without-incumbent.md) extended the rule to a round of term 0 and to the base of a replacement.
 
 **Tests.** `TestWipedQuorumDoesNotStartASecondChain`, `TestWipedFirstCommitteeWaitsForTheRegisteredOne` and the others in `election/launch_test.go`; `TestRestoredNetworkContinuesAfterTheLaunchCommand` and `TestCopiedDevnetResumes` on real processes.
 The fixture of the two tests of the first checkpoint now gives its voters stored votes, as an older network has.

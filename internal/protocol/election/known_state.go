@@ -91,7 +91,8 @@ func (k *knownState) addCommittee(committee *membership.Committee) {
 		return
 	}
 	if len(k.committees) == wire.MaxKnownCommittees {
-		index := max(0, slices.IndexFunc(k.committees, func(known *knownCommittee) bool { return !k.hasActed(known) }))
+		incumbents, _ := k.listIncumbents()
+		index := max(0, slices.IndexFunc(k.committees, func(known *knownCommittee) bool { return !slices.Contains(incumbents, known) }))
 		k.committees = slices.Delete(k.committees, index, index+1)
 	}
 	config := k.context.Config
@@ -177,7 +178,12 @@ func (k *knownState) isActive(known *knownCommittee) bool {
 	return known.Hash == active.Committee && !k.isReplaced(active)
 }
 
-// findFirstCommittee returns the committee without whose consent no chain starts, or nil if it is unknown.
+// needsFirstCommittee reports whether no header shows a term since the network's launch or last committee replacement.
+func (k *knownState) needsFirstCommittee() bool {
+	return k.getParent() == nil || k.getActiveTerm().Configuration < k.context.Config.Network.CommitteeReplacement.Version
+}
+
+// findFirstCommittee returns the last replacement or else the network's first committee, or nil if that is unknown.
 func (k *knownState) findFirstCommittee() *knownCommittee {
 	replacement := k.context.Config.Network.CommitteeReplacement
 	for _, known := range slices.Backward(k.committees) {
@@ -189,13 +195,13 @@ func (k *knownState) findFirstCommittee() *knownCommittee {
 }
 
 // listIncumbents returns the committees that must consent to a new term, by ascending
-// version: those that may still certify rounds and, without a parent, the first one.
+// version: those that may still certify rounds and, if needsFirstCommittee, the first one.
 // isComplete is false while that one, or the committee of the active term, is unknown.
 func (k *knownState) listIncumbents() (incumbents []*knownCommittee, isComplete bool) {
 	active := k.getActiveTerm()
 	isComplete = k.isReplaced(active) || k.findCommittee(active.Committee) != nil
 	var first *knownCommittee
-	if k.getParent() == nil {
+	if k.needsFirstCommittee() {
 		first = k.findFirstCommittee()
 		isComplete = first != nil
 	}

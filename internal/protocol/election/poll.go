@@ -178,11 +178,10 @@ func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replie
 	return votes.hasConsent() && isInformed && (!votes.dependsOnDisks() || c.hasAwaitedSilentVoters(votes))
 }
 
-// canStartWithoutIncumbent reports whether a committee with these votes may continue from
-// an update's base, or from a round of term 0, after which no voter has stored a vote yet.
+// canStartWithoutIncumbent reports whether a committee with these votes may continue from a round of
+// term 0. Voters that have no vote yet cannot be told from those that have lost theirs.
 func (c *Candidate) canStartWithoutIncumbent(votes tally, voters electorate) bool {
-	hasBase := c.context.Config.Network.Base.Version > 0
-	return (!hasBase || votes.hasAllHistory() || voters.isLaunchConfirmed) && c.hasAwaitedSilentVoters(votes)
+	return (votes.hasAllHistory() || voters.isLaunchConfirmed) && c.hasAwaitedSilentVoters(votes)
 }
 
 // hasAwaitedSilentVoters starts silentVoterTimeout, and reports whether it has passed or is needless.

@@ -80,6 +80,9 @@ func (c *Candidate) ListProblems() []health.Problem {
 	case quorum.Quorum == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no committee.").
 			WithRemedy("Send the registry with 'colonnade registry send'. One of more than %d members needs 'colonnade registry committee --reseat'.", membership.MaxCommitteeSize)
+	case status.State == StateElecting && c.lacksFirstCommittee() && c.known.getParent() != nil:
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the committee " +
+			"that the last replacement seated are connected, and they may know newer rounds.").WithRemedy(lostVotersRemedy)
 	case status.State == StateElecting && c.lacksFirstCommittee():
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no round, " +
 			"and too few members of the network's first committee are connected to start a chain.").
@@ -112,7 +115,7 @@ func (c *Candidate) ListProblems() []health.Problem {
 
 func (c *Candidate) lacksFirstCommittee() bool {
 	first := c.known.findFirstCommittee()
-	return c.known.getParent() == nil && (first == nil || c.getQuorumStatus(first).ElectionMargin < 0)
+	return c.known.needsFirstCommittee() && (first == nil || c.getQuorumStatus(first).ElectionMargin < 0)
 }
 
 // isAwaitingReadmission reports whether the term's quorum needs voters that are recovering.

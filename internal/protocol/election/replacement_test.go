@@ -1,0 +1,94 @@
+package election_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+)
+
+// replaceCommittee signs an update that seats voters after the newest round of publisher, and gives it to those nodes.
+func replaceCommittee(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer, voters ...*engine.Node) {
+	var seats []identity.NodeID
+	for _, node := range voters {
+		seats = append(seats, node.ID)
+	}
+	slices.SortFunc(seats, identity.NodeID.Compare)
+	seated, err := membership.SignSeatedRegistry(network.GetRegistryKey(), network.GetParameters().NetworkID,
+		network.Registry.GetHead().Version+1, network.Registry.ListMembers(), seats, network.Registry)
+	require.NoError(t, err)
+	require.NoError(t, network.SignUpdate(networkfile.Change{
+		Committee: seated.GetCommittee().Encode(), HasBase: true, BaseHeader: publisher.Machine.NewestHeader.Encode(),
+		BaseCheckpoint: publisher.Machine.Proof.Checkpoint.EncodeContents(),
+	}))
+	for _, node := range append(slices.Clone(voters), publisher.Node) {
+		node.Machine.SetNetwork(network.GetNetworkFile())
+	}
+	network.Run(protocoltest.Interval)
+}
+
+// The lost voters return and are registered again. They and a publisher with an empty disk know only the update's base.
+func TestReturningVotersNeedTheConsentOfTheReplacementCommittee(t *testing.T) {
+	network, publisher := newNetwork(t, 5)
+	publisher.ReleaseCommitted()
+	replacement, lost := network.FullNodes[:2], network.FullNodes[2:]
+	for _, node := range lost {
+		node.Kill()
+		node.Unregister()
+	}
+	network.Run(2 * engine.DirectoryDelay)
+	replaceCommittee(t, network, publisher, replacement...)
+	committed := publisher.ReleaseCommitted()
+
+	protocoltest.KillAll(network.Nodes...)
+	for _, node := range lost {
+		node.Register()
+	}
+	startAll(append(registerNodes(network, 1), lost...)...)
+	publisher.Restart(storetest.NewMemory())
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "--replace-committee")
+	startAll(replacement...)
+	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
+}
+
+// One voter has been down since before the first term. The other voters that answer are wiped.
+func TestWipedQuorumDoesNotContinueFromARoundOfTermZero(t *testing.T) {
+	network, publisher := newNetwork(t, 7)
+	network.PreloadAll(3, 1)
+	stale, wiped, intact := network.FullNodes[0], network.FullNodes[1:5], network.FullNodes[5:]
+	stale.Kill()
+	committed := publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.Nodes...)
+	stale.Start()
+	wipeDisks(publisher, wiped...)
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+	startAll(intact...)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 1))
+	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
+}
+
+// The operator has named five living voters as lost.
+func TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide(t *testing.T) {
+	network, publisher := newNetwork(t, 7)
+	standby := startStandby(t, network, publisher)
+	publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	minority := network.FullNodes[:2]
+	protocoltest.SetPartition(1, append(slices.Clone(minority), standby.Node)...)
+	acknowledged := publisher.ReleaseCommitted()
+	replaceCommittee(t, network, standby, minority...)
+	protocoltest.SetPartition(0, network.Nodes...)
+	parent := standby.WaitForTerm().Parent
+	knownbug.ExpectFailure(t, "L16", func(t testing.TB) { require.Equal(t, acknowledged.ID, parent.ID) })
+}
