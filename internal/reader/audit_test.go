@@ -32,8 +32,8 @@ type modelWindow struct {
 	onRequest func()
 }
 
-func newModelWindow(t testing.TB, memberCount, fullCount, roundCount int) *modelWindow {
-	w := &modelWindow{Network: protocoltest.NewNetwork(t, memberCount, fullCount)}
+func newModelWindow(t testing.TB, memberCount, fullCount, roundCount int, changes ...func(*engine.Options)) *modelWindow {
+	w := &modelWindow{Network: protocoltest.NewNetwork(t, memberCount, fullCount, changes...)}
 	require.NoError(t, w.Preload(roundCount, 48, nil))
 	for _, node := range w.Nodes {
 		node.WrapMachine = func(*protocol.Machine) protocol.Stepper { return modelCustodian{w, node} }
@@ -151,7 +151,8 @@ func TestPlainAuditFindsDamageThatNoNodeHasNoticed(t *testing.T) {
 func TestOutageOfTheAuditorFailsNoRoundOrMember(t *testing.T) {
 	t.Parallel()
 	for _, remainingCount := range []int{20, 1000} { // These fall into the checks of members and of rounds.
-		w := newModelWindow(t, 12, 2, 300)
+		// onRequest changes state that all hosts share, so they need one worker.
+		w := newModelWindow(t, 12, 2, 300, func(options *engine.Options) { options.WorkerCount = 1 })
 		w.onRequest = func() {
 			if remainingCount--; remainingCount == 0 {
 				nodes := w.Nodes[:len(w.Nodes)-1] // The last is the auditor.

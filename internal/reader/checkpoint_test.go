@@ -3,7 +3,6 @@ package reader_test
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -73,7 +72,7 @@ func TestDirectoryThatLacksMostMembersIsCompletedElsewhere(t *testing.T) {
 }
 
 func TestSlowNodeCompletesTheDirectoryOfAWipedOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runSynctest(t, func(t *testing.T) {
 		sockets := &memoryNetwork{}
 		n := readertest.StartNetworkWithSockets(t, sockets.openSocket, settings, 8, 8)
 		n.Mocks[0].SetFault(readertest.FaultOwnRecordOnly)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,7 +19,7 @@ import (
 
 // In virtual time, a busy host cannot stall a source, which would be such a failure.
 func TestDirectoryIsDownloadedOnlyAfterAFailure(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runSynctest(t, func(t *testing.T) {
 		sockets := &memoryNetwork{}
 		n := readertest.StartNetworkWithSockets(t, sockets.openSocket, settings, 128, 8, 8)
 		reference, data := publishRandom(n, 0, 100_000)
@@ -33,6 +34,13 @@ func TestDirectoryIsDownloadedOnlyAfterAFailure(t *testing.T) {
 		require.ErrorIs(t, r.Fetch(t.Context(), reference, io.Discard), reader.ErrUnavailable)
 		require.Positive(t, n.RegistryRequestCount.Load())
 	})
+}
+
+// runSynctest is synctest.Test with GOMAXPROCS 1. The timers of a bubble share one race context,
+// so the race detector aborts if two threads run them at once (https://go.dev/issue/78156).
+func runSynctest(t *testing.T, run func(*testing.T)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, run)
 }
 
 // memoryNetwork delivers packets between its sockets by port, without a delay.

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +25,7 @@ type virtualNetwork struct {
 }
 
 func runInVirtualTime(t *testing.T, nodeCount int, run func(*testing.T, *virtualNetwork)) {
-	synctest.Test(t, func(t *testing.T) {
+	runSynctest(t, func(t *testing.T) {
 		n := &virtualNetwork{t: t, sockets: &memoryNetwork{}}
 		n.Network = readertest.StartNetworkWithSockets(t, n.sockets.openSocket, settings, slices.Repeat([]int{round.ColumnCount}, nodeCount)...)
 		run(t, n)

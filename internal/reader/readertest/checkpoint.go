@@ -28,7 +28,7 @@ func (n *Network) SignProofInTerm(term round.Term, counted ...round.ID) *checkpo
 	}
 	var keys []ed25519.PrivateKey
 	for _, node := range n.Nodes {
-		if n.Registry.GetCommittee().HasSeat(node.NodeID) {
+		if n.Registry.GetCommittee().HasSeat(node.NodeID) && round.Hash(node.NodeID) != term.Publisher {
 			keys = append(keys, node.PrivateKey)
 		}
 	}
