@@ -51,7 +51,11 @@ func (n *Node) monitorLoss(ctx context.Context) {
 		var reads sync.WaitGroup
 		for _, number := range due {
 			s := m.suspects[number]
-			reads.Go(func() { s.isRead, s.isLost = true, m.isRoundLost(ctx, number, s.isCounted) })
+			reads.Go(func() {
+				if isLost, err := m.isRoundLost(ctx, number, s.isCounted); err == nil {
+					s.isRead, s.isLost = true, isLost
+				}
+			})
 		}
 		reads.Wait()
 		n.observed.loss.Store(m.getLoss())
@@ -66,7 +70,7 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 	maps.DeleteFunc(m.suspects, func(number round.Number, _ *suspect) bool {
 		return !machine.Backfill.NeedsDownload(number)
 	})
-	if len(machine.Peers.List()) == 0 || !machine.Headers.IsCaughtUp() {
+	if !machine.Peers.HasResponsiveMember() || !machine.Headers.IsCaughtUp() {
 		return nil
 	}
 	suspectCounts := map[bool]int{}
@@ -97,27 +101,38 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 	return due
 }
 
-func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCounted bool) bool {
+// isRoundLost returns an error if the read proves nothing, as during an outage of this node's link.
+func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCounted bool) (bool, error) {
+	var promised []round.ID
 	rounds, _ := m.node.Store.ListRounds(number, number) // Peers supply the header of an unreadable round.
-	if len(rounds) == 0 {
-		return isCounted && m.isUnavailable(ctx, round.ID{Number: number})
+	if len(rounds) == 0 && isCounted {
+		promised = append(promised, round.ID{Number: number})
 	}
-	for _, variant := range rounds[0].Variants {
-		isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
-		if isPromised && variant.RowCount > 0 && m.isUnavailable(ctx, round.ID{Number: number, Hash: variant.Hash}) {
-			return true
+	for _, stored := range rounds {
+		for _, variant := range stored.Variants {
+			isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
+			if isPromised && variant.RowCount > 0 {
+				promised = append(promised, round.ID{Number: number, Hash: variant.Hash})
+			}
 		}
 	}
-	return false
+	for _, id := range promised {
+		switch err := m.node.Reader.ConfirmAbsence(ctx, func() error { return m.readFirstRow(ctx, id) }); {
+		case errors.Is(err, reader.ErrAbsent):
+			return true, nil
+		case errors.Is(err, reader.ErrUnavailable):
+			return false, err
+		}
+	}
+	return false, nil
 }
 
-func (m lossMonitor) isUnavailable(ctx context.Context, id round.ID) bool {
+func (m lossMonitor) readFirstRow(ctx context.Context, id round.ID) error {
 	header, err := m.node.Reader.ReadHeader(ctx, id)
 	if err == nil {
-		_, err = m.node.Reader.ReadPayload(ctx, header, round.Extent{Length: min(header.PayloadBytes(),
-			round.RowPayloadBytes)})
+		_, err = m.node.Reader.ReadPayload(ctx, header, round.Extent{Length: min(header.PayloadBytes(), round.RowPayloadBytes)})
 	}
-	return errors.Is(err, reader.ErrUnavailable)
+	return err
 }
 
 func (m lossMonitor) getLoss() *health.Loss {

@@ -3,8 +3,10 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,4 +134,37 @@ func TestTooFewColumnsWithACustodianAreALoss(t *testing.T) {
 		"columns have a working custodian")
 	network.StartNode(network.GetOptions(1))
 	waitForStatus(t, member, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
+}
+
+// droppingConn discards every outgoing packet while isDown is set.
+type droppingConn struct {
+	net.PacketConn
+	isDown atomic.Bool
+}
+
+func (c *droppingConn) WriteTo(packet []byte, address net.Addr) (int, error) {
+	if c.isDown.Load() {
+		return len(packet), nil
+	}
+	return c.PacketConn.WriteTo(packet, address)
+}
+
+func TestReadDuringAnOutageOfTheOwnLinkShowsNoLoss(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 1)
+	network.StartNode(network.GetOptions(0))
+	network.StartNode(network.GetOptions(1))
+	options := network.GetOptions(2)
+	socket, err := net.ListenPacket("udp", options.Config.ListenAddress)
+	require.NoError(t, err)
+	link := &droppingConn{PacketConn: socket}
+	options.PacketConn = link
+	member, _ := network.StartNode(options)
+	_, publication := network.Publish(round.RowPayloadBytes)
+	devnettest.WaitForAcceptance(t, network.Nodes[2], publication.Round)
+
+	link.isDown.Store(true)
+	isLost, err := member.IsRoundLost(t.Context(), publication.Round)
+	require.False(t, isLost)
+	require.ErrorContains(t, err, "is interrupted")
 }

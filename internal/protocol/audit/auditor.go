@@ -67,6 +67,7 @@ type Auditor struct {
 	watchedUntil, probedAt time.Duration
 	recentMargins          recentValue[coverage.Margins]
 	recentCoverage         recentValue[coverage.Report]
+	recentConfirmedMargin  recentValue[int]
 	// next is the custodian whose check awaits credit, and running the check in progress.
 	next           *membership.Record
 	running        *check

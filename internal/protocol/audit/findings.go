@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/coverage"
@@ -21,6 +22,9 @@ const (
 	recheckPeriod = 3
 	// candidateCount is the number of records from which a custodian is selected.
 	candidateCount = 64
+	// confirmingFailureCount exceeds what one outage of this node's link adds to entry.failureCount:
+	// the first failure during it, and that of a dial which spans its end.
+	confirmingFailureCount = 3
 )
 
 // CustodianFailed is a notice that a custodian is up and failed a check, and had
@@ -36,6 +40,9 @@ type CustodianFailed struct {
 type entry struct {
 	// isDown is the result of the latest dial, ping or check.
 	isDown bool
+	// failureCount counts the failed dials and checks since isDown was set, without those
+	// that no message of another member separates from the previous one.
+	failureCount int
 	// checkedAt is the time of the latest check or failed dial.
 	checkedAt time.Duration
 	// passedAt is 0 if no check has passed.
@@ -44,6 +51,12 @@ type entry struct {
 	failure   coverage.Outcome
 	cell      coverage.Cell
 	passCount int
+}
+
+func (e *entry) setDown(isDown bool) {
+	if e.isDown = isDown; !isDown {
+		e.failureCount = 0
+	}
 }
 
 // GetCoverage returns the network's coverage as this node sees it.
@@ -77,6 +90,19 @@ func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
 	return finding
 }
 
+// getConfirmedFinding is getFinding, without the failures that an outage of this node's link can explain.
+func (a *Auditor) getConfirmedFinding(id identity.NodeID) coverage.Finding {
+	finding := a.getFinding(id)
+	if finding.Outcome == coverage.OutcomeUnreachable && a.entries[id].failureCount < confirmingFailureCount {
+		return coverage.Finding{}
+	}
+	return finding
+}
+
+func (a *Auditor) hasHeardMemberSince(since time.Duration) bool {
+	return slices.ContainsFunc(a.context.Peers.List(), func(peer *core.Peer) bool { return peer.Record != nil && peer.HeardAt > since })
+}
+
 // getOwnFinding takes backfill's inventory in place of a check.
 func (a *Auditor) getOwnFinding() coverage.Finding {
 	finding := coverage.Finding{IsLive: true}
@@ -88,7 +114,7 @@ func (a *Auditor) getOwnFinding() coverage.Finding {
 
 func (a *Auditor) recordConnection(id identity.NodeID) {
 	if known := a.entries[id]; known != nil {
-		known.isDown = false
+		known.setDown(false)
 	}
 }
 
@@ -100,14 +126,13 @@ func (a *Auditor) recordSuspects() {
 			a.heardAt[peer.ID] = peer.HeardAt
 		}
 		if known := a.entries[peer.ID]; known != nil {
-			known.isDown = peer.IsSuspect
+			known.setDown(peer.IsSuspect)
 		}
 	}
 }
 
 func (a *Auditor) recordOutcome(id identity.NodeID, outcome coverage.Outcome, cell coverage.Cell) {
-	// A node without any connection cannot tell who is down.
-	isIsolated := outcome == coverage.OutcomeUnreachable && len(a.context.Peers.List()) == 0
+	isIsolated := outcome == coverage.OutcomeUnreachable && !a.context.Peers.HasResponsiveMember()
 	if isIsolated || a.context.Directory.GetRecord(id) == nil {
 		return
 	}
@@ -116,7 +141,10 @@ func (a *Auditor) recordOutcome(id identity.NodeID, outcome coverage.Outcome, ce
 		known = &entry{}
 		a.entries[id] = known
 	}
-	known.isDown, known.checkedAt = outcome == coverage.OutcomeUnreachable, a.context.Now
+	if known.setDown(outcome == coverage.OutcomeUnreachable); known.isDown && a.hasHeardMemberSince(known.checkedAt) {
+		known.failureCount++
+	}
+	known.checkedAt = a.context.Now
 	switch {
 	case outcome == coverage.OutcomePassed:
 		known.passedAt = a.context.Now

@@ -85,8 +85,8 @@ func (a *Auditor) selectProbeTarget(isWatched bool) (selected *membership.Record
 
 // ListProblems implements health.Reporter.
 func (a *Auditor) ListProblems() (problems []health.Problem) {
-	if len(a.context.Peers.List()) == 0 {
-		return nil // A node without any connection cannot tell who is down.
+	if !a.context.Peers.HasResponsiveMember() {
+		return nil // An isolated node cannot tell who is down.
 	}
 	downCount, contactedCount := 0, len(a.heardAt)
 	for id, known := range a.entries {
@@ -109,12 +109,17 @@ func (a *Auditor) ListProblems() (problems []health.Problem) {
 		return problems
 	}
 	if downCount > 0 && a.context.NewestRound > 0 && risks[0].IsLost() {
-		if margin := a.GetRecentCoverage().PresumedMargin.ColumnCount; margin < 0 {
+		if margin := a.recentConfirmedMargin.getValue(a.context, a.countConfirmedMargin); margin < 0 {
 			problems = append(problems, health.DataLost.NewProblem("Only %d columns have a working custodian, and recovering a round needs %d.",
 				round.DataColumnCount+margin, round.DataColumnCount))
 		}
 	}
 	return append(problems, combineRisks(risks))
+}
+
+// countConfirmedMargin returns the number of columns beyond 64 that have a custodian whose failure is not confirmed.
+func (a *Auditor) countConfirmedMargin() int {
+	return coverage.BuildReport(a.context.Directory, a.findCommittees(), a.getConfirmedFinding).PresumedMargin.ColumnCount
 }
 
 func combineRisks(risks []coverage.Risk) health.Problem {

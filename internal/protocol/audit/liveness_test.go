@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
 
 func listProblemCodes(node *engine.Node) (codes []health.Code) {
@@ -62,4 +64,34 @@ func TestLossOfMembersIsReportedBeforeTheQuorumIsLost(t *testing.T) {
 	for _, node := range network.Nodes {
 		require.Empty(t, listProblemCodes(node), "node %d", node.Index)
 	}
+}
+
+func TestOwnOutageIsNoLoss(t *testing.T) {
+	t.Parallel()
+	for _, outage := range []time.Duration{10 * time.Second, 20 * time.Second, 45 * time.Second, 2 * time.Minute} {
+		network := protocoltest.NewNetwork(t, 6, 1)
+		observer := network.Members[0]
+		network.RunRounds(5, 8)
+		network.ConnectClients(observer, 1)
+		protocoltest.SetPartition(1, observer)
+		for elapsed := time.Duration(0); elapsed < outage+2*time.Minute; elapsed += 100 * time.Millisecond {
+			if elapsed == outage {
+				protocoltest.SetPartition(0, observer)
+			}
+			observer.Inject(audit.CoverageRequested{})
+			network.Run(100 * time.Millisecond)
+			require.NotContains(t, listProblemCodes(observer), health.DataLost.Code, "%s after the start of an outage of %s", elapsed, outage)
+		}
+	}
+}
+
+func TestLossOfMostCustodiansIsReportedWithoutAWatcher(t *testing.T) {
+	t.Parallel()
+	network := protocoltest.NewNetwork(t, 20, 1)
+	network.RunRounds(30, 48)
+	observer := network.Members[0]
+	protocoltest.KillAll(slices.DeleteFunc(slices.Clone(network.Nodes), func(node *engine.Node) bool { return slices.Contains(network.Members[:4], node) })...)
+	startedAt := observer.Machine.Now
+	require.True(t, network.RunUntil(5*time.Minute, func() bool { return slices.Contains(listProblemCodes(observer), health.DataLost.Code) }))
+	t.Logf("data_lost after %s", observer.Machine.Now-startedAt)
 }

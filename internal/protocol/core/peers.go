@@ -103,6 +103,11 @@ func (t *PeerTable) IsOpen(peer *Peer) bool { return t.byID[peer.ID] == peer && 
 // the slice or keep it beyond the current event.
 func (t *PeerTable) List() []*Peer { return t.ordered }
 
+// HasResponsiveMember reports whether a member is connected and not suspect. Without one, this node's own link may be down.
+func (t *PeerTable) HasResponsiveMember() bool {
+	return slices.ContainsFunc(t.ordered, func(peer *Peer) bool { return peer.Record != nil && !peer.IsSuspect })
+}
+
 // IterateKnown yields, once each and in no particular order, every peer that is
 // connected, banned, being dialed or in dial backoff.
 func (t *PeerTable) IterateKnown() iter.Seq[identity.NodeID] {
