@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -26,6 +27,11 @@ import (
 var executable string
 
 func TestMain(m *testing.M) {
+	flag.StringVar(&executable, "executable", "", "absolute path of a colonnade binary to test, instead of one built from this source tree")
+	if flag.Parse(); executable != "" {
+		m.Run()
+		return
+	}
 	directory, err := os.MkdirTemp("", "colonnade-e2e-")
 	if err != nil {
 		panic(err)
