@@ -8,8 +8,12 @@ Its hash depended on the publisher key.
 
 ## Fix
 
-The hash no longer does; see [S3](bug-s3-rotation-revives-operator-token.md).
+The hash of a generated token no longer does; see [S3](bug-s3-rotation-revives-operator-token.md).
+
+## What remains
+
+A token that the operator chose is still refused until its publisher returns. A verifier that the new key alone can check without the old one, and that is already in the chain, is one that everybody can check, which is [S24](bug-s24-guessable-operator-token.md).
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` fails without the fix.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` fails without the fix. `TestChosenOperatorTokenKeepsItsStateOnceItsPublisherReturnsAfterAKeyRotation` shows what remains.

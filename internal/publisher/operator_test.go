@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -36,7 +38,7 @@ func (h *host) startWithStandby(standbySecret string) {
 	own, standby := signRecord(h.network.t, 1, testKey), signRecord(h.network.t, 2, testKey)
 	h.stop()
 	h.initial.Directory = membership.NewDirectory([]*membership.Record{own, standby})
-	h.config.NodeID, h.operatorToken = own.NodeID, newOperatorCredential("own")
+	h.config.NodeID, h.config.PrivateKey, h.operatorToken = own.NodeID, newKey(1), newOperatorCredential("own")
 	h.startPublisher()
 	if standbySecret != "" {
 		h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
@@ -45,22 +47,56 @@ func (h *host) startWithStandby(standbySecret string) {
 	time.Sleep(interval + 2*time.Second)
 }
 
+// rotateKey stops h, and returns a stopped successor with another publisher key.
+func (h *host) rotateKey(seed byte) *host {
+	h.stop()
+	h = h.newSuccessor()
+	h.config.PublisherPrivateKey, h.config.PublisherKey = newKey(seed), identity.GetPublicKey(newKey(seed))
+	return h
+}
+
 func TestOperatorTokenKeepsItsStateAcrossAKeyRotation(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		rotateKey := func(seed byte) {
-			h.stop()
-			h = h.newSuccessor()
-			h.config.PublisherPrivateKey, h.config.PublisherKey = newKey(seed), identity.GetPublicKey(newKey(seed))
-		}
-		h.startWithStandby("standby")
-		rotateKey(8)
+		h.startWithStandby(generatedSecret)
+		h = h.rotateKey(8)
 		h.startWithStandby("")
-		whileStopped := h.checkToken("standby")
+		whileStopped := h.checkToken(generatedSecret)
 		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
-		rotateKey(9)
-		h.startWithStandby("standby")
-		require.Equal(t, []error{nil, tokens.ErrRevoked}, []error{whileStopped, h.checkToken("standby")})
+		h = h.rotateKey(9)
+		h.startWithStandby(generatedSecret)
+		require.Equal(t, []error{nil, tokens.ErrRevoked}, []error{whileStopped, h.checkToken(generatedSecret)})
 	})
+}
+
+func TestChosenOperatorTokenKeepsItsStateOnceItsPublisherReturnsAfterAKeyRotation(t *testing.T) {
+	var whileStopped error
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby("standby")
+		for _, seed := range []byte{7, 8} {
+			h = h.rotateKey(seed)
+			h.startWithStandby("")
+			whileStopped = h.checkToken("standby")
+			h.startWithStandby("standby")
+			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("standby")))
+		}
+		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+		h = h.rotateKey(9)
+		h.startWithStandby("standby")
+		require.Equal(t, []error{tokens.ErrRevoked, tokens.ErrRevoked}, []error{h.checkToken("own"), h.checkToken("standby")})
+	})
+	knownbug.ExpectFailure(t, "W38", func(t testing.TB) { require.NoError(t, whileStopped) })
+}
+
+// Whoever lacks the keys cannot test a guess, since no part of the entry but the node ID is independent of them.
+func TestEntryOfAChosenOperatorTokenDependsOnPrivateKeys(t *testing.T) {
+	var hashes []round.Hash
+	for _, seed := range []byte{1, 2} {
+		config := &core.Config{Parameters: testParameters, PrivateKey: newKey(seed), PublisherPrivateKey: newKey(10 + seed)}
+		hashes = append(hashes, tokens.Table{}.GetOwnToken(config, newOperatorCredential("correct horse battery")).Hash)
+	}
+	for offset := 0; offset < 28; offset += 4 {
+		require.NotEqual(t, hashes[0][offset:offset+4], hashes[1][offset:offset+4])
+	}
 }
 
 func TestFormerPublisherLosesItsOperatorToken(t *testing.T) {
@@ -110,14 +146,51 @@ func TestRestoredTokenFileAdmitsNothingThatTheChainHasRevoked(t *testing.T) {
 	})
 }
 
+// storeTokenOfFormatVersion3 stores the secret "standby" as the token of node index.
+func (h *host) storeTokenOfFormatVersion3(index byte, isRevoked bool) {
+	t := h.network.t
+	stored := tokens.Table{{Name: round.DefaultNamespace, Hash: h.getKeyedHash("standby"), IsRevoked: isRevoked, Publisher: signRecord(t, index, nil).NodeID}}
+	encoded, err := proto.Marshal(&wire.TokenList{Entries: stored.EncodeEntries()})
+	require.NoError(t, err)
+	require.NoError(t, h.openPublisher())
+	require.NoError(t, h.disk.WriteState("publisher-tokens", encoded))
+}
+
+// startAfterUpgradeAndRotation starts h with another publisher key, and the standby announces "standby" for the first time.
+func (h *host) startAfterUpgradeAndRotation() {
+	h.stop()
+	h.config.PublisherPrivateKey, h.config.EarlierConfigurations = newKey(9), []round.Configuration{{IsRevoked: true}}
+	h.config.PublisherKey, h.network.term.Configuration = identity.GetPublicKey(newKey(9)), 1
+	h.startWithStandby("standby")
+}
+
+func TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation(t *testing.T) {
+	for isRevoked, expected := range map[bool]error{false: nil, true: tokens.ErrRevoked} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.storeTokenOfFormatVersion3(2, isRevoked)
+			h.startAfterUpgradeAndRotation()
+			require.ErrorIs(t, h.checkToken("standby"), expected)
+			h.startWithStandby("replacement")
+			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("replacement")))
+		})
+	}
+}
+
+// Format version 3 has one entry for a shared secret, which names only one of its publishers.
+func TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation(t *testing.T) {
+	var err error
+	runOnHost(t, func(_ *testing.T, h *host) {
+		h.storeTokenOfFormatVersion3(3, true)
+		h.startAfterUpgradeAndRotation()
+		err = h.checkToken("standby")
+	})
+	knownbug.ExpectFailure(t, "S3", func(t testing.TB) { require.ErrorIs(t, err, tokens.ErrRevoked) })
+}
+
 func TestOperatorTokensOfFormatVersion3KeepTheirState(t *testing.T) {
 	for isRevoked, expected := range map[bool]error{false: nil, true: tokens.ErrRevoked} {
 		runOnHost(t, func(t *testing.T, h *host) {
-			stored := tokens.Table{{Name: round.DefaultNamespace, Hash: h.getKeyedHash("standby"), IsRevoked: isRevoked, Publisher: signRecord(t, 2, nil).NodeID}}
-			encoded, err := proto.Marshal(&wire.TokenList{Entries: stored.EncodeEntries()})
-			require.NoError(t, err)
-			require.NoError(t, h.openPublisher())
-			require.NoError(t, h.disk.WriteState("publisher-tokens", encoded))
+			h.storeTokenOfFormatVersion3(2, isRevoked)
 			for _, announced := range []string{"", "standby"} {
 				h.startWithStandby(announced)
 				require.ErrorIs(t, h.checkToken("standby"), expected)

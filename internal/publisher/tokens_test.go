@@ -52,16 +52,27 @@ func (h *host) checkToken(secret string) error {
 	return err
 }
 
-func (h *host) getKeyedHash(secret string) round.Hash {
-	digest := hmac.New(sha256.New, h.config.PublisherPrivateKey)
+// generatedSecret has the form of the secrets that nodes generate.
+const generatedSecret = "K7QJ2MZX4WHC6TNB3RVF5YDPGL"
+
+func computeHMAC(key []byte, secret string) round.Hash {
+	digest := hmac.New(sha256.New, key)
 	digest.Write([]byte("colonnade/operator-token/v1" + secret))
 	return round.Hash(digest.Sum(nil))
 }
 
+func (h *host) getKeyedHash(secret string) round.Hash {
+	return computeHMAC(h.config.PublisherPrivateKey, secret)
+}
+
 // announceToken passes h the announcement of another publisher's operator token.
 func (h *host) announceToken(sender identity.NodeID, secret string) {
-	keyedHash, credential := h.getKeyedHash(secret), newOperatorCredential(secret)
-	h.injectEvent(core.MessageReceived{Peer: sender, Message: &wire.OperatorToken{Hash: keyedHash[:], SecretHash: credential.OperatorHash[:]}})
+	keyedHash, ownerHash := h.getKeyedHash(secret), computeHMAC(sender[:], secret)
+	secretHash := keyedHash
+	if secret == generatedSecret {
+		secretHash = newOperatorCredential(secret).OperatorHash
+	}
+	h.injectEvent(core.MessageReceived{Peer: sender, Message: &wire.OperatorToken{Hash: keyedHash[:], SecretHash: secretHash[:], OwnerHash: ownerHash[:]}})
 }
 
 // storeTokens stores the tokens "0", "1" and so on in format version 2. The first is revoked.

@@ -32,7 +32,7 @@ func (m *SamplingReport) Validate() error {
 func (m *OperatorToken) Validate() error {
 	err := checkLength("hash", m.Hash, len(round.Hash{}))
 	if err == nil && len(m.SecretHash) > 0 {
-		err = checkLength("secret_hash", m.SecretHash, len(round.Hash{}))
+		err = errors.Join(checkLength("secret_hash", m.SecretHash, len(round.Hash{})), checkLength("owner_hash", m.OwnerHash, len(round.Hash{})))
 	}
 	return err
 }

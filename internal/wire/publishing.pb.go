@@ -439,8 +439,10 @@ type OperatorToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The hash of the sender's entry in the table or, if it has none, the HMAC of the secret under the publisher key.
 	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	// The Argon2id hash of the secret. It is empty if the sender knows only HMACs.
-	SecretHash    []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	// The Argon2id hash of a generated secret, or that HMAC of any other. It is empty if the sender knows only format version 3.
+	SecretHash []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
+	// The HMAC of the secret under the sender's identity key. It is set with secret_hash.
+	OwnerHash     []byte `protobuf:"bytes,3,opt,name=owner_hash,json=ownerHash,proto3" json:"owner_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +487,13 @@ func (x *OperatorToken) GetHash() []byte {
 func (x *OperatorToken) GetSecretHash() []byte {
 	if x != nil {
 		return x.SecretHash
+	}
+	return nil
+}
+
+func (x *OperatorToken) GetOwnerHash() []byte {
+	if x != nil {
+		return x.OwnerHash
 	}
 	return nil
 }
@@ -580,11 +589,13 @@ const file_publishing_proto_rawDesc = "" +
 	"\x17created_at_unix_seconds\x18\x03 \x01(\x03R\x14createdAtUnixSeconds\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x04 \x01(\bR\tisRevoked\x12\x1c\n" +
-	"\tpublisher\x18\x05 \x01(\fR\tpublisher\"D\n" +
+	"\tpublisher\x18\x05 \x01(\fR\tpublisher\"c\n" +
 	"\rOperatorToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\"Q\n" +
+	"secretHash\x12\x1d\n" +
+	"\n" +
+	"owner_hash\x18\x03 \x01(\fR\townerHash\"Q\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"

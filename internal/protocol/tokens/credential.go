@@ -1,8 +1,10 @@
 package tokens
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
+	"regexp"
 	"slices"
 
 	"golang.org/x/crypto/argon2"
@@ -14,6 +16,13 @@ import (
 
 const operatorDomain = "colonnade/operator-token/v1"
 
+// The Hash of an operator's token has three parts. They derive from operatorHashes.secret
+// and the node ID, from operatorHashes.owner, and from the node ID alone.
+const ownerOffset, publisherOffset = 16, 28
+
+// generatedForm matches the results of rand.Text, which nodes write into their token files.
+var generatedForm = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
 // Credential is a bearer token.
 type Credential struct {
 	Secret string
@@ -21,8 +30,11 @@ type Credential struct {
 	OperatorHash round.Hash
 }
 
-// HashOperatorSecret takes about 30 ms, so it must not run on the event loop. The table is public
-// and an operator may choose a guessable secret, but a keyed hash would not survive a key rotation.
+// isGenerated reports whether the public table may have an unkeyed hash of the secret. Any other secret may be guessable.
+func (c Credential) isGenerated() bool { return generatedForm.MatchString(c.Secret) }
+
+// HashOperatorSecret takes about 30 ms, so it must not run on the event loop. Unlike a keyed hash it
+// survives a key rotation. Its cost protects a chosen secret that has the form of a generated one.
 func HashOperatorSecret(networkID round.Hash, secret string) round.Hash {
 	const passCount, memoryKiB, threadCount = 2, 19 << 10, 1
 	salt := append([]byte(operatorDomain), networkID[:]...)
@@ -31,27 +43,52 @@ func HashOperatorSecret(networkID round.Hash, secret string) round.Hash {
 
 // operatorHashes identifies an operator's secret.
 type operatorHashes struct {
-	// secret is the result of HashOperatorSecret.
+	// secret is the result of HashOperatorSecret for a generated secret, and otherwise equals keyed.
 	secret round.Hash
 	// keyed is the HMAC under the publisher key, which is the Hash of the entries of format version 3.
 	keyed round.Hash
+	// owner is the HMAC under the identity key of the node that holds the secret. It survives a key rotation.
+	owner round.Hash
+}
+
+func (c Credential) computeHMAC(key []byte) round.Hash {
+	digest := hmac.New(sha256.New, key)
+	digest.Write([]byte(operatorDomain + c.Secret))
+	return round.Hash(digest.Sum(nil))
 }
 
 func (c Credential) getHashes(config *core.Config) operatorHashes {
-	digest := hmac.New(sha256.New, config.PublisherPrivateKey)
-	digest.Write([]byte(operatorDomain + c.Secret))
-	return operatorHashes{secret: c.OperatorHash, keyed: round.Hash(digest.Sum(nil))}
+	keyed := c.computeHMAC(config.PublisherPrivateKey)
+	hashes := operatorHashes{secret: keyed, keyed: keyed, owner: c.computeHMAC(config.PrivateKey)}
+	if c.isGenerated() {
+		hashes.secret = c.OperatorHash
+	}
+	return hashes
 }
 
 // newToken returns the entry of one publisher. Those that share a secret each have their own.
 func (h operatorHashes) newToken(publisher identity.NodeID) Token {
-	return Token{Name: round.DefaultNamespace, Hash: sha256.Sum256(slices.Concat(h.secret[:], publisher[:])), Publisher: publisher}
+	token := Token{Name: round.DefaultNamespace, Hash: sha256.Sum256(slices.Concat(h.secret[:], publisher[:])), Publisher: publisher}
+	copy(token.Hash[ownerOffset:], h.owner[:])
+	copy(token.Hash[publisherOffset:], publisher[:])
+	return token
+}
+
+// hasSameOwner reports whether both entries are of one publisher and one secret, under any publisher keys.
+func (t Token) hasSameOwner(other Token) bool {
+	return t.Publisher == other.Publisher && bytes.Equal(t.Hash[ownerOffset:], other.Hash[ownerOffset:])
+}
+
+// isOfFormatVersion3 reports whether the Hash of an operator's token is operatorHashes.keyed.
+func (t Token) isOfFormatVersion3() bool {
+	return !bytes.HasPrefix(t.Publisher[:], t.Hash[publisherOffset:])
 }
 
 // findOperatorToken returns an entry of the secret. It is a revoked one only if all are.
 func (t Table) findOperatorToken(hashes operatorHashes) (found Token, isFound bool) {
-	for _, token := range t {
-		if token.IsOperator() && (!isFound || found.IsRevoked) && token.Hash == hashes.newToken(token.Publisher).Hash {
+	for _, token := range t.selectTokens(Token.IsOperator) {
+		expected := hashes.newToken(token.Publisher).Hash
+		if (!isFound || found.IsRevoked) && bytes.Equal(token.Hash[:ownerOffset], expected[:ownerOffset]) {
 			found, isFound = token, true
 		}
 	}
@@ -68,8 +105,16 @@ func (t Table) resolveOperatorToken(publisher identity.NodeID, hashes operatorHa
 		return recorded, true
 	}
 	shared, _ := t.findOperatorToken(hashes)
-	token.IsRevoked = shared.IsRevoked
+	token.IsRevoked = shared.IsRevoked || slices.ContainsFunc(t.selectRevoked(), token.hasSameOwner)
 	return token, false
+}
+
+// mayRevokeUnderEarlierKey reports whether the entries of publisher are all revoked and of format
+// version 3, and no entry has its secret. After a key rotation, any of them may be of that secret.
+func (t Table) mayRevokeUnderEarlierKey(publisher identity.NodeID, hashes operatorHashes) bool {
+	own := t.selectTokens(func(token Token) bool { return token.Publisher == publisher })
+	_, isFound := t.findOperatorToken(hashes)
+	return !isFound && len(own) > 0 && !slices.ContainsFunc(own, func(token Token) bool { return !token.IsRevoked || !token.isOfFormatVersion3() })
 }
 
 // GetOwnToken returns the token in this publisher's token file. It is valid unless t revokes it.

@@ -119,7 +119,7 @@ func (k *Keeper) FindToken(credential Credential) (Token, error) {
 	case isFound && !token.IsOperator():
 	case k.operator.Secret != "" && subtle.ConstantTimeCompare([]byte(credential.Secret), []byte(k.operator.Secret)) == 1:
 		token, isFound = k.table.GetOwnToken(k.context.Config, k.operator), true
-	case credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
+	case credential.isGenerated() && credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
 		return Token{}, ErrOperatorHashRequired
 	default:
 		token, isFound = k.table.findOperatorToken(credential.getHashes(k.context.Config))

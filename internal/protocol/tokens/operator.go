@@ -1,6 +1,7 @@
 package tokens
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -11,7 +12,7 @@ import (
 
 const (
 	// maxOperatorTokenCount bounds the operators' tokens ever recorded. Each publisher
-	// adds one for each new token file.
+	// adds one for each new token file and, with a chosen secret, for each new publisher key.
 	maxOperatorTokenCount = 1024
 	announcementPeriod    = time.Second
 )
@@ -33,7 +34,7 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	case core.MessageReceived:
 		if message, isToken := event.Message.(*wire.OperatorToken); isToken && len(message.SecretHash) > 0 {
 			if record := k.context.Directory.GetRecord(event.Peer); record != nil && record.IsPublisher {
-				k.operatorHashes[event.Peer] = operatorHashes{secret: round.Hash(message.SecretHash), keyed: round.Hash(message.Hash)}
+				k.operatorHashes[event.Peer] = operatorHashes{secret: round.Hash(message.SecretHash), keyed: round.Hash(message.Hash), owner: round.Hash(message.OwnerHash)}
 			}
 		}
 	}
@@ -48,7 +49,7 @@ func (k *Keeper) announceOperatorToken() {
 	}
 	for _, record := range k.context.Directory.ListPublishers() {
 		if k.context.Peers.Get(record.NodeID) != nil {
-			k.context.Send(record.NodeID, &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:]})
+			k.context.Send(record.NodeID, &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:]})
 		}
 	}
 }
@@ -59,6 +60,7 @@ func (k *Keeper) listOperatorChanges() Table {
 	config, publishers := k.context.Config, k.context.Directory.ListPublishers()
 	recorded := k.table.selectTokens(Token.IsOperator).mergeTable(k.listUndecided().selectTokens(Token.IsOperator))
 	changes := recorded.revokeTokens(func(token Token) bool { return !token.IsRevoked && k.isFormerPublisher(token.Publisher) })
+	isKeyRotated := slices.ContainsFunc(config.EarlierConfigurations, func(earlier round.Configuration) bool { return earlier.IsRevoked })
 	for _, record := range publishers {
 		hashes, isKnown := k.operatorHashes[record.NodeID]
 		if record.NodeID == config.NodeID && k.operator.Secret != "" {
@@ -69,8 +71,12 @@ func (k *Keeper) listOperatorChanges() Table {
 			continue
 		}
 		changes = append(changes, recorded.revokeTokens(func(token Token) bool {
-			return token.Publisher == record.NodeID && token.Hash != hashes.keyed && !token.IsRevoked
+			return token.Publisher == record.NodeID && token.Hash != hashes.keyed && !token.hasSameOwner(current) && !token.IsRevoked
 		})...)
+		// In format version 3, a sole publisher's valid token has no entry.
+		if len(publishers) > 1 && isKeyRotated && recorded.mayRevokeUnderEarlierKey(record.NodeID, hashes) {
+			current.IsRevoked = true
+		}
 		if (len(publishers) > 1 || len(recorded) > 0) && len(recorded) < maxOperatorTokenCount {
 			current.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
 			changes = append(changes, current)
