@@ -22,13 +22,17 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
-// startProxy returns the URL of a node's API with fixed replies for some paths.
+// startProxy returns the URL of a node's API with a fixed reply or an http.Handler for some paths.
 func startProxy(t *testing.T, described devnet.Node, replies map[string]any) string {
 	target, err := url.Parse(described.APIURL)
 	require.NoError(t, err)
 	mux := http.NewServeMux()
 	mux.Handle("/", httputil.NewSingleHostReverseProxy(target))
 	for path, reply := range replies {
+		if handler, isHandler := reply.(http.Handler); isHandler {
+			mux.Handle(path, handler)
+			continue
+		}
 		mux.HandleFunc(path, func(writer http.ResponseWriter, _ *http.Request) { _ = json.NewEncoder(writer).Encode(reply) })
 	}
 	proxy := httptest.NewServer(mux)

@@ -59,7 +59,7 @@ var (
 // Problems of the publisher.
 var (
 	NoNewRounds = Kind{"no_new_rounds", SeverityWarning,
-		"Ask the cooperative whether the publisher is running. Stored rounds are still served."}
+		"Ask the cooperative whether the publisher is running. This node still serves the columns that it stores."}
 	Equivocation = Kind{"equivocation", SeverityWarning,
 		"Tell the cooperative: the publisher key may be in use twice."}
 	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,

@@ -64,8 +64,10 @@ function renderMargins({members, quorum, sealing, versions, presumed_margin: mar
     `of the ${quorum.live_count} working voters can fail before no submission is acknowledged.`, "The voters that are up cannot acknowledge new data."));
   renderFigure("margin-election", "election-caption", describeMargin(quorum.election_state, quorum.election_margin,
     "voters can fail before no publisher can start or take over.", "Too few voters are up for a publisher to start or take over."));
-  renderFigure("margin-sealing", "sealing-caption", describeMargin(sealing.state, sealing.margin,
-    "members can fail before new rounds get no seal.", "Too few custodians are up to seal a round, so none is accepted."));
+  const [sealingClass, ...sealingText] = describeMargin(sealing.state, sealing.margin,
+    "or more members can fail before new rounds get no seal.", "Too few custodians are up to seal a round, so none is accepted.");
+  // The margin is a lower bound, so 0 shows neither safety nor risk.
+  renderFigure("margin-sealing", "sealing-caption", [sealingClass || (sealing.margin === 0 ? "unknown" : ""), ...sealingText]);
   renderDetails("margin-details", [
     ["Columns with a custodian", `${margin.column_count + DATA_COLUMN_COUNT} (${DATA_COLUMN_COUNT} needed)`],
     ["Members advertised", `${formatCount(members.advertised)}, ${formatCount(fullCount)} with every column`],
@@ -99,8 +101,6 @@ function renderCoverage(node, coverage) {
   renderHeatMap();
   renderMargins(coverage);
   renderFailures(coverage.failures);
-  // Without a peer, the node knows nothing about the network's present state.
-  for (const panel of document.querySelectorAll(".coverage, .margin, .failures")) panel.classList.toggle("stale", node.peer_count === 0);
   if (node.peer_count === 0) {
     for (const {children: [figure, caption]} of document.querySelectorAll(".figure")) {
       renderFigure(figure.id, caption.id, ["unknown", "–", "This margin is unknown without peers."]);

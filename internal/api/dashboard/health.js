@@ -18,7 +18,7 @@ const MAX_LISTED_COLUMN_COUNT = 16;
 function renderHealth(health, detail, problems) {
   getElement("health").dataset.state = health;
   document.title = `Colonnade: ${health}`;
-  document.querySelector("main").className = health === "unanswered" ? "stale" : "";
+  markStale("main, #version", health === "unanswered");
   setText(getElement("health-statement"), problems[0]?.code === "data_lost" ? "Published data cannot be recovered." : HEALTH_STATEMENTS[health]);
   setText(getElement("health-detail"), detail);
   updateChildren(getElement("problems"), problems.map((problem) => createElement("li", problem.severity, problem.message, createElement("span", "", problem.remedy))));

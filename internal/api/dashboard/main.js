@@ -11,15 +11,29 @@ async function pollNode() {
   renderNode(node);
   if (document.hidden) return;
   // A part that fails, as on a stalled disk, must not hide the problem that the node reports.
-  const results = await Promise.allSettled([
-    fetchJSON("v1/coverage").then((coverage) => renderCoverage(node, coverage)),
-    fetchBody("metrics", "text").then(addTrafficSample).then(renderTraffic),
-    updateTimeline(node),
-    updateRoundView(),
+  await Promise.all([
+    // Without a peer, the node knows nothing about the network's present state.
+    trackUpdate(".coverage, .margin, .failures", fetchJSON("v1/coverage").then((coverage) => renderCoverage(node, coverage)), node.peer_count === 0),
+    trackUpdate(".traffic, #tile-bandwidth", fetchBody("metrics", "text").then(addTrafficSample).then(renderTraffic)),
+    trackUpdate(".timeline", updateTimeline(node)),
+    trackUpdate("#round-details", updateRoundView()),
   ]);
-  for (const {reason} of results) {
-    if (reason && !(reason instanceof RequestError)) console.error(reason);
+}
+
+// trackUpdate marks the elements for selector as stale if the promise update fails, or if isStale is true.
+async function trackUpdate(selector, update, isStale = false) {
+  try {
+    await update;
+    markStale(selector, isStale);
+  } catch (error) {
+    markStale(selector, true);
+    if (!(error instanceof RequestError)) console.error(error);
   }
+}
+
+function renderOutage(error) {
+  renderHealth("unanswered", `Check that it is running. The figures below are out of date. (${error.message})`, []);
+  renderRound("", HEALTH_STATEMENTS.unanswered);
 }
 
 function waitForNextPoll() {
@@ -33,7 +47,7 @@ async function runDashboard() {
   startCoverage();
   startRounds();
   for (;;) {
-    await pollNode().catch((error) => renderHealth("unanswered", `Check that it is running. The figures below are out of date. (${error.message})`, []));
+    await pollNode().catch(renderOutage);
     await waitForNextPoll();
   }
 }

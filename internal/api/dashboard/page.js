@@ -25,6 +25,10 @@ function setText(element, text) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+function markStale(selector, isStale) {
+  for (const element of document.querySelectorAll(selector)) element.classList.toggle("stale", isStale);
+}
+
 const formatCount = (count) => count.toLocaleString("en-US");
 
 function formatScaled(value, unit) {
@@ -85,6 +89,7 @@ class RequestError extends Error {}
 async function fetchBody(path, format) {
   try {
     const response = await fetch(path, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS), cache: "no-store"});
+    if (!response.ok && format === "text") throw new Error(`HTTP status ${response.status}`);
     return await response[format]();
   } catch (error) {
     throw new RequestError(error.message);

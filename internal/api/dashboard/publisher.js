@@ -2,7 +2,7 @@
 
 const PUBLISHER_STATES = {
   active: ["Active", "signs rounds and takes submissions"],
-  standby: ["Standby", "another publisher is active"],
+  standby: ["Standby", "waits while another publisher's lease lasts"],
   electing: ["Electing", "asks the committee for a term"],
 };
 const STALL_LABELS = {

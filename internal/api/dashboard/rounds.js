@@ -4,7 +4,10 @@ const MAX_TIMELINE_ROUND_COUNT = 60;
 // A bar must be wide enough for a finger on a touch screen.
 const getMinBarPixels = () => matchMedia("(pointer: coarse)").matches ? 24 : 12;
 
-// verdicts and bars map a round number to its verdict and to its button.
+// An acceptance is read again after this time, because disk damage can remove any one verdict.
+const VERDICT_LIFETIME_MILLISECONDS = 60000;
+
+// verdicts and bars map a round number to its verdict, with the time readAt, and to its button.
 const timeline = {verdicts: new Map(), bars: new Map(), latestRound: 0};
 // openRound is the number of the round whose view is open, or 0.
 let openRound = 0;
@@ -23,16 +26,38 @@ function describeVerdict(verdict) {
   }
 }
 
+// fetchVerdict returns a reply without a status if the round has expired or is unreadable.
+async function fetchVerdict(number) {
+  const reply = await fetchReply(`v1/rounds/${number}`);
+  if (reply.error && !["expired", "backfilling"].includes(reply.error)) throw new RequestError(reply.message);
+  return {...reply, readAt: performance.now()};
+}
+
+function deleteVerdicts(isDeleted) {
+  for (const number of timeline.verdicts.keys()) {
+    if (isDeleted(number)) timeline.verdicts.delete(number);
+  }
+}
+
 // loadVerdicts stops at an older round that is not sampled, because asking for a round from
 // before the node joined makes the node download samples of it.
 async function loadVerdicts(first, last) {
   const {verdicts} = timeline;
+  // A new publisher term or a new disk replaces the newest acceptance, if it replaces any.
+  let isChainConfirmed = false;
   for (let number = last; number >= first; number--) {
-    // A new publisher term may replace one of the newest rounds.
-    if (verdicts.get(number)?.status !== "accepted" || number >= last - 1) verdicts.set(number, await fetchReply(`v1/rounds/${number}`));
+    const cached = verdicts.get(number);
+    const wasAccepted = cached?.status === "accepted";
+    if (!wasAccepted || !isChainConfirmed || performance.now() - cached.readAt > VERDICT_LIFETIME_MILLISECONDS) {
+      const verdict = await fetchVerdict(number);
+      const isUnchanged = wasAccepted && verdict.header_hash === cached.header_hash && verdict.accepted_at === cached.accepted_at;
+      if (wasAccepted && !isUnchanged) deleteVerdicts((other) => other < number);
+      isChainConfirmed ||= isUnchanged;
+      verdicts.set(number, verdict);
+    }
     const {status, sampled_at: sampledAt} = verdicts.get(number);
     if (!status || number < last - 1 && status === "pending" && !sampledAt && !verdicts.has(number - 1)) {
-      verdicts.delete(number);
+      deleteVerdicts((other) => other <= number);
       return;
     }
   }
@@ -65,9 +90,7 @@ function renderBars(first, maximum) {
 async function updateTimeline({latest_round: last, oldest_round: oldest}) {
   const roundCount = Math.max(1, Math.min(MAX_TIMELINE_ROUND_COUNT, Math.floor(getElement("rounds").clientWidth / getMinBarPixels())));
   const first = last - roundCount + 1;
-  for (const number of timeline.verdicts.keys()) {
-    if (number < Math.max(first, oldest) || number > last) timeline.verdicts.delete(number);
-  }
+  deleteVerdicts((number) => number < Math.max(first, oldest) || number > last);
   await loadVerdicts(Math.max(1, oldest, first), last);
   timeline.latestRound = getElement("round-number").max = last;
   const listVerdicts = (kind) => [...timeline.verdicts.values()].filter((verdict) => getRoundKind(verdict) === kind);
@@ -78,11 +101,11 @@ async function updateTimeline({latest_round: last, oldest_round: oldest}) {
   renderAxis("latency-axis", maximum, formatDuration);
   setText(getElement("first-round"), first > 0 ? `round ${formatCount(first)}` : "");
   setText(getElement("last-round"), last > 0 ? `round ${formatCount(last)}` : "");
-  const parts = ["catch-up", "unavailable"].filter((kind) => listVerdicts(kind).length > 0).map((kind) => `${listVerdicts(kind).length} ${kind}`);
+  const parts = ["catch-up", "unavailable", "pending"].filter((kind) => listVerdicts(kind).length > 0).map((kind) => `${listVerdicts(kind).length} ${kind}`);
   if (latencies.length > 0) {
     parts.unshift(`${latencies.length} accepted, median ${formatDuration(latencies[latencies.length >> 1])}, slowest ${formatDuration(latencies.at(-1))}`);
   }
-  setText(getElement("latency-summary"), parts.join("; ") || "No accepted round yet");
+  setText(getElement("latency-summary"), parts.join("; ") || "No recent round");
 }
 
 function describeCertificate(certificate) {
