@@ -14,8 +14,8 @@ import (
 // volumeFileName holds the mount point of the store, if that is not the data directory's.
 const volumeFileName = "store-volume"
 
-// checkStoreVolume refuses an empty store whose volume is not mounted. Backfill would
-// otherwise fill the disk below the mount point. An empty store on that volume is a wiped one.
+// checkStoreVolume refuses a store whose volume is not mounted. Backfill would otherwise fill the disk below
+// the mount point, and an old store there has outdated votes. An empty store on that volume is a wiped one.
 func (n *Node) checkStoreVolume() error {
 	recordPath, storePath := filepath.Join(n.DataDirectory, volumeFileName), filepath.Join(n.DataDirectory,
 		StoreDirectoryName)
@@ -34,6 +34,9 @@ func (n *Node) checkStoreVolume() error {
 	case recorded != "" && len(entries) == 0:
 		return fmt.Errorf("store %s is empty, and its volume is not mounted at %s; "+
 			"mount it, or delete %s to download the columns again",
+			storePath, recorded, recordPath)
+	case recorded != "" && vfs.IsBelowMountPoint(storePath, recorded):
+		return fmt.Errorf("store %s may be an old one, because its volume is not mounted at %s; mount it, or delete %s to use this store",
 			storePath, recorded, recordPath)
 	case current == "":
 		err = vfs.RemoveIfExists(vfs.OS, recordPath)

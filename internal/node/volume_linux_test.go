@@ -22,25 +22,53 @@ func TestStoreVolumeMustBeMounted(t *testing.T) {
 			require.NoError(t, os.Symlink(mountPoint, storePath))
 		}
 		require.NoError(t, os.MkdirAll(mountPoint, 0o700))
-		openAndClose := func() error {
-			opened, err := node.Open(options)
-			if err != nil {
-				return err
-			}
-			return opened.Close()
-		}
 		for range 2 { // The second volume is a wiped one.
 			if err := unix.Mount("tmpfs", mountPoint, "tmpfs", 0, ""); err != nil {
 				t.Skipf("cannot mount a tmpfs: %v", err)
 			}
-			err := openAndClose()
+			err := openAndClose(options)
 			require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH))
 			require.NoError(t, err)
 			for range 2 {
-				require.ErrorContains(t, openAndClose(), "not mounted at "+mountPoint)
+				require.ErrorContains(t, openAndClose(options), "not mounted at "+mountPoint)
 			}
 		}
 		require.NoError(t, os.Remove(filepath.Join(options.DataDirectory, "store-volume")))
-		require.NoError(t, openAndClose())
+		require.NoError(t, openAndClose(options))
 	}
+}
+
+func TestBindMountMustNotExposeAnEmptyOrOldStore(t *testing.T) {
+	for _, hasOldStore := range []bool{false, true} {
+		options := devnettest.Create(t, 0, 1).GetOptions(1)
+		storePath, volumePath := filepath.Join(options.DataDirectory, node.StoreDirectoryName), t.TempDir()
+		require.NoError(t, os.MkdirAll(storePath, 0o700))
+		openWithBindMount := func(source string) error {
+			if err := unix.Mount(source, storePath, "", unix.MS_BIND, ""); err != nil {
+				t.Skipf("cannot bind %s: %v", source, err)
+			}
+			defer func() { require.NoError(t, unix.Unmount(storePath, unix.MNT_DETACH)) }()
+			return openAndClose(options)
+		}
+		if hasOldStore {
+			require.NoError(t, openWithBindMount(storePath))
+			require.NoError(t, openAndClose(options), "a directory that is bound to itself is no volume")
+		}
+		require.NoError(t, openWithBindMount(volumePath))
+		require.ErrorContains(t, openAndClose(options), "not mounted at "+storePath)
+		require.ErrorContains(t, openWithBindMount(storePath), "not mounted at "+storePath)
+		require.NoError(t, openWithBindMount(volumePath))
+
+		require.NoError(t, os.RemoveAll(storePath))
+		require.NoError(t, os.Symlink(volumePath, storePath))
+		require.NoError(t, openAndClose(options), "the store has moved")
+	}
+}
+
+func openAndClose(options node.Options) error {
+	opened, err := node.Open(options)
+	if err != nil {
+		return err
+	}
+	return opened.Close()
 }

@@ -2,17 +2,37 @@ package vfs
 
 import "path/filepath"
 
-// FindMountPoint returns the root of the volume that holds path, or "" if path cannot be resolved.
+// FindMountPoint returns the root of the volume or bind mount that holds path, or "" if path cannot be resolved.
 func FindMountPoint(path string) string {
+	path = resolvePath(path)
+	for path != "" {
+		parent := filepath.Dir(path)
+		if parent == path || !isSameDevice(path, parent) || isBindMount(path, parent) {
+			break
+		}
+		path = parent
+	}
+	return path
+}
+
+// IsBelowMountPoint reports whether path exists in the directory mountPoint while nothing is mounted there or nearer to path.
+func IsBelowMountPoint(path, mountPoint string) bool {
+	return isWithin(resolvePath(path), mountPoint) && !isWithin(FindMountPoint(path), mountPoint)
+}
+
+func isWithin(path, directory string) bool {
+	relativePath, err := filepath.Rel(directory, path)
+	return err == nil && filepath.IsLocal(relativePath)
+}
+
+// resolvePath returns an absolute path without symbolic links, or "" after an error.
+func resolvePath(path string) string {
 	path, err := filepath.Abs(path)
 	if err == nil {
 		path, err = filepath.EvalSymlinks(path)
 	}
 	if err != nil {
 		return ""
-	}
-	for parent := filepath.Dir(path); parent != path && isSameDevice(path, parent); parent = filepath.Dir(path) {
-		path = parent
 	}
 	return path
 }

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package vfs
+
+func isBindMount(string, string) bool { return false }
