@@ -10,6 +10,9 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 
 **Cost.** After both keys are replaced, a verifier that has the updates refuses a genuine document whose committee had no retained round at the rotation. Nothing that the network still stores tells it from a forgery. The update grows by 69 bytes for each committee.
 
-**Limits.** A thief's committee that appeared in the chain before the rotation is listed too. A rotation by an earlier release has no list, until the next rotation supplies one.
+**Limits.** Without `--base-round`, a thief's committee that appeared in the chain before the rotation is listed too. A rotation by an earlier release has no list, until the next rotation supplies one.
 
-**Test.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`.
+**Review.** A second model found that `--base-round` did not limit the list. So after the documented procedure for misused keys, the thief's committee counted as genuine, and could forge any old round. The list now leaves out the acting committee, and headers with a later number or term than the chosen base.
+A thief can still get a committee listed through a forged variant of an old round with a low term, if the bisection reads that round. Excluding it needs the ancestry of every header that is read, which is a download of the whole window, and would drop the committees of certified rounds that were superseded. It was not built.
+
+**Test.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, and `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the later change. `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` is expected to fail.

@@ -93,34 +93,46 @@ func (r checkpointReports) getProven(file *network.File) *checkpoint.Checkpoint 
 }
 
 // listCandidates returns the signed checkpoints after proven that may be committed, the most credible first.
-func (r checkpointReports) listCandidates(proven *checkpoint.Checkpoint, base *round.Header) (candidates []*checkpoint.Checkpoint) {
-	reportCounts := map[round.Hash]int{}
-	for _, signed := range r.signed {
-		reportCounts[signed.Hash]++
-		if reportCounts[signed.Hash] == 1 && signed.IsNewerThan(proven) {
-			candidates = append(candidates, signed)
+func (r checkpointReports) listCandidates(
+	parameters round.Parameters, proven *checkpoint.Checkpoint, base *round.Header, isVoter func(identity.NodeID) bool,
+) (candidates []*checkpoint.Checkpoint) {
+	weights := map[round.Hash]int{}
+	for _, candidate := range r.signed {
+		if _, isListed := weights[candidate.Hash]; isListed || !candidate.IsNewerThan(proven) {
+			continue
 		}
-	}
-	// From the term of base on, genuine checkpoints never conflict, so the most voters are right.
-	// Of earlier terms, only the newest checkpoint may be committed.
-	getWeight := func(candidate *checkpoint.Checkpoint) int {
+		candidates, weights[candidate.Hash] = append(candidates, candidate), 0
+		// Of the terms before that of base, only the newest checkpoint may be committed.
 		if candidate.Term.Compare(base.Term) < 0 {
-			return 0
+			continue
 		}
-		return reportCounts[candidate.Hash]
+		// Later genuine ones never conflict, and the voters of a committed one report it or an extension.
+		for id, signed := range r.signed {
+			if signed.Term.Compare(base.Term) >= 0 && signed.Extends(parameters, candidate.Contents) {
+				weights[candidate.Hash] += getReportWeight(isVoter(id), len(r.signed))
+			}
+		}
 	}
 	slices.SortFunc(candidates, func(a, b *checkpoint.Checkpoint) int {
-		return cmp.Or(cmp.Compare(getWeight(b), getWeight(a)), b.Term.Compare(a.Term), cmp.Compare(b.Round.Number, a.Round.Number),
+		return cmp.Or(cmp.Compare(weights[b.Hash], weights[a.Hash]), b.Term.Compare(a.Term), cmp.Compare(b.Round.Number, a.Round.Number),
 			slices.Compare(a.Hash[:], b.Hash[:]))
 	})
 	return candidates
+}
+
+// getReportWeight lets one voter outweigh all other members, whose reports only decide ties.
+func getReportWeight(isVoter bool, reportCount int) int {
+	if isVoter {
+		return reportCount
+	}
+	return 1
 }
 
 // encodeBase returns network.Change.BaseCheckpoint for the base header, which may be nil: the
 // decisions that may be committed, without the rounds that base revokes. Whoever stole the publisher key can sign
 // any checkpoint, so one without a proof counts only as far as base, and only if it keeps the more credible decisions.
 func (r checkpointReports) encodeBase(
-	file *network.File, base *round.Header, readHeader func(round.ID) (*round.Header, error),
+	file *network.File, base *round.Header, isVoter func(identity.NodeID) bool, readHeader func(round.ID) (*round.Header, error),
 ) []byte {
 	if base == nil {
 		return nil
@@ -134,7 +146,7 @@ func (r checkpointReports) encodeBase(
 			selected.FirstRound = min(selected.FirstRound, getFirstDescribedRound(file, base.Number))
 		}
 	}
-	for _, signed := range r.listCandidates(proven, base) {
+	for _, signed := range r.listCandidates(file.Parameters, proven, base, isVoter) {
 		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
 		if signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader) {
 			continue

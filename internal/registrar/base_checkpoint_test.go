@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -42,11 +44,17 @@ func countRounds(numbers ...round.Number) *checkpoint.Checkpoint {
 
 // encodeTestBase returns the base checkpoint after one member each has reported signed. proven may be nil.
 func encodeTestBase(base round.Number, proven *checkpoint.Checkpoint, signed ...*checkpoint.Checkpoint) []byte {
+	return encodeBaseWithVoters(len(signed), base, proven, signed...)
+}
+
+// encodeBaseWithVoters is encodeTestBase if only the first voterCount members are voters.
+func encodeBaseWithVoters(voterCount int, base round.Number, proven *checkpoint.Checkpoint, signed ...*checkpoint.Checkpoint) []byte {
 	reports := checkpointReports{proof: &checkpoint.Proof{Checkpoint: proven}, signed: map[identity.NodeID]*checkpoint.Checkpoint{}}
 	for index, reported := range signed {
 		reports.signed[identity.NodeID{byte(index)}] = reported
 	}
-	return reports.encodeBase(testFile, getHeader(base), func(id round.ID) (*round.Header, error) { return getHeader(id.Number), nil })
+	isVoter := func(id identity.NodeID) bool { return int(id[0]) < voterCount }
+	return reports.encodeBase(testFile, getHeader(base), isVoter, func(id round.ID) (*round.Header, error) { return getHeader(id.Number), nil })
 }
 
 func TestBaseNamesTheNewestCheckpointThatMayBeCommitted(t *testing.T) {
@@ -71,6 +79,23 @@ func TestForgedCheckpointRetractsNoDecision(t *testing.T) {
 			require.Equal(t, genuine.EncodeContents(), encodeTestBase(5, nil, genuine, forged, genuine))
 		})
 	}
+}
+
+// Two honest voters have signed the checkpoint of round 3, which is committed. One has also signed the next.
+func TestOneLyingVoterCannotOutweighTwoThatReportDifferentCheckpoints(t *testing.T) {
+	committed, next, forged := countRounds(1, 2, 3), countRounds(1, 2, 3, 4), countRounds(1, 2, 5)
+	require.Equal(t, next.EncodeContents(), encodeTestBase(5, countRounds(1, 2), committed, next, forged))
+}
+
+func TestMembersWithoutASeatCannotOutweighVoters(t *testing.T) {
+	genuine, forged := countRounds(1, 2, 3, 4), countRounds(1, 2, 5)
+	require.Equal(t, genuine.EncodeContents(), encodeBaseWithVoters(2, 5, countRounds(1, 2), genuine, genuine, forged, forged, forged))
+}
+
+func TestAsManyLyingVotersAsInformedOnesRetractNoDecision(t *testing.T) {
+	genuine, forged := countRounds(1, 2, 3, 4), countRounds(1, 2, 5)
+	encoded := encodeTestBase(5, countRounds(1, 2), genuine, genuine, forged, forged)
+	knownbug.ExpectFailure(t, "L12", func(t testing.TB) { require.True(t, bytes.Equal(genuine.EncodeContents(), encoded)) })
 }
 
 func TestForgedGapCannotLinkToAnotherHistory(t *testing.T) {

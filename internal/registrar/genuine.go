@@ -23,10 +23,22 @@ const (
 )
 
 // listGenuineCommittees returns the hashes of the committees of the retained rounds, and of
-// those that may certify a round before the update arrives.
-func (s *memberScan) listGenuineCommittees(ctx context.Context) ([]round.Hash, error) {
+// those that may certify a round before the update arrives. If chosenBase is not zero, the
+// rounds after it and the acting committee may be a thief's, and are left out.
+func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round.ID) ([]round.Hash, error) {
 	isGenuine := map[round.Hash]bool{}
-	for _, committee := range []*membership.Committee{s.acting, s.registry.GetCommittee(), s.registry.GetFirstCommittee()} {
+	committees := []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()}
+	var base *round.Header
+	if chosenBase.Number == 0 {
+		committees = append(committees, s.acting)
+	} else {
+		var err error
+		if base, err = s.readChosenHeader(ctx, chosenBase); err != nil {
+			return nil, err
+		}
+		isGenuine[base.Term.Committee] = true
+	}
+	for _, committee := range committees {
 		if committee != nil {
 			isGenuine[committee.Hash] = true
 		}
@@ -37,7 +49,7 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context) ([]round.Hash, e
 	errs := make([]error, min(len(ids), searchedMemberCount))
 	var searches sync.WaitGroup
 	for index := range errs {
-		searches.Go(func() { errs[index] = s.searchCommittees(ctx, ids[index], isGenuine) })
+		searches.Go(func() { errs[index] = s.searchCommittees(ctx, ids[index], base, isGenuine) })
 	}
 	searches.Wait()
 	if len(errs) > 0 && !slices.Contains(errs, nil) {
@@ -51,7 +63,8 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context) ([]round.Hash, e
 
 // searchCommittees adds the committees of a member's headers to isGenuine. Within a
 // configuration no committee acts again after its successor, so a bisection finds all.
-func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeID, isGenuine map[round.Hash]bool) (err error) {
+// Unless base is nil, headers with a later number or term are ignored.
+func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeID, base *round.Header, isGenuine map[round.Hash]bool) (err error) {
 	// readTerm returns the configuration and the committee of a round, or zeros if the member lacks it.
 	readTerm := func(number round.Number) round.Term {
 		requestContext, cancel := context.WithTimeout(ctx, slowMemberTimeout)
@@ -60,10 +73,11 @@ func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeI
 		err = errors.Join(err, readError)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		for _, header := range reply.Headers {
+		headers := slices.DeleteFunc(reply.Headers, func(header *round.Header) bool { return base != nil && header.Term.Compare(base.Term) > 0 })
+		for _, header := range headers {
 			isGenuine[header.Term.Committee] = true
 		}
-		if newest := round.SelectNewest(reply.Headers); newest != nil {
+		if newest := round.SelectNewest(headers); newest != nil {
 			return round.Term{Configuration: newest.Term.Configuration, Committee: newest.Term.Committee}
 		}
 		return round.Term{}
@@ -78,6 +92,9 @@ func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeI
 		}
 	}
 	last := max(s.getNewestRound(), 1)
+	if base != nil {
+		last = base.Number
+	}
 	first := min(max(s.oldestRounds[member], 1), last)
 	bisectRounds(first, last, readTerm(first), readTerm(last))
 	return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -34,7 +35,7 @@ func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 			genuine = append(genuine, certifyHeader(n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: committee.Version, Committee: committee.Hash}), committee))
 		}
 	}
-	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context())
+	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), round.ID{})
 	require.NoError(t, err)
 	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
 		PublisherKey: identity.GetPublicKey(voter.PrivateKey), RegistryKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
@@ -51,4 +52,30 @@ func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 	require.NoError(t, err)
 	_, err = certificate.Verify(rotated, certifyHeader(forged, committee))
 	require.ErrorIs(t, err, round.ErrRevokedKey)
+}
+
+func TestChosenBaseLeavesOutTheCommitteeOfAThief(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	earlier, last, stolen := round.Hash{1}, round.Hash{2}, round.Hash{3}
+	n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 1, Committee: earlier})
+	base := n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 2, Committee: last})
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 3, Committee: stolen})
+	n.ReleaseInTerm(base.ID, round.Term{Counter: 3, Committee: stolen})
+	s := scanMocks(t, n)
+	s.acting = &membership.Committee{Hash: stolen}
+	committees, err := s.listGenuineCommittees(t.Context(), base.ID)
+	require.NoError(t, err)
+	require.Subset(t, committees, []round.Hash{earlier, last})
+	require.NotContains(t, committees, stolen)
+}
+
+// The thief has signed another header for round 1, with a low term and a committee of his own.
+func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	term, stolen := round.Term{Counter: 2, Committee: round.Hash{1}}, round.Hash{2}
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
+	base := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, term).ID, term)
+	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), base.ID)
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "S17", func(t testing.TB) { require.NotContains(t, committees, stolen) })
 }

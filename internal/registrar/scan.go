@@ -152,6 +152,11 @@ func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, 
 	return err
 }
 
+// isVoter reports whether a member has a seat in the acting committee, or in the one that may have followed it.
+func (s *memberScan) isVoter(id identity.NodeID) bool {
+	return s.acting.HasSeat(id) || s.registry.GetCommittee().HasSeat(id)
+}
+
 func (s *memberScan) hasAnswered(id identity.NodeID) bool {
 	_, hasAnswered := s.newestHeaders[id]
 	return hasAnswered

@@ -213,7 +213,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	u.Change.NewestRound = members.getNewestRound()
 	seats, err := u.checkUpdate(ctx, members)
 	if err == nil && u.RotatesRegistryKey {
-		u.Change.GenuineCommittees, err = members.listGenuineCommittees(ctx)
+		u.Change.GenuineCommittees, err = members.listGenuineCommittees(ctx, u.Base)
 	}
 	var nextKey ed25519.PrivateKey
 	if err == nil {
@@ -287,7 +287,7 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if base != nil {
 		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
 	}
-	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, func(id round.ID) (*round.Header, error) {
+	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, members.isVoter, func(id round.ID) (*round.Header, error) {
 		return members.source.ReadHeader(ctx, id)
 	})
 	return ctx.Err() // Canceled requests look like silent members.
