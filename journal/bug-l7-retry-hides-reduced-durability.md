@@ -14,8 +14,16 @@ Reporting reduced durability whenever the store lacks the seal is simpler, but c
 
 ## Cost and limits
 
-Such a retry waits for a round trip per missing seal, and 5 s if no member has one. A warning that came only from the certificate or the checkpoint is not in the seal, so a publisher without its ledger does not repeat it.
+Such a retry waits for a round trip per missing seal, and 5 s if no member has one.
+
+## Review
+
+A second model checked the conceded limit: a warning that came only from the certificate or the checkpoint is not in the seal, so a publisher without its ledger never repeated it.
+Such a warning is now an `InheritedKey`. It goes to the other publishers within a second, and into the next round, which gets a row for it if it has none. A network whose seals warn anyway pays nothing.
+
+The warning is still lost if the publisher's disk is lost before either has happened. The bytes are then safe, since their seals are full, and the successor distributes the checkpoint again. Only the certificate may have too few copies, until its holders have fetched it.
+Two designs could close that interval, and neither was built. Distributing the certificates of all rounds again at each retry would warn of outages that began after a full acknowledgement. Not counting a round whose certificate is weaker than its seal would stop all acknowledgements while members can attest but cannot store certificates.
 
 ## Test
 
-`TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix.
+`TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the later change, and `TestWarningSurvivesAWipeBeforeTheNextRound` is expected to fail.

@@ -16,6 +16,10 @@ Accepting the retired replication messages of 0c6ec55 would close the remaining 
 
 There is one new message type, 101. Until the former leader runs the new version, no running program has those records. To avoid that interval, stop both publishers and start the former leader first.
 
+## Review
+
+A second model agrees with the limit, which needs an upgrade from 0c6ec55 against the order in the changelog. A new leader could wait for the former one to be upgraded, but cannot tell it from one that is destroyed, and a revocation has no expiry that could end that wait. The retired replication protocol would help only while the former leader is up.
+
 ## Test
 
-`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas` fails without the fix.
+`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas` fails without the fix. `TestRetryIsRecognizedBeforeTheFormerLeaderIsUpgraded` is expected to fail.

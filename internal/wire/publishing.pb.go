@@ -104,7 +104,7 @@ func (x *ReservedRecord) GetInheritedKeys() []*InheritedKey {
 }
 
 // InheritedKey adds to a submission of an earlier round what its own record lacks: a key from
-// before rounds had records, the generated key of a retry, or the delivery of its acknowledgement.
+// before rounds had records, the generated key of a retry, the delivery of its acknowledgement, or a warning.
 type InheritedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round and the offset at which the submission starts.
@@ -115,9 +115,11 @@ type InheritedKey struct {
 	// Set if the acknowledgement has reached a submitter.
 	IsDelivered bool `protobuf:"varint,4,opt,name=is_delivered,json=isDelivered,proto3" json:"is_delivered,omitempty"`
 	// The hash of the round's header. Only UnwrittenRecords has it.
-	HeaderHash    []byte `protobuf:"bytes,5,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeaderHash []byte `protobuf:"bytes,5,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// Set if the acknowledgement warned of reduced durability although no seal does.
+	HasUnsealedWarning bool `protobuf:"varint,6,opt,name=has_unsealed_warning,json=hasUnsealedWarning,proto3" json:"has_unsealed_warning,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InheritedKey) Reset() {
@@ -183,6 +185,13 @@ func (x *InheritedKey) GetHeaderHash() []byte {
 		return x.HeaderHash
 	}
 	return nil
+}
+
+func (x *InheritedKey) GetHasUnsealedWarning() bool {
+	if x != nil {
+		return x.HasUnsealedWarning
+	}
+	return false
 }
 
 // UnwrittenRecords gives another publisher what the sender has and the chain lacks.
@@ -563,14 +572,15 @@ const file_publishing_proto_rawDesc = "" +
 	"\x06tokens\x18\x02 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12*\n" +
 	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12#\n" +
 	"\rrevoked_count\x18\x04 \x01(\rR\frevokedCount\x12A\n" +
-	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\"\x94\x01\n" +
+	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\"\xc6\x01\n" +
 	"\fInheritedKey\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
 	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
 	"\fis_delivered\x18\x04 \x01(\bR\visDelivered\x12\x1f\n" +
 	"\vheader_hash\x18\x05 \x01(\fR\n" +
-	"headerHash\"\x99\x01\n" +
+	"headerHash\x120\n" +
+	"\x14has_unsealed_warning\x18\x06 \x01(\bR\x12hasUnsealedWarning\"\x99\x01\n" +
 	"\x10UnwrittenRecords\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12.\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12#\n" +

@@ -55,6 +55,8 @@ type Acknowledgement struct {
 	Reference round.Reference `json:"reference"`
 	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
+	// HasUnsealedWarning is set if IsDurabilityReduced comes only from the checkpoint or a certificate.
+	HasUnsealedWarning bool `json:"has_unsealed_warning,omitzero"`
 	// IsDelivered is set after Delivered. Only Key then identifies a retry.
 	IsDelivered bool `json:"is_delivered,omitzero"`
 	// DeliveredRound is at least the round that was committed at the delivery.

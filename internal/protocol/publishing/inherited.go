@@ -28,22 +28,23 @@ func getPosition(reference round.Reference) position {
 // inheritedKey is a wire.InheritedKey.
 type inheritedKey struct {
 	entry *retryEntry
-	// hash is zero for the delivery of entry.
-	hash round.Hash
+	// hash is zero for the delivery of entry, and if isWarning stands for Acknowledgement.HasUnsealedWarning.
+	hash      round.Hash
+	isWarning bool
 	// packedRound is the undecided round that holds the key, or 0.
 	packedRound round.Number
 	// sendCount is how often the other publishers were sent the key.
 	sendCount int
 }
 
-func (k inheritedKey) isDelivery() bool { return k.hash == round.Hash{} }
+func (k inheritedKey) isDelivery() bool { return k.hash == round.Hash{} && !k.isWarning }
 
 func (k inheritedKey) encodeKey() *wire.InheritedKey {
 	start := getPosition(k.entry.Reference)
-	return &wire.InheritedKey{Round: start.number, Offset: uint32(start.offset), Hash: k.hash[:], IsDelivered: k.isDelivery()}
+	return &wire.InheritedKey{Round: start.number, Offset: uint32(start.offset), Hash: k.hash[:], IsDelivered: k.isDelivery(), HasUnsealedWarning: k.isWarning}
 }
 
-// inheritedKeys holds the keys and deliveries that the chain lacks, until a counted round holds them.
+// inheritedKeys holds the keys, deliveries and warnings that the chain lacks, until a counted round holds them.
 type inheritedKeys struct {
 	keys []*inheritedKey
 	// firstSealedRound is the first round that can have a record.
@@ -55,6 +56,7 @@ func (i *inheritedKeys) addEntry(entry *retryEntry) {
 	if !entry.isCounted {
 		return
 	}
+	i.addWarning(entry)
 	for _, hash := range entry.keys {
 		if !slices.Contains(entry.sharedKeys, hash) {
 			entry.sharedKeys, i.keys = append(entry.sharedKeys, hash), append(i.keys, &inheritedKey{entry: entry, hash: hash})
@@ -65,9 +67,19 @@ func (i *inheritedKeys) addEntry(entry *retryEntry) {
 	}
 }
 
+// addWarning adds the warning of a counted entry, unless its seals or the chain have it.
+func (i *inheritedKeys) addWarning(entry *retryEntry) {
+	if entry.HasUnsealedWarning && !entry.isWarningShared {
+		entry.isWarningShared, i.keys = true, append(i.keys, &inheritedKey{entry: entry, isWarning: true})
+	}
+}
+
 // mergeInherited adds key, which was known by round newest, to entry.
 func (t *retryTable) mergeInherited(entry *retryEntry, key *wire.InheritedKey, newest round.Number) {
 	t.addKeys(entry, round.Hash(key.Hash))
+	if key.HasUnsealedWarning {
+		entry.setUnsealedWarning()
+	}
 	if key.IsDelivered && !entry.IsDelivered {
 		t.setDelivered(entry, newest)
 	}
@@ -81,13 +93,14 @@ func (t *retryTable) applyInherited(scan *chainScan) {
 			if entry := t.byPosition[position{key.Round, int(key.Offset)}]; entry != nil {
 				t.mergeInherited(entry, key, counted.id.Number)
 				entry.sharedKeys, entry.isDeliveryShared = appendKey(entry.sharedKeys, round.Hash(key.Hash)), entry.isDeliveryShared || key.IsDelivered
-				isWritten[inheritedKey{entry: entry, hash: round.Hash(key.Hash)}] = true
+				entry.isWarningShared = entry.isWarningShared || key.HasUnsealedWarning
+				isWritten[inheritedKey{entry: entry, hash: round.Hash(key.Hash), isWarning: key.HasUnsealedWarning}] = true
 			}
 		}
 	}
 	t.inherited.firstSealedRound = scan.target.FirstSealedRound
 	t.inherited.keys = slices.DeleteFunc(t.inherited.keys, func(key *inheritedKey) bool {
-		return !key.entry.isCounted || isWritten[inheritedKey{entry: key.entry, hash: key.hash}]
+		return !key.entry.isCounted || isWritten[inheritedKey{entry: key.entry, hash: key.hash, isWarning: key.isWarning}]
 	})
 }
 
@@ -112,13 +125,13 @@ func (i *inheritedKeys) listUnwritten() (listed []*wire.InheritedKey) {
 	return listed
 }
 
-// countUnpackedBytes returns the size of the keys from before records, for which a round gets
+// countUnpackedBytes returns the size of the warnings and the keys from before records, for which a round gets
 // rows if it has none, and that of the others, which wait for a round with data.
 func (i *inheritedKeys) countUnpackedBytes() (requiredBytes, optionalBytes int) {
 	for _, key := range i.keys {
 		switch {
 		case key.packedRound != 0:
-		case key.entry.Reference.Round.Number < i.firstSealedRound && !key.isDelivery():
+		case key.isWarning, key.entry.Reference.Round.Number < i.firstSealedRound && !key.isDelivery():
 			requiredBytes += inheritedKeyBytes
 		default:
 			optionalBytes += inheritedKeyBytes

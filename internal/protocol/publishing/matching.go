@@ -129,6 +129,6 @@ func (s *submission) repeatAnswer(original *retryEntry) answer {
 	}
 	return answer{s, Acknowledgement{
 		Submission: s.Submission, Reference: original.Reference, IsRetry: true,
-		IsDurabilityReduced: original.IsDurabilityReduced, UncheckedRound: original.UncheckedRound,
+		IsDurabilityReduced: original.IsDurabilityReduced, HasUnsealedWarning: original.HasUnsealedWarning, UncheckedRound: original.UncheckedRound,
 	}}
 }

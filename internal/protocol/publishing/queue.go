@@ -49,12 +49,15 @@ type progress struct {
 	signedBytes, packedBytes int64
 	// The other fields are set once signedBytes is positive. Every round from firstRound
 	// to lastRound must count, whether or not it has bytes of the submission.
-	firstRound          round.ID
-	firstReleasedAt     time.Time
-	firstOffset         int
-	lastRound           round.Number
-	isDurabilityReduced bool
+	firstRound      round.ID
+	firstReleasedAt time.Time
+	firstOffset     int
+	lastRound       round.Number
+	warnings
 }
+
+// warnings says which evidence of some round has reduced durability.
+type warnings struct{ isSealReduced, isCertificateReduced bool }
 
 func (s *submission) isPartlySigned() bool { return s.signedBytes > 0 && s.signedBytes < s.Length }
 
@@ -197,10 +200,11 @@ func (q *queue) dropExpiring(newest round.Number) (hasDropped bool) {
 }
 
 // markDurabilityReduced marks the submissions that depend on a round.
-func (q *queue) markDurabilityReduced(number round.Number) {
+func (q *queue) markDurabilityReduced(number round.Number, observed warnings) {
 	for _, queued := range q.listSubmissions() {
 		if queued.firstRound.Number <= number && number <= queued.lastRound {
-			queued.isDurabilityReduced = true
+			queued.isSealReduced = queued.isSealReduced || observed.isSealReduced
+			queued.isCertificateReduced = queued.isCertificateReduced || observed.isCertificateReduced
 		}
 	}
 }
@@ -216,8 +220,13 @@ func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
 		reference := round.Reference{
 			Round: queued.firstRound, Offset: queued.firstOffset, Length: queued.Length, Digest: queued.Digest,
 		}
-		result := Acknowledgement{Submission: queued.Submission, Reference: reference, IsDurabilityReduced: queued.isDurabilityReduced || event.IsDurabilityReduced}
-		q.retries.mergeCounted(result, entryLifetime).addRecipients(queued)
+		isReduced := queued.warnings != (warnings{}) || event.IsDurabilityReduced
+		result := Acknowledgement{
+			Submission: queued.Submission, Reference: reference, IsDurabilityReduced: isReduced, HasUnsealedWarning: isReduced && !queued.isSealReduced,
+		}
+		entry := q.retries.mergeCounted(result, entryLifetime)
+		entry.addRecipients(queued)
+		q.retries.inherited.addWarning(entry)
 		q.removeSubmission(queued)
 		answers = append(answers, answer{queued, result})
 		q.lastAcknowledgedRound, q.lastAcknowledgedAt = max(q.lastAcknowledgedRound, queued.lastRound), q.context.Wall

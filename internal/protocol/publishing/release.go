@@ -130,24 +130,24 @@ func (p *producer) handleEvent(event core.Event) {
 	p.window.HandleEvent(event)
 	switch event := event.(type) {
 	case core.RoundCertified:
-		if signed := p.observeRound(event.Header.ID, event.IsDurabilityReduced); signed != nil {
+		if signed := p.observeRound(event.Header.ID, warnings{isCertificateReduced: event.IsDurabilityReduced}); signed != nil {
 			signed.isCertified = true
 		}
 	case core.RoundSealed:
-		if signed := p.observeRound(event.Header.ID, event.IsDurabilityReduced); signed != nil {
+		if signed := p.observeRound(event.Header.ID, warnings{isSealReduced: event.IsDurabilityReduced}); signed != nil {
 			signed.isSealed = true
 		}
 	}
 }
 
 // observeRound records the durability of a round of this term and returns it, or else nil.
-func (p *producer) observeRound(id round.ID, isDurabilityReduced bool) *signedRound {
+func (p *producer) observeRound(id round.ID, observed warnings) *signedRound {
 	index := slices.IndexFunc(p.rounds, func(signed *signedRound) bool { return signed.id == id })
 	if index < 0 {
 		return nil
 	}
-	if isDurabilityReduced && p.rounds[index].hasRows {
-		p.queue.markDurabilityReduced(id.Number)
+	if observed != (warnings{}) && p.rounds[index].hasRows {
+		p.queue.markDurabilityReduced(id.Number, observed)
 	}
 	return p.rounds[index]
 }

@@ -57,9 +57,9 @@ type retryEntry struct {
 	isCounted bool
 	// recipients are the submitters to whom the acknowledgement is being sent.
 	recipients []*waiter
-	// sharedKeys and isDeliveryShared say what the chain has, or inheritedKeys will add to it.
-	sharedKeys       []round.Hash
-	isDeliveryShared bool
+	// sharedKeys, isDeliveryShared and isWarningShared say what the chain has, or inheritedKeys will add to it.
+	sharedKeys                        []round.Hash
+	isDeliveryShared, isWarningShared bool
 }
 
 // isRepeatedBy reports whether retry, which has the same content and no key of e, repeats e.
@@ -71,6 +71,10 @@ func (e *retryEntry) isRepeatedBy(retry *submission) bool {
 		return !e.IsDelivered && !slices.ContainsFunc(e.recipients, (*waiter).isPresent)
 	}
 	return !e.IsDelivered || retry.AfterRound <= max(e.DeliveredRound, e.Reference.Round.Number)
+}
+
+func (e *retryEntry) setUnsealedWarning() {
+	e.IsDurabilityReduced, e.HasUnsealedWarning, e.UncheckedRound = true, true, round.ID{}
 }
 
 // entryIndex holds all entries under each key, in the order of their insertion.
@@ -167,7 +171,7 @@ func (t *retryTable) forgetRounds() {
 	clear(t.byPosition)
 	t.inherited.keys = nil
 	for _, entry := range t.history {
-		entry.isCounted, entry.sharedKeys, entry.isDeliveryShared = false, nil, false
+		entry.isCounted, entry.sharedKeys, entry.isDeliveryShared, entry.isWarningShared = false, nil, false, false
 	}
 }
 
@@ -180,6 +184,9 @@ func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration,
 		t.byDigest.insertEntry(entry, entry.Digest)
 	}
 	t.addKeys(entry, keys...)
+	if record.HasUnsealedWarning {
+		entry.setUnsealedWarning()
+	}
 	if record.IsDelivered {
 		t.setDelivered(entry, record.DeliveredRound)
 	}

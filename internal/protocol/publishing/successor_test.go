@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -13,11 +14,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-func (h *host) waitForAcknowledgement(content string, key byte) (result publishing.Acknowledgement) {
+func (h *host) waitForAcknowledgement(key byte) (result publishing.Acknowledgement) {
 	h.Inject(publishing.Submitted{
-		Submission: h.spool.AddContent(round.DefaultNamespace, []byte(content), round.Hash{key}),
+		Submission: h.spool.AddContent(round.DefaultNamespace, []byte("content"), round.Hash{key}),
 		OnFinished: func(acknowledgement publishing.Acknowledgement, _ error) { result = acknowledgement },
 	})
 	require.True(h.t, h.network.RunUntil(3*protocoltest.Interval, func() bool { return result.Length > 0 }))
@@ -30,27 +32,64 @@ func TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal(t *testing.T) {
 		network.Run(time.Millisecond)
 		h := newHost(t, network, network.Publisher)
 		h.waitForTerm()
-		expected := h.waitForAcknowledgement("content", 1)
+		expected := h.waitForAcknowledgement(1)
 		require.Equal(t, isReduced, expected.IsDurabilityReduced)
 		network.Run(3 * protocoltest.Interval)
 		network.StartMember(round.ColumnCount - 1) // The directory then covers enough columns.
 		network.Run(3 * protocoltest.Interval)
 
-		h.spool = publishingtest.NewSpool()
-		protocoltest.RestartWithDisk(h.Node, storetest.NewMemory())
-		h.openQueue()
-		h.waitForTerm()
-		retry := h.waitForAcknowledgement("content", 1)
+		h.restartWithEmptyDisk()
+		retry := h.waitForAcknowledgement(1)
 		require.Equal(t, expected.Reference, retry.Reference)
 		require.Equal(t, isReduced, retry.IsDurabilityReduced)
 	}
+}
+
+// acknowledgeWithUnsealedWarning cuts off the ordinary members while they should store the proof of a sealed round.
+func acknowledgeWithUnsealedWarning(t *testing.T) (*host, publishing.Acknowledgement) {
+	network := protocoltest.NewNetwork(t, 24, 1)
+	network.Run(time.Millisecond)
+	h := newHost(t, network, network.Publisher)
+	h.waitForTerm()
+	network.Run(protocoltest.Interval / 2)
+	protocoltest.OnFirstSend[*wire.CheckpointPush](h.Node, func() { protocoltest.SetPartition(1, network.Members...) })
+	result := h.waitForAcknowledgement(1)
+	require.True(t, result.HasUnsealedWarning && result.IsDurabilityReduced)
+	protocoltest.SetPartition(0, network.Members...)
+	return h, result
+}
+
+func (h *host) restartWithEmptyDisk() {
+	h.spool = publishingtest.NewSpool()
+	protocoltest.RestartWithDisk(h.Node, storetest.NewMemory())
+	h.openQueue()
+	h.waitForTerm()
+}
+
+func TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas(t *testing.T) {
+	h, expected := acknowledgeWithUnsealedWarning(t)
+	h.network.Run(5 * protocoltest.Interval)
+	h.restartWithEmptyDisk()
+	retry := h.waitForAcknowledgement(1)
+	require.Equal(t, expected.Reference, retry.Reference)
+	require.True(t, retry.IsDurabilityReduced)
+	h.network.Run(3 * protocoltest.Interval)
+	require.Len(t, h.released, 2, "the warning takes one row, once")
+}
+
+func TestWarningSurvivesAWipeBeforeTheNextRound(t *testing.T) {
+	h, expected := acknowledgeWithUnsealedWarning(t)
+	h.restartWithEmptyDisk()
+	retry := h.waitForAcknowledgement(1)
+	require.Equal(t, expected.Reference, retry.Reference)
+	knownbug.ExpectFailure(t, "L7", func(t testing.TB) { require.True(t, retry.IsDurabilityReduced) })
 }
 
 func TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas(t *testing.T) {
 	active := startPublisher(t)
 	leaked := tokens.Token{Name: "leaked", Hash: tokens.HashSecret("leaked"), IsRevoked: true}
 	active.Inject(publishing.TokenChangeRequested{Change: tokens.Change{Name: leaked.Name, Hash: leaked.Hash}, OnFinished: func(error) {}})
-	record := active.waitForAcknowledgement("content", 0)
+	record := active.waitForAcknowledgement(0)
 
 	standby := &host{Node: active.network.StartStandby().Node, t: t, network: active.network, spool: publishingtest.NewSpool()}
 	record.Key, record.IsDelivered = round.Hash{1}, true
@@ -72,6 +111,18 @@ func TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas(t *testing.T) {
 		isRevoked[token.Name] = token.IsRevoked
 	}
 	require.Equal(t, map[string]bool{"leaked": true, "new": false}, isRevoked)
+}
+
+// A former leader that still runs 0c6ec55 has the key of a round only on its disk, and sends nothing.
+func TestRetryIsRecognizedBeforeTheFormerLeaderIsUpgraded(t *testing.T) {
+	former := startPublisher(t)
+	standby := former.startStandby()
+	reference := former.requirePublished(0)
+	former.network.Run(protocoltest.Interval)
+	protocoltest.KillAll(former.Node)
+	standby.waitForTerm()
+	retried := standby.requirePublished(1)
+	knownbug.ExpectFailure(t, "W6", func(t testing.TB) { require.Equal(t, reference, retried) })
 }
 
 func TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound(t *testing.T) {
