@@ -8,6 +8,8 @@
 
 **Limit.** A dead voter cannot be told from one beyond a partition. An operator who names living voters as lost still supersedes the rounds that only they know. Refusing that too would leave a network that has really lost its majority stopped for good.
 
+**Review.** A second model agrees. The small side receives the same messages whether the others are dead or cut off, so any rule either refuses both or accepts both. The review found one way to lose rounds after a correct replacement, which is [L23](bug-l23-election-without-incumbent.md).
+
 **Cost.** The procedure for a lost majority needs the lost members' node IDs. The refusal prints those of all silent members.
 
-**Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix.
+**Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix. `TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide` is expected to fail.

@@ -15,4 +15,6 @@ A separate history file was rejected on paper, because an operator with an offli
 
 **Limits.** Copies that send to two sides of a partition both succeed. The loser is told at its next command only if both have the same version. An unsent file of an earlier release has no lineage, and gets only that check too.
 
-**Test.** `TestRegistriesOfTwoOfflineCopiesLoseNoChange` fails without the fix.
+**Review.** A second model agrees with the limit. Only a quorum of nodes could refuse one side of a partition, and removing dead members must work exactly when no quorum is left. Naming the predecessor in the signed head would expose the fork later but not prevent it, and nodes of 81e0f60 could not read such a registry. One operator's directory never has the problem.
+
+**Test.** `TestRegistriesOfTwoOfflineCopiesLoseNoChange` fails without the fix. `TestOnlyOneSideOfAPartitionAcceptsARegistryVersion` is expected to fail.

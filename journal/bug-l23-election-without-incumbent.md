@@ -15,4 +15,4 @@
 
 **What remains.** After a round of term 0, no node knows which committee acted first. A later committee that answers completely, and none of whose members has seen a later round, still continues from that round.
 
-**Tests.** `TestReturningVotersNeedTheConsentOfTheReplacementCommittee` and `TestWipedQuorumDoesNotContinueFromARoundOfTermZero` fail without the fix.
+**Tests.** `TestReturningVotersNeedTheConsentOfTheReplacementCommittee` and `TestWipedQuorumDoesNotContinueFromARoundOfTermZero` fail without the fix. `TestLaterCommitteeDoesNotContinueFromARoundOfTermZero` shows what remains.

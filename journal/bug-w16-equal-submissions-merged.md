@@ -16,8 +16,12 @@ Giving a delivery a row of an otherwise empty round would also cover a wiped sol
 
 Without a caller's key, a retry and a new submission are identical requests. So equal bytes still count as a retry after any request for them has failed, and if the publisher's disk is lost before a delivery has left it. A retry without a key is a new submission while the publisher still sees the first connection open. An old client's repeated command with several URLs publishes again.
 
+## Review
+
+A second model agrees that no fix is possible without a caller's key. A publisher that dies just before its reply leaves the same chain as one that dies just after it, and the next request is the same too. Recording the delivery before the reply would publish real retries twice. A row for each delivery on an idle network would only shorten the interval, and would double the storage of sparse traffic.
+
 ## Test
 
-`TestConcurrentEqualSubmissionsAreEachPublished`, `TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys` and `TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound` fail without the fix.
+`TestConcurrentEqualSubmissionsAreEachPublished`, `TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys` and `TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound` fail without the fix. `TestEqualBytesAreANewSubmissionAfterTheLossOfADelivery` is expected to fail.
 
 Three of 40 sweep seeds, such as 610040, then reported a repeated retry. In the lab, each publisher has a submitter of its own, and both send the same bytes without a key. One got its reply, so the other's request was rightly a second submission. The lab now treats those replies as lost, which keeps its requests and its check unchanged.

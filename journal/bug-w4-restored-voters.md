@@ -11,8 +11,16 @@ The directory is included because a backup of hard links shares the file. Renami
 Only Linux was run. The code for macOS, FreeBSD and Windows was only compiled.
 
 **What remains.** A snapshot of a volume keeps both values. A voter that is rolled back in that way, while the intact voters are silent, cannot be told from one that lost power before those voters died. The same holds for the original directory that a move left behind, as a model tester showed on real processes. It also holds for a backup that an earlier release made, and on a Linux file system without birth times.
-These count against the overlap of the quorums, as before: 26 of 255. Waiting for every voter after each general restart would be safe, but one dead voter would then block it.
-Waiting for four fifths would tolerate 76, and would turn a power cut with a quarter of the voters missing into an outage that needs the operator. It was not built.
+These count against the overlap of the quorums, as before: 26 of 255.
+
+**Review.** A second model built two stricter rules for an election that rests on restarted voters, each of which `network launch` overrides. Both make the test of snapshots pass, and both were discarded.
+
+| Rule | Result |
+|---|---|
+| Every voter must answer. | `TestIntactElectionQuorumIsEnoughAfterAllRestart` and `TestNewCommitteeNeedsTheConsentOfTheOld` elect nobody: a power cut and one dead voter stop the network. |
+| Four fifths must answer, which tolerates 76 of 255 snapshots. | The second test elects nobody: below five voters one dead voter still suffices, and otherwise any absence of more than a fifth. |
+
+No rule can do better. Take a network in which all voters lose power at the time of the snapshots, and the informed ones never return. The nodes that are up have the same disks and receive the same messages as after the rollback, and that network must continue.
 
 **Cost in availability.** A moved or restored voter does not vote until a publisher readmits it. If those and the absent voters exceed half, every voter must answer, and before an election the operator must run `network launch`; see [L2](bug-l2-wiped-quorum-second-chain.md). Each vote costs two more `statx` calls.
 

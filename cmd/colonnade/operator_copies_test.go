@@ -11,6 +11,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/registrar"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -94,6 +95,52 @@ func TestConcurrentUpdatesNeverShareAVersion(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+}
+
+// runOnBothSidesOfAPartition runs a command from each of two copies of the operator's
+// directory, which reach different nodes, and reports whether both succeeded.
+func runOnBothSidesOfAPartition(t *testing.T, prepareCommand func(path string, index int) []string) bool {
+	nodes := devnettest.Create(t, 1, 2)
+	stops := nodes.StartAll()
+	nodes.Publish(100)
+	for _, stop := range stops {
+		stop()
+	}
+	var statuses [2]int
+	for index := range statuses {
+		path := copyOperatorFiles(t, nodes.NetworkFile, network.RegistryKeyFileName, network.RegistryFileName)
+		_, stop := nodes.StartNode(nodes.GetOptions(index))
+		var message string
+		statuses[index], _, message = runWithInput("", append(prepareCommand(path, index), "--network", path)...)
+		t.Log(message)
+		stop()
+	}
+	return statuses == [2]int{}
+}
+
+func TestOnlyOneSideOfAPartitionAcceptsARegistryVersion(t *testing.T) {
+	t.Parallel()
+	isSplit := runOnBothSidesOfAPartition(t, func(path string, index int) []string {
+		requireExit(t, 0, "", "registry", "add", "--network", path, "--yes", "--offline", identity.NodeID{1, byte(index)}.String())
+		return []string{"registry", "send"}
+	})
+	knownbug.ExpectFailure(t, "L19", func(t testing.TB) { require.False(t, isSplit) })
+}
+
+// Each copy sends an update that an interrupted command has signed.
+func TestOnlyOneSideOfAPartitionAcceptsAnUpdate(t *testing.T) {
+	t.Parallel()
+	isSplit := runOnBothSidesOfAPartition(t, func(path string, index int) []string {
+		file, err := network.Load(path)
+		require.NoError(t, err)
+		key, err := file.ReadRegistryKey(file.GetSiblingPath(network.RegistryKeyFileName))
+		require.NoError(t, err)
+		updated, err := file.SignUpdate(key, network.Change{MaxRows: 4 + index})
+		require.NoError(t, err)
+		require.NoError(t, updated.SaveUpdates())
+		return []string{"network", "update"}
+	})
+	knownbug.ExpectFailure(t, "W19", func(t testing.TB) { require.False(t, isSplit) })
 }
 
 func TestDirectoryRestoredWithoutItsUpdatesWorksAfterARegistryKeyRotation(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -54,6 +55,16 @@ func TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys(t *testing.T) {
 		require.Equal(t, expected[0], h.publishKeyed(key, 1))
 		require.Equal(t, expected, h.network.listCounted())
 	})
+}
+
+// The successor cannot know that the first reply was delivered.
+func TestEqualBytesAreANewSubmissionAfterTheLossOfADelivery(t *testing.T) {
+	var references []round.Reference
+	runOnHost(t, func(_ *testing.T, h *host) {
+		h.startPublisher()
+		references = append(references, h.publishKeyed(generateKey(), 1), h.failOver().publishKeyed(generateKey(), 1))
+	})
+	knownbug.ExpectFailure(t, "W16", func(t testing.TB) { require.NotEqual(t, references[0], references[1]) })
 }
 
 func TestStaleProofDoesNotEraseADelivery(t *testing.T) {

@@ -92,3 +92,25 @@ func TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide(t *testing.T) {
 	parent := standby.WaitForTerm().Parent
 	knownbug.ExpectFailure(t, "L16", func(t testing.TB) { require.Equal(t, acknowledged.ID, parent.ID) })
 }
+
+// The operator exchanges all members for ones that have been down since the rounds of term 0.
+func TestLaterCommitteeDoesNotContinueFromARoundOfTermZero(t *testing.T) {
+	network, publisher := newNetwork(t, 5)
+	network.PreloadAll(3, 1)
+	first, later := network.FullNodes[:2], network.FullNodes[2:]
+	for _, node := range later {
+		node.Kill()
+		node.Unregister()
+	}
+	publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.Nodes...)
+	for _, node := range first {
+		node.Unregister()
+	}
+	for _, node := range later {
+		node.Register()
+		node.Start()
+	}
+	publisher.Restart(storetest.NewMemory())
+	knownbug.ExpectFailure(t, "L23", func(t testing.TB) { requireNoTerm(t, network, publisher) })
+}
