@@ -146,6 +146,57 @@ func TestLostRoundHoldsBackSubmissionsUntilItReturns(t *testing.T) {
 	})
 }
 
+func TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		time.Sleep(time.Second)
+		h.startPublisher()
+		time.Sleep(interval)
+		require.True(t, h.getStatus().IsReady)
+		require.NoError(t, h.checkToken("rollup"))
+		h.publishKeyed("key", 1)
+	})
+}
+
+func TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		large := generateContent(1, 2*roundBytes)
+		reference := h.publishKeyed("large", large...)
+		lastRound := h.network.getCheckpoint().Round.Number
+		require.Greater(t, lastRound, reference.Round.Number)
+		h.network.unreadable.Store(lastRound, true)
+		time.Sleep(time.Second)
+		h.startPublisher()
+		time.Sleep(interval)
+		require.True(t, h.getStatus().IsReady)
+		require.Equal(t, reference, h.publishKeyed("large", large...))
+		h.publishKeyed("key", 2)
+	})
+}
+
+func TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		time.Sleep(time.Second)
+		oldTable, err := h.disk.ReadState("publisher-tokens")
+		require.NoError(t, err)
+		reference := h.publishKeyed("lost", 1)
+		time.Sleep(time.Second)
+		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
+		h.network.unreadable.Store(reference.Round.Number, true)
+		h.startPublisher()
+		time.Sleep(publishing.LossTimeout / 2)
+		require.False(t, h.getStatus().IsReady, "the round may hold a revocation")
+		time.Sleep(publishing.LossTimeout)
+		require.Equal(t, reference, h.publishKeyed("lost", 1))
+		h.publishKeyed("key", 2)
+	})
+}
+
 func TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk(t *testing.T) {
 	var err error
 	runOnHost(t, func(_ *testing.T, h *host) {

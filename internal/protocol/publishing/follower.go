@@ -26,10 +26,8 @@ type follower struct {
 	// targetSeenAt is when target last changed.
 	targetSeenAt time.Duration
 	// scan is nil unless it is running.
-	scan *chainScan
-	// storedRounds holds the rounds whose acknowledgements and token changes this publisher's
-	// disk had at the start. A disk that was wiped or restored lacks some of its own terms.
-	storedRounds map[round.ID]bool
+	scan   *chainScan
+	stored storedRounds
 	// isReconciled is set once reconcileTables has followed the last scan.
 	isReconciled bool
 	lostRounds   []lostRound
@@ -71,16 +69,12 @@ func (f *follower) startScan() {
 	}
 	f.scan = &chainScan{
 		context: f.context, source: f.source, target: f.target, next: f.target.Round,
-		isStored: f.isStored, onFinished: f.applyScan, failingSince: map[round.Number]time.Duration{},
+		stored: f.stored, onFinished: f.applyScan, failingSince: map[round.Number]time.Duration{},
 	}
 	if f.applied != nil {
 		f.scan.base = f.applied.Round
 	}
 	f.scan.advanceScan()
-}
-
-func (f *follower) isStored(header *round.Header) bool {
-	return f.storedRounds[header.ID] && header.Term.Publisher == round.Hash(f.context.Config.NodeID)
 }
 
 func (f *follower) applyScan() {

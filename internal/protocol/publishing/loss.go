@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -19,6 +20,42 @@ type lostRound struct {
 	expiresAt time.Duration
 	// repeatRead repeats the read that failed.
 	repeatRead func(onFinished func(isRead bool))
+}
+
+// storedRounds describes what this publisher's disk had at the start, and so need not be read
+// from the chain. A disk that was wiped or restored lacks some rounds of its own terms.
+type storedRounds struct {
+	publisher round.Hash
+	// firstRounds and starts say where the submissions with a stored acknowledgement start.
+	firstRounds map[round.ID]bool
+	starts      map[position]bool
+	tokensRound round.Number
+}
+
+func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds {
+	stored := storedRounds{
+		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{}, tokensRound: opened.TokensRound,
+	}
+	for _, record := range opened.Acknowledgements {
+		if record.EndsSubmission() && !record.IsRetry {
+			stored.firstRounds[record.Reference.Round], stored.starts[getPosition(record.Reference)] = true, true
+		}
+	}
+	return stored
+}
+
+// hasTokens reports whether the stored token table has the changes of header's round.
+func (s storedRounds) hasTokens(header *round.Header) bool { return header.Number <= s.tokensRound }
+
+// hasKeys reports whether the disk has the acknowledgement of each submission that ends in header's
+// round. Those of one round are stored together, and after those of earlier rounds.
+func (s storedRounds) hasKeys(header *round.Header) bool {
+	endsStoredSubmission := slices.ContainsFunc(header.Fragments, func(fragment round.Fragment) bool {
+		return fragment.RemainingBytes == 0 && s.starts[position{fragment.FirstRound, fragment.FirstOffset}]
+	})
+	// Once a token exists, every index has the entry of a record, so one of that size lists no submission.
+	hasOnlyRecord := s.hasTokens(header) && header.IndexBytes == round.GetIndexEntryBytes(round.ReservedNamespace)
+	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission || hasOnlyRecord)
 }
 
 // checkLostRounds returns ErrNotReady while a submission may repeat one of a lost round.

@@ -146,12 +146,7 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, operator, p.source.GetRegistry)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
-		storedRounds: map[round.ID]bool{},
-	}
-	for _, record := range opened.Acknowledgements {
-		if record.EndsSubmission() && !record.IsRetry && record.Reference.Round.Number <= opened.TokensRound {
-			p.follower.storedRounds[record.Reference.Round] = true
-		}
+		stored: newStoredRounds(p.context.Config.NodeID, opened),
 	}
 	p.observeHeader(p.context.NewestHeader)
 	p.followCheckpoint(p.committed, false)

@@ -43,9 +43,8 @@ type chainScan struct {
 	target  *checkpoint.Checkpoint
 	// base is the target round of the earlier scan. It is zero if there was none, and
 	// becomes zero if target does not descend from it.
-	base round.ID
-	// isStored reports whether the publisher's disk has what reading the round would supply.
-	isStored   func(*round.Header) bool
+	base       round.ID
+	stored     storedRounds
 	onFinished func()
 
 	// next is the newest round that is not in rounds.
@@ -227,7 +226,7 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	switch s.lastFailure = err; {
 	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):
 		s.lostRound = max(s.lostRound, number)
-	case header != nil && s.isStored(header):
+	case header != nil && s.stored.hasKeys(header) && (s.stored.hasTokens(header) || s.hasTimedOut):
 		s.skipRound(number, err)
 	case s.hasTimedOut:
 		s.timedOutRounds = append(s.timedOutRounds, failed)

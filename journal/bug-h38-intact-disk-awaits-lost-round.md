@@ -1,0 +1,11 @@
+# H38: a publisher with all its keys refused data for an hour
+
+**Found by** a model that adapted the reproducer of W31, on real processes. A restarted publisher had its ledger and its token table, but a round of reduced durability was unreadable. It refused new data with `not_ready` for an hour.
+
+**Cause.** The fix of [W32](bug-w32-unreadable-round.md) exempted only rounds in which a stored submission starts, and which the stored token table covers. That left out rounds with only a record, the last round of a large submission, and a round whose acknowledgement was stored just before a crash.
+
+**Fix.** `storedRounds` judges keys and tokens separately. The header shows the first two cases, by its index size and its fragments. In the third, the publisher still waits two minutes for the round, which may hold a revocation, and then holds nothing back.
+
+**Limit.** If the round's header is lost too, nothing shows whose round it was, and the hour still applies.
+
+**Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix.
