@@ -11,3 +11,5 @@ A model tester found this bug.
 **Cost.** None is known.
 
 **Test.** `TestCommitReportsExactlyTheBatchesThatItStored` fails each operation of a commit in turn. It failed with one result for all batches.
+
+`TestEachFailedFileOperationKeepsThePromisesOfEachRole` does so for a running member, full-custody node and publisher, through their starts and three power losses: about 290, 290 and 520 call stacks. `TestEachFailedFileOperationOnlyDelaysPruning` adds pruning. Neither found a further bug.

@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"errors"
-	"runtime"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -111,25 +110,9 @@ func (m *faultyMember) setFirstLogReadHook(hook func() error) {
 	})
 }
 
-// The file operations are told apart by their call stacks. Each fails in turn, with the next ones of its burst.
 func TestEachFailedFileOperationCostsOnlyTime(t *testing.T) {
 	member := startFaultyMember(t)
-	burstLengths := []int{1, 2, 4}
-	var mutex sync.Mutex
-	failureCounts, remainingCount := map[[32]uintptr]int{}, 0
-	member.fileSystem.SetHook(func(faultfs.Operation) error {
-		var stack [32]uintptr
-		runtime.Callers(2, stack[:])
-		mutex.Lock()
-		defer mutex.Unlock()
-		if count := failureCounts[stack]; remainingCount < 0 && count < len(burstLengths) {
-			failureCounts[stack], remainingCount = count+1, burstLengths[count]
-		}
-		if remainingCount--; remainingCount >= 0 {
-			return syscall.EIO
-		}
-		return nil
-	})
+	faults := injectCallStackFaults(member.fileSystem, 1, 2, 4)
 	_, published := member.network.Publish(8 * round.RowPayloadBytes)
 	last := published.Round + 12
 	devnettest.WaitUntil(t, "each round has its verdict event and its columns", func() bool {
@@ -151,10 +134,7 @@ func TestEachFailedFileOperationCostsOnlyTime(t *testing.T) {
 		}
 		return isComplete
 	})
-	mutex.Lock()
-	defer mutex.Unlock()
-	t.Logf("%d call stacks failed", len(failureCounts))
-	require.Greater(t, len(failureCounts), 20)
+	faults.requireStackCountAbove(t, 20)
 }
 
 func TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards(t *testing.T) {
