@@ -10,4 +10,4 @@ Removing silent members automatically was rejected on paper: readers could no lo
 
 **Cost.** The command dials all members, 128 at a time, and waits 3 s for each silent one.
 
-**Test.** `TestCommitteeReplacementRemovesOnlyNamedMembersAndLeavesEnoughCustodians` fails without the fix. The reproducer now accepts a refusal that signs nothing and names all lost members, and then passes their IDs. Its control removes the members before the replacement instead of after it.
+**Test.** `TestCommitteeReplacementRemovesOnlyNamedMembersAndLeavesEnoughCustodians` fails without the fix. The reproducer now accepts a refusal that signs nothing and names exactly the lost members, and then passes their IDs.

@@ -38,7 +38,7 @@ Five tests required the old rule, and keep their deadlines:
 | `TestAttestationsReachThePublisherThroughOtherNodes` | A quorum stays connected. The others have more columns, and the test asserts that a seal needs them. |
 | `TestRoundsOfAnOutageAreCertifiedWhenTheQuorumReturns` | Acceptance follows the quorum's return. Another test now asserts that it needs no certificate. |
 
-Both reproducers waited for the unsafe acceptance. They now wait for the sampling and 15 s more, and fail if the round is accepted then or later, and unreadable at the end. Both passed once.
+Both reproducers waited for the unsafe acceptance. They now wait for the sampling and 30 s more, and fail if any node accepts the round then or later, and it is unreadable at the end. After the partition, either publisher may acknowledge.
 
 ## Rounds that are already superseded
 

@@ -31,4 +31,4 @@ The wait now starts after twice their transfer time (`TestSlowPublisherAddsNoRec
 | 1,500 members, scale 4, configured rates | 3.88 s, 4.08 s | 15.1 s, 18.6 s |
 
 **Tests.** `TestCertificateAndProofSurviveAnyHalfOfTheCustodiansOnceTheyAreReported` and `TestCertificateThatMostHoldersLackHasReducedDurability` failed without the fix.
-The reproducer asserted at most 8 copies. It now stops up to 10 of the 20 members, those with a copy. It passed once, with 17 copies.
+The reproducer asserted at most 8 copies. It now stops up to 10 of the 20 members, those with a copy.

@@ -29,4 +29,4 @@ An election after most voters were wiped, restored or moved needs it even if all
 **Tests.** `TestWipedQuorumDoesNotStartASecondChain`, `TestWipedFirstCommitteeWaitsForTheRegisteredOne` and the others in `election/launch_test.go`; `TestRestoredNetworkContinuesAfterTheLaunchCommand` and `TestCopiedDevnetResumes` on real processes.
 The fixture of the two tests of the first checkpoint now gives its voters stored votes, as an older network has.
 
-**Reproducers.** `known02` waited for the unsafe election. It now gives that 90 s, as before, and otherwise starts the intact nodes, and confirms the launch once all have answered, before it publishes and rotates. `known03` no longer fails if no publisher is elected, and goes on to check that nothing is acknowledged.
+**Reproducers.** `known02` waited for the unsafe election. It now gives that 90 s, as before, and otherwise starts the intact nodes, and confirms the launch once all have answered, before it publishes and rotates.

@@ -18,3 +18,5 @@ If every reachable voter is restored, none knows more than the publisher. The el
 
 **Tests.** `TestPublisherSealsNothingWhileVotersKnowCustodiansThatItMisses` failed without the fix. `TestFalseDirectoryReportsOfAMinorityDelayNoSeal` and `TestVotersThatReportedMoreCustodiansAreAskedAgain` cover liveness.
 The checker had excused every join and increase. It now counts those that had the liveness limit to spread.
+
+The reproducer waited for the unsafe election. It now also accepts a pending launch without an accepted round, then ends the partition, confirms the launch, and applies its original check to the first acknowledgement.

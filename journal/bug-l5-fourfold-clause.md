@@ -10,4 +10,4 @@
 
 **Tests.** `TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner` and `TestSmallNetworkWaitsForAMajorityThatIncludesItsFullCustodyNodes` failed without the fix.
 Two tests had required the unsafe seal. `TestMembersThatOutnumberTheFullCustodyNodesSealWithoutThem` now has 48 members instead of 24, and the scenario `devnet-no-full-one-member` expects acceptance only after the return.
-The reproducer waited for the unsafe acknowledgement. Without one for 40 s, it now fails if any node has accepted a round with the data. It passed once.
+The reproducer waited for the unsafe acknowledgement. Without one for 90 s, it now fails if any node has accepted a round with the data. It then ends the partition, and applies its original check to the first acknowledgement.

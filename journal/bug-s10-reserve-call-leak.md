@@ -9,3 +9,5 @@ A model that reviewed the design found it. A member repeated the call on one con
 **Cost.** Nothing.
 
 **Test.** `TestRepeatedReserveCallsRetainNoMemory`. Before the fix, 50,000 calls retained 99,985 objects.
+
+The reproducer now also fails if the relay exits or stops answering.

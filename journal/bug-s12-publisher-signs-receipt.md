@@ -11,4 +11,4 @@ An offline verifier cannot tell a standby from a full-custody voter, because the
 Requiring 64 columns without any one signer would invalidate the honest certificates of small networks with one full-custody node. That was rejected by reasoning.
 
 **Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
-The reproducer's mock sent its certificate only if that verified. It now sends it in any case. The script passed once.
+The reproducer's mock sent its certificate only if that verified. It now sends it in any case, and the script also hands it to `verify`, which must refuse it for this reason.

@@ -10,3 +10,5 @@ The package's other jobs need a signature of the publisher key, or are bounded p
 **Cost.** A poll that overtakes the previous one's read waits for the next, at most 3 s later.
 
 **Test.** `TestBurstOfSealRequestsCausesOneReadForEachPeer` failed without the fix. In one run of the unchanged reproducer, the node had no pending job and 238 MB after 1,028,864 requests, and the slowest other read took 68 ms.
+
+The reproducer now also fails if the node exits or stops answering, has over 1,000 pending jobs, or exceeds 500 MB.

@@ -27,3 +27,5 @@ A list from the oldest round sends about four more requests, and two more for ea
 `TestListCoversRoundsThatAreRetainedByTheirReleaseTime`, `TestAuditCoversRoundsThatAreRetainedByTheirReleaseTime` and `TestSkippedNumbersExpireNoEarlierDecision` failed before the fix.
 
 A new publisher likewise stopped reading retry keys one window of numbers down, and so published a retry again. Its scan now uses the same window, which `TestRetryIsRecognizedAfterAWindowOfRoundNumbersWithinTheRetention` checks.
+
+The reproducer `skipped_numbers_hide_rounds.py` now also asserts the fetch, the retry and the revoked token, which it only logged.

@@ -21,3 +21,5 @@ An audit downloads up to 2.4 MB more of records at 6,000 members.
 ## Test
 
 `TestAuditCoversAMemberThatTheBootstrapNodeOmits` failed before the fix.
+
+Since [H35](bug-h35-one-member-blocks-seals.md), three stopped members only reduce durability. The reproducer now stops 5 of 16, so that again nothing can be sealed.

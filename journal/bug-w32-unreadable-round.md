@@ -30,4 +30,4 @@ After such a loss, new data is refused for up to an hour.
 
 `TestLostRoundHoldsBackSubmissionsUntilItReturns` fails without the fix.
 
-The tester's script expected an acknowledgement within 400 s of a permanent loss. It now checks for four minutes that no reply is a second reference or a 401, then returns the round, and requires the first reference and a working token. The old program fails that version too.
+The tester's script expected an acknowledgement within 400 s of a permanent loss. It now checks for those 400 s that no reply is a second reference or a 401, then returns the round, and requires the first reference and a working token. The old program fails that version too.

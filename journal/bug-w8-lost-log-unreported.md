@@ -13,3 +13,5 @@ Correcting each caller was rejected, because the next caller would repeat the mi
 **Cost.** `damaged_read_count` counts an unreadable segment once, not once for each request.
 
 **Test.** `TestLossThatACommitFindsIsReported` failed with the report removed. `TestEachFailedFileOperationCostsOnlyTime` fails each distinct file operation of a running member, alone and in bursts (145 call stacks in one run). No verdict may regress, and every round must get its event and its columns.
+
+The reproducer passed if the loss was only counted. It now requires every round to be stored again.

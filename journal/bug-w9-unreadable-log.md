@@ -13,3 +13,5 @@ Renaming alone could turn a transient fault on every node into a loss. So the st
 **Cost.** A bad sector at a log's last descriptor makes that segment unavailable for 30 s, and it then occupies its space twice until it is copied. The verdicts in a log that stays unreadable are lost, as with a deleted log, and those rounds are sampled again. A file that cannot be renamed needs the operator.
 
 **Test.** `TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards` failed before the fix. `TestUnreadableLogIsNeitherAbsentNorLost`, `TestQuarantinedLogIsSalvagedOnceItIsReadable` and `TestQuarantinedLogIsPruned` cover the store.
+
+The reproducer injects errors by path, so they also hit a replaced log, and it could only check the count and the pruning. Its new case `--follow-file` binds them to the file, and requires the repair.
