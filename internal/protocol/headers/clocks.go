@@ -30,9 +30,17 @@ func (s *Syncer) recordClock(peer identity.NodeID, unixMilliseconds int64) {
 	s.clockReports = core.AppendBounded(s.clockReports, clockReportCount, clockReport{peer, unixMilliseconds, s.context.Now})
 }
 
-// HasComparedClocks reports whether a member has had the chance to contradict the local clock.
+// HasComparedClocks reports whether enough members have had the chance to contradict the local clock.
+// A node that finds too few in floorPollIntervals must still prune, so any reply then suffices.
 func (s *Syncer) HasComparedClocks() bool {
-	return len(s.clockReports) > 0 || s.context.MemberCount == 1
+	timeCount := 0
+	for _, report := range s.clockReports {
+		if report.unixMilliseconds != 0 {
+			timeCount++
+		}
+	}
+	return timeCount >= round.GetExpiryQuorum(s.context.MemberCount) || s.context.MemberCount == 1 ||
+		len(s.clockReports) > 0 && s.context.Now >= floorPollIntervals*s.context.Config.Interval
 }
 
 // GetWindow returns the retention window of the chain by the local clock, or by the

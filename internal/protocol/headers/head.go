@@ -73,7 +73,7 @@ func (s *Syncer) compareHeads() {
 		s.comparedAt = now
 		isSupported := s.context.Peers.Get(id).Capabilities.Has(wire.CapabilityChainHead)
 		_, isClockAhead := s.getExpiryTime()
-		if isOverdue && !isSupported || isClockAhead || now-s.polledAt >= floorPollIntervals*interval {
+		if isOverdue && !isSupported || isClockAhead || !s.HasComparedClocks() || now-s.polledAt >= floorPollIntervals*interval {
 			s.polledAt = now
 			s.requestNewestHeader(id)
 		} else {

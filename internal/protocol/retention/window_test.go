@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -85,4 +86,32 @@ func TestChainThatRewindsBelowThePrunedRoundsIsStored(t *testing.T) {
 			require.Equal(t, header.ID, result.Round)
 		}
 	}
+}
+
+// restartWithFastClocks returns a member that has a far higher header. Its clock and those of
+// fastCount other members are far ahead, and after its restart it reaches only those for 3 intervals.
+func restartWithFastClocks(t *testing.T, fastCount int) *engine.Node {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	network.RunRounds(3, 1)
+	pushHeader(network, signEmptyRound(t, network, 300, engine.StartTime.Add(network.Now())))
+	member, fast := network.Members[0], network.Members[:1+fastCount]
+	for _, node := range fast {
+		node.ClockOffset = 1000 * time.Hour
+	}
+	protocoltest.SetPartition(1, fast...)
+	protocoltest.RestartWithDisk(member, member.Store)
+	network.Run(3 * protocoltest.Interval)
+	protocoltest.SetPartition(0, fast...)
+	network.Run(3 * protocoltest.Interval)
+	return member
+}
+
+func TestOneOtherFastClockPrunesNothing(t *testing.T) {
+	require.EqualValues(t, 1, getOldestRound(restartWithFastClocks(t, 1)))
+}
+
+func TestMostlyFastClocksPruneNothing(t *testing.T) {
+	member := restartWithFastClocks(t, 3)
+	knownbug.ExpectFailure(t, "L18", func(t testing.TB) { require.EqualValues(t, 1, getOldestRound(member)) })
 }
