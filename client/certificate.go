@@ -44,7 +44,7 @@ type CertifiedRound struct {
 // The error wraps ErrUnknown if the index does not list reference. The call also reads
 // the data, because the digest in the index is only the publisher's claim.
 func (c *Client) GetCertificates(ctx context.Context, reference Reference) ([]byte, error) {
-	if err := c.confirmConfiguration(ctx); err != nil {
+	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
 		return nil, err
 	}
 	bundle, err := c.reader.ReadBundle(ctx, reference.value)

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -52,8 +51,6 @@ type Options struct {
 // first call downloads the directory of members and opens connections.
 type Client struct {
 	reader *reader.Reader
-	// confirmedAt is when confirmConfiguration last asked the network, or nil.
-	confirmedAt atomic.Pointer[time.Time]
 }
 
 // Open returns a client of the network that the file at networkPath describes.

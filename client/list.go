@@ -47,7 +47,7 @@ func (c *Client) List(ctx context.Context, namespace string, options ListOptions
 	if err := round.CheckNamespace(namespace); err != nil {
 		return options.FromRound, err
 	}
-	if err := c.confirmConfiguration(ctx); err != nil {
+	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
 		return options.FromRound, err
 	}
 	lister := c.newLister(namespace, options, visit)
@@ -69,7 +69,7 @@ func (c *Client) Follow(ctx context.Context, namespace string, options ListOptio
 	for {
 		var err error
 		if !lister.IsPolling { // Later rounds name their configuration.
-			err = c.confirmConfiguration(ctx)
+			err = c.reader.ConfirmConfiguration(ctx)
 		}
 		if err == nil {
 			err = lister.ListRounds(ctx)

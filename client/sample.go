@@ -42,7 +42,7 @@ type Verdict struct {
 // error. An error means that the round's header could not be read, or that the
 // round has expired.
 func (c *Client) Sample(ctx context.Context, options SampleOptions) (Verdict, error) {
-	if err := c.confirmConfiguration(ctx); err != nil {
+	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
 		return Verdict{}, err
 	}
 	result, err := c.reader.Sample(ctx, options.Round, cmp.Or(options.ColumnCount, DefaultSampleCount))
@@ -78,7 +78,7 @@ type RoundVerdict struct {
 // unless that lists reference with its digest. Data of up to 1 MiB is also read and compared
 // with the digest. For larger data, the digest remains the publisher's claim.
 func (c *Client) SampleReference(ctx context.Context, reference Reference, columnCount int) (ReferenceVerdict, error) {
-	if err := c.confirmConfiguration(ctx); err != nil {
+	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
 		return ReferenceVerdict{}, err
 	}
 	results, err := c.reader.SampleReference(ctx, reference.value, cmp.Or(columnCount, DefaultSampleCount))

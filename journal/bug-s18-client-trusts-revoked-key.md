@@ -13,3 +13,10 @@ Asking half of the voters was rejected on paper: it takes 128 handshakes for eac
 **What stays open.** Offline `verify` has only the network file and the document. With an old file, its input is byte for byte what it would be had the key never leaked, so no program can refuse the one and accept the other. The same holds for a client that reaches only stale nodes or the thief's. Both need the current `updates.bin`. The reproducer shows the offline case, so it still fails.
 
 **Tests.** `TestStaleBootstrapNodesCannotHideARevocation` fails without the fix. `TestOfflineVerifierWithoutTheUpdateRefusesARevokedKey` is marked as expected to fail.
+
+**Check by another model.** The argument for offline `verify` holds. The online fix had two gaps.
+
+- The check ended after 2 s even if only the stale bootstrap nodes had answered, as on a slow link. It now needs a quarter of the sample by then, and otherwise waits for up to half of the timeout. That delays a command only while over three quarters of the members are silent.
+- A range beyond a reference's first round rests on a certificate and not on the hash, but was exempt. It now runs the check, which costs it the directory and up to 31 handshakes.
+
+`TestSlowMembersStillRevealARevocation` and `TestRangeTrustsNoCertificateOfARevokedKey` failed before.

@@ -55,6 +55,12 @@ func (r *Reader) openChain(ctx context.Context, reference round.Reference) (*cha
 // of a later round. Voters certify one header of a round, so the last round's certificate proves all
 // steps. Without it, only the digest of the whole data does.
 func (c *chain) proveBranch(ctx context.Context, reference round.Reference, end int64) error {
+	// The thief of a replaced registry key can forge a certificate. A node learns of updates by itself.
+	if first, err := reference.Locate(c.tip, 0); err == nil && int64(first.Length) < end && c.reader.client != nil {
+		if err := c.reader.ConfirmConfiguration(ctx); err != nil {
+			return err
+		}
+	}
 	trial := &chain{reader: c.reader, tip: c.tip, choices: branch{}}
 	err := trial.walkRange(ctx, reference, 0, end, func(*round.Header, round.Extent) error { return nil })
 	c.resolveFork = nil

@@ -3,33 +3,57 @@ package reader
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// configurationSampleCount is the number of random nodes that ConfirmConfiguration asks.
-const configurationSampleCount = 31
+const (
+	// configurationSampleCount is the number of random nodes that ConfirmConfiguration asks.
+	configurationSampleCount = 31
+	// confirmationLifetime is how long a client relies on one check for configuration updates.
+	confirmationLifetime = time.Minute
+)
 
-// ConfirmConfiguration adopts the updates of a random sample of the members and bootstrap nodes, so that a few
-// stale nodes cannot hide a revocation. It returns once most of them have answered, or after silentNodeDelay.
+// ConfirmConfiguration precedes each read whose result rests on signatures alone. It adopts the updates of a
+// random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
+// It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
+	if last := r.confirmedAt.Load(); last != nil && r.scheduler.getTime().Sub(*last) < confirmationLifetime {
+		return nil
+	}
 	if _, err := r.GetDirectory(ctx); err != nil {
 		return err
 	}
 	nodes := r.listKnownNodes()
 	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
-	pollContext, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
+	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
 	var answerCount atomic.Int64
+	var isOverdue atomic.Bool
+	cancelIfSufficient := func() {
+		if count := int(answerCount.Load()); 2*count > len(order) || isOverdue.Load() && 4*count >= len(order) {
+			cancel()
+		}
+	}
+	stopTimer := r.scheduler.startTimer(silentNodeDelay, func() {
+		isOverdue.Store(true)
+		cancelIfSufficient()
+	})
+	defer stopTimer()
 	// The only error is the end of pollContext.
 	_ = r.RunConcurrently(pollContext, len(order), len(order), func(ctx context.Context, index int) error {
-		if r.readUpdatesFrom(ctx, nodes[order[index]]) == nil && 2*int(answerCount.Add(1)) > len(order) {
-			cancel()
+		if r.readUpdatesFrom(ctx, nodes[order[index]]) == nil {
+			answerCount.Add(1)
+			cancelIfSufficient()
 		}
 		return nil
 	})
+	if ctx.Err() == nil && answerCount.Load() > 0 {
+		r.confirmedAt.Store(new(r.scheduler.getTime()))
+	}
 	return context.Cause(ctx)
 }
 

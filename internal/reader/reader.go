@@ -8,6 +8,7 @@ package reader
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -71,6 +72,8 @@ type Reader struct {
 	directory                    directoryCache
 	staleness                    staleDetector
 	proofs                       proofCache
+	// confirmedAt is when ConfirmConfiguration last asked the network, or nil.
+	confirmedAt atomic.Pointer[time.Time]
 	// proven holds headers that were signed before their key was revoked.
 	proven *lru.Cache[round.ID, struct{}]
 }
