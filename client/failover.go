@@ -36,12 +36,7 @@ type activePublisher struct {
 }
 
 // submitWithFailover submits to the active publisher, and again to its successors.
-func (p Publisher) submitWithFailover(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
-	source, start, release, err := makeSeekable(ctx, data)
-	if err != nil {
-		return Publication{}, err
-	}
-	defer release()
+func (p Publisher) submitWithFailover(ctx context.Context, source io.ReadSeeker, start int64, options SubmitOptions) (_ Publication, err error) {
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
 	var target, failed *activePublisher
 	var lastFailure error

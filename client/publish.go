@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -47,7 +48,7 @@ type SubmitOptions struct {
 	// key and data with the first call's reference, for an hour.
 	IdempotencyKey string
 
-	isKeyGenerated bool
+	isKeyGenerated, canResubmit bool
 }
 
 // Publication is the acknowledgement of data whose rounds are all certified and committed.
@@ -90,10 +91,32 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	if options.IdempotencyKey == "" {
 		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
 	}
-	if len(p.StandbyURLs) > 0 {
-		return p.submitWithFailover(ctx, data, options)
+	if _, _, isSeekable := getPosition(data); !isSeekable && len(p.StandbyURLs) == 0 {
+		return p.postData(ctx, p.URL, data, options)
 	}
-	return p.postData(ctx, p.URL, data, options)
+	source, start, release, err := makeSeekable(ctx, data)
+	if err != nil {
+		return Publication{}, err
+	}
+	defer release()
+	options.canResubmit = options.isKeyGenerated
+	published, err := p.submitFrom(ctx, source, start, options)
+	// The request that took this call's copy was no retry of it. A key that is not marked as generated says so.
+	if refusal, isRefusal := errors.AsType[*APIError](err); isRefusal && refusal.Code == "taken_by_retry" && options.canResubmit {
+		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text()})
+	}
+	return published, err
+}
+
+// submitFrom submits the bytes of source from position start on.
+func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, options SubmitOptions) (Publication, error) {
+	if len(p.StandbyURLs) > 0 {
+		return p.submitWithFailover(ctx, source, start, options)
+	}
+	if _, err := source.Seek(start, io.SeekStart); err != nil {
+		return Publication{}, err
+	}
+	return p.postData(ctx, p.URL, source, options)
 }
 
 func (p Publisher) postData(ctx context.Context, url string, data io.Reader, options SubmitOptions) (published Publication, err error) {
@@ -114,9 +137,8 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	request.Header.Set("Content-Type", "application/octet-stream")
 	request.Header.Set("Expect", "100-continue") // A wrong token is refused before the upload.
 	request.Header.Set("Idempotency-Key", options.IdempotencyKey)
-	if options.isKeyGenerated {
-		request.Header.Set("Idempotency-Key-Generated", "true")
-	}
+	request.Header.Set("Idempotency-Key-Generated", strconv.FormatBool(options.isKeyGenerated))
+	request.Header.Set("Colonnade-Can-Resubmit", strconv.FormatBool(options.canResubmit))
 	if err := p.sendRequest(request, &published); err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, ErrNoActivePublisher) {
 			err = cause

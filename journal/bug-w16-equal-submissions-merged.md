@@ -14,7 +14,20 @@ Giving a delivery a row of an otherwise empty round would also cover a wiped sol
 
 ## Cost and limits
 
-Without a caller's key, a retry and a new submission are identical requests. So equal bytes still count as a retry after any request for them has failed, and if the publisher's disk is lost before a delivery has left it. A retry without a key is a new submission while the publisher still sees the first connection open. An old client's repeated command with several URLs publishes again.
+Without a caller's key, a retry and a new submission are identical requests. So equal bytes still count as a retry after any request for them has failed, and if the publisher's disk is lost before a delivery has left it.
+
+## Regressions
+
+A model tester then showed three failures of this fix on real processes.
+
+- A retry after a link fault was published twice, because a dead connection looks like a waiting request for 15 to 30 s, or longer behind a proxy. A probe of the connection would only reach that proxy.
+  Equal bytes now join a waiting request again, unless it has a caller's key. A client that can reread its data says so, and gets `taken_by_retry`. If it is alive, it resubmits under a key that matches no content; if it is dead, nobody does. That costs concurrent equal submissions a second upload.
+- The generated keys of 81e0f60's clients counted as callers' keys. Their form decides again if the header is absent, and new clients always send it.
+- A restart merged queued equal submissions. Those now have keys that match no content.
+
+Concurrent equal requests of other HTTP clients share one entry, as at 81e0f60, since the second is exactly the retry above. A retry can still be published twice if its first request had itself been resubmitted, and then lost its connection unnoticed.
+
+`TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait` and `TestUnmarkedGeneratedKeyDoesNotHideARetry` show the first two. `TestConcurrentEqualSubmissionsAreEachPublished` now uses the Go client and the API, and `TestConcurrentEqualSubmissionsWithoutKeysAreEachPublished` is expected to fail.
 
 ## Review
 

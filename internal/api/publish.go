@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"strconv"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -32,6 +33,14 @@ func getIdempotencyKey(request *http.Request) string {
 	return key
 }
 
+// generatedKeyPattern matches crypto/rand.Text, with which clients of earlier releases draw a key that they do not mark.
+var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+
+func isKeyGenerated(request *http.Request) bool {
+	marker := request.Header.Get("Idempotency-Key-Generated")
+	return marker == "true" || marker == "" && generatedKeyPattern.MatchString(getIdempotencyKey(request))
+}
+
 // discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
 func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Expect") == "" {
@@ -48,7 +57,8 @@ func (s *Server) publishBody(
 	}
 	body := limitBody(writer, request, maxBytes)
 	submission.IdempotencyKey = getIdempotencyKey(request)
-	submission.IsKeyGenerated = request.Header.Get("Idempotency-Key-Generated") == "true"
+	submission.IsKeyGenerated = isKeyGenerated(request)
+	submission.CanResubmit = request.Header.Get("Colonnade-Can-Resubmit") == "true"
 	published, err := s.node.Publish(request.Context(), submission, body)
 	if errors.Is(err, tokens.ErrRevoked) {
 		err = refuseToken(writer)

@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"errors"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -17,21 +18,40 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
-func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
+// A dead connection looks like a request that still waits.
+func TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait(t *testing.T) {
+	for _, first := range []publisher.Request{{}, {IdempotencyKey: generateKey(), IsKeyGenerated: true, CanResubmit: true}} {
+		for _, retryKey := range []string{"", generateKey()} {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h.startPublisher()
+				unread := h.startRequest(t.Context(), first, []byte{1})
+				retried := h.publishKeyed(retryKey, 1)
+				time.Sleep(3 * interval)
+				require.Equal(t, []round.Reference{retried}, h.network.listCounted())
+				require.Equal(t, first.CanResubmit, errors.Is((<-unread).err, publishing.ErrTakenByRetry))
+			})
+		}
+	}
+}
+
+func TestWaitingRequestWithItsOwnKeyIsNotRepeatedByContent(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		h.abandonRequest(publisher.Request{}, []byte{1})
-		time.Sleep(2 * interval)
-		var submissions []<-chan result
-		for _, key := range []string{"", "", "", generateKey(), generateKey()} {
-			submissions = append(submissions, h.startKeyedSubmission(key, []byte{1}))
-		}
-		var expected []round.Reference
-		for _, submission := range submissions {
-			expected = append(expected, h.requirePublished(submission, []byte{1}))
-		}
+		keyed, keyless := h.startKeyedSubmission("own", []byte{1}), h.startSubmission([]byte{1})
+		expected := []round.Reference{h.requirePublished(keyed, []byte{1}), h.requirePublished(keyless, []byte{1})}
 		require.Equal(t, expected, h.network.listCounted())
 	})
+}
+
+// The second request is exactly that of TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait.
+func TestConcurrentEqualSubmissionsWithoutKeysAreEachPublished(t *testing.T) {
+	var references []round.Reference
+	runOnHost(t, func(_ *testing.T, h *host) {
+		h.startPublisher()
+		first, second := h.startSubmission([]byte{1}), h.startSubmission([]byte{1})
+		references = append(references, h.requirePublished(first, []byte{1}), h.requirePublished(second, []byte{1}))
+	})
+	knownbug.ExpectFailure(t, "W16", func(t testing.TB) { require.NotEqual(t, references[0], references[1]) })
 }
 
 func TestKeyedCopyDoesNotEndTheRetryOfItsBytes(t *testing.T) {

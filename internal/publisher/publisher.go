@@ -157,6 +157,8 @@ type Request struct {
 	IdempotencyKey string
 	// IsKeyGenerated is that of publishing.Submission.
 	IsKeyGenerated bool
+	// CanResubmit is that of publishing.Submitted.
+	CanResubmit bool
 	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
 	TokenID tokens.ID
 }
@@ -165,7 +167,7 @@ type Request struct {
 // counts it. Memory use does not depend on the size.
 //
 // Once source is read to its end the submission is durable, and stays queued even
-// if ctx ends or the process dies. After a call has ended without its acknowledgement,
+// if ctx ends or the process dies. Until a call has returned its acknowledgement,
 // the next with the same bytes in the same namespace is a retry, also while the queue is full,
 // unless the caller has chosen a new key.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
@@ -189,6 +191,7 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	finished := make(chan error, 1)
 	err := received.submitContent(ctx, source, publishing.Submitted{
 		IsAbandoned: func() bool { return ctx.Err() != nil && !isDelivered.Load() },
+		CanResubmit: request.CanResubmit,
 		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
 			result = acknowledgement
 			finished <- err

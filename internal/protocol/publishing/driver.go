@@ -22,6 +22,8 @@ var (
 	ErrNotRetry = errors.New("the submission is not a retry")
 	// ErrDiskFailure reports that the Spool could not store or read the bytes. They are not published.
 	ErrDiskFailure = errors.New("the publisher's disk has failed")
+	// ErrTakenByRetry tells a submitter with Submitted.CanResubmit that its copy answers a later request.
+	ErrTakenByRetry = errors.New("a later request with the same bytes was taken for a retry of this one; send them again with a new key")
 	// ErrTooSlow reports a submission that was given up because its first round would expire too soon.
 	ErrTooSlow = errors.New("the start of the data would expire too soon after its end is published")
 
@@ -156,6 +158,8 @@ type Submitted struct {
 	OnFinished func(Acknowledgement, error)
 	// IsAbandoned, if not nil, reports whether the submitter has left without an acknowledgement. It must not block.
 	IsAbandoned func() bool
+	// CanResubmit is set if the submitter repeats its request with a key of its own after ErrTakenByRetry.
+	CanResubmit bool
 }
 
 // TokenChangeRequested is the event that creates or revokes a token.

@@ -41,9 +41,10 @@ func (q *queue) addSubmission(event Submitted, isCurrent bool, refusal error) {
 }
 
 // findOriginal returns the queued or the answered submission that retry repeats, if any.
-// Two submitters that both wait have made two submissions, unless they have the same key.
+// A submitter that seems to wait may have got an error on a dead connection, so equal bytes repeat
+// its submission too, unless it has a key of its own. One that nobody awaits is preferred.
 func (q *queue) findOriginal(retry *submission, isCurrent bool) (*submission, *retryEntry, error) {
-	var sameContent *submission
+	var unawaited, awaited *submission
 	isAwaited := retry.isAwaited()
 	for _, queued := range cmp.Or(q.findNamespace(retry.Namespace), &namespace{}).submissions {
 		if slices.Contains(queued.keys, retry.Key) {
@@ -53,17 +54,24 @@ func (q *queue) findOriginal(retry *submission, isCurrent bool) (*submission, *r
 			}
 			return queued, nil, nil
 		}
-		if sameContent == nil && queued.Digest == retry.Digest && retry.isMatchedByContent() && (!isAwaited || !queued.isAwaited()) {
-			sameContent = queued
+		switch {
+		case queued.Digest != retry.Digest || !retry.isMatchedByContent():
+		case !isAwaited || !queued.isAwaited():
+			unawaited = cmp.Or(unawaited, queued)
+		case !queued.isAwaitedWithOwnKey():
+			awaited = cmp.Or(awaited, queued)
 		}
 	}
 	if answered, err := q.retries.findOriginal(retry); answered != nil && (isCurrent || !isAwaited) {
 		return nil, answered, err
 	}
-	return sameContent, nil, nil
+	return cmp.Or(unawaited, awaited), nil, nil
 }
 
 func (s *submission) joinRetry(retry *submission) {
+	if retry.isAwaited() && !slices.Contains(s.keys, retry.Key) {
+		s.releaseResubmitters()
+	}
 	retry.dropUnawaitedKeys()
 	s.keys, s.waiters = appendKey(s.keys, retry.Key), joinWaiters(s.waiters, retry.waiters)
 	if !slices.Contains(s.tokenIDs, retry.TokenID) {

@@ -14,11 +14,17 @@ type waiter struct {
 	isAbandoned           func() bool
 	timer                 *core.Timer
 	isFinished, hasFailed bool
+	// hasOwnKey is set if a retry would repeat the key. canResubmit is Submitted.CanResubmit.
+	hasOwnKey, canResubmit bool
 }
 
 // newWaiter returns a waiter that fails once no round was committed for a whole timeout.
 func (q *queue) newWaiter(event Submitted) *waiter {
-	waiting, timeout := &waiter{onFinished: event.OnFinished, isAbandoned: event.IsAbandoned}, GetTimeout(q.context.Config.Interval)
+	waiting := &waiter{
+		onFinished: event.OnFinished, isAbandoned: event.IsAbandoned,
+		hasOwnKey: !event.isMatchedByContent(), canResubmit: event.CanResubmit,
+	}
+	timeout := GetTimeout(q.context.Config.Interval)
 	var checkProgress func()
 	checkProgress = func() {
 		if remaining := q.lastCommittedAt + timeout - q.context.Now; remaining > 0 {
@@ -62,6 +68,20 @@ func (e *retryEntry) addRecipients(answered *submission) {
 }
 
 func (s *submission) isAwaited() bool { return slices.ContainsFunc(s.waiters, (*waiter).isPresent) }
+
+func (s *submission) isAwaitedWithOwnKey() bool {
+	return slices.ContainsFunc(s.waiters, func(waiting *waiter) bool { return waiting.hasOwnKey && waiting.isPresent() })
+}
+
+// releaseResubmitters ends the requests of the submitters that can resubmit. One that is alive
+// then gets a copy of its own, and one whose connection is dead causes none.
+func (s *submission) releaseResubmitters() {
+	for _, waiting := range s.waiters {
+		if waiting.canResubmit {
+			waiting.finishRequest(Acknowledgement{}, ErrTakenByRetry)
+		}
+	}
+}
 
 func (s *submission) finishWaiters(result Acknowledgement, err error) {
 	for _, waiting := range s.waiters {

@@ -1,0 +1,92 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/node"
+)
+
+// startWithoutQuorum returns a publisher that has its term, and commits nothing until restoreQuorum is called.
+func startWithoutQuorum(t *testing.T) (active devnet.Node, restoreQuorum func()) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 0)
+	stops := network.StartAll()
+	network.Publish(1)
+	stops[1]()
+	return network.Nodes[0], func() { network.StartNode(network.GetOptions(1)) }
+}
+
+func waitForQueuedCount(t *testing.T, active devnet.Node, count int) {
+	devnettest.WaitUntil(t, "the submissions are queued", func() bool {
+		return requireReply[node.PublisherStatus](t, active, "GET", "/v1/publisher", "").QueuedCount == count
+	})
+}
+
+func countPublished(t *testing.T, active devnet.Node) int {
+	waitForQueuedCount(t, active, 0)
+	return requireReply[api.TokenList](t, active, "GET", api.TokensPath, "", getAuthorization(t, active)...).Tokens[0].PublishedCount
+}
+
+func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
+	const submissionCount = 5
+	active, restoreQuorum := startWithoutQuorum(t)
+	// Standby URLs make a call outlast not_certified, if the host is too busy to restore the quorum in time.
+	publisher := client.Publisher{URL: active.APIURL, StandbyURLs: []string{active.APIURL}, Token: strings.TrimPrefix(getAuthorization(t, active)[1], "Bearer ")}
+	var group errgroup.Group
+	var published [submissionCount]client.Publication
+	for index := range published {
+		group.Go(func() (err error) {
+			published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{})
+			return err
+		})
+	}
+	waitForQueuedCount(t, active, submissionCount)
+	restoreQuorum()
+	require.NoError(t, group.Wait())
+	references := map[client.Reference]bool{}
+	for _, publication := range published {
+		references[publication.Reference] = true
+	}
+	require.Len(t, references, submissionCount)
+	require.Equal(t, 1+submissionCount, countPublished(t, active))
+}
+
+// A client of an earlier release draws a key for each call, and does not mark it.
+func TestUnmarkedGeneratedKeyDoesNotHideARetry(t *testing.T) {
+	active, restoreQuorum := startWithoutQuorum(t)
+	authorization := getAuthorization(t, active)
+	ctx, cancel := context.WithCancel(t.Context())
+	first, err := http.NewRequestWithContext(ctx, "POST", active.APIURL+"/v1/data", strings.NewReader("batch"))
+	require.NoError(t, err)
+	first.Header.Set(authorization[0], authorization[1])
+	first.Header.Set("Idempotency-Key", rand.Text())
+	var group errgroup.Group
+	group.Go(func() error {
+		response, err := http.DefaultClient.Do(first)
+		if err == nil {
+			err = response.Body.Close()
+		}
+		return err
+	})
+	waitForQueuedCount(t, active, 1)
+	cancel()
+	_ = group.Wait() // The request fails by its context, or with not_certified.
+	restoreQuorum()
+	devnettest.WaitUntil(t, "the retry is acknowledged", func() bool {
+		statusCode, _ := sendRequest(t, active, "POST", "/v1/data", "batch", append(authorization, "Idempotency-Key", rand.Text())...)
+		return statusCode == http.StatusOK
+	})
+	require.Equal(t, 2, countPublished(t, active))
+}
