@@ -11,3 +11,6 @@ A model tester found this bug.
 **Cost.** `GET /v1/rounds/{number}` has one more status code.
 
 **Test.** `TestEachFailedFileOperationCostsOnlyTime` failed before the fix.
+
+**After a quarantine.** A model tester saw an accepted round as `pending` without a header once its unreadable log had been renamed. Such a round now gets `backfilling` too (`TestQuarantinedRoundMayHaveAVerdict`).
+Once backfill has stored its header again, it is `pending` until it is sampled again, as after a deleted log: the node no longer has the columns or the verdict. Answering 503 there too was rejected, because it would hide the state of up to 256 new rounds in the same segment.

@@ -17,10 +17,14 @@ type changeLog struct {
 
 func newChangeLog() *changeLog { return &changeLog{ready: make(chan struct{}, 1)} }
 
-func (c *changeLog) recordDamage(changed Range) {
+func (c *changeLog) countDamage() {
 	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.damageCount++
-	c.mutex.Unlock()
+}
+
+func (c *changeLog) recordDamage(changed Range) {
+	c.countDamage()
 	c.recordChange(changed)
 }
 

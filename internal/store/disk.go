@@ -58,6 +58,8 @@ type Disk struct {
 	closeMutex sync.RWMutex
 	isClosed   bool
 
+	unreadableStates unreadableStates
+
 	// pruneMutex serializes PruneBefore and guards durableOldest.
 	pruneMutex    sync.Mutex
 	durableOldest round.Number

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -21,11 +22,10 @@ const (
 func (d *Disk) quarantineSegment(failed *segment) {
 	failed.lockWrites()
 	defer failed.unlockWrites()
-	format, err := d.metadata.readValue(formatKey)
-	if err != nil || d.metadata.writeValue(formatKey, format) != nil {
+	if !d.canRewriteFormat() {
 		return
 	}
-	err = failed.load()
+	err := failed.load()
 	if failed.getFailure() == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
 		return
 	}
@@ -42,6 +42,18 @@ func (d *Disk) quarantineSegment(failed *segment) {
 	_ = failed.fileSystem.Rename(failed.pathStem+indexSuffix, target.pathStem+indexSuffix)
 	_ = failed.fileSystem.SyncDirectory(filepath.Dir(failed.pathStem))
 	_ = failed.loadAllItems() // It records its own failure.
+}
+
+func (d *Disk) isQuarantined(number round.Number) bool {
+	return slices.ContainsFunc(d.quarantine.listSegments(), func(quarantined *segment) bool {
+		return quarantined.logBytes.Load() > 0 && quarantined.getRange().Contains(number)
+	})
+}
+
+// canRewriteFormat tells one bad file from a failure of the whole disk.
+func (d *Disk) canRewriteFormat() bool {
+	format, err := d.metadata.readValue(formatKey)
+	return err == nil && d.metadata.writeValue(formatKey, format) == nil
 }
 
 // loadAllItems is load without the withdrawals of unreadable items.

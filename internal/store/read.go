@@ -95,12 +95,12 @@ func (d *Disk) listStoredRounds(first, last round.Number) ([]Round, error) {
 	return rounds, nil
 }
 
-// MayHaveVerdict reports whether a round is unreadable, or has a verdict that ListRounds omits with its lost header.
+// MayHaveVerdict reports whether a round is unreadable or quarantined, or has a verdict that ListRounds omits with its lost header.
 func (d *Disk) MayHaveVerdict(number round.Number) (hasVerdict bool) {
 	err := d.inspectSegment(number, func(stored *catalog) {
 		hasVerdict = slices.ContainsFunc(stored.getVariants(number), func(variant storedVariant) bool { return variant.IsAccepted && !variant.hasHeader() })
 	})
-	return hasVerdict || err != nil
+	return hasVerdict || err != nil || d.isQuarantined(number)
 }
 
 // ReadHeader implements Store.

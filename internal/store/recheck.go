@@ -69,16 +69,17 @@ func (d *Disk) RecheckFiles() {
 		}
 	}
 	d.salvageSegments()
+	d.recheckStates()
 }
 
-// GetFailure returns the error of a segment that stays unreadable, or nil.
+// GetFailure returns the error of a segment or state value that stays unreadable, or nil.
 func (d *Disk) GetFailure() error {
 	for _, candidate := range d.segments.listSegments() {
 		if err := candidate.getFailure(); err != nil && candidate.failedCheckCount.Load() >= reportedCheckCount {
 			return err
 		}
 	}
-	return nil
+	return d.unreadableStates.getFailure()
 }
 
 func (s *segment) needsRecheck() bool {

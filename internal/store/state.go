@@ -72,7 +72,8 @@ func (d *Disk) ReadState(key string) ([]byte, error) {
 	if err := CheckStateKey(key); err != nil {
 		return nil, err
 	}
-	return d.states.readValue(key)
+	value, err := d.states.readValue(key)
+	return value, d.unreadableStates.recordRead(key, err)
 }
 
 // WriteState implements Store.
@@ -119,7 +120,11 @@ func (d *Disk) runStateWrite(key string, write func() error) error {
 	if d.isClosed {
 		return ErrClosed
 	}
-	return write()
+	err := write()
+	if err == nil {
+		d.unreadableStates.removeKey(key)
+	}
+	return err
 }
 
 // IsCopied reports whether a value that was written with writtenID is now in another file. Without

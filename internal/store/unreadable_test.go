@@ -250,3 +250,41 @@ func TestBadSectorAtTheLastDescriptorLosesNothingAndPreventsNoStart(t *testing.T
 		requireStored(t, s, s.batches...)
 	}
 }
+
+func TestQuarantinedRoundMayHaveAVerdict(t *testing.T) {
+	s := newQuarantiningStore(t)
+	require.True(t, s.MayHaveVerdict(2))
+	require.False(t, s.MayHaveVerdict(9))
+}
+
+func TestUnreadableStateIsReportedAndThenCountsAsDamaged(t *testing.T) {
+	s := newFilledStore(t, buildAcceptedBatches(t))
+	require.NoError(t, s.WriteState("vote", []byte("first")))
+	readVote := func() error {
+		_, err := s.ReadState("vote")
+		return err
+	}
+
+	s.failOperations(faultfs.KindRead, s.directory, unlimitedCount)
+	require.ErrorIs(t, readVote(), syscall.EIO)
+	s.repeatRecheck(100)
+	require.ErrorIs(t, s.GetFailure(), syscall.EIO)
+	require.False(t, store.IsMissingOrDamaged(readVote()), "a failure of the whole disk damages nothing")
+	s.fileSystem.SetHook(nil)
+	s.RecheckFiles()
+	require.NoError(t, s.GetFailure())
+	require.NoError(t, readVote())
+
+	s.failOperations(faultfs.KindRead, filepath.Join(s.directory, "state", "vote"), unlimitedCount)
+	require.ErrorIs(t, readVote(), syscall.EIO)
+	s.repeatRecheck(29)
+	require.ErrorContains(t, s.GetFailure(), "vote")
+	require.False(t, store.IsMissingOrDamaged(readVote()))
+	s.RecheckFiles()
+	require.ErrorIs(t, readVote(), store.ErrDamaged)
+	require.NoError(t, s.GetFailure())
+	require.Equal(t, 1, s.GetDamageCount())
+
+	require.NoError(t, s.WriteState("vote", []byte("second")))
+	require.False(t, store.IsMissingOrDamaged(readVote()), "an error of the new file may be transient")
+}
