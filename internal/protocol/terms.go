@@ -12,7 +12,9 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	if !m.Config.IsPublisher {
 		voter = election.NewVoter(m.Context, m.Discovery)
 	}
-	keeper, proofs := certification.NewKeeper(m.Context), certification.NewProofKeeper(m.Context)
+	proofs := certification.NewProofKeeper(m.Context)
+	keeper := certification.NewKeeper(m.Context, proofs)
+	m.Backfill.IsSeekingEvidence = keeper.IsBackfilling
 	m.AddComponents(keeper, proofs, certification.NewServer(m.Context, scheduler, keeper, proofs, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)

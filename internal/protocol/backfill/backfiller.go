@@ -41,6 +41,10 @@ type VerdictRequested struct {
 
 // Backfiller is the backfill component.
 type Backfiller struct {
+	// IsSeekingEvidence reports whether certificates or the proof of a checkpoint are being backfilled.
+	// It must be set before the first call of GetStatus.
+	IsSeekingEvidence func() bool
+
 	context   *core.Context
 	syncer    *headers.Syncer
 	table     *rounds.Table

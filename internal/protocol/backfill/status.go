@@ -17,7 +17,8 @@ const maxRemainingTime = 365 * 24 * time.Hour
 type Status struct {
 	// MissingColumnCount is the number of advertised round and column pairs that
 	// are not stored, without those that confirmation is delivering and the unobtainable ones of
-	// abandoned rounds. It is at least 1 while IsScanning is set, so 0 always means complete.
+	// abandoned rounds. It is at least 1 while IsScanning is set or IsSeekingEvidence
+	// returns true, so 0 always means complete.
 	MissingColumnCount int
 	// UnobtainableColumnCount of them are at no connected member. It is 0 while no member responds.
 	UnobtainableColumnCount int
@@ -102,6 +103,9 @@ func (b *Backfiller) GetStatus() Status {
 	}
 	status.MissingBytes = int64(meanRowCount * float64(status.MissingColumnCount-status.UnobtainableColumnCount) * float64(b.context.Config.GetChunkBytes(1)))
 	status.RemainingTime = b.progress.estimateTime(b.context, status.MissingBytes)
+	if status.MissingColumnCount == 0 && b.IsSeekingEvidence() {
+		status.MissingColumnCount = 1
+	}
 	if status.IsScanning {
 		status.MissingColumnCount = max(status.UnobtainableColumnCount+1, status.MissingColumnCount)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -23,8 +24,6 @@ const (
 	absentAttemptCount = 2
 	// Anyone with a revoked key can cause a core.HeaderUnproven, so those searches are few and short.
 	maxProofSearches, proofAttemptCount = 64, 4
-	// assignmentCheckIntervals is the period at which a change of holders is noticed.
-	assignmentCheckIntervals = 2
 )
 
 // search is the state of a certificate that the store may lack.
@@ -34,6 +33,8 @@ type search struct {
 	// peer and timer belong to the request in progress.
 	peer  identity.NodeID
 	timer *core.Timer
+	// survey is nil unless the certificate is backfilled. While it is open, each attempt is one of its passes.
+	survey *survey
 }
 
 // Keeper is the component that stores the certificates which this node must retain.
@@ -46,21 +47,26 @@ type Keeper struct {
 	requests    map[uint64]*search
 	// isUnproven holds the searches whose header is not stored.
 	isUnproven map[round.ID]bool
-	// assignedResidues holds the round numbers, modulo 128, for which the store has been scanned.
-	assignedResidues  round.ColumnSet
-	assignedDirectory *membership.Directory
+	proofs     *ProofKeeper
+	assignment assignment
 }
 
-// NewKeeper returns a keeper that scans the store soon after core.Started.
-func NewKeeper(context *core.Context) *Keeper {
-	return &Keeper{context: context, searches: map[round.ID]*search{}, requests: map[uint64]*search{}, isUnproven: map[round.ID]bool{}}
+// NewKeeper returns a keeper that scans the store soon after core.Started, and has proofs backfill too.
+func NewKeeper(context *core.Context, proofs *ProofKeeper) *Keeper {
+	return &Keeper{
+		context: context, proofs: proofs,
+		searches: map[round.ID]*search{}, requests: map[uint64]*search{}, isUnproven: map[round.ID]bool{},
+	}
 }
 
 // HandleEvent implements core.Component.
 func (k *Keeper) HandleEvent(event core.Event) {
 	switch event := event.(type) {
-	case core.Started:
-		k.context.Every(assignmentCheckIntervals*k.context.Config.Interval, k.updateAssignment)
+	case core.Started, core.DirectoryChanged:
+		k.updateAssignment()
+	case headers.CaughtUp:
+		k.assignment.isCaughtUp, k.assignment.caughtUpRound = true, k.context.GetChainHeight()
+		k.proofs.startSurvey()
 	case core.StoreChanged:
 		k.context.ScanRange(event.Rounds, k.searchMissingCertificates)
 	case core.HeaderUnproven:
@@ -75,7 +81,10 @@ func (k *Keeper) HandleEvent(event core.Event) {
 		if header := event.Batch.Header; len(event.Batch.Certificate) > 0 {
 			delete(k.searches, header.ID)
 		} else if !header.Term.IsZero() {
-			k.startSearch(header.ID)
+			// Verdicts and seals of complete rounds have commits too.
+			batch := event.Batch
+			isNewData := len(batch.Columns) > 0 || batch.Verdict == nil && batch.Sampling == nil && batch.Seal == nil
+			k.startSearch(header.ID, isNewData && k.isPastRound(header.Number))
 		}
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
@@ -87,50 +96,19 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	}
 }
 
-func (k *Keeper) isHolder(number round.Number) bool {
-	return certificate.IsHolder(k.context.Directory, k.context.Config.NodeID, number)
-}
-
-// updateAssignment scans the store for the rounds of which this node has become a holder.
-func (k *Keeper) updateAssignment() {
-	if k.assignedDirectory == k.context.Directory {
-		return
-	}
-	var assignedResidues round.ColumnSet
-	for column := range round.ColumnCount {
-		if k.isHolder(round.Number(column)) {
-			assignedResidues.Add(column)
-		}
-	}
-	added := assignedResidues.Subtract(k.assignedResidues)
-	k.assignedResidues, k.assignedDirectory = assignedResidues, k.context.Directory
-	if added.IsEmpty() {
-		return
-	}
-	k.context.ScanRounds(func(stored store.Round) {
-		if added.Has(int(stored.Number % round.ColumnCount)) {
-			k.searchMissingCertificates(stored)
-		}
-	})
-}
-
-func (k *Keeper) searchMissingCertificates(stored store.Round) {
-	for _, variant := range stored.Variants {
-		if variant.HasTerm && !variant.IsCertified && !variant.IsSuperseded {
-			k.startSearch(round.ID{Number: stored.Number, Hash: variant.Hash})
-		}
-	}
-}
-
 // startSearch obtains a certificate if this node is a holder and lacks it.
-// Full-custody nodes go first, so that members find it there.
-func (k *Keeper) startSearch(id round.ID) {
-	if k.searches[id] != nil || !k.isHolder(id.Number) {
+// Unless isBackfill is set, full-custody nodes go first, so that members find it there.
+func (k *Keeper) startSearch(id round.ID, isBackfill bool) {
+	if running := k.searches[id]; running != nil && (running.survey != nil || !isBackfill) || !k.isHolder(id.Number) {
 		return
 	}
 	started, delay := &search{id: id}, max(k.context.Config.Interval/4, retryPeriod)
 	if k.context.Custody.GetCurrentCount() < round.ColumnCount {
 		delay *= 2
+	}
+	if isBackfill {
+		started.survey, delay = &survey{number: id.Number}, surveyDelay
+		k.proofs.startSurvey()
 	}
 	k.searches[id] = started
 	k.scheduleAttempt(started, delay)
@@ -138,7 +116,8 @@ func (k *Keeper) startSearch(id round.ID) {
 
 // isExpected reports whether a search is in its first attempts.
 func (k *Keeper) isExpected(id round.ID) bool {
-	return k.searches[id] != nil && k.searches[id].attemptCount < absentAttemptCount
+	running := k.searches[id]
+	return running != nil && (running.attemptCount < absentAttemptCount || running.survey.isOpen())
 }
 
 func (k *Keeper) scheduleAttempt(next *search, delay time.Duration) {
@@ -164,7 +143,7 @@ func (k *Keeper) startAttempts() {
 			isMissing = err != nil && next.id.Number >= oldest
 		}, func() {
 			if isMissing {
-				k.sendRequest(next)
+				k.askSource(next)
 			} else {
 				k.finishAttempt(next, true)
 			}
@@ -213,8 +192,24 @@ func chooseSource(context *core.Context, number round.Number, attemptCount int) 
 	return nil
 }
 
-func (k *Keeper) sendRequest(current *search) {
-	source := chooseSource(k.context, current.id.Number, current.attemptCount)
+func (k *Keeper) askSource(current *search) {
+	if current.survey.isOpen() {
+		current.survey.findNextSource(k.context, func(source *core.Peer) { k.sendRequest(current, source) })
+	} else {
+		k.sendRequest(current, chooseSource(k.context, current.id.Number, current.attemptCount))
+	}
+}
+
+// handleFailure continues an open survey with its next source, and ends any other attempt.
+func (k *Keeper) handleFailure(current *search) {
+	if current.survey.isOpen() && k.searches[current.id] == current {
+		k.askSource(current)
+	} else {
+		k.finishAttempt(current, false)
+	}
+}
+
+func (k *Keeper) sendRequest(current *search, source *core.Peer) {
 	if source == nil {
 		k.finishAttempt(current, false)
 		return
@@ -223,7 +218,7 @@ func (k *Keeper) sendRequest(current *search) {
 	k.requests[requestID], current.peer = current, source.ID
 	current.timer = k.context.After(requestTimeout, func() {
 		delete(k.requests, requestID)
-		k.finishAttempt(current, false)
+		k.handleFailure(current)
 	})
 	k.context.Send(source.ID, &wire.CertificateRequest{RequestId: requestID, Round: current.id.Number, HeaderHash: current.id.Hash[:]})
 }
@@ -236,47 +231,49 @@ func (k *Keeper) handleReply(peer identity.NodeID, reply *wire.CertificateReply)
 	delete(k.requests, reply.RequestId)
 	answered.timer.Stop()
 	if len(reply.Certificate) == 0 {
-		k.finishAttempt(answered, false)
+		answered.survey.addReply(peer)
+		k.handleFailure(answered)
 		return
 	}
-	k.verifyAndStore(peer, reply.Certificate, core.QueueBackground, core.QueueBackground, func(stored round.ID) { k.finishAttempt(answered, stored == answered.id) })
+	k.verifyAndStore(peer, reply.Certificate, core.QueueBackground, core.QueueBackground, func(verified round.ID, commitErr error) {
+		if verified == answered.id {
+			k.finishAttempt(answered, commitErr == nil)
+			return
+		}
+		answered.survey.addReply(peer)
+		k.handleFailure(answered)
+	})
 }
 
 func (k *Keeper) handlePush(peer identity.NodeID, push *wire.CertificatePush) {
 	if record := k.context.Directory.GetRecord(peer); record == nil || !record.IsPublisher {
 		return
 	}
-	k.verifyAndStore(peer, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID) {
-		if stored.Number > 0 {
+	k.verifyAndStore(peer, push.Certificate, core.QueueRead, core.QueueCommit, func(stored round.ID, commitErr error) {
+		if stored.Number > 0 && commitErr == nil {
 			k.context.Send(peer, &wire.CertificateStored{Round: stored.Number, HeaderHash: stored.Hash[:]})
 		}
 	})
 }
 
-// verifyAndStore calls onFinished with the round of a certificate once that is
-// durable, or with the zero ID.
-func (k *Keeper) verifyAndStore(peer identity.NodeID, encoded []byte, verifyQueue, commitQueue core.Queue, onFinished func(stored round.ID)) {
+// verifyAndStore calls onFinished with the round of a valid certificate and the result
+// of its commit, or with the zero ID.
+func (k *Keeper) verifyAndStore(peer identity.NodeID, encoded []byte, verifyQueue, commitQueue core.Queue, onFinished func(round.ID, error)) {
 	file := k.context.Config.Network
 	var verified *certificate.Certificate
 	var err error
 	k.context.RunFunction(verifyQueue, func(core.Resources) { verified, err = certificate.Verify(file, encoded) }, func() {
 		if err != nil {
 			k.context.RejectInput(peer, err)
-			onFinished(round.ID{})
+			onFinished(round.ID{}, nil)
 			return
 		}
 		if !k.isAuthentic(verified) {
-			onFinished(round.ID{})
+			onFinished(round.ID{}, nil)
 			return
 		}
 		k.context.ObserveHeader(verified.Header)
-		commitCertificate(k.context, commitQueue, verified.Header, encoded, func(err error) {
-			if err != nil {
-				onFinished(round.ID{})
-				return
-			}
-			onFinished(verified.Header.ID)
-		})
+		commitCertificate(k.context, commitQueue, verified.Header, encoded, func(err error) { onFinished(verified.Header.ID, err) })
 	})
 }
 

@@ -25,6 +25,10 @@ type ProofKeeper struct {
 	source    identity.NodeID
 	// attemptCount counts the requests since Context.Proof changed.
 	attemptCount int
+	// survey is the last search for the proof that a backfill needs, or nil.
+	survey *survey
+	// surveyTimer ends the survey's request, or starts its next pass.
+	surveyTimer *core.Timer
 }
 
 // NewProofKeeper returns a keeper that reads the stored proof at core.Started.
@@ -45,12 +49,57 @@ func (k *ProofKeeper) HandleEvent(event core.Event) {
 		case *wire.CheckpointPush:
 			k.handlePush(event.Peer, message)
 		case *wire.CheckpointReply:
-			if len(message.Proof) > 0 && event.Peer == k.source && message.RequestId == k.requestID {
-				k.source = identity.NodeID{}
-				k.verifyAndStore(event.Peer, message.Proof, core.QueueBackground, func(*checkpoint.Checkpoint) {})
+			if event.Peer == k.source && message.RequestId == k.requestID {
+				k.handleReply(event.Peer, message.Proof)
 			}
 		}
 	}
+}
+
+func (k *ProofKeeper) handleReply(peer identity.NodeID, encoded []byte) {
+	k.source = identity.NodeID{}
+	continueSurvey := func() {
+		if k.survey.addReply(peer); k.surveyTimer.IsPending() {
+			k.surveyTimer.Stop()
+			k.advanceSurvey()
+		}
+	}
+	if len(encoded) == 0 {
+		continueSurvey()
+	} else {
+		k.verifyAndStore(peer, encoded, core.QueueBackground, func(*checkpoint.Checkpoint) { continueSurvey() }, continueSurvey)
+	}
+}
+
+// startSurvey obtains the proof for the newest round that this node holds, unless an earlier survey covers it.
+func (k *ProofKeeper) startSurvey() {
+	if k.survey.isOpen() {
+		return
+	}
+	if number := k.findHeldRound(0); number > 0 && (k.survey == nil || number > k.survey.number) {
+		k.survey = &survey{number: number}
+		k.advanceSurvey()
+	}
+}
+
+func (k *ProofKeeper) advanceSurvey() {
+	current := k.survey
+	k.source = identity.NodeID{}
+	if known := k.context.Proof.GetCheckpoint(); known != nil && known.Round.Number >= current.number {
+		current.isConclusive = true
+	}
+	if current.isConclusive {
+		k.startSurvey() // The node may have learned of later rounds meanwhile.
+		return
+	}
+	current.findNextSource(k.context, func(source *core.Peer) {
+		if source != nil && !k.sendRequest(source) {
+			current.addReply(source.ID)
+			k.advanceSurvey()
+		} else if current.isOpen() {
+			k.surveyTimer = k.context.After(requestTimeout, k.advanceSurvey)
+		}
+	})
 }
 
 // loadProof leaves a missing or damaged proof to requestProof.
@@ -90,12 +139,12 @@ func (k *ProofKeeper) handlePush(peer identity.NodeID, push *wire.CheckpointPush
 	if record := k.context.Directory.GetRecord(peer); record != nil && record.IsPublisher {
 		k.verifyAndStore(peer, push.Proof, core.QueueRead, func(stored *checkpoint.Checkpoint) {
 			k.context.Send(peer, &wire.CheckpointStored{CheckpointHash: stored.Hash[:]})
-		})
+		}, func() {})
 	}
 }
 
 func (k *ProofKeeper) verifyAndStore(
-	peer identity.NodeID, encoded []byte, queue core.Queue, onStored func(*checkpoint.Checkpoint),
+	peer identity.NodeID, encoded []byte, queue core.Queue, onStored func(*checkpoint.Checkpoint), onInvalid func(),
 ) {
 	file := k.context.Config.Network
 	var proof *checkpoint.Proof
@@ -105,6 +154,7 @@ func (k *ProofKeeper) verifyAndStore(
 	}, func(err error) {
 		if err != nil {
 			k.context.RejectInput(peer, err)
+			onInvalid()
 			return
 		}
 		k.storeProof(proof, encoded, func(err error) {
@@ -116,36 +166,46 @@ func (k *ProofKeeper) verifyAndStore(
 }
 
 // requestProof asks one node for a newer proof, if this node is a holder of a round
-// that its own proof does not decide.
+// that its own proof does not decide. It skips a round that has only just been released.
 func (k *ProofKeeper) requestProof() {
-	request := &wire.CheckpointRequest{}
-	if known := k.context.Proof.GetCheckpoint(); known != nil {
-		request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number
+	var skippedCount round.Number
+	if k.context.Now-k.context.NewestRoundSeenAt < retryPeriod {
+		skippedCount = 1
 	}
-	number := k.findHeldRound(request.KnownRound)
-	if number == 0 {
-		return
-	}
-	source := chooseSource(k.context, number, k.attemptCount%maxAttemptCount)
-	k.attemptCount++
-	if source != nil && source.Capabilities.Has(wire.CapabilityCheckpoints) {
-		request.RequestId = k.context.AllocateID()
-		k.requestID, k.source = request.RequestId, source.ID
-		k.context.Send(source.ID, request)
+	if number := k.findHeldRound(skippedCount); number > 0 && (!k.survey.isOpen() || k.source == identity.NodeID{}) {
+		if source := chooseSource(k.context, number, k.attemptCount%maxAttemptCount); source != nil {
+			k.sendRequest(source)
+		}
+		k.attemptCount++
 	}
 }
 
-// findHeldRound returns the newest round above known of which this node is a holder,
-// or 0. It skips a round that has only just been released.
-func (k *ProofKeeper) findHeldRound(known round.Number) round.Number {
+// sendRequest reports whether source knows checkpoints, and so was asked.
+func (k *ProofKeeper) sendRequest(source *core.Peer) (isSent bool) {
+	if !source.Capabilities.Has(wire.CapabilityCheckpoints) {
+		return false
+	}
+	request := &wire.CheckpointRequest{RequestId: k.context.AllocateID()}
+	if known := k.context.Proof.GetCheckpoint(); known != nil {
+		request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number
+	}
+	k.requestID, k.source = request.RequestId, source.ID
+	k.context.Send(source.ID, request)
+	return true
+}
+
+// findHeldRound returns the newest round above that of Context.Proof of which this node is a
+// holder, or 0. It ignores the newest skippedCount rounds.
+func (k *ProofKeeper) findHeldRound(skippedCount round.Number) round.Number {
 	context, newest := k.context, k.context.NewestHeader
 	if newest == nil || newest.Term.IsZero() {
 		return 0
 	}
-	number := newest.Number
-	if context.Now-context.NewestRoundSeenAt < retryPeriod {
-		number--
+	var known round.Number
+	if decided := context.Proof.GetCheckpoint(); decided != nil {
+		known = decided.Round.Number
 	}
+	number := newest.Number - skippedCount
 	for ; number > known && newest.Number-number <= round.ColumnCount; number-- {
 		if certificate.IsHolder(context.Directory, context.Config.NodeID, number) {
 			return number

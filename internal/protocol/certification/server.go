@@ -105,7 +105,7 @@ func (s *Server) sendCertificate(peer *core.Peer, request *wire.CertificateReque
 		}
 	}, func() {
 		if errors.Is(err, store.ErrDamaged) {
-			s.keeper.startSearch(id)
+			s.keeper.startSearch(id, true)
 		}
 		if !s.context.Peers.IsOpen(peer) {
 			return

@@ -26,10 +26,15 @@ func (c *Context) ScanRounds(visit func(store.Round)) {
 // ScanRange calls visit for every readable stored round in scanned, in ascending order
 // and over many steps.
 func (c *Context) ScanRange(scanned store.Range, visit func(store.Round)) {
-	c.scanPage(scanned.First, scanned.Last, scanPageRounds, visit)
+	c.scanPage(scanned.First, scanned.Last, scanPageRounds, visit, func() {})
 }
 
-func (c *Context) scanPage(first, limit round.Number, roundCount uint64, visit func(store.Round)) {
+// ScanRoundsThen is ScanRounds, and calls onFinished after the last round.
+func (c *Context) ScanRoundsThen(visit func(store.Round), onFinished func()) {
+	c.scanPage(1, math.MaxUint64, scanPageRounds, visit, onFinished)
+}
+
+func (c *Context) scanPage(first, limit round.Number, roundCount uint64, visit func(store.Round), onFinished func()) {
 	var rounds []store.Round
 	var oldest, newest, last round.Number
 	c.RunFunction(QueueBackground, func(resources Resources) {
@@ -43,11 +48,12 @@ func (c *Context) scanPage(first, limit round.Number, roundCount uint64, visit f
 		}
 		switch {
 		case last >= min(newest, limit):
+			onFinished()
 		case len(rounds) > 0:
-			c.scanPage(last+1, limit, scanPageRounds, visit)
+			c.scanPage(last+1, limit, scanPageRounds, visit, onFinished)
 		default:
 			// A publisher can sign any number, so gaps are crossed in growing pages.
-			c.scanPage(last+1, limit, 2*min(roundCount, math.MaxInt64), visit)
+			c.scanPage(last+1, limit, 2*min(roundCount, math.MaxInt64), visit, onFinished)
 		}
 	})
 }

@@ -1,0 +1,88 @@
+package certification_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+)
+
+// waitUntilComplete returns in the first millisecond in which node reports no missing column.
+func waitUntilComplete(t *testing.T, network *protocoltest.Network, node *engine.Node) {
+	t.Helper()
+	deadline := network.Now() + 3*protocoltest.Interval
+	for network.Run(time.Millisecond); node.Machine == nil || node.Machine.Backfill.GetStatus().MissingColumnCount > 0; {
+		require.Less(t, network.Now(), deadline, "node %d is incomplete", node.Index)
+		network.Run(time.Millisecond)
+	}
+}
+
+func requireEvidence(t *testing.T, network *protocoltest.Network, node *engine.Node, headers []*round.Header) {
+	t.Helper()
+	for _, header := range headers {
+		if certificate.IsHolder(network.Directory, node.ID, header.Number) {
+			require.True(t, hasCertificate(network, node, header.ID), "node %d, certificate %d", node.Index, header.Number)
+			require.True(t, hasProof(network, node, header.Number), "node %d, proof %d", node.Index, header.Number)
+		}
+	}
+}
+
+// releaseAndKillHubs commits three rounds, and then leaves only the ordinary members.
+func releaseAndKillHubs(network *protocoltest.Network, publisher *protocoltest.Signer) (headers []*round.Header) {
+	for range 3 {
+		headers = append(headers, publisher.ReleaseCommitted())
+	}
+	network.Run(2 * protocoltest.Interval)
+	protocoltest.KillAll(network.Publisher, network.FullNodes[0])
+	return headers
+}
+
+func TestRollingDiskReplacementKeepsCertificatesAndTheProof(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 12, 1, 127)
+	headers := releaseAndKillHubs(network, publisher)
+	for group := range slices.Chunk(network.Members, 4) {
+		for _, member := range group {
+			protocoltest.RestartWithDisk(member, storetest.NewMemory())
+		}
+		for _, member := range group {
+			waitUntilComplete(t, network, member)
+			requireEvidence(t, network, member, headers)
+		}
+	}
+}
+
+func TestHigherCustodyIsCompleteOnlyWithItsCertificates(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 48, 1, 8)
+	headers := releaseAndKillHubs(network, publisher)
+	member := network.Members[slices.IndexFunc(network.Members, func(node *engine.Node) bool {
+		return !hasCertificate(network, node, headers[2].ID)
+	})]
+	member.Inject(discovery.CustodyOffered{GroupCount: 127})
+	require.True(t, network.RunUntil(time.Minute, func() bool { return member.Machine.Custody.GetCurrentCount() == 127 }))
+	waitUntilComplete(t, network, member)
+	require.True(t, hasCertificate(network, member, headers[2].ID))
+	require.True(t, hasProof(network, member, headers[2].Number))
+}
+
+func TestRoundWithoutACertificateLeavesNoNodeIncomplete(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 12, 1, 127)
+	publisher.ReleaseCommitted()
+	uncertified := publisher.Release(1)
+	network.Run(50 * time.Millisecond)
+	network.Publisher.Kill()
+	network.Run(2 * protocoltest.Interval)
+	protocoltest.KillAll(network.Members[8:]...)
+	member := network.Members[0]
+	protocoltest.RestartWithDisk(member, storetest.NewMemory())
+	waitUntilComplete(t, network, member)
+	require.False(t, protocoltest.ListStoredColumns(member, uncertified.ID).IsEmpty())
+	require.False(t, hasCertificate(network, member, uncertified.ID))
+}
