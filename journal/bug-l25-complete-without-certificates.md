@@ -13,3 +13,7 @@ A round may have no certificate, so a survey also ends after 16 replies without 
 A new round's certificate is not counted during the seconds in which its holders fetch it. Seals are not counted either: the data and the certificate do not depend on them.
 
 **Tests.** `TestRollingDiskReplacementKeepsCertificatesAndTheProof` and `TestHigherCustodyIsCompleteOnlyWithItsCertificates` failed without the fix. `TestRoundWithoutACertificateLeavesNoNodeIncomplete` covers liveness. The tester's script passed once.
+
+**A related mistake**, which a model found by reading: a transient read error at the start counted as a missing proof, which an older one could then overwrite. The read is now repeated, and precedes the first write (`TestReadErrorLetsNoOlderProofReplaceTheStoredOne`).
+
+`TestBackfillEndsAtPrunedRoundsAfterAShorterInterval` had replaced the network's registry key to sign its update, so its member banned every peer that sent a proof. It now signs with the real key.

@@ -2,6 +2,7 @@ package certification_test
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -9,10 +10,13 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // waitUntilComplete returns in the first millisecond in which node reports no missing column.
@@ -85,4 +89,28 @@ func TestRoundWithoutACertificateLeavesNoNodeIncomplete(t *testing.T) {
 	waitUntilComplete(t, network, member)
 	require.False(t, protocoltest.ListStoredColumns(member, uncertified.ID).IsEmpty())
 	require.False(t, hasCertificate(network, member, uncertified.ID))
+}
+
+func TestReadErrorLetsNoOlderProofReplaceTheStoredOne(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 8, 1, 127)
+	member := network.Members[0]
+	publisher.ReleaseCommitted()
+	older, err := publisher.Store.ReadState(certification.ProofKey)
+	require.NoError(t, err)
+	newest := publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	for _, node := range network.Nodes {
+		node.Store.SetStateReadError(certification.ProofKey, syscall.EMFILE)
+		protocoltest.RestartWithDisk(node, node.Store)
+	}
+	require.True(t, network.RunUntil(time.Minute, func() bool {
+		return member.Machine != nil && member.Machine.Peers.Get(network.Publisher.ID) != nil
+	}))
+	member.Inject(core.MessageReceived{Peer: network.Publisher.ID, Message: &wire.CheckpointPush{Proof: older}})
+	network.Run(100 * time.Millisecond)
+	protocoltest.SetPartition(1, member)
+	member.Store.SetStateReadError(certification.ProofKey, nil)
+	network.Run(protocoltest.Interval)
+	require.True(t, hasProof(network, member, newest.Number))
+	require.Equal(t, newest.ID, member.Machine.Proof.Checkpoint.Round)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -20,6 +21,8 @@ type ProofKeeper struct {
 	context *core.Context
 	// encoded is the encoding of Context.Proof.
 	encoded []byte
+	// isLoaded is set once the stored proof was read. Until then it may be the newer one, and is not overwritten.
+	isLoaded bool
 	// requestID and source belong to the last request, until it is answered.
 	requestID uint64
 	source    identity.NodeID
@@ -38,7 +41,7 @@ func NewProofKeeper(context *core.Context) *ProofKeeper { return &ProofKeeper{co
 func (k *ProofKeeper) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		k.loadProof()
+		k.repeatLoad()
 		k.context.Repeat(func() time.Duration { return max(k.context.Config.Interval/2, retryPeriod) }, k.requestProof)
 	case core.ConfigurationChanged:
 		if proof := k.context.Proof; proof != nil && proof.Checkpoint.IsReplaced(event.Config.Network) {
@@ -102,20 +105,37 @@ func (k *ProofKeeper) advanceSurvey() {
 	})
 }
 
-// loadProof leaves a missing or damaged proof to requestProof.
-func (k *ProofKeeper) loadProof() {
+// loadProof reads the stored proof. It leaves a missing, damaged or invalid one to
+// requestProof, and passes any other error of the read to onFinished.
+func (k *ProofKeeper) loadProof(onFinished func(error)) {
 	file := k.context.Config.Network
 	var proof *checkpoint.Proof
 	var encoded []byte
 	k.context.StartTask(core.QueueCommit, func(resources core.Resources) (err error) {
 		encoded, err = resources.Store.ReadState(ProofKey)
+		if store.IsMissingOrDamaged(err) {
+			return nil
+		}
 		if err == nil {
-			proof, err = checkpoint.VerifyProof(file, encoded)
+			if verified, verifyErr := checkpoint.VerifyProof(file, encoded); verifyErr == nil {
+				proof = verified
+			}
 		}
 		return err
 	}, func(err error) {
-		if err == nil {
+		k.isLoaded = k.isLoaded || err == nil
+		if proof != nil {
 			k.raiseProof(proof, encoded)
+		}
+		onFinished(err)
+	})
+}
+
+// repeatLoad calls loadProof until that succeeds.
+func (k *ProofKeeper) repeatLoad() {
+	k.loadProof(func(err error) {
+		if err != nil {
+			k.context.After(retryPeriod, k.repeatLoad)
 		}
 	})
 }
@@ -131,6 +151,16 @@ func (k *ProofKeeper) raiseProof(proof *checkpoint.Proof, encoded []byte) {
 // storeProof makes a verified proof, or a newer one, durable.
 func (k *ProofKeeper) storeProof(proof *checkpoint.Proof, encoded []byte, onFinished func(error)) {
 	k.raiseProof(proof, encoded)
+	if !k.isLoaded {
+		k.loadProof(func(err error) {
+			if err != nil {
+				onFinished(err)
+			} else {
+				k.storeProof(proof, encoded, onFinished)
+			}
+		})
+		return
+	}
 	newest := k.encoded
 	k.context.WriteState(core.QueueCommit, ProofKey, func() ([]byte, error) { return newest, nil }, onFinished)
 }

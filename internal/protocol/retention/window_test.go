@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
@@ -40,8 +39,8 @@ func TestBackfillEndsAtPrunedRoundsAfterAShorterInterval(t *testing.T) {
 	network.RunRounds(3*windowRounds, 1)
 	member, oldest := network.Members[0], getOldestRound(network.Members[1])
 	file := *network.GetNetworkFile()
-	file.Scheme, file.RegistryKey = "kzg", identity.GetPublicKey(member.Key)
-	updated, err := file.SignUpdate(member.Key, networkfile.Change{NewestRound: 1, Interval: protocoltest.Interval / 2})
+	file.Scheme = "kzg"
+	updated, err := file.SignUpdate(network.GetRegistryKey(), networkfile.Change{NewestRound: 1, Interval: protocoltest.Interval / 2})
 	require.NoError(t, err)
 	protocoltest.RestartWithDisk(member, storetest.NewMemory())
 	network.Run(time.Millisecond)

@@ -28,6 +28,9 @@ type Memory struct {
 	usedBytes      int64
 	freeBytes      int64
 	writeErr       error
+	// readErr is returned for the state readErrKey.
+	readErrKey string
+	readErr    error
 	// copyCount counts the calls of CopyFiles from which the store descends.
 	copyCount int
 }
@@ -82,6 +85,13 @@ func (m *Memory) SetWriteError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.writeErr = err
+}
+
+// SetStateReadError makes ReadState fail with err for key, and for no other; nil ends the fault.
+func (m *Memory) SetStateReadError(key string, err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.readErrKey, m.readErr = key, err
 }
 
 // SetFreeBytes sets the free space that GetUsage reports.
@@ -309,6 +319,9 @@ func (m *Memory) ReadState(key string) ([]byte, error) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if m.readErr != nil && key == m.readErrKey {
+		return nil, m.readErr
+	}
 	if value, isStored := m.states[key]; isStored {
 		return slices.Clone(value), nil
 	}
