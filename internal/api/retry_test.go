@@ -68,7 +68,7 @@ func TestUnmarkedGeneratedKeyDoesNotHideARetry(t *testing.T) {
 	active, restoreQuorum := startWithoutQuorum(t)
 	authorization := getAuthorization(t, active)
 	ctx, cancel := context.WithCancel(t.Context())
-	first, err := http.NewRequestWithContext(ctx, "POST", active.APIURL+"/v1/data", strings.NewReader("batch"))
+	first, err := http.NewRequestWithContext(ctx, http.MethodPost, active.APIURL+"/v1/data", strings.NewReader("batch"))
 	require.NoError(t, err)
 	first.Header.Set(authorization[0], authorization[1])
 	first.Header.Set("Idempotency-Key", rand.Text())
