@@ -35,6 +35,7 @@ type callStackFaults struct {
 	mutex          sync.Mutex
 	failureCounts  map[[32]uintptr]int
 	remainingCount int
+	burstCount     int
 }
 
 func injectCallStackFaults(fileSystem *faultfs.FS, burstLengths ...int) *callStackFaults {
@@ -50,11 +51,30 @@ func (f *callStackFaults) checkOperation(faultfs.Operation) error {
 	defer f.mutex.Unlock()
 	if count := f.failureCounts[stack]; f.remainingCount < 0 && count < len(f.burstLengths) {
 		f.failureCounts[stack], f.remainingCount = count+1, f.burstLengths[count]
+		f.burstCount++
 	}
 	if f.remainingCount--; f.remainingCount >= 0 {
 		return syscall.EIO
 	}
 	return nil
+}
+
+func (f *callStackFaults) getBurstCount() int {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.burstCount
+}
+
+// waitUntil counts the timeout from the last burst, because each one can cost the node a retry delay.
+func (f *callStackFaults) waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for isMet := false; !isMet; {
+		burstCount := f.getBurstCount()
+		devnettest.WaitUntil(t, description, func() bool {
+			isMet = condition()
+			return isMet || f.getBurstCount() != burstCount
+		})
+	}
 }
 
 func (f *callStackFaults) requireStackCountAbove(t *testing.T, limit int) {
@@ -70,6 +90,7 @@ type faultRun struct {
 	network    *devnettest.Network
 	index      int
 	fileSystem *faultfs.FS
+	faults     *callStackFaults
 	// faulty is the node at index, and intact a full-custody node without faults.
 	faulty, intact *daemon.Daemon
 	stopFaulty     func() error
@@ -84,6 +105,7 @@ func startFaultRun(t *testing.T, index int, retention time.Duration) *faultRun {
 	r := &faultRun{t: t, index: index, fileSystem: faultfs.New(), accepted: map[round.ID]bool{}, network: devnettest.CreateLayout(t, devnet.Layout{
 		FullCount: 3, MemberCount: 1, Scheme: "sha256", Interval: 500 * time.Millisecond, Retention: retention, MaxRows: 1,
 	})}
+	r.faults = injectCallStackFaults(r.fileSystem, 1, 3)
 	for other := range r.network.Nodes {
 		if other == index {
 			continue
@@ -99,7 +121,7 @@ func startFaultRun(t *testing.T, index int, retention time.Duration) *faultRun {
 func (r *faultRun) startFaulty() {
 	options := r.network.GetOptions(r.index)
 	options.FS = r.fileSystem
-	devnettest.WaitUntil(r.t, "the node starts", func() bool {
+	r.faults.waitUntil(r.t, "the node starts", func() bool {
 		var err error
 		if r.faulty, err = daemon.Open(options); err != nil {
 			require.ErrorIs(r.t, err, syscall.EIO)
@@ -130,7 +152,7 @@ func (r *faultRun) publishPayload() {
 	token, err := os.ReadFile(described.TokenFile)
 	require.NoError(r.t, err)
 	publisher := client.Publisher{URL: described.URL, Token: string(token)}
-	devnettest.WaitUntil(r.t, "the submission is acknowledged", func() bool {
+	r.faults.waitUntil(r.t, "the submission is acknowledged", func() bool {
 		published, err := publisher.Submit(r.t.Context(), bytes.NewReader(payload), client.SubmitOptions{IdempotencyKey: fmt.Sprint(len(r.payloads))})
 		if refusal, isRefusal := errors.AsType[*client.APIError](err); isRefusal {
 			require.Equal(r.t, http.StatusServiceUnavailable, refusal.StatusCode, "%v", refusal)
@@ -180,7 +202,7 @@ func (r *faultRun) waitForPublishedRounds() {
 			ids = append(ids, round.ID{Number: number, Hash: devnettest.WaitForAcceptance(r.t, r.network.Nodes[2], number).HeaderHash})
 		}
 	}
-	devnettest.WaitUntil(r.t, "the faulty node has each published round", func() bool {
+	r.faults.waitUntil(r.t, "the faulty node has each published round", func() bool {
 		status, err := r.faulty.GetStatus(r.t.Context())
 		require.NoError(r.t, err)
 		isComplete := status.MissingColumnCount == 0 && status.AdvertisedColumns != nil
@@ -215,7 +237,7 @@ func TestEachFailedFileOperationKeepsThePromisesOfEachRole(t *testing.T) {
 	for role, index := range map[node.Role]int{node.RolePublisher: 0, node.RoleFull: 1, node.RoleMember: 4} {
 		t.Run(string(role), func(t *testing.T) {
 			r := startFaultRun(t, index, time.Hour)
-			faults, random := injectCallStackFaults(r.fileSystem, 1, 3), rand.New(rand.NewPCG(1, 1))
+			random := rand.New(rand.NewPCG(1, 1))
 			r.startFaulty()
 			for range 3 {
 				r.publishPayload()
@@ -230,25 +252,26 @@ func TestEachFailedFileOperationKeepsThePromisesOfEachRole(t *testing.T) {
 			r.publishPayload()
 			r.waitForPublishedRounds()
 			r.requireEachPayloadOnce()
-			faults.requireStackCountAbove(t, 50)
+			r.faults.requireStackCountAbove(t, 200)
 		})
 	}
 }
 
 func TestEachFailedFileOperationOnlyDelaysPruning(t *testing.T) {
 	r := startFaultRun(t, 4, 16*time.Second)
+	r.fileSystem.SetHook(nil) // The other test covers the start.
 	r.startFaulty()
-	faults := injectCallStackFaults(r.fileSystem, 1, 3)
+	r.fileSystem.SetHook(r.faults.checkOperation)
 	var firstLogs []string
-	devnettest.WaitUntil(t, "there are three logs", func() bool {
+	r.faults.waitUntil(t, "there are three logs", func() bool {
 		firstLogs, _ = filepath.Glob(filepath.Join(r.faulty.DataDirectory, node.StoreDirectoryName, "segments", "*.log")) // The pattern is valid.
 		return len(firstLogs) >= 3
 	})
 	for _, path := range firstLogs {
-		devnettest.WaitUntil(t, path+" and its table are deleted", func() bool {
+		r.faults.waitUntil(t, path+" and its table are deleted", func() bool {
 			remaining, _ := filepath.Glob(strings.TrimSuffix(path, "log") + "*")
 			return len(remaining) == 0
 		})
 	}
-	faults.requireStackCountAbove(t, 20)
+	r.faults.requireStackCountAbove(t, 20)
 }
