@@ -9,8 +9,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// scrubsPerInterval rounds are read back in each interval, so a pass takes a
-// quarter of the retention window.
+// scrubsPerInterval rounds are read back in each interval, while one is added,
+// so a pass takes a third of the retention window.
 const scrubsPerInterval = 4
 
 // RoundsPruned is a notice that Status.OldestRound has risen.
