@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"io"
 	"slices"
 	"testing"
 
@@ -46,5 +47,11 @@ func TestOtherBytesUnderTheDigestAreDetected(t *testing.T) {
 func TestSampleOfLargeDataDetectsOtherBytes(t *testing.T) {
 	reader, reference := certifyData(t, make([]byte, 2<<20), bytes.Repeat([]byte{1}, 2<<20))
 	_, err := reader.SampleReference(t.Context(), reference, 0)
+	knownbug.ExpectFailure(t, "S13", func(t testing.TB) { require.ErrorIs(t, err, client.ErrUnknown) })
+}
+
+func TestRangeDetectsOtherBytes(t *testing.T) {
+	reader, reference := certifyData(t, []byte("fake"), []byte("data"))
+	err := reader.FetchRange(t.Context(), reference, 0, 2, io.Discard)
 	knownbug.ExpectFailure(t, "S13", func(t testing.TB) { require.ErrorIs(t, err, client.ErrUnknown) })
 }
