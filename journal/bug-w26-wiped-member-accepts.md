@@ -12,6 +12,9 @@
 In one simulated run of `restart-churn` with 256 members, the commit with this fix and those of W25, W27 and H25 raised the p99 of acceptance from 0.82 to 0.85 s.
 After it, 188 ordinary seeds had no violation. One of 32 slow-link seeds (1640023) stored a round late, as it did before these changes.
 
-**What remains.** A node that is restored from a snapshot older than its last rise can still accept with the old count until it hears of the rise.
+**Test.** `TestWipedMemberAcceptsOnlyWithItsAdvertisedColumns`.
 
-**Test.** `TestWipedMemberAcceptsOnlyWithItsAdvertisedColumns`. `TestMemberFromASnapshotAcceptsOnlyWithItsAdvertisedColumns` is expected to fail.
+**Check by another model.** The argument against waiting at every start holds only for a wait without an alternative: a network can go on while most of one member's sample is gone for good. Every start of an ordinary member now waits until the record check succeeds or two consecutive rounds arrive live. That covers a snapshot that starts among stale nodes, and `TestMemberFromASnapshotAcceptsOnlyWithItsAdvertisedColumns` now passes.
+It costs a restarted member's first verdicts the time of the check. While no rounds are released and most members are down, its sampled rounds stay `pending`, and `members_down` says why. `TestRestartedMemberAcceptsLiveRoundsWhileMostMembersAreDown` shows that it accepts again with the next rounds.
+
+**What remains.** A node from a snapshot older than its last rise still accepts with the old count if live rounds reach it while no node that has the newer record does. It then sees what an intact node sees after those nodes have died, and that one must accept. `TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns` is expected to fail.

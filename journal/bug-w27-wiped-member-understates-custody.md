@@ -12,3 +12,5 @@ The record now carries an offer through the API, and the configured count that i
 **What remains.** After a restored snapshot of the volume, the node shows the old set with `is_custody_provisional`.
 
 **Tests.** `TestOnlyANewOrCopiedDiskMakesTheCustodyUnknown`, `TestOfferSurvivesADiskLossUnlessTheConfigurationChanges` and `TestGuardsOfIsolatedNode`.
+
+**Check by another model.** What remains cannot be fixed. An isolated node has the same disk and the same input after a snapshot's restore as after a restart, and promise 3 requires the restarted one to show its set from the first reply. The set is marked as provisional, and no refusal is definitive meanwhile. `TestIsolatedMemberFromASnapshotShowsNoSmallerSet` is expected to fail.

@@ -59,8 +59,12 @@ type Context struct {
 	// sample of the members have shown their copy of this node's record. No timeout ends it.
 	IsCustodyUnconfirmed bool
 	// IsCustodyUnknown is set while IsCustodyUnconfirmed is, if the disk is known to be new
-	// or a copy and Custody lacks some column. CustodyRecovered reports its end.
+	// or a copy and Custody lacks some column.
 	IsCustodyUnknown bool
+	// IsAcceptanceDeferred is set while IsCustodyUnknown is. Any other disk may be an old snapshot, so with one it
+	// is set while IsCustodyUnconfirmed is, unless Custody has every column or live rounds have arrived.
+	// CustodyRecovered reports its end.
+	IsAcceptanceDeferred bool
 	// RecoveredGroupCount is Custody's highest count at the last CustodyRecovered, also after a restart.
 	RecoveredGroupCount int
 	// FullRoundTime is how long most members' links need for a round of Config.MaxRows

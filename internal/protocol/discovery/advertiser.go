@@ -78,6 +78,8 @@ type advertiser struct {
 	lastActivatedAt time.Duration
 	isLastRoundLive bool
 	isAdvanceDue    bool
+	// hasSeenLiveRound is set once isLastRoundLive has been.
+	hasSeenLiveRound bool
 
 	isWriting bool
 	// isStoreStale is set when the store may hold another value than durable.
@@ -115,9 +117,17 @@ func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser
 
 func (a *advertiser) exposeStage(exposed stage) {
 	a.context.IsCustodyProvisional, a.context.IsCustodyUnconfirmed = exposed == stageProvisional, exposed != stageConfirmed
-	wasUnknown := a.context.IsCustodyUnknown
-	a.context.IsCustodyUnknown = exposed != stageConfirmed && a.durable.IsRecovering && a.context.Custody.GetCurrentCount() < round.ColumnCount
-	if wasUnknown && !a.context.IsCustodyUnknown {
+	a.updateDeferral()
+}
+
+// updateDeferral lets a node with an apparently intact disk accept rounds once live ones arrive, because the
+// network can go on while most of its sample is down for good. It is then among peers that have current records.
+func (a *advertiser) updateDeferral() {
+	wasDeferred := a.context.IsAcceptanceDeferred
+	mayLackColumns := a.context.IsCustodyUnconfirmed && a.context.Custody.GetCurrentCount() < round.ColumnCount
+	a.context.IsCustodyUnknown = mayLackColumns && a.durable.IsRecovering
+	a.context.IsAcceptanceDeferred = a.context.IsCustodyUnknown || mayLackColumns && !a.hasSeenLiveRound && !a.context.Config.IsDirectorySupplied
+	if wasDeferred && !a.context.IsAcceptanceDeferred {
 		a.context.RecoveredGroupCount = a.context.Custody.GetCount(0)
 		a.context.Notify(core.CustodyRecovered{})
 		a.exposeHistory()
@@ -174,6 +184,10 @@ func (a *advertiser) queueOffer(o offer) {
 func (a *advertiser) observeRound(number round.Number) {
 	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2 && a.hasRecentRound(2)
 	a.lastActivated, a.lastActivatedAt, a.isLastRoundLive = number, a.context.Now, isLive
+	if isLive && !a.hasSeenLiveRound {
+		a.hasSeenLiveRound = true
+		a.updateDeferral()
+	}
 	if isLive && len(a.durable.Schedule.Holds) > 0 {
 		// The delay keeps the write out of the round's confirmation.
 		a.context.After(a.context.Config.Interval/4, func() {

@@ -128,7 +128,7 @@ func (r *Round) Close() {
 	core.Assert(r.referenceCount >= 0, "rounds: Close without Open or Load")
 	if r.referenceCount == 0 {
 		delete(r.table.open, r.Header.ID)
-		if r.table.context.IsCustodyUnknown && r.hasColumns() {
+		if r.table.context.IsAcceptanceDeferred && r.hasColumns() {
 			r.table.awaitsRecovery[r.Header.ID] = true
 		}
 		if sampled := r.verified.Intersect(r.Samples); r.state == statePending && !sampled.IsEmpty() {
@@ -210,7 +210,7 @@ func (r *Round) hasColumns() bool {
 // canAccept reports whether the next commit may carry the verdict. In a term without
 // seals a publisher needs the certificate, since its own copy proves nothing.
 func (r *Round) canAccept() bool {
-	if r.table.context.IsCustodyUnknown {
+	if r.table.context.IsAcceptanceDeferred {
 		return false
 	}
 	term := r.Header.Term

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
@@ -40,7 +41,7 @@ type Table struct {
 	uncertified map[round.ID]bool
 	// liveWriter commits the active rounds, so that they never wait for old ones.
 	liveWriter, backgroundWriter writer
-	// awaitsRecovery holds the closed rounds that had their columns during Context.IsCustodyUnknown.
+	// awaitsRecovery holds the closed rounds that had their columns during Context.IsAcceptanceDeferred.
 	awaitsRecovery map[round.ID]bool
 }
 
@@ -108,6 +109,15 @@ func (t *Table) RequestVerdict(number round.Number) {
 	if joined := t.GetJoinedRound(); joined == 0 && len(t.requested) < maxEarlyRequests || number < joined && number >= t.syncer.GetFloorRound() {
 		t.requested[number] = true
 	}
+}
+
+// ListProblems implements health.Reporter.
+func (t *Table) ListProblems() []health.Problem {
+	if len(t.awaitsRecovery) == 0 || t.context.IsCustodyUnknown || t.context.Now < t.context.Config.GetVerdictTimeout() {
+		return nil
+	}
+	return []health.Problem{health.MembersDown.NewProblem("This node accepts %d sampled rounds only once new rounds arrive, "+
+		"or most members have confirmed since its start which columns it has advertised.", len(t.awaitsRecovery))}
 }
 
 // HasDeadline reports whether a round's deadline is running or has passed.
