@@ -156,3 +156,26 @@ func TestAnsweredRetryIsNotCountedAsQueued(t *testing.T) {
 		require.Equal(t, publisher.Usage{Acknowledged: publisher.Volume{SubmissionCount: 1, Bytes: 1}}, h.GetUsage()[round.DefaultNamespace])
 	})
 }
+
+func TestRetryOfARoundFromBeforeSealsHasTheDurabilityOfItsAcknowledgement(t *testing.T) {
+	for _, isReduced := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			reference := h.publishKeyed("key", 1)
+			h.stop()
+			h.network.committed.FirstSealedRound = reference.Round.Number + 1
+
+			former := h.newSuccessor()
+			require.NoError(t, former.openPublisher())
+			require.NoError(t, former.Record([]publishing.Acknowledgement{{
+				Submission: publishing.Submission{Namespace: round.DefaultNamespace, Length: 1, Digest: reference.Digest},
+				Reference:  reference, IsDurabilityReduced: isReduced,
+			}}))
+			former.startPublisher()
+			time.Sleep(2 * interval)
+			retry := <-former.failOver().startKeyedSubmission("key", []byte{1})
+			require.Equal(t, reference, retry.Reference)
+			require.Equal(t, isReduced, retry.IsDurabilityReduced)
+		})
+	}
+}

@@ -179,6 +179,10 @@ func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *cou
 	for _, key := range counted.record.GetKeys() {
 		keys[key.EntryIndex] = round.Hash(key.Hash)
 	}
+	var uncheckedRound round.ID
+	if counted.id.Number >= committed.FirstSealedRound {
+		uncheckedRound = counted.id
+	}
 	for index, entry := range counted.entries {
 		reference := entry.Reference
 		if !committed.CountsRange(reference.Round.Number, counted.id.Number) {
@@ -188,7 +192,7 @@ func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *cou
 			Submission: Submission{
 				Namespace: entry.Namespace, Length: reference.Length, Digest: reference.Digest, Key: keys[index],
 			},
-			Reference: reference, UncheckedRound: counted.id, IsForeign: true,
+			Reference: reference, UncheckedRound: uncheckedRound, IsForeign: true,
 		}, entryLifetime-counted.age))
 		f.queue.lastAcknowledgedRound, f.queue.lastAcknowledgedAt = counted.id.Number, counted.releasedAt
 	}

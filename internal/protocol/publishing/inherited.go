@@ -69,7 +69,8 @@ func (i *inheritedKeys) addEntry(entry *retryEntry) {
 
 // addWarning adds the warning of a counted entry, unless its seals or the chain have it.
 func (i *inheritedKeys) addWarning(entry *retryEntry) {
-	if entry.HasUnsealedWarning && !entry.isWarningShared {
+	isUnsealed := entry.HasUnsealedWarning || entry.IsDurabilityReduced && entry.Reference.Round.Number < i.firstSealedRound
+	if isUnsealed && !entry.isWarningShared {
 		entry.isWarningShared, i.keys = true, append(i.keys, &inheritedKey{entry: entry, isWarning: true})
 	}
 }
