@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
@@ -35,6 +36,33 @@ func TestRestoredNetworkContinuesAfterTheLaunchCommand(t *testing.T) {
 	requireSuccess(t, append(launch, "--yes")...)
 	n.requirePublication(1000)
 	n.verifyAcknowledged()
+}
+
+func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
+	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
+		t.Skip("the file system provides no file IDs")
+	}
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	voters := n.Nodes[1:8]
+	// A publisher without a record would count as a silent voter.
+	for _, described := range voters {
+		devnettest.WaitUntil(t, described.Name+" has every record", func() bool { return waitForStatus(t, described).DirectoryRecordCount == len(n.Nodes) })
+	}
+	n.requirePublication(1000)
+	n.requirePublication(1000)
+	for _, described := range n.Nodes {
+		n.stopNode(described, syscall.SIGTERM)
+	}
+	for _, described := range voters {
+		directory := filepath.Join(described.DataDirectory, node.StoreDirectoryName)
+		require.NoError(t, os.Rename(directory, directory+".backup"))
+		require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".backup")))
+	}
+	n.restartNodes(voters, nil)
+	n.requireRefusal("Later rounds that only those members know become invalid for good", "--rotate-publisher-key")
+	n.requireRefusal("Later rounds that only those members know may expire early", "--round-interval=2s")
 }
 
 func TestCopiedDevnetResumes(t *testing.T) {

@@ -68,6 +68,7 @@ func TestKeyRotationWaitsForVotersWithIntactDisks(t *testing.T) {
 		devnettest.WaitUntil(t, described.Name+" has caught up", func() bool { return waitForStatus(t, described).IsCaughtUp })
 	}
 	rotation := exec.CommandContext(t.Context(), executable, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
+	rotation.Stderr = t.Output()
 	require.NoError(t, rotation.Start())
 	time.Sleep(6 * time.Second) // The command waits 3 s for the silent voters.
 	for _, described := range informed {

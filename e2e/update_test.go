@@ -63,6 +63,24 @@ func TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing(t *testin
 	n.requirePublication(1000)
 }
 
+func TestBaseOfARetiredCommitteeResumesPublishing(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	kept := n.requirePublication(1000)
+	for _, described := range n.Nodes[4:8] {
+		requireSuccess(t, append([]string{"registry", "remove", "--network", n.operatorFile, "--yes"}, n.listNodeIDs(described)...)...)
+		n.requirePublication(1000)
+		n.requirePublication(1000)
+		n.stopNode(described, syscall.SIGKILL)
+	}
+	n.requirePublication(1000)
+	n.updateNetwork("--rotate-publisher-key", fmt.Sprint("--base-round=", kept.Round.Number), "--yes")
+	next := n.requirePublication(1000)
+	listed := requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile)
+	require.Contains(t, listed, kept.String())
+	require.Contains(t, listed, next.String())
+}
+
 func TestRegistryKeyRotationKeepsTheActingCommittee(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)

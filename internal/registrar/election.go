@@ -33,6 +33,23 @@ func (s *memberScan) isHalfIntact(committee *membership.Committee) bool {
 	return 2*s.countIntactVoters(committee) >= len(committee.ListVoters(s.directory))
 }
 
+// confirmLostVotes asks the operator, as a launch does, if the voters that answered may all have
+// forgotten rounds that another member has. consequence is what the update does to those rounds.
+func (u *updater) confirmLostVotes(members *memberScan, consequence string) error {
+	silentCount := len(slices.DeleteFunc(slices.Clone(members.registry.ListMembers()), func(member membership.Member) bool {
+		return members.hasAnswered(member.NodeID)
+	}))
+	committees := members.listConsentingCommittees()
+	index := slices.IndexFunc(committees, func(committee *membership.Committee) bool { return !members.isHalfIntact(committee) })
+	if u.areLostVotesConfirmed || silentCount == 0 || index < 0 {
+		return nil
+	}
+	u.areLostVotesConfirmed = true
+	return u.confirmHazard("%s. Most voters have new or restored disks, and %d members did not answer or were not asked. The newest reported round is %d. "+
+		"Later rounds that only those members know %s. To keep them, start all nodes and run 'colonnade network launch' first.",
+		members.describeAnswers(committees[index]), silentCount, members.getNewestRound(), consequence)
+}
+
 // chooseRotatedSeats returns the seats that a new registry key must sign, or nil for those of the registry. No term
 // can name a committee of the old key, so the acting one stays while the registry's has a lower margin.
 func (s *memberScan) chooseRotatedSeats() []identity.NodeID {

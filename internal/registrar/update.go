@@ -102,6 +102,8 @@ type updater struct {
 	registryVersion uint64
 	// stored is the registry from which registry was derived, as the registry file has or would have it.
 	stored localRegistry
+	// areLostVotesConfirmed is set once confirmLostVotes has asked the operator.
+	areLostVotesConfirmed bool
 }
 
 func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
@@ -249,6 +251,9 @@ func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats [
 		if err := members.checkAnswers(u.registry.GetCommittee()); err != nil {
 			return nil, fmt.Errorf("a longer --round-interval needs the network's newest round, but %w", err)
 		}
+		if err := u.confirmLostVotes(members, "may expire early"); err != nil {
+			return nil, err
+		}
 	}
 	if u.Base.Number > 0 {
 		if err := u.confirmBase(members); err != nil {
@@ -287,6 +292,10 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if base != nil {
 		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
 	}
+	// The committee of an old base may have left, or be forgotten. It has consented to its successors already.
+	if u.Base.Number > 0 && !u.ReplacesCommittee && members.acting != nil && members.acting.Hash != base.Term.Committee {
+		u.Change.Committee = members.acting.Encode()
+	}
 	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, members.isVoter, func(id round.ID) (*round.Header, error) {
 		return members.source.ReadHeader(ctx, id)
 	})
@@ -303,7 +312,9 @@ func (u *updater) findBase(ctx context.Context, members *memberScan, version uin
 	case u.ReplacesCommittee:
 		base, _, err = members.findAuthenticTip(ctx)
 	default:
-		base, err = members.findFinalHeader(ctx, version)
+		if base, err = members.findFinalHeader(ctx, version); err == nil {
+			err = u.confirmLostVotes(members, "become invalid for good")
+		}
 	}
 	return base, err
 }
