@@ -97,9 +97,10 @@ func (c *checker) checkReply(submission history.Submission) {
 	}
 }
 
-// isExpiring reports whether, at its reply, a part of the submission was half a retention window old, in rounds or in time.
+// isExpiring reports whether, at its reply, a part of the submission was within
+// one round of three quarters of a retention window old, in rounds or in time.
 func (m *model) isExpiring(submission history.Submission) bool {
-	roundCount := m.Run.RetentionRounds / 2
+	roundCount := m.Run.RetentionRounds - m.Run.RetentionRounds/4 - 1
 	return slices.ContainsFunc(m.Releases, func(release history.Release) bool {
 		successors := m.rounds[release.Round+roundCount]
 		isOld := submission.End.Sub(release.At) >= time.Duration(roundCount)*m.Run.Interval ||

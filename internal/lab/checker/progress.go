@@ -60,10 +60,8 @@ func (c *checker) checkQueueProgress(submission history.Submission) {
 		if max(released.sealedAt, released.certifiedAt) > period.end || released.isEquivocated() {
 			return
 		}
-		if released.At > submission.At && len(released.Fragments) > 0 {
-			c.skipRule("progress of the queue", "long submissions share the rounds, and may all end late", released.Round)
-			return
-		} else if released.At > submission.At {
+		// Long submissions share the rounds with fragments, and may all end late.
+		if released.At > submission.At && len(released.Fragments) == 0 {
 			roundCount++
 		}
 		if roundCount > livenessRoundCount {

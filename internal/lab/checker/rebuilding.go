@@ -13,8 +13,7 @@ const (
 	gatherRoundCount  = 1
 )
 
-// checkRebuilding verifies promise 4. Promise 5 sets an earlier deadline for the
-// rounds that the publisher does not restrict.
+// checkRebuilding verifies promise 4. Promise 5 sets an earlier deadline once a round is sealed.
 func (c *checker) checkRebuilding() {
 	deadlines := map[*roundModel]history.Time{}
 	for _, released := range c.roundList {

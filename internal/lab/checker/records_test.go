@@ -35,7 +35,7 @@ func TestSkippedRulesAreReported(t *testing.T) {
 			f.failMemberHost(110)
 		}},
 		{"sampling and acceptance deadlines", "the publisher equivocated", []round.Number{2}, (*fixture).equivocateRound},
-		{"storage deadline after the first acceptance", "the release was dishonest", []round.Number{2}, (*fixture).equivocateRound},
+		{"storage deadline after the first acceptance", "the publisher equivocated, or withheld a round that needs no seal", []round.Number{2}, (*fixture).equivocateRound},
 		{"acceptance deadline", "no current term has released the round or a descendant", []round.Number{9}, func(f *fixture) {
 			f.keepPending(memberIndex)
 			f.addFault(scenario.PublisherIndex, scenario.ActionKill, 110)

@@ -29,8 +29,8 @@ func (c *checker) checkRecovery() {
 	deadlines := map[*roundModel]history.Time{}
 	for _, released := range c.roundList {
 		deadlines[released] = c.getStorageDeadline(released)
-		if !released.isPreloaded && released.Behavior != scenario.ReleaseHonest && released.firstAcceptedAt != maxTime {
-			c.skipRule("storage deadline after the first acceptance", "the release was dishonest", released.Round)
+		if !released.isPreloaded && !released.hasStorageDeadline() && released.firstAcceptedAt != maxTime {
+			c.skipRule("storage deadline after the first acceptance", "the publisher equivocated, or withheld a round that needs no seal", released.Round)
 		}
 		c.checkCommitDeadline(promiseRecovery, released, released.HeaderHash, deadlines[released], "the first acceptance")
 		c.checkSealEvidence(released)

@@ -97,5 +97,5 @@ func (m *model) isAcceptanceImpossible(firstLiveIndex int) bool {
 		}
 	}
 	return !hasPublisher ||
-		firstLiveIndex >= 0 && counts.countSealableColumns(counts.hasUncoveredColumn()) < round.DataColumnCount
+		firstLiveIndex >= 0 && counts.countSealableColumns(true) < round.DataColumnCount
 }

@@ -243,6 +243,20 @@ func TestStorageRules(t *testing.T) {
 		}},
 		{"commit in time", "", func(f *fixture) { f.delayNode(memberIndex, 120) }},
 		{"late commit", "after the first acceptance", func(f *fixture) { f.delayNode(memberIndex, 122) }},
+		{"late commit of a withheld round", "after the first acceptance", func(f *fixture) {
+			f.Releases[8].Behavior, f.Releases[8].Columns = scenario.ReleaseWithhold, round.AllColumns().List()
+			for column := range round.ColumnCount {
+				f.Disclosures = append(f.Disclosures, history.Disclosure{
+					At: convertSecond(108), Round: 9, HeaderHash: acknowledgedRound.Hash, Column: column,
+				})
+			}
+			f.delayNode(memberIndex, 122)
+		}},
+		{"late commit of a node that joined just before the release", "after the first acceptance", func(f *fixture) {
+			f.Nodes[memberIndex].IsAbsent = true
+			f.addFault(memberIndex, scenario.ActionStart, 107)
+			f.delayNode(memberIndex, 122)
+		}},
 		{"commit after an outage", "", func(f *fixture) { isolateMember(f, 116); f.delayNode(memberIndex, 161) }},
 		{"late commit after an outage", "after the first acceptance", func(f *fixture) {
 			isolateMember(f, 116)
@@ -279,6 +293,13 @@ func TestSealedAcknowledgementRules(t *testing.T) {
 			for range livenessRoundCount {
 				f.addEmptyRound()
 			}
+		}},
+		{"queue stalls after a fragment", "acknowledged nothing", func(f *fixture) {
+			f.Submissions[0].Outcome, f.Submissions[0].At = "not_certified", convertSecond(107.5)
+			for range livenessRoundCount + 1 {
+				f.addEmptyRound()
+			}
+			f.Releases[8].Fragments = []history.Fragment{{}}
 		}},
 		{"certificate before the commits", "certified while members had stored 0", func(f *fixture) {
 			f.Certificates[0].At = convertSecond(108.2)

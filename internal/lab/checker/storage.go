@@ -45,9 +45,6 @@ func (c *checker) checkCommitDeadline(
 		case missing.IsEmpty() || !c.isLiveCustodian(node, released, deadline):
 		case deadline > c.end:
 			c.skipRule(rule, "the run ended first", released.Round)
-		case !node.hasJoined(released.At.Add(-c.Run.Interval / 4)):
-			// As with a rise, it may not have advertised its columns by the release.
-			c.skipRule(rule, "a node joined within a quarter interval before the release", released.Round)
 		default:
 			c.addViolation(promise, node, released.Round, deadline, "had not stored %d of its columns %v after the release, "+
 				"at the deadline after "+cause, missing.Len(), deadline.Sub(released.At).Round(time.Millisecond))
@@ -55,10 +52,16 @@ func (c *checker) checkCommitDeadline(
 	}
 }
 
+// hasStorageDeadline reports whether an acceptance proves that the custodians of one header can get their columns.
+// Without a seal it does so only after an honest release.
+func (r *roundModel) hasStorageDeadline() bool {
+	return r.Behavior == scenario.ReleaseHonest || r.Term.IsSealing() && len(r.variants) == 1
+}
+
 // getStorageDeadline returns the time by which every live custodian must have its columns, or maxTime.
 // The time starts again after an outage: see isOutage.
 func (m *model) getStorageDeadline(released *roundModel) history.Time {
-	if released.isPreloaded || released.Behavior != scenario.ReleaseHonest || released.firstAcceptedAt == maxTime {
+	if released.isPreloaded || !released.hasStorageDeadline() || released.firstAcceptedAt == maxTime {
 		return maxTime
 	}
 	start, limit := released.firstAcceptedAt, m.getCommitLimit(1)
