@@ -134,6 +134,7 @@ func (n *node) start(ctx context.Context) error {
 	if n.Link.NAT == access.NATNone {
 		n.spec.Config.AnnounceAddresses = []string{address.String()}
 	}
+	n.run.setReleaseAges(n.spec.Restrictions)
 	started, output, err := startProcess(n.run.WorkerCommand, filepath.Join(n.spec.DataDirectory, "log"), n.countProcessors(), n.spec)
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)

@@ -3,6 +3,7 @@ package runner
 import (
 	"math/rand/v2"
 
+	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -11,6 +12,17 @@ func (r *run) addRelease(release history.Release) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.releases[release.Round] = append(r.releases[release.Round], release)
+}
+
+// setReleaseAges lets a restarted publisher reveal a withheld round at the time that the history states.
+func (r *run) setReleaseAges(restrictions []behavior.Restriction) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for index, restriction := range restrictions {
+		if releases := r.releases[restriction.Number]; len(releases) > 0 {
+			restrictions[index].ReleaseAge = history.Now().Sub(releases[len(releases)-1].At)
+		}
+	}
 }
 
 func (r *run) addAcknowledgement(reference round.Reference) {

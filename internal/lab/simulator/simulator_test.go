@@ -5,11 +5,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
@@ -153,6 +155,28 @@ func TestSchedulesThatOnceFailedKeepThePromises(t *testing.T) {
 			require.Empty(t, result.Report.Violations, generateBaseScenario(seed))
 		})
 	}
+}
+
+// A change of the generator or of the protocol's timing must not leave this schedule without its subject.
+func TestScheduleWithACustomerReachesItsFaultsAndKeepsThePromises(t *testing.T) {
+	t.Parallel()
+	const seed = 17
+	result, err := RunText(t.Context(), AddCustomer(seed, GenerateScenarioWithLinks(seed)))
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+	recorded := result.History
+	require.True(t, slices.ContainsFunc(recorded.Terms, func(term history.Term) bool { return term.Node != recorded.Terms[0].Node }), "no failover")
+	require.True(t, slices.ContainsFunc(recorded.Faults, func(fault history.Fault) bool {
+		return fault.Action == scenario.ActionRegister || fault.Action == scenario.ActionUnregister
+	}), "no registry change")
+	publishersBySubmission, hasRetry := map[uint64]int{}, false
+	for _, submission := range recorded.Submissions {
+		if previous, isRepeated := publishersBySubmission[submission.Number]; isRepeated && submission.IsKeyed {
+			hasRetry = hasRetry || previous != submission.Node && submission.Outcome == history.OutcomeOK
+		}
+		publishersBySubmission[submission.Number] = submission.Node
+	}
+	require.True(t, hasRetry, "no retry was acknowledged by another publisher")
 }
 
 func TestShortScenariosKeepThePromises(t *testing.T) {

@@ -77,15 +77,19 @@ func TestHubThatClaimsAFastLinkLosesItsChildren(t *testing.T) {
 	}
 }
 
-// A member tries a late hub once more, in round 3 or, with seed 3, in round 4.
+// A member tries a late hub once more, in round 3 or, with seed 3, in round 4. The few
+// members that the hub serves in time stay until then, so the first bound is on the sum of all seeds.
 func TestSlowHubStaysWithoutChildrenAfterOneRetry(t *testing.T) {
+	totalClaimedCount, remainingCount := 0, 0
 	for seed := uint64(2); seed <= 4; seed++ {
 		network, liar, claimedCount := startNetworkWithSlowHub(t, seed)
-		for number := 1; number <= 6; number++ {
+		network.RunRounds(1, 48)
+		totalClaimedCount, remainingCount = totalClaimedCount+claimedCount, remainingCount+countChildren(liar)
+		network.RunRounds(2, 48)
+		for number := 4; number <= 6; number++ {
 			network.RunRounds(1, 48)
-			if number == 1 || number >= 4 {
-				require.Less(t, countChildren(liar), claimedCount/10, "seed %d, after round %d", seed, number)
-			}
+			require.Less(t, countChildren(liar), claimedCount/50, "seed %d, after round %d", seed, number)
 		}
 	}
+	require.Less(t, remainingCount, totalClaimedCount/10, "after round 1")
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/shaper"
 )
 
@@ -12,9 +13,13 @@ const (
 	DialTimeout = 5 * time.Second
 	// clientDialTimeout replaces it at a client, as in the transport.
 	clientDialTimeout = 8 * time.Second
-	// IdleTimeout is how long a connection waits for a silent peer.
-	IdleTimeout     = 30 * time.Second
-	keepAlivePeriod = 15 * time.Second
+	// IdleTimeout is how long a connection waits for a silent peer. It and the
+	// periods below are the upper bounds of the transport's, which checks every 5 s.
+	IdleTimeout     = 45 * time.Second
+	keepAlivePeriod = 30 * time.Second
+	// filteredKeepAlivePeriod applies to a client, and behind NAT.
+	filteredKeepAlivePeriod                    = 20 * time.Second
+	relayedKeepAlivePeriod, relayedIdleTimeout = 10 * time.Second, 15 * time.Second
 )
 
 // handshakeFlights are the sizes of the alternating flights of a handshake: TLS
@@ -180,7 +185,9 @@ func (e *endpoint) checkIdleTimeout() {
 	silence := e.host.now - e.heardAt
 	next, timeout := keepAlivePeriod, IdleTimeout
 	if e.isRelayed {
-		next, timeout = next/2, timeout/2
+		next, timeout = relayedKeepAlivePeriod, relayedIdleTimeout
+	} else if e.host.Link.NAT != access.NATNone || e.host.PeerClass == ClassClient {
+		next = filteredKeepAlivePeriod
 	}
 	switch {
 	case e.state == stateHandshake && silence >= e.host.getDialTimeout(), silence >= timeout:
