@@ -130,3 +130,13 @@ func TestFloodReportsOfMostPeersAreIgnored(t *testing.T) {
 		require.Equal(t, lossyCount == 2, senders[0].loss.isFlooded(network.now), "%d lossy peers", lossyCount)
 	}
 }
+
+func TestOnlyTheTailOfAMessageWithRepeatedLossesGetsMoreCopies(t *testing.T) {
+	const tailBytes = maxTailPackets * MaxPacketBytes
+	getCopyCount := func(unackedBytes, lostBytes int) uint8 {
+		return (&outgoingMessage{unackedBytes: unackedBytes, reportedLostBytes: lostBytes}).getCopyCount()
+	}
+	require.Greater(t, getCopyCount(tailBytes, 3*tailBytes), uint8(floodCopyCount))
+	require.EqualValues(t, floodCopyCount, getCopyCount(tailBytes, tailBytes))
+	require.EqualValues(t, floodCopyCount, getCopyCount(2*tailBytes, 10*tailBytes))
+}

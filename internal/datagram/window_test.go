@@ -132,3 +132,11 @@ func TestPacedChunksFitAQueueThatIsSmallerThanOne(t *testing.T) {
 	require.Zero(t, link.dropCount)
 	require.Less(t, receiver.lastDeliveredAt-sentAt, 1500*time.Millisecond)
 }
+
+func TestFloodRestoresAWindowThatEarlierLossesMinimized(t *testing.T) {
+	for isFlooded, expectedBytes := range map[bool]int{false: minWindowBytes, true: floodWindowBytes} {
+		reduced := window{reduction: reduction{reducedBytes: minWindowBytes}}
+		reduced.recordLoss(0, 0, 4*MaxPacketBytes, minWindowBytes, isFlooded)
+		require.Equal(t, expectedBytes, reduced.getBytes(0))
+	}
+}

@@ -71,7 +71,7 @@ func TestFallBesideATCPUploadIsFollowedWithinThreeRounds(t *testing.T) {
 			}
 		}
 	}
-	require.LessOrEqual(t, len(wrongUplinks), memberCount/4)
+	require.LessOrEqual(t, len(wrongUplinks), memberCount/6)
 	knownbug.AllowFailure(t, "P1", func(t testing.TB) { require.Empty(t, wrongUplinks) })
 }
 
