@@ -392,3 +392,45 @@ No generator, workload, seed or deadline of the sweep changed. The verdicts come
 | `TestOnlyAnOverloadedNodeLimitsOptionalWork` runs for 8 s instead of 3 s. | As exact. The budget now refills by running time, on purpose. |
 | `TestControlMessagesPassBothWays` uses another control message. | As strict. The socket now consumes the timestamp itself. |
 | New tests of shaping, pings and timer slack changed with their mechanisms. | Each still has exact expectations. One tolerance of the shaper rose from 2 ms to 4 ms. |
+
+## Tests, rules and lab behavior that changed between 81e0f60 and 16a36b0
+
+A model that wrote none of these changes read every changed line of the existing tests, the checker, the lab and the scenarios. "Mutated" and "old version" mean that it also ran the test that way.
+
+| Change | Verdict |
+|---|---|
+| `TestFallBesideATCPUploadIsFollowedWithinThreeRounds` allowed a quarter of 48 uplink estimates to be wrong, instead of none of 6. | **Weaker for its seed, and now limited to a sixth.** The old version fails by 0.3 points. It had passed by chance: the new one finds 1 wrong estimate at 81e0f60 and 2 now. P1 stays open. |
+| The simulator's `queue_full` for a slow submission (50631c6) | **Too weak, and corrected.** It was excused from half a retention window on, but the product waits three quarters. |
+| With a standby, replies to the lab's submitters without a key count as lost (50631c6). | Justified by W16: after a delivered reply, equal bytes are a new submission. The rule for retries is unchanged. No sweep now shares deliveries without a key; the publisher's tests do. |
+| The lab confirms a pending launch once every voter has answered. | Follows from L2 and W60. Liveness after most voters lose their disks now assumes an operator. |
+| No acceptance deadline until the newest term has released a descendant; three sealing tests release one. | Follows from L1. Their deadlines are unchanged, and `checkProgress` demands that release. |
+| Tests that expected acceptance without a quorum, or in a small network without its full-custody nodes (1718d3e, `certification`, `sealing`, `seal`, `devnet-no-full-one-member`) | Follow from L1, L5 and H35. They now require sampling first, and acceptance after the return. |
+| The migration tests give their voters a vote file. | Right: 0c6ec55 wrote one. The old version fails, because voters that have rounds of a term and no vote now count as wiped (L2). |
+| `TestNetworkSetUpWithCommands` starts its third member, and waits for a set. | Follows from W27. The old version fails: before the first round, a wiped member states no set while half of the others have never started. H25 records that limit. |
+| The publisher's tests abandon a request before its retry, and mark generated keys. | Follow from W16, with the same equalities. The test of an unreadable round is stricter. |
+| The probe tests (1be9d7c, 55e8163), and the test of a stored token | As strict. Mutated; see [T4](bug-t4-flaky-tests.md). |
+| `link/recovery_test.go` | The old test is unchanged in a helper function. The partial partition is an addition. |
+| Updates on a full disk, two reporters for back-pressure, an abandoned round's count, certificates for a range, `--yes` and named members, the flag for reduced durability | Follow from H7, S15, W57, W33, L16 and L8, with exact expectations. |
+| The checker's other rules, the model of checkpoints, the registrar's tests, the scrub's test and the mocks | As strict or stricter. |
+
+## The adapted reproducers
+
+The same model read the changes to the scripts that show the bugs of 81e0f60 on real processes. It did not run them.
+
+| Scripts | Verdict |
+|---|---|
+| Those that waited for an acceptance, an acknowledgement or an election that is now refused (L1, L2, L4, L5, W32) | As strict for safety: they fail if any node accepts the round and it is then unreadable. Those of L4 and L5 would also have passed a permanent hang, and now require an acknowledgement after the fault. |
+| Those that now pass `--yes`, name the lost members, confirm a launch or allow reduced durability | They follow the documented procedures. A refusal must sign nothing. |
+| Those of L10, L12, W2, W8, W9, S6, S10 and S12 | Stricter: they assert what they used to print. That of S12 passed on any refusal, and now requires the reason. |
+| Those of W30, W31 and P10 | As strict. W30 needs more stopped members since H35, and asserts that nothing is sealed. A version of W31 that avoided the publisher's restart was undone. P10 stops the publisher between two releases, with the same limit. |
+
+## Tests that changed after 16a36b0
+
+The same model read these changes, and wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| `TestConcurrentEqualSubmissionsAreEachPublished` uses the Go client, and its half without keys is expected to fail. | **Weaker, and marked as W16.** Without a key, that request is identical to a retry after a dead connection, which promise 6 covers and a new test requires. |
+| `TestOperatorTokenKeepsItsStateAcrossAKeyRotation` has a generated secret. | As strict for that. For a chosen secret the revocation is still required, and the admission while its publisher is down is **marked as W38.** |
+| One worker for the auditor's outage, one thread for tests in virtual time, and no vote of the term's publisher in a mock's proof | No assertion changed. |
+| Helper functions of the store, volume, dashboard, successor and registrar tests | As strict. |
