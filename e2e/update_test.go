@@ -81,6 +81,19 @@ func TestBaseOfARetiredCommitteeResumesPublishing(t *testing.T) {
 	require.Contains(t, listed, next.String())
 }
 
+func TestLongerIntervalNeedsOnlyTheActingCommittee(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	arguments := []string{"registry", "add", "--network", n.operatorFile, "--yes"}
+	for index := range byte(8) {
+		arguments = append(arguments, identity.NodeID{1, index}.String())
+	}
+	requireSuccess(t, arguments...)
+	n.updateNetwork("--round-interval=2s")
+	n.requirePublication(1000)
+}
+
 func TestRegistryKeyRotationKeepsTheActingCommittee(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)

@@ -248,8 +248,10 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats []identity.NodeID, err error) {
 	// A longer interval means a window of fewer rounds, so a NewestRound that is too low would prune early.
 	if u.Change.Interval > u.Network.Interval && !u.needsBase() {
-		if err := members.checkAnswers(u.registry.GetCommittee()); err != nil {
-			return nil, fmt.Errorf("a longer --round-interval needs the network's newest round, but %w", err)
+		for _, committee := range members.listConsentingCommittees() {
+			if err := members.checkAnswers(committee); err != nil {
+				return nil, fmt.Errorf("a longer --round-interval needs the network's newest round, but %w", err)
+			}
 		}
 		if err := u.confirmLostVotes(members, "may expire early"); err != nil {
 			return nil, err

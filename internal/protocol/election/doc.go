@@ -27,7 +27,8 @@
 //
 // With under half of the voters intact, a poll needs the reply of every registered
 // seat. No timeout replaces those, because a wiped network looks like a new one. Only
-// LaunchConfirmed does. If that committee has signed rounds, an election always needs it.
+// LaunchConfirmed does. An election always needs it if that committee has signed rounds,
+// or if no round is known and some member has no seat.
 package election
 
 import (

@@ -74,6 +74,33 @@ func TestWipedFirstCommitteeWaitsForTheRegisteredOne(t *testing.T) {
 	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
 }
 
+func TestWipedCommitteeDoesNotStartASecondChainWhileMembersWithoutASeatAreDown(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.Nodes...)
+	first, seatless := network.Registry, registerNodes(network, 2)
+	network.Run(2 * engine.DirectoryDelay)
+	// The successor of an empty registry carries its seats as the first committee.
+	empty, err := membership.SignRegistry(network.GetRegistryKey(), network.GetParameters().NetworkID, 1, nil)
+	require.NoError(t, err)
+	network.Registry, err = membership.SignSeatedRegistry(network.GetRegistryKey(), network.GetParameters().NetworkID,
+		network.Registry.GetHead().Version+1, network.Registry.ListMembers(), first.GetCommittee().Seats, empty)
+	require.NoError(t, err)
+	startAll(slices.Concat(network.FullNodes, seatless)...)
+	publisher.Restart(publisher.Store)
+	committed := publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+
+	protocoltest.KillAll(network.Nodes...)
+	wipeDisks(publisher, network.FullNodes...)
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+	startAll(seatless...)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 3))
+	require.Equal(t, committed.ID, publisher.WaitForTerm().Parent.ID)
+}
+
 func TestLaunchNeedsAConfirmationOnlyWithAbsentVoters(t *testing.T) {
 	for absentCount := range 2 {
 		network, publisher := newNetwork(t, 5)

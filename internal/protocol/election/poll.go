@@ -169,10 +169,12 @@ func (c *Candidate) selectCommittee(answers replies, voters electorate) *knownCo
 func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replies, voters electorate) bool {
 	votes := answers.countVotes(incumbent, voters)
 	isInformed := c.hasAllHistory(votes, answers, voters)
-	if c.known.isActive(incumbent) {
+	if isInformed && !votes.isHalfIntact() && !voters.isLaunchConfirmed {
 		// The registry may be restored too, and the few intact voters may have missed a later committee.
-		isInformed = isInformed && (votes.isHalfIntact() || voters.isLaunchConfirmed)
-	} else if !c.known.hasActed(incumbent) {
+		// Members without a seat are not polled, and may have the rounds that no voter has.
+		isInformed = !c.known.isActive(incumbent) && (c.known.getParent() != nil || !voters.hasMemberWithoutSeat())
+	}
+	if !c.known.hasActed(incumbent) {
 		isInformed = isInformed || voters.isLaunchConfirmed
 	}
 	return votes.hasConsent() && isInformed && (!votes.dependsOnDisks() || c.hasAwaitedSilentVoters(votes))

@@ -75,7 +75,7 @@ func (c *Candidate) ListProblems() []health.Problem {
 			"and %d that may know newer rounds have not answered, such as %s.", len(silent), silent[0]).
 			WithRemedy("Start those members. If they have never run, use 'colonnade network launch'.")
 	case status.PendingLaunch != nil:
-		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because most voters have new or restored disks, so the registry may be outdated.").
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because most voters have new or restored disks, so other members may know newer rounds.").
 			WithRemedy("Start all members, and run 'colonnade network launch' with the newest registry.")
 	case quorum.Quorum == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no committee.").
