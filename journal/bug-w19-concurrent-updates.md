@@ -16,5 +16,6 @@ Letting nodes converge on the higher hash was rejected on paper: a replaced regi
 **Limit and cost.** Commands that reach different first nodes can still split the network, which is then reported, and the manual has the repair. Sending waits up to 2 s if the first node is down.
 
 **Review.** A second model agrees with the limit. A command that signs an update asks for confirmation unless an election quorum answers, so two sides of a partition both proceed only after a confirmation, or when one sends an update that an interrupted command has signed. Refusing without a quorum would also refuse the updates that restore one, such as new bootstrap nodes and `--replace-committee`.
+A model tester then found that no node reported a conflict if one side had more updates, as after a key rotation. The side that is ahead now compares the hash of the other's version; `TestConflictingUpdateOfAnEarlierVersionIsReported` fails without that.
 
 **Tests.** `TestConcurrentUpdatesNeverShareAVersion` and `TestNodeWithAConflictingUpdateReportsItAndIsNotBanned` fail without the fix. `TestOnlyOneSideOfAPartitionAcceptsAnUpdate` is expected to fail.

@@ -155,10 +155,15 @@ func (f *File) GetConfigurationHash() round.Hash {
 
 // GetShortConfigurationHash returns the first 8 bytes of GetConfigurationHash, or 0 without an update.
 func (f *File) GetShortConfigurationHash() uint64 {
-	if len(f.updates) == 0 {
+	return f.GetShortHashOfVersion(f.GetConfigurationVersion())
+}
+
+// GetShortHashOfVersion returns what GetShortConfigurationHash was at version, or 0 if f lacks that version.
+func (f *File) GetShortHashOfVersion(version uint64) uint64 {
+	if version == 0 || version > uint64(len(f.updates)) {
 		return 0
 	}
-	return binary.BigEndian.Uint64(f.updates[len(f.updates)-1].hash[:])
+	return binary.BigEndian.Uint64(f.updates[version-1].hash[:])
 }
 
 // WithoutUpdates returns the file as it is before its first update.

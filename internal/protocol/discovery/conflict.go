@@ -8,9 +8,10 @@ import (
 // minConflictCount members must claim another update before the node reports a conflict.
 const minConflictCount = 2
 
-// conflictsWith reports whether the peer claims another update with the version of file.
+// conflictsWith reports whether the peer claims another update for a version that file has.
 func (p *peerState) conflictsWith(file *network.File) bool {
-	return p.configurationVersion == file.GetConfigurationVersion() && p.configurationHash != 0 && p.configurationHash != file.GetShortConfigurationHash()
+	own := file.GetShortHashOfVersion(p.configurationVersion)
+	return own != 0 && p.configurationHash != 0 && p.configurationHash != own
 }
 
 func (s *Service) listConflicts() []health.Problem {
@@ -24,5 +25,5 @@ func (s *Service) listConflicts() []health.Problem {
 		return nil
 	}
 	return []health.Problem{health.ConfigurationConflict.NewProblem(
-		"%d members have another update than this node for configuration %d.", conflictCount, file.GetConfigurationVersion())}
+		"%d members have another update than this node for configuration %d or an earlier one.", conflictCount, file.GetConfigurationVersion())}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -165,6 +166,27 @@ func TestNodeWithAConflictingUpdateReportsItAndIsNotBanned(t *testing.T) {
 	c.waitForConfiguration(1)
 	require.Len(t, n.context.CollectProblems(), 1)
 	require.Empty(t, c.nodes[0].context.CollectProblems(), "one member's claim")
+}
+
+// A key rotation takes two updates, so the two sides have different versions.
+func TestConflictingUpdateOfAnEarlierVersionIsReported(t *testing.T) {
+	c := startCluster(t, 4, 1)
+	behind := c.nodes[2:]
+	conflicting, err := c.File.SignUpdate(c.RegistryKey, network.Change{MaxRows: 64})
+	require.NoError(t, err)
+	for _, n := range behind {
+		n.stop()
+	}
+	for version := range uint64(2) {
+		c.publishUpdate(network.Change{MaxRows: 2})
+		c.waitForConfiguration(1 + version)
+	}
+	for _, n := range behind {
+		n.config.Network = conflicting
+	}
+	startNodes(behind...)
+	c.runFor(20 * time.Second)
+	require.True(t, health.HasProblem(c.nodes[0].context.CollectProblems(), health.ConfigurationConflict.Code))
 }
 
 func TestRevokedKeyMakesNoPublisher(t *testing.T) {
