@@ -82,12 +82,12 @@ func (n *Node) GetRound(ctx context.Context, number round.Number) (RoundState, e
 
 func (n *Node) readRoundState(view serving.View, number round.Number) (RoundState, error) {
 	state := RoundState{ID: round.ID{Number: number}, Status: VerdictPending}
-	// A header can be lost or restored during the listing.
-	mayHaveVerdict := number <= view.NewestRound && n.disk.MayHaveVerdict(number)
+	// A header can be lost or restored during the listing. A quarantined round can be above view.NewestRound.
+	mayHaveVerdict := n.disk.MayHaveVerdict(number)
 	stored, err := n.findRound(view, number)
 	variant, isStored := view.SelectVariant(stored, round.Hash{})
 	if !isStored {
-		if err == nil && (mayHaveVerdict || number <= view.NewestRound && n.disk.MayHaveVerdict(number)) {
+		if err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)) {
 			err = n.refuseUnreadRound(number, store.ErrNotFound)
 		}
 		return state, err

@@ -42,12 +42,24 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 			}
 		}
 		if err == nil {
-			return tip, nil
+			if err = s.checkCommittedRound(tip); err == nil {
+				return tip, nil
+			}
+			ids = s.forgetAnswers() // The checkpoint may have been committed during the poll.
 		}
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("%w; if the others never started or are gone for good, add --replace-committee", err)
 		}
 	}
+}
+
+// checkCommittedRound fails if a committed round is after tip, which may be nil. A voter keeps its vote while its log is unreadable.
+func (s *memberScan) checkCommittedRound(tip *round.Header) error {
+	proven := s.checkpoints.getProven(s.file)
+	if proven == nil || proven.Round.Number == 0 || tip != nil && (proven.Round.Number <= tip.Number || proven.IsAbandonedBy(tip)) {
+		return nil
+	}
+	return fmt.Errorf("round %d is committed, but no member that answered can read its header; start or repair a node that has it", proven.Round.Number)
 }
 
 // findAuthenticTip returns the newest header, or nil, and the last certificate of

@@ -1,15 +1,19 @@
 package registrar
 
 import (
+	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // A large registry of the previous release has no committee, and so 0 of 0 voters answer.
@@ -33,4 +37,23 @@ func TestRestoredCommitteeNeedsTheAnswersOfTheRegisteredOne(t *testing.T) {
 	require.ErrorContains(t, s.checkSilentVoters(nil), "8 silent voters")
 	s.isVoteIntact[s.acting.Seats[1]] = true
 	require.NoError(t, s.checkSilentVoters(nil))
+}
+
+func TestRotationRefusesABaseBeforeACommittedRound(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+	s := scanMocks(t, n)
+	s.isVoteIntact, s.oldestRounds = map[identity.NodeID]bool{}, map[identity.NodeID]round.Number{}
+	s.checkpoints.signed = map[identity.NodeID]*checkpoint.Checkpoint{}
+	_, err := s.findFinalHeader(t.Context(), 0)
+	require.NoError(t, err)
+
+	committed := &checkpoint.Checkpoint{Contents: checkpoint.Contents{Round: round.ID{Number: 5}, Term: round.Term{Counter: 100}}}
+	s.checkpoints.proof = &checkpoint.Proof{Checkpoint: committed}
+	s.checkpoints.proof.Committee = n.Registry.GetCommittee()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = s.findFinalHeader(ctx, 0)
+	require.Error(t, err)
+	require.ErrorContains(t, s.checkCommittedRound(getHeader(4)), "round 5 is committed")
+	require.NoError(t, s.checkCommittedRound(getHeader(5)))
 }

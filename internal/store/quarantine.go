@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"path/filepath"
-	"slices"
 	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -44,10 +43,11 @@ func (d *Disk) quarantineSegment(failed *segment) {
 	_ = failed.loadAllItems() // It records its own failure.
 }
 
-func (d *Disk) isQuarantined(number round.Number) bool {
-	return slices.ContainsFunc(d.quarantine.listSegments(), func(quarantined *segment) bool {
-		return quarantined.logBytes.Load() > 0 && quarantined.getRange().Contains(number)
-	})
+// isQuarantined reports whether a quarantined log may hold a round. Its index usually excludes the rounds that are not released yet.
+func (d *Disk) isQuarantined(number round.Number) (isHeld bool) {
+	source := &Disk{segments: d.quarantine}
+	err := source.inspectSegment(number, func(stored *catalog) { isHeld = len(stored.getVariants(number)) > 0 })
+	return isHeld || err != nil
 }
 
 // canRewriteFormat tells one bad file from a failure of the whole disk.

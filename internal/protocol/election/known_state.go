@@ -47,6 +47,13 @@ func (k *knownState) getCheckpoint() *checkpoint.Checkpoint {
 	return newest
 }
 
+// lacksCheckpointHeader reports whether a term would reuse the round numbers of getCheckpoint.
+// Only lost or unreadable logs on several nodes leave a checkpoint without its header.
+func (k *knownState) lacksCheckpointHeader() bool {
+	newest, parent := k.getCheckpoint(), k.getParent()
+	return newest != nil && newest.Round.Number > 0 && (parent == nil || parent.Number < newest.Round.Number)
+}
+
 // addCheckpoint verifies and adds a reported checkpoint, which may be empty.
 func (k *knownState) addCheckpoint(encoded []byte) error {
 	if len(encoded) == 0 || slices.Equal(encoded, k.signed.Encode()) {

@@ -80,6 +80,11 @@ func (c *Candidate) ListProblems() []health.Problem {
 	case quorum.Quorum == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no committee.").
 			WithRemedy("Send the registry with 'colonnade registry send'. One of more than %d members needs 'colonnade registry committee --reseat'.", membership.MaxCommitteeSize)
+	case status.State == StateElecting && quorum.ElectionMargin >= 0 && c.known.lacksCheckpointHeader():
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because no connected node can read the header of round %d, "+
+			"which may be acknowledged.", c.known.getCheckpoint().Round.Number).
+			WithRemedy("Start a node that has the round, or repair a disk that has its log. " +
+				"If every copy is gone for good, run 'colonnade network update --replace-committee'.")
 	case status.State == StateElecting && c.lacksFirstCommittee() && c.known.getParent() != nil:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the committee " +
 			"that the last replacement seated are connected, and they may know newer rounds.").WithRemedy(lostVotersRemedy)

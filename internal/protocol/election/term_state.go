@@ -209,9 +209,7 @@ func (c *Candidate) AddProposal(proposed *checkpoint.Checkpoint) {
 func (c *Candidate) RecordProgress() { c.progressAt = c.context.Now }
 
 func (c *Candidate) isElected() bool {
-	// Only the loss of several disks leaves a checkpoint without its header. Its numbers must not be reused.
-	if newest, parent := c.known.getCheckpoint(), c.known.getParent(); newest != nil && newest.Round.Number > 0 &&
-		(parent == nil || parent.Number < newest.Round.Number) {
+	if c.known.lacksCheckpointHeader() {
 		return false
 	}
 	voters := c.getElectorate()

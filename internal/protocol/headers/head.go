@@ -55,6 +55,17 @@ func (s *Syncer) requestNewestHeader(peer identity.NodeID) *request {
 	})
 }
 
+// reloadNewestHeader observes the store's newest header if that was unreadable at the start, since no peer may know it.
+func (s *Syncer) reloadNewestHeader() {
+	var stored *round.Header
+	s.context.RunFunction(core.QueueRead, func(resources core.Resources) { stored = resources.Store.GetNewestHeader() }, func() {
+		// A publisher stores a round before its release, and must not reveal it.
+		if stored.IsNewerThan(s.context.NewestHeader) && (s.ownTerm.IsZero() || stored.Term.Compare(s.ownTerm) > 0) {
+			s.context.ObserveHeader(stored)
+		}
+	})
+}
+
 // compareHeads runs the periodic comparison. A publisher may have released a round
 // that nobody else has, so it compares as often as a member whose round is overdue.
 func (s *Syncer) compareHeads() {

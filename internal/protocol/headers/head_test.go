@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -95,4 +96,18 @@ func listSentHeads(step engine.Step, receiver *engine.Node) (heads []*wire.Chain
 		}
 	}
 	return heads
+}
+
+func TestStoreChangeRevealsTheNewestHeaderUnlessItAwaitsItsRelease(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 1)
+	terms := protocoltest.CollectNotices[core.TermStarted](network.Publisher)
+	network.Run(5 * time.Second)
+	network.RunRounds(1, 1)
+	require.NotEmpty(t, *terms)
+	stored := network.AppendRound(1)
+	for _, node := range []*engine.Node{network.Publisher, network.Members[0]} {
+		network.StoreColumns(stored, round.AllColumns(), node)
+		node.Inject(core.StoreChanged{Rounds: store.Range{First: 2, Last: 2}})
+		require.Equal(t, node != network.Publisher, waitForHeader(network, stored.Header, 1, time.Second))
+	}
 }

@@ -27,8 +27,10 @@ type Syncer struct {
 	context *core.Context
 	// newestHeader is Context.NewestHeader as of the last HeaderVerified notice.
 	newestHeader *round.Header
-	floorRound   round.Number
-	requests     []*request
+	// ownTerm is the last term of this process, or zero.
+	ownTerm    round.Term
+	floorRound round.Number
+	requests   []*request
 	// oldestReports holds the oldest_round of the latest distinct members to reply.
 	oldestReports []oldestReport
 	clockReports  []clockReport
@@ -73,7 +75,10 @@ func (s *Syncer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
 		s.start()
+	case core.TermStarted:
+		s.ownTerm = event.Term
 	case core.StoreChanged:
+		s.reloadNewestHeader()
 		s.context.ScanRange(event.Rounds, s.inspectStoredRound)
 		s.checkTermChanges(event.Rounds.First-1, event.Rounds.Last+1)
 	case core.PeerConnected:

@@ -1,0 +1,82 @@
+package node_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/daemon"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+)
+
+// failLogReads returns a file system on which the only log in dataDirectory is unreadable under any name.
+func failLogReads(t *testing.T, dataDirectory string) *faultfs.FS {
+	paths, err := filepath.Glob(filepath.Join(dataDirectory, node.StoreDirectoryName, "segments", "*.log"))
+	require.NoError(t, err)
+	require.Len(t, paths, 1)
+	damaged, err := os.Stat(paths[0])
+	require.NoError(t, err)
+	fileSystem := faultfs.New()
+	fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if info, err := os.Stat(operation.Path); err == nil && operation.Kind == faultfs.KindRead && os.SameFile(info, damaged) {
+			return syscall.EIO
+		}
+		return nil
+	})
+	return fileSystem
+}
+
+func TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 2, 0)
+	stops := network.StartAll()
+	_, published := network.Publish(100)
+	for _, described := range network.Nodes {
+		devnettest.WaitForAcceptance(t, described, published.Round)
+	}
+	for _, stop := range stops {
+		stop()
+	}
+	var fileSystems []*faultfs.FS
+	var daemons []*daemon.Daemon
+	for index := range network.Nodes {
+		options := network.GetOptions(index)
+		fileSystem := failLogReads(t, options.DataDirectory)
+		options.FS = fileSystem
+		running, _ := network.StartNode(options)
+		fileSystems, daemons = append(fileSystems, fileSystem), append(daemons, running)
+	}
+
+	for _, running := range daemons {
+		_, err := running.GetRound(t.Context(), published.Round)
+		require.ErrorIs(t, err, node.ErrBackfilling)
+		unreleased, err := running.GetRound(t.Context(), published.Round+1000)
+		require.NoError(t, err)
+		require.Equal(t, node.VerdictPending, unreleased.Status)
+	}
+	devnettest.WaitUntil(t, "the publisher reports the missing header", func() bool {
+		status, err := daemons[0].GetStatus(t.Context())
+		require.NoError(t, err)
+		require.Zero(t, status.LatestRound, "a round number was reused")
+		return slices.ContainsFunc(status.Problems, func(problem health.Problem) bool {
+			return strings.Contains(problem.Message, "can read the header of round")
+		})
+	})
+
+	for _, fileSystem := range fileSystems {
+		fileSystem.SetHook(nil)
+	}
+	_, resumed := network.Publish(200)
+	require.Greater(t, resumed.Round, published.Round)
+	for _, described := range network.Nodes {
+		devnettest.WaitForAcceptance(t, described, published.Round)
+	}
+}
