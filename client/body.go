@@ -9,19 +9,26 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // minAnnouncedBytes is the least length that an upload announces. It is the lowest queue
 // limit, and above the false sizes of the files in /proc and /sys.
 const minAnnouncedBytes = 1 << 20
 
-// hashingReader has a mutex because net/http may read a body after Do returns.
+// streamDetachTimeout bounds the wait for a running Read of a stream, which blocks while its producer is idle.
+const streamDetachTimeout = time.Second
+
+// hashingReader is safe for concurrent use, because net/http may read a body after Do returns.
 type hashingReader struct {
-	mutex sync.Mutex
-	// source is nil after detachSource.
-	source io.Reader
-	ctx    context.Context
-	digest hash.Hash
+	source     io.Reader
+	isSeekable bool
+	ctx        context.Context
+	// readSemaphore is held during a Read.
+	readSemaphore chan struct{}
+	isDetached    atomic.Bool
+	digestMutex   sync.Mutex
+	digest        hash.Hash
 	// length can be read while a Read blocks.
 	length atomic.Int64
 	// announcedLength is the result of fixLength.
@@ -29,14 +36,14 @@ type hashingReader struct {
 }
 
 func newHashingReader(ctx context.Context, source io.Reader) *hashingReader {
-	return &hashingReader{ctx: ctx, source: source, digest: sha256.New()}
+	return &hashingReader{ctx: ctx, source: source, digest: sha256.New(), readSemaphore: make(chan struct{}, 1)}
 }
 
 // fixLength returns the length of a large file, and otherwise 0, so that the publisher can refuse
 // it before the upload. Bytes that are appended later are not read. It must precede Read.
 func (r *hashingReader) fixLength() (int64, error) {
 	seeker, start, isSeekable := getPosition(r.source)
-	if !isSeekable {
+	if r.isSeekable = isSeekable; !isSeekable {
 		return 0, nil
 	}
 	if end, err := seeker.Seek(0, io.SeekEnd); err == nil && end-start >= minAnnouncedBytes {
@@ -56,12 +63,14 @@ func getPosition(data io.Reader) (seeker io.ReadSeeker, position int64, isSeekab
 }
 
 func (r *hashingReader) Read(buffer []byte) (int, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.source == nil {
+	r.readSemaphore <- struct{}{}
+	defer func() { <-r.readSemaphore }()
+	if r.isDetached.Load() {
 		return 0, io.ErrClosedPipe
 	}
 	count, err := r.source.Read(buffer)
+	r.digestMutex.Lock()
+	defer r.digestMutex.Unlock()
 	r.digest.Write(buffer[:count])
 	switch length := r.length.Add(int64(count)); {
 	case r.ctx.Err() != nil: // What canceled the call may also have ended the source early.
@@ -74,16 +83,23 @@ func (r *hashingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// detachSource waits for a running Read, and makes later ones fail.
+// detachSource makes later reads fail, and waits for a running one. For a stream, it waits at most streamDetachTimeout.
 func (r *hashingReader) detachSource() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.source = nil
+	r.isDetached.Store(true)
+	var timeout <-chan time.Time
+	if !r.isSeekable {
+		timeout = time.After(streamDetachTimeout)
+	}
+	select {
+	case r.readSemaphore <- struct{}{}:
+		<-r.readSemaphore
+	case <-timeout:
+	}
 }
 
 func (r *hashingReader) getSummary() (length int64, digest [sha256.Size]byte) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.digestMutex.Lock()
+	defer r.digestMutex.Unlock()
 	return r.length.Load(), [sha256.Size]byte(r.digest.Sum(nil))
 }
 

@@ -86,7 +86,8 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // its rounds. After an error the data may still be published. Repeating the call
 // within an hour then returns that copy's reference, unless the publisher had sent
 // a reply that was lost: options.IdempotencyKey covers that case too. Submit waits for
-// a running data.Read, so the caller may rewind data as soon as it returns.
+// a running data.Read, so the caller may rewind data as soon as it returns. If data cannot
+// seek, Submit waits for at most a second, and discards what that Read returns.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
 	if options.IdempotencyKey == "" {
 		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true

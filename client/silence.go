@@ -42,7 +42,7 @@ var defaultHTTPClient = &http.Client{Transport: &http.Transport{
 func (p Publisher) waitForSilence(ctx context.Context, url string, body *hashingReader) error {
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
 	for progressAt, sentBytes := time.Now(), int64(0); waitFor(ctx, timeout/probeCount); {
-		if length := body.length.Load(); length != sentBytes || p.isAnswering(ctx, url) {
+		if length := body.length.Load(); length != sentBytes || !p.isSilent(ctx, url) {
 			progressAt, sentBytes = time.Now(), length
 		} else if time.Since(progressAt) >= timeout {
 			return fmt.Errorf("%w: the one that took the submission has not answered for %s", ErrNoActivePublisher, timeout)
@@ -51,9 +51,16 @@ func (p Publisher) waitForSilence(ctx context.Context, url string, body *hashing
 	return ctx.Err()
 }
 
-// isAnswering accepts any response, because a proxy may forward only submissions.
-func (p Publisher) isAnswering(ctx context.Context, url string) bool {
-	var hasResponse atomic.Bool
-	_, err := p.getTerm(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotFirstResponseByte: func() { hasResponse.Store(true) }}), url)
-	return err == nil || hasResponse.Load()
+// isSilent reports whether a probe of url got no response. Any response counts, because a proxy may forward
+// only submissions. A probe that only waited at the connection limit of HTTPClient shows no silence.
+func (p Publisher) isSilent(ctx context.Context, url string) bool {
+	var hasResponse, isWaitingInPool atomic.Bool
+	_, err := p.getTerm(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GetConn:              func(string) { isWaitingInPool.Store(true) },
+		DNSStart:             func(httptrace.DNSStartInfo) { isWaitingInPool.Store(false) },
+		ConnectStart:         func(string, string) { isWaitingInPool.Store(false) },
+		GotConn:              func(httptrace.GotConnInfo) { isWaitingInPool.Store(false) },
+		GotFirstResponseByte: func() { hasResponse.Store(true) },
+	}), url)
+	return err != nil && !hasResponse.Load() && !isWaitingInPool.Load()
 }

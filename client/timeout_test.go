@@ -1,10 +1,13 @@
 package client_test
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -147,4 +150,40 @@ func TestSizeLimitOfAProxyIsARefusal(t *testing.T) {
 	require.ErrorContains(t, submitInMemory(t, nil, strings.NewReader("data"), func(*http.Request) (int, string, error) {
 		return http.StatusRequestEntityTooLarge, "<html>", nil
 	}), "too_large")
+}
+
+func TestIdleStreamDoesNotHideARefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stream, producer := io.Pipe()
+		defer producer.Close()
+		require.ErrorContains(t, submitInMemory(t, nil, stream, func(request *http.Request) (int, string, error) {
+			if request.Method == http.MethodGet {
+				return answerAsActive(request, 1)
+			}
+			go func() { _, _ = io.Copy(io.Discard, request.Body) }()
+			time.Sleep(30 * time.Second)
+			return http.StatusServiceUnavailable, `{"error": "unavailable"}`, nil
+		}), "unavailable")
+	})
+}
+
+func TestProbeThatWaitsAtAConnectionLimitShowsNoSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		transport := &http.Transport{MaxConnsPerHost: 1, DisableKeepAlives: true, DialContext: func(context.Context, string, string) (net.Conn, error) {
+			conn, server := net.Pipe()
+			go func() {
+				defer server.Close()
+				if request, err := http.ReadRequest(bufio.NewReader(server)); err == nil {
+					_, reply, _ := answerAsActive(request, 1)
+					if request.Method == http.MethodPost {
+						time.Sleep(5 * client.DefaultFailoverTimeout)
+					}
+					fmt.Fprintf(server, "HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%s", len(reply), reply)
+				}
+			}()
+			return conn, nil
+		}}
+		_, err := client.Publisher{URL: "http://first", HTTPClient: &http.Client{Transport: transport}}.Publish(t.Context(), strings.NewReader("data"))
+		require.NoError(t, err)
+	})
 }

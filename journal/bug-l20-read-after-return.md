@@ -16,7 +16,7 @@ Every upload detaches the caller's reader before it returns.
 
 ## Cost
 
-A failed call waits for a `Read` that is running, as on an idle pipe.
+A failed call waits for a `Read` that is running, on a stream for at most a second.
 
 ## Test
 
