@@ -12,7 +12,7 @@ Events are small, so writes fit into the socket's buffer and no deadline applied
 
 ## Fix
 
-Accepted connections have the stall timeout as their `TCP_USER_TIMEOUT`.
+Event streams have the stall timeout as their `TCP_USER_TIMEOUT`.
 
 ## Cost
 
@@ -20,4 +20,4 @@ Other systems than Linux keep their own retransmission limit.
 
 ## Test
 
-`TestUnacknowledgedResponseHasTheStallTimeout` failed before the fix.
+`TestOnlyAnEventStreamHasAUserTimeout` failed before the fix.

@@ -46,10 +46,24 @@ var defaultConnectionLimits = connectionLimits{
 	maxCount: 3 * publisher.MaxSubmissionCount, evictionAge: 500 * time.Millisecond, stallTimeout: 30 * time.Second, unreadBodyTimeout: 2 * time.Second,
 }
 
+// connectionKey is the context key of a request's *connection.
+type connectionKey struct{}
+
+// limitUnacknowledgedTime closes the connection of request once sent data is unacknowledged for the stall timeout.
+// Small writes to an unreachable client never block, so no deadline would end an event stream. It does
+// not suit other replies, because it also ends a slow reader whose receive window stays closed that long.
+func limitUnacknowledgedTime(request *http.Request) {
+	c := request.Context().Value(connectionKey{}).(*connection)
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			tcp.SetUserTimeout(raw, c.listener.limits.stallTimeout)
+		}
+	}
+}
+
 // applyLimits sets the timeouts of server and wraps its handler. The server must
 // serve only the returned listener.
 func (l connectionLimits) applyLimits(server *http.Server, listener net.Listener) net.Listener {
-	type connectionKey struct{}
 	server.ReadHeaderTimeout, server.IdleTimeout = l.stallTimeout, l.stallTimeout
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
 		return context.WithValue(ctx, connectionKey{}, conn)
@@ -80,12 +94,6 @@ func (l *evictingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
-	}
-	if socket, ok := conn.(syscall.Conn); ok {
-		// Small writes to an unreachable client never block, so no deadline would end an event stream.
-		if raw, err := socket.SyscallConn(); err == nil {
-			tcp.SetUserTimeout(raw, l.limits.stallTimeout)
-		}
 	}
 	accepted := &connection{Conn: conn, listener: l}
 	for !l.admitConnection(accepted) {
