@@ -135,6 +135,9 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 	if err == nil {
 		result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	}
+	if err == nil && len(result.LostRounds) > 0 && r.client != nil {
+		err = r.checkReach(ctx)
+	}
 	if err != nil {
 		return Audit{}, err
 	}

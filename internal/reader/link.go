@@ -32,6 +32,8 @@ type linkMonitor struct {
 	// outageDuration is the silence that may have made a request time out.
 	outageDuration            time.Duration
 	receivedAt, outageEndedAt time.Time
+	// reachConfirmedAt is when checkReach last passed, or zero if it has failed since.
+	reachConfirmedAt time.Time
 	// watcherCount calls of watchLink share the task that stopProbes ends.
 	watcherCount int
 	stopProbes   func()
@@ -117,9 +119,23 @@ func (r *Reader) confirmFailure(ctx context.Context, check func() (hasPassed boo
 	return errLinkDown
 }
 
-// ConfirmAbsence returns the error of read, which it repeats after an outage of this
-// client's link. It adds ErrAbsent to an ErrUnavailable that no such outage explains.
+// ConfirmAbsence returns the error of read, which it repeats after a total or partial outage of
+// this client's link. It adds ErrAbsent to an ErrUnavailable that no such outage explains.
 func (r *Reader) ConfirmAbsence(ctx context.Context, read func() error) error {
+	// A partial outage may have ended with the failed read, so checkReach must pass before it and after it.
+	for wasConfirmed := r.isReachConfirmed(); ; wasConfirmed = true {
+		failure := r.readThroughOutages(ctx, read)
+		if !errors.Is(failure, ErrAbsent) || r.client == nil {
+			return failure
+		}
+		if err := r.checkReach(ctx); err != nil || wasConfirmed {
+			return cmp.Or(err, failure)
+		}
+	}
+}
+
+// readThroughOutages is ConfirmAbsence for total outages.
+func (r *Reader) readThroughOutages(ctx context.Context, read func() error) error {
 	var failure error
 	err := r.confirmFailure(ctx, func() bool {
 		failure = read()

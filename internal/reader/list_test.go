@@ -133,3 +133,34 @@ func TestConnectedClientNamesALostRound(t *testing.T) {
 		require.ErrorContains(t, lister.ListRounds(t.Context()), "round 1 is lost")
 	})
 }
+
+func TestClientThatReachesOneMemberLosesNoRoundWhileTheNetworkSeals(t *testing.T) {
+	for _, isSealing := range []bool{true, false} {
+		runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+			first := n.commitEntry(round.ID{}, time.Now())
+			// The release time keeps this round recent throughout the list.
+			newest := n.commitEntry(first.ID, time.Now().Add(10*time.Minute))
+			if isSealing {
+				n.StoreCertificate(newest) // The first mock gets it.
+			}
+			r := n.openReader(8)
+			_, err := r.ReadCheckpoint(t.Context())
+			require.NoError(t, err)
+			n.hideRound(first, 0)
+			for _, mock := range n.Mocks[1:] {
+				mock.Stop()
+			}
+			lister, lostCount := n.newLister(listing.ReaderSource{Reader: r}, new([]round.Number)), 0
+			lister.OnLost = func(*listing.LostRoundError) { lostCount++ }
+			if err := lister.ListRounds(t.Context()); isSealing {
+				require.ErrorContains(t, err, "reaches few of its voters")
+				require.Zero(t, lostCount)
+				_, err = r.Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+				require.ErrorContains(t, err, "reaches few of its voters")
+			} else {
+				require.NoError(t, err)
+				require.Equal(t, 1, lostCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package reader
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+const (
+	// reachSampleCount is the number of random voters that checkReach asks.
+	reachSampleCount = 31
+	// A seal shows that a quorum is up for sealLifetimeIntervals after the newest release.
+	sealLifetimeIntervals = 3
+)
+
+var errPartialReach = fmt.Errorf("%w: the network seals new rounds, but this client reaches few of its voters", ErrUnavailable)
+
+func (r *Reader) isReachConfirmed() bool {
+	r.link.mutex.Lock()
+	defer r.link.mutex.Unlock()
+	return r.scheduler.getTime().Sub(r.link.reachConfirmedAt) < r.timeout
+}
+
+// checkReach fails if this client reaches few voters although a quorum is up. If none is up,
+// the silent members may be gone for good, so a caller must be able to go on without them.
+func (r *Reader) checkReach(ctx context.Context) (err error) {
+	if !r.reachesQuarterOfVoters(ctx) {
+		err = r.checkNotSealing(ctx)
+	}
+	r.link.mutex.Lock()
+	defer r.link.mutex.Unlock()
+	if r.link.reachConfirmedAt = (time.Time{}); err == nil {
+		r.link.reachConfirmedAt = r.scheduler.getTime()
+	}
+	return err
+}
+
+// reachesQuarterOfVoters is true if the voters are not known. A quorum is over half of them, so a sample almost never misses it.
+func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
+	proof, directory := r.getProof(), r.getCachedDirectory()
+	if proof == nil || directory == nil {
+		return true
+	}
+	voters := proof.Committee.ListVoters(directory)
+	order := r.scheduler.newRandom().Perm(len(voters))[:min(len(voters), reachSampleCount)]
+	ctx, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
+	defer cancel()
+	var answerCount atomic.Int64
+	isSufficient := func() bool { return 4*int(answerCount.Load()) > len(order) }
+	r.runHedged(ctx, len(order), func(index int) bool {
+		if voter := directory.GetRecord(voters[order[index]]); voter != nil {
+			if _, err := r.ReadHeadersFrom(ctx, voter, 0, 1); err == nil {
+				answerCount.Add(1)
+			}
+		}
+		return isSufficient()
+	})
+	return isSufficient()
+}
+
+// checkNotSealing returns errPartialReach if the newest round is recent, and it or its parent is sealed.
+func (r *Reader) checkNotSealing(ctx context.Context) error {
+	answers, err := r.collectNewestHeaders(ctx, newestQuorum)
+	newest := round.SelectNewest(answers.headers)
+	if err != nil || newest == nil || r.scheduler.getTime().Sub(newest.ReleasedAt) > sealLifetimeIntervals*r.GetNetwork().Interval {
+		return err
+	}
+	sources := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool {
+		_, hasAnswered := answers.oldestRounds[node.NodeID]
+		return !hasAnswered
+	})
+	if r.isSealedOrCertified(ctx, sources, newest.ID) || newest.Number > 1 && r.isSealedOrCertified(ctx, sources, newest.GetParentID()) {
+		return errPartialReach
+	}
+	return context.Cause(ctx)
+}
