@@ -90,3 +90,14 @@ func TestUnmarkedGeneratedKeyDoesNotHideARetry(t *testing.T) {
 	})
 	require.Equal(t, 2, countPublished(t, active))
 }
+
+func TestEqualBytesAreANewSubmissionAfterAShutdownThatFollowsTheReply(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 0)
+	stops := network.StartAll()
+	_, first := network.Publish(100)
+	stops[0]()
+	network.StartNode(network.GetOptions(0))
+	_, second := network.Publish(100)
+	require.NotEqual(t, first.Reference, second.Reference)
+}

@@ -33,7 +33,16 @@ func (n *Node) openPublisher() (err error) {
 		Parameters: n.config.Parameters, MaxQueueBytes: n.Config.GetMaxQueueBytes(), Now: n.Now,
 		Inject: n.Inject,
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() error {
+		if err := n.publisher.RecordDeliveries(); err != nil {
+			n.Logger.Warn("cannot record the last replies, so their bytes count as retries after the next start", "error", err)
+		}
+		return nil
+	})
+	return nil
 }
 
 // isAwaitingRelease reports whether the publisher stored a round and stopped

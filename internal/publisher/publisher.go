@@ -92,6 +92,8 @@ type Publisher struct {
 	waiterCounts map[string]int
 	// lastUploads has the upload.injected of each namespace's newest upload, until that is closed.
 	lastUploads map[string]chan struct{}
+	// deliveries holds those of the last deliveryLifetime, oldest first.
+	deliveries []delivery
 }
 
 // Open recovers the queue. It starts no goroutine.
@@ -208,7 +210,8 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	case err == nil:
 		isDelivered.Store(true)
 		p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
-		// This fails only if the machine has stopped. The same bytes then remain a retry.
+		p.addDelivery(result)
+		// This fails only if the machine has stopped. RecordDeliveries then stores the delivery.
 		_ = p.options.Inject(context.WithoutCancel(ctx), publishing.Delivered{Acknowledgement: result})
 		return result, nil
 	}
