@@ -9,3 +9,5 @@
 **Cost.** Nodes and clients of earlier releases refuse an update above 128 KiB, so they must be upgraded before a rotation with about 2,000 gaps or more.
 
 **Test.** `TestLargestBaseFitsAnUpdateAndItsReply` fails with the old limit.
+
+The reproducer waited for 2,080 gaps, which the spacing of [W35](bug-w35-gap-overflow.md) prevents. It now also goes on after 200 restarts at that limit.
