@@ -372,7 +372,7 @@ type TokenEntry struct {
 	Hash                 []byte `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
 	CreatedAtUnixSeconds int64  `protobuf:"varint,3,opt,name=created_at_unix_seconds,json=createdAtUnixSeconds,proto3" json:"created_at_unix_seconds,omitempty"`
 	IsRevoked            bool   `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
-	// For an operator's token, the node whose token file holds it.
+	// For an operator's token, the node whose token file holds it. All bits are inverted unless hash is an HMAC.
 	Publisher     []byte `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -446,7 +446,7 @@ func (x *TokenEntry) GetPublisher() []byte {
 // OperatorToken asks the active publisher to put the sender's operator token into the table.
 type OperatorToken struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The hash of the sender's entry in the table or, if it has none, the HMAC of the secret under the publisher key.
+	// The HMAC of the secret under the publisher key or, if the sender's entry in the table is revoked, that entry's hash.
 	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
 	// The Argon2id hash of a generated secret, or that HMAC of any other. It is empty if the sender knows only format version 3.
 	SecretHash []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`

@@ -51,6 +51,9 @@ type operatorHashes struct {
 	owner round.Hash
 }
 
+// isOfFormatVersion3 reports whether a publisher of that version announced h, which then has only keyed.
+func (h operatorHashes) isOfFormatVersion3() bool { return h.secret == round.Hash{} }
+
 func (c Credential) computeHMAC(key []byte) round.Hash {
 	digest := hmac.New(sha256.New, key)
 	digest.Write([]byte(operatorDomain + c.Secret))
@@ -84,12 +87,20 @@ func (t Token) isOfFormatVersion3() bool {
 	return !bytes.HasPrefix(t.Publisher[:], t.Hash[publisherOffset:])
 }
 
+// applyKeyedRevocation returns token, revoked if its publisher's entry of format version 3 for the
+// same secret is. Only that entry is revoked when a token file is replaced under a publisher of that version.
+func (t Table) applyKeyedRevocation(token Token, hashes operatorHashes) Token {
+	keyed, _ := t.findToken(hashes.keyed)
+	token.IsRevoked = token.IsRevoked || keyed.IsRevoked && keyed.Publisher == token.Publisher
+	return token
+}
+
 // findOperatorToken returns an entry of the secret. It is a revoked one only if all are.
 func (t Table) findOperatorToken(hashes operatorHashes) (found Token, isFound bool) {
 	for _, token := range t.selectTokens(Token.IsOperator) {
 		expected := hashes.newToken(token.Publisher).Hash
 		if (!isFound || found.IsRevoked) && bytes.Equal(token.Hash[:ownerOffset], expected[:ownerOffset]) {
-			found, isFound = token, true
+			found, isFound = t.applyKeyedRevocation(token, hashes), true
 		}
 	}
 	if isFound {
@@ -102,7 +113,7 @@ func (t Table) findOperatorToken(hashes operatorHashes) (found Token, isFound bo
 func (t Table) resolveOperatorToken(publisher identity.NodeID, hashes operatorHashes) (_ Token, isRecorded bool) {
 	token := hashes.newToken(publisher)
 	if recorded, isRecorded := t.findToken(token.Hash); isRecorded {
-		return recorded, true
+		return t.applyKeyedRevocation(recorded, hashes), true
 	}
 	shared, _ := t.findOperatorToken(hashes)
 	token.IsRevoked = shared.IsRevoked || slices.ContainsFunc(t.selectRevoked(), token.hasSameOwner)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -32,9 +33,12 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		delete(k.operatorHashes, event.Peer)
 	case core.MessageReceived:
-		if message, isToken := event.Message.(*wire.OperatorToken); isToken && len(message.SecretHash) > 0 {
+		if message, isToken := event.Message.(*wire.OperatorToken); isToken {
 			if record := k.context.Directory.GetRecord(event.Peer); record != nil && record.IsPublisher {
-				k.operatorHashes[event.Peer] = operatorHashes{secret: round.Hash(message.SecretHash), keyed: round.Hash(message.Hash), owner: round.Hash(message.OwnerHash)}
+				hashes := operatorHashes{keyed: round.Hash(message.Hash)}
+				copy(hashes.secret[:], message.SecretHash)
+				copy(hashes.owner[:], message.OwnerHash)
+				k.operatorHashes[event.Peer] = hashes
 			}
 		}
 	}
@@ -43,43 +47,71 @@ func (k *Keeper) HandleEvent(event core.Event) {
 // announceOperatorToken runs periodically, since either side may learn only later
 // that the other is a publisher.
 func (k *Keeper) announceOperatorToken() {
-	hashes := k.operator.getHashes(k.context.Config)
-	if token, isRecorded := k.table.resolveOperatorToken(k.context.Config.NodeID, hashes); isRecorded {
-		hashes.keyed = token.Hash // A publisher that is not upgraded yet revokes the sender's other entries.
-	}
+	announcement := k.newAnnouncement()
 	for _, record := range k.context.Directory.ListPublishers() {
 		if k.context.Peers.Get(record.NodeID) != nil {
-			k.context.Send(record.NodeID, &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:]})
+			k.context.Send(record.NodeID, announcement)
 		}
 	}
 }
 
+func (k *Keeper) newAnnouncement() *wire.OperatorToken {
+	hashes := k.operator.getHashes(k.context.Config)
+	if token, isRecorded := k.table.resolveOperatorToken(k.context.Config.NodeID, hashes); isRecorded && token.IsRevoked {
+		hashes.keyed = token.Hash // A publisher of format version 3 would record an unknown HMAC as valid.
+	}
+	return &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:]}
+}
+
 // listOperatorChanges returns what makes the table hold each publisher's current
 // operator token, and no other. A network that has only had one publisher needs no entry.
+// While a publisher of format version 3 is connected, each secret also gets an entry that it can check.
 func (k *Keeper) listOperatorChanges() Table {
 	config, publishers := k.context.Config, k.context.Directory.ListPublishers()
 	recorded := k.table.selectTokens(Token.IsOperator).mergeTable(k.listUndecided().selectTokens(Token.IsOperator))
 	changes := recorded.revokeTokens(func(token Token) bool { return !token.IsRevoked && k.isFormerPublisher(token.Publisher) })
 	isKeyRotated := slices.ContainsFunc(config.EarlierConfigurations, func(earlier round.Configuration) bool { return earlier.IsRevoked })
+	isMixed := slices.ContainsFunc(publishers, func(record *membership.Record) bool {
+		hashes, isKnown := k.operatorHashes[record.NodeID]
+		return isKnown && hashes.isOfFormatVersion3()
+	})
+	addToken := func(token Token) {
+		_, isRecorded := recorded.findToken(token.Hash)
+		if !isRecorded && (len(publishers) > 1 || len(recorded) > 0) && len(recorded) < maxOperatorTokenCount {
+			token.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
+			changes = append(changes, token)
+		}
+	}
 	for _, record := range publishers {
 		hashes, isKnown := k.operatorHashes[record.NodeID]
 		if record.NodeID == config.NodeID && k.operator.Secret != "" {
 			hashes, isKnown = k.operator.getHashes(config), true
 		}
-		current, isRecorded := recorded.resolveOperatorToken(record.NodeID, hashes)
-		if !isKnown || isRecorded {
+		if !isKnown {
 			continue
 		}
-		changes = append(changes, recorded.revokeTokens(func(token Token) bool {
-			return token.Publisher == record.NodeID && token.Hash != hashes.keyed && !token.hasSameOwner(current) && !token.IsRevoked
-		})...)
-		// In format version 3, a sole publisher's valid token has no entry.
-		if len(publishers) > 1 && isKeyRotated && recorded.mayRevokeUnderEarlierKey(record.NodeID, hashes) {
-			current.IsRevoked = true
+		own := recorded.selectTokens(func(token Token) bool { return token.Publisher == record.NodeID })
+		isOtherValid := func(token Token) bool { return token.Hash != hashes.keyed && !token.IsRevoked }
+		keyed := Token{Name: round.DefaultNamespace, Hash: hashes.keyed, Publisher: record.NodeID}
+		if hashes.isOfFormatVersion3() {
+			changes = append(changes, own.revokeTokens(func(token Token) bool { return isOtherValid(token) && token.isOfFormatVersion3() })...)
+			// After a key rotation, the HMAC of a revoked secret is unknown too.
+			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
+				addToken(keyed)
+			}
+			continue
 		}
-		if (len(publishers) > 1 || len(recorded) > 0) && len(recorded) < maxOperatorTokenCount {
-			current.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
-			changes = append(changes, current)
+		current, isRecorded := recorded.resolveOperatorToken(record.NodeID, hashes)
+		if !isRecorded {
+			changes = append(changes, own.revokeTokens(func(token Token) bool { return isOtherValid(token) && !token.hasSameOwner(current) })...)
+			// In format version 3, a sole publisher's valid token has no entry.
+			if len(publishers) > 1 && isKeyRotated && recorded.mayRevokeUnderEarlierKey(record.NodeID, hashes) {
+				current.IsRevoked = true
+			}
+			addToken(current)
+		}
+		if isMixed && !current.IsRevoked {
+			addToken(keyed)
 		}
 	}
 	return changes

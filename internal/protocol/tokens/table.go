@@ -48,9 +48,21 @@ func (t Token) encodeEntry() *wire.TokenEntry {
 		Name: t.Name, Hash: t.Hash[:], CreatedAtUnixSeconds: max(0, t.CreatedAt.Unix()), IsRevoked: t.IsRevoked,
 	}
 	if t.IsOperator() {
+		if !t.isOfFormatVersion3() {
+			t = t.invertPublisher()
+		}
 		entry.Publisher = t.Publisher[:]
 	}
 	return entry
+}
+
+// invertPublisher converts between a token and its encoded form, which hides it from a publisher
+// of format version 3. That revokes all entries with a node's ID but the HMAC, the only one that it can check.
+func (t Token) invertPublisher() Token {
+	for index := range t.Publisher {
+		t.Publisher[index] ^= 0xff
+	}
+	return t
 }
 
 // getEncodedBytes bounds what t adds to a wire.ReservedRecord.
@@ -166,6 +178,9 @@ func DecodeEntries(entries []*wire.TokenEntry) (table Table) {
 			CreatedAt: time.Unix(entry.CreatedAtUnixSeconds, 0), IsRevoked: entry.IsRevoked,
 		}
 		copy(token.Publisher[:], entry.Publisher)
+		if inverted := token.invertPublisher(); token.IsOperator() && !inverted.isOfFormatVersion3() {
+			token = inverted
+		}
 		table = append(table, token)
 	}
 	return table
