@@ -12,4 +12,4 @@ I rejected a new priority for small reads below custody. A paused or paced prior
 
 **Tests.** All eight cases of `TestEveryPriorityGetsAShareOfASaturatedDownlink`, and `TestRoundInProgressOvertakesQueuedReads`, failed before the fix. The tester's script passes.
 
-P18 also names four single late rounds of earlier versions. They were not traced.
+`bug-p18-unobtainable-variants.md` has the rest of P18.

@@ -98,6 +98,10 @@ func (b *Backfiller) startScan() {
 	})
 }
 
+func isPromised(variant store.Variant) bool {
+	return variant.IsSealed || variant.IsAccepted || variant.IsCertified
+}
+
 // compareRound returns what a stored round lacks, as complete, header missing or queued.
 func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 	if !b.isRetained(stored.Number) || len(stored.Variants) == 0 && b.table.HasLiveVariant(stored.Number) {
@@ -116,7 +120,7 @@ func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 			deficit.canRebuild = deficit.canRebuild || variant.Columns.Len() >= round.DataColumnCount
 			deficit.rowCount = max(deficit.rowCount, uint16(variant.RowCount))
 			if !missing.IsEmpty() {
-				deficit.isPromised = deficit.isPromised || variant.IsSealed || variant.IsAccepted || variant.IsCertified
+				deficit.isPromised = deficit.isPromised || isPromised(variant)
 				deficit.isInChain = deficit.isInChain || !variant.IsSuperseded
 			}
 		}

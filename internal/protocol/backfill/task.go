@@ -52,6 +52,9 @@ type task struct {
 	// isDemoted is set from maxRefusalsPerColumn on. Announcements name no variant, so those of
 	// another one would otherwise keep the task asking, ahead of all other downloads.
 	isDemoted bool
+	// isDoubtful is set for an old round's superseded or equivocated variant without a seal, verdict or
+	// certificate. It is often lost, and the announcements of the other variant must not raise its priority.
+	isDoubtful bool
 	// hasFailed is set once no missing column had a responsive source.
 	hasFailed, hasObtained bool
 }
@@ -81,9 +84,11 @@ func (b *Backfiller) startTasks(loaded *load) {
 		if hasTask {
 			b.table.Load(header, loaded.stored, loaded.stored.Variants[index]).Close() // It may have been superseded.
 		} else if !b.table.IsLive(header.ID) {
+			variant := loaded.stored.Variants[index]
 			started = append(started, &task{
-				round:    b.table.Load(header, loaded.stored, loaded.stored.Variants[index]),
-				priority: loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
+				isDoubtful: (variant.IsSuperseded || loaded.stored.IsEquivocated()) && !isPromised(variant) && !b.isRecent(loaded.number),
+				round:      b.table.Load(header, loaded.stored, variant),
+				priority:   loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
 				isSearching: loaded.supplier == nil, asksHolders: loaded.supplier == nil, mayRebuild: true,
 				isFirst: b.inventory.getEntry(loaded.number).state != stateWaiting,
 			})
@@ -150,6 +155,9 @@ func (t *task) isRunning() bool {
 }
 
 func (t *task) getPriority() fetch.Priority {
+	if t.isDoubtful && !t.hasObtained {
+		return fetch.PriorityBackground
+	}
 	if len(t.offers) > 0 {
 		return t.round.GetPriority(fetch.PriorityRepair)
 	}
