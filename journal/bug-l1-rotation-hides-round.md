@@ -40,6 +40,9 @@ Five tests required the old rule, and keep their deadlines:
 
 Both reproducers waited for the unsafe acceptance. They now wait for the sampling and 30 s more, and fail if any node accepts the round then or later, and it is unreadable at the end. After the partition, either publisher may acknowledge.
 
+**Check.** A second model read `sealing/ancestry.go` for rotations, and found no defect. Heights start again from each term's parent, revoked headers add none, and a voter checks its grant again before it sends a receipt.
+After `--replace-committee`, a publisher that stores only the superseded variant of a certified round takes it for the chain's, and may seal it. That was not tested, and needs the operator to have superseded a certified round.
+
 ## Rounds that are already superseded
 
 Earlier releases may have sealed such rounds, and a committee replacement can still supersede one. After a rotation they have neither a certificate nor a descendant to prove them.

@@ -10,3 +10,5 @@ The scrub also reports an accepted round whose seal was lost earlier.
 **Cost.** The scrub reads up to 28 KB more for each round whose certificate the node holds.
 
 **Tests.** `TestDamagedCertificateAndSealAreRepairedUnasked` failed without the scrub's reads, and `TestScrubRestoresTheSealOfAnAcceptedRound` without the search. The unchanged reproducer passed once.
+
+**Check.** A second model read the fix, and ran its tests with the merged code. It found no defect in it. The seal and the certificate of a superseded round are still not repaired, and neither is the seal of a round that the node has not sampled.

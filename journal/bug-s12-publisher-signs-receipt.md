@@ -6,9 +6,12 @@
 
 **Fix.** A certificate or a checkpoint's proof is invalid if the term's publisher is among its signers. Voters grant a term only to the node that it names, so that field cannot be false. Honest certificates never had such a receipt.
 
-**Still open.** The holder of a standby's identity can sign in the same way, and so can one voter that colludes. Either matters only if some quorum covers under 64 columns, so in committees of up to about 20 voters.
+**Still open.** The holder of a standby's identity can sign in the same way, and so can one voter that colludes. Either matters only if some quorum covers under 64 columns, so in committees of up to about 30 voters.
 An offline verifier cannot tell a standby from a full-custody voter, because the registry key signs neither roles nor custody counts, and members raise their counts themselves.
 Requiring 64 columns without any one signer would invalidate the honest certificates of small networks with one full-custody node. That was rejected by reasoning.
+
+**Check.** A second model agrees with that argument, but the bound had been given as about 20 voters. The publisher chooses the quorum, so a search chose the honest signers with the fewest columns, for one false signer and ten committees of each size.
+With random columns it stayed under 64 in nine committees of 28 honest voters, three of 30 and none of 34. With columns chosen for even coverage, it did so in eight of 20, one of 22 and none of 24.
 
 **Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
 The reproducer's mock sent its certificate only if that verified. It now sends it in any case, and the script also hands it to `verify`, which must refuse it for this reason.

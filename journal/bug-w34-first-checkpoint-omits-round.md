@@ -12,6 +12,11 @@ That state is indistinguishable from a round that was never certified, and both 
 - Waiting for every holder stops publishing while any one member is down, which is always so in a large network.
 - Counting a doubtful, readable round lists a submission that has no certificate and can never get one, because voters sign only in the current term. Its retry would be acknowledged with that reference, which breaks promise 6.
 
+**Check.** A second model confirmed the indistinguishability, and examined two more designs on paper. Both move the wrong answer to the common case of a round that was never certified:
+
+- Listing the round without matching retries to it publishes its retry twice.
+- Voters could sign again for the old term, so "never" above describes today's protocol. A certificate must not precede the checkpoint that makes its round final, and a crash between the two leaves a counted round without one. Voters would also have to sign for a term below their grant.
+
 **Cost.** Such an upgrade publishes nothing for a minute if some round is uncertified and one of its holders is down.
 
 **Tests.** `TestFirstCheckpointWaitsForARestartingHolder` failed without the fix, as did `TestFirstCheckpointWaitsWhileMostHoldersAreDown`, which now waits ten minutes instead of one.
