@@ -44,10 +44,16 @@ func TestFullCustodyNodeOnASlowLinkDoesNotRebuildAHealthyRound(t *testing.T) {
 	t.Run("queue holds a whole round", func(t *testing.T) { checkRoundIsNotRebuilt(t, 4*time.Second) })
 }
 
-func checkRoundIsNotRebuilt(t *testing.T, queueDelay time.Duration) {
-	network := protocoltest.NewNetwork(t, 0, 0, func(options *engine.Options) {
+func TestProbesDoNotBlockTheSlowDownlinkOfAHubWithAFastUplink(t *testing.T) {
+	for seed := range uint64(16) {
+		checkRoundIsNotRebuilt(t, 4*time.Second, func(options *engine.Options) { *options = engine.NewOptions(1 + seed) })
+	}
+}
+
+func checkRoundIsNotRebuilt(t *testing.T, queueDelay time.Duration, changes ...func(*engine.Options)) {
+	network := protocoltest.NewNetwork(t, 0, 0, append(changes, func(options *engine.Options) {
 		options.Parameters.MaxRows, options.Parameters.StripeRows = 1, 1
-	})
+	})...)
 	options := engine.NewNodeOptions(round.ColumnCount)
 	options.Link.DownlinkBitsPerSecond, options.Link.QueueDelay = 800e3, queueDelay
 	hub := network.AddNode(options)

@@ -466,7 +466,8 @@ func (m *Meter) checkAsymmetry() {
 		maxRatio = maxHubUplinkRatio
 	}
 	if rate := down.getProbedRate(); up.isMeasured() && rate > 0 && up.getProbedRate() > maxRatio*rate {
-		down.probeBytes = max(down.probeBytes, getProbeBytes(up.getProbedRate()/2))
+		// The downlink may really be that slow, and the burst must then not block it beyond probeTimeout.
+		down.probeBytes = max(down.probeBytes, min(getProbeBytes(up.getProbedRate()/2), countBytes(rate, probeTimeout)))
 		down.requestProbe(m.context.Now)
 	}
 }

@@ -42,8 +42,11 @@ func (o *Overlay) RequestTemporaryCustody(requester *core.Peer, column int) bool
 	if own == nil || !assignment.IsTemporaryCustodian(directory, own, column) {
 		return false
 	}
-	if o.thin.expiresAt[column] <= o.context.Now && !o.context.Load.TrySpend(core.CostTemporaryColumn) {
-		return false
+	if o.thin.expiresAt[column] <= o.context.Now {
+		if !o.context.Load.TrySpend(core.CostTemporaryColumn) {
+			return false
+		}
+		o.isUnsettled = true // The next maintenance ends the custody if the column's custodians are up.
 	}
 	// Temporary custodians ask each other, which must not extend expiresAt forever.
 	if !assignment.IsTemporaryCustodian(directory, requester.Record, column) {
