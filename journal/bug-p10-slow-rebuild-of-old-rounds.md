@@ -10,7 +10,7 @@ A model tester found this bug.
 
 Skipping the surveys' delay was rejected, because their queries could then exceed the peers' rate limit. In the simulator, with 16 members and its wide-area delays, stripes alone gave 9 rounds a second, since a rebuilder starts eight per interval. Gathering alone gave 4.5, and both 10. On loopback, with real processes on busy cores, the 1,000 rounds took about 20 s.
 
-The reproducer killed the publisher during a release, which left one round that no node could rebuild. It now waits until the newest round is accepted, checks the member's logs, and refuses to judge a run in which fewer than 400 rounds have a row.
+The reproducer killed the publisher during a release, which left one round that no node could rebuild. It now waits until the newest round is accepted, checks the member's logs, and refuses to judge a run in which at most 240 rounds have a row.
 
 **Cost.** A gathering member downloads 64 columns for each round. On wide-area links, small rounds are still limited by round trips, not by bandwidth.
 

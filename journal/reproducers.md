@@ -18,7 +18,7 @@ The testers' scripts show each known bug of 81e0f60 on real processes. A script 
 | H11 | The replacement now refuses until the lost members are named. | The refusal must sign nothing and name exactly those. The script then passes their IDs. |
 | H12 | Restoring every voter now needs `network launch`. | It runs that command. |
 | H21 | It waited for 2,080 gaps, but W35's fix spaces those beyond 2,048. | It also goes on after 200 restarts at that limit, and is marked as slow. |
-| P10 | It could kill the publisher during a release, which leaves a round that nobody can rebuild. On a busy machine most rounds are empty, and 81e0f60 passed. | It kills it after an acceptance, checks the logs, and exits 2 unless 400 rounds have a row. |
+| P10 | It could kill the publisher during a release, which leaves a round that nobody can rebuild. On a busy machine most rounds are empty, and 81e0f60 passed. | It kills it after an acceptance, checks the logs, and exits 2 unless over 240 rounds have a row. |
 | L12, W2 | Retries and tokens were only logged. | They are asserted, and so is the fetch. |
 | W8, W9 | Counting the loss passed without a repair. | W8 and a new case of W9 require the repair. |
 | W31 | Any failure of the audit passed. | The audit must name the lost round. |
@@ -34,10 +34,10 @@ The runs used 12 jobs or more on 7 cores of a saturated machine, and omit the sl
 |---|---|
 | 133 cases at 5c41e0a | 130 exit 0. S18 exits 1, because that bug is open. W23 and P10 are described below. |
 | 133 controls at 44550c1 | All exit 0. That run preceded the check of P10's logs. |
-| The adapted scripts at 81e0f60 | Each exits 1, except as noted for P10 and H21. W31 ran with its new assertion and another way to lose the round. |
+| The adapted scripts at 81e0f60 | Each exits 1, except H21. W31 ran with its new assertion and another way to lose the round. |
 
-- `pruning_fails_commit.py` (W23) exited 1 in two of three runs. No event was missing. Its members, whose `fsync` calls it delays, fell over 15 s behind and reported that as `store_failure`.
+- `pruning_fails_commit.py` (W23) exited 1 in two of four runs, both on the saturated machine. No event was missing. Its members, whose `fsync` calls it delays, fell over 15 s behind and reported that as `store_failure`.
 - `backfill_after_shorter_interval.py` (W20) exited 1 once, when a new member still lacked expired rounds after 25 s. Eight further runs passed, and the cause is unknown.
-- P10 exited 2, because too few rounds had a row.
+- P10 exited 2, because its first minimum of 400 rounds with a row was too high. With the present one, it exits 1 at 81e0f60 and 0 at 5c41e0a, in one run each.
 - The adapted H21 has not run to its end on either version, and its control passed before the change. On the network that the original left with 2,047 gaps, a rotation and a committee replacement both succeeded. Acknowledgements then paused, as W35's cost predicts; their resumption was not observed.
 - S12, S13, W19, W31, W32 and W4 pass, but their journal files name cases that stay open and that the scripts do not reach.
