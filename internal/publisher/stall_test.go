@@ -78,3 +78,17 @@ func TestUndecidedRoundStallsOnlyAPublisherWithQueuedData(t *testing.T) {
 		require.True(t, h.isStalled())
 	})
 }
+
+func TestSlowDiskStallsThePublisherUntilItsNextCommitOrTerm(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		for _, endStall := range []func(){func() { time.Sleep(interval) }, h.endTerm} {
+			h.publishKeyed("", 1)
+			h.injectEvent(core.CheckpointCommitted{Checkpoint: h.network.getCheckpoint(), IsDiskSlow: true})
+			time.Sleep(2 * time.Second)
+			require.True(t, h.isStalled())
+			endStall()
+			require.False(t, h.isStalled())
+		}
+	})
+}

@@ -49,9 +49,9 @@ type distribution struct {
 type receiver struct {
 	record *membership.Record
 	// connection is the one that carried the push.
-	connection *core.Peer
-	pushedAt   time.Duration
-	hasStored  bool
+	connection         *core.Peer
+	pushedAt, storedAt time.Duration
+	hasStored          bool
 }
 
 // getDistributionDeadline is earlier for data that depends on the full-custody nodes anyway.
@@ -107,7 +107,7 @@ func (d *distribution) markStored(id identity.NodeID) {
 	if target == nil || target.hasStored {
 		return
 	}
-	target.hasStored = true
+	target.hasStored, target.storedAt = true, d.context.Now
 	if d.majority != nil {
 		d.majority.markStored(id)
 	}

@@ -40,6 +40,8 @@ type proposal struct {
 	mayCountData bool
 	// distribution is nil until a quorum has voted.
 	distribution *distribution
+	// writeTime is the duration of this publisher's write of the proof, without its wait in core.QueueCommit.
+	writeTime time.Duration
 }
 
 // proposerTerm is the state of a Proposer within one term.
@@ -62,6 +64,7 @@ type Proposer struct {
 	candidate *election.Candidate
 	proofs    *ProofKeeper
 	headers   HeaderSource
+	disks     diskComparison
 	// proposerTerm is zero between terms.
 	proposerTerm
 }
@@ -82,6 +85,7 @@ func (p *Proposer) HandleEvent(event core.Event) {
 		p.startTerm(event)
 	case election.TermLost:
 		p.migration.stop()
+		p.disks.endTerm(p.context)
 		p.proposerTerm = proposerTerm{}
 	case core.RoundReleased:
 		p.addRound(event.Header)
@@ -272,7 +276,13 @@ func (p *Proposer) distributeProof(current *proposal) {
 		deadline: getDistributionDeadline(p.context, current.isDurabilityReduced),
 	}
 	current.distribution.start(current.mayCountData)
+	writeStartedAt := p.context.Now
+	if len(p.context.Directory.ListPublishers()) > 1 {
+		// The queue has one worker, so the write starts when this empty job ends.
+		p.context.RunFunction(core.QueueCommit, func(core.Resources) {}, func() { writeStartedAt = p.context.Now })
+	}
 	p.proofs.storeProof(proof, encoded, func(err error) {
+		current.writeTime = p.context.Now - writeStartedAt
 		current.distribution.markWritten(err)
 		if p.proposal == current {
 			p.finishIfDistributed()
@@ -291,6 +301,7 @@ func (p *Proposer) finishIfDistributed() bool {
 	} else {
 		p.context.Notify(core.CheckpointCommitted{
 			Checkpoint: current.Checkpoint, IsDurabilityReduced: current.distribution.isDurabilityReduced(),
+			IsDiskSlow: p.disks.compareDisks(p.context, current),
 		})
 	}
 	p.committed, p.proposal = current.Checkpoint, nil

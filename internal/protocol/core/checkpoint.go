@@ -14,6 +14,8 @@ type CheckpointCommitted struct {
 	// IsDurabilityReduced is set if the proof might not survive the loss of the
 	// publisher and all full-custody nodes.
 	IsDurabilityReduced bool
+	// IsDiskSlow is set if the commit was late, and a standby with a much faster disk should take over.
+	IsDiskSlow bool
 }
 
 // CheckpointLearned reports, on any node, a verified proof that is newer than all

@@ -50,6 +50,8 @@ type Publisher struct {
 	// lastTerm is the last term of this process that has ended.
 	lastTerm round.Term
 	failure  localFailure
+	// isDiskSlow is core.CheckpointCommitted.IsDiskSlow of the current term's last commit.
+	isDiskSlow bool
 	// exclusiveUntil is a time before which no other publisher can have replaced this one.
 	exclusiveUntil time.Duration
 	// stalledAt is the last time at which the publisher was stalled, and so did not renew its lease, or 0.
@@ -92,10 +94,11 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.followCheckpoint(event.Checkpoint, false)
 		p.startProducer()
 	case core.TermEnded:
-		p.grant, p.lastTerm, p.failure = nil, event.Term, localFailure{}
+		p.grant, p.lastTerm, p.failure, p.isDiskSlow = nil, event.Term, localFailure{}, false
 		p.stopProducer()
 		p.reportStall()
 	case core.CheckpointCommitted:
+		p.isDiskSlow = event.IsDiskSlow
 		p.confirmTerm(event.Checkpoint.Round)
 		if p.isReady() {
 			p.follower.markApplied(event.Checkpoint)

@@ -101,11 +101,11 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 }
 
 // reportStall lets a standby take over while submissions make no progress. A local
-// failure counts at once. For another cause, which a standby may share, the submitters'
+// failure or slow disk counts at once. For another cause, which a standby may share, the submitters'
 // timeout must pass without a commit, since a failover repeats all unacknowledged data.
 func (p *Publisher) reportStall() {
 	status, timeout := p.GetStatus(), GetTimeout(p.context.Config.Interval)
-	isStalled := status.Stall != "" && p.hasRecentFailure() || status.IsReady && status.Stall == StallReadingChain && status.StalledFor > timeout
+	isStalled := p.isDiskSlow || status.Stall != "" && p.hasRecentFailure() || status.IsReady && status.Stall == StallReadingChain && status.StalledFor > timeout
 	if status.StalledFor > timeout && p.context.Now-p.queue.lastCommittedAt > timeout {
 		isStalled = isStalled || !status.IsReady || status.QueuedCount > 0
 	}
