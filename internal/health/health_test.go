@@ -129,3 +129,8 @@ func TestLagCountsFromTheOldestRoundAboveTheAcceptedOne(t *testing.T) {
 	progress.RecordAcceptance(5)
 	require.Equal(t, Lag{Round: 8, Duration: 57 * time.Second, ReceivedBytes: 97}, progress.GetLag(time.Minute, 100))
 }
+
+func TestUnreadableChainNamesTheCommandThatEndsTheWait(t *testing.T) {
+	symptoms := Symptoms{Publisher: PublisherSymptoms{LocalFailure: "Round 9 is unreadable.", IsReadingChain: true}}
+	require.Contains(t, symptoms.diagnosePublisher()[0].Remedy, "--base-round")
+}

@@ -13,6 +13,8 @@ type PublisherSymptoms struct {
 	IsKeyRevoked, IsSuspended bool
 	// LocalFailure is a sentence about a failure of the publisher itself, or empty.
 	LocalFailure string
+	// IsReadingChain is set if LocalFailure concerns committed rounds that the publisher has yet to read.
+	IsReadingChain bool
 	// UnsealedRound has had no seal for UnsealedFor. MissingSigners have not attested it.
 	UnsealedRound   round.Number
 	UnsealedFor     time.Duration
@@ -42,8 +44,12 @@ func (s Symptoms) diagnosePublisher() []Problem {
 		return []Problem{NewStall(nil, "a configuration update has suspended publishing").
 			WithRemedy("If 'colonnade network update' was interrupted, run it again.")}
 	case p.LocalFailure != "":
-		return []Problem{NotAcknowledging.NewProblem("No submission is acknowledged. %s", p.LocalFailure).
-			WithRemedy("Check this node's disk and log. If earlier rounds cannot be read, run 'colonnade audit'.")}
+		remedy := "Check this node's disk and log."
+		if p.IsReadingChain {
+			remedy = "Start the members that are down, and run 'colonnade audit --all-rounds'. If rounds are lost for good, wait, or give up " +
+				"all rounds after the last intact one before them with 'colonnade network update --rotate-publisher-key --base-round N'."
+		}
+		return []Problem{NotAcknowledging.NewProblem("No submission is acknowledged. %s", p.LocalFailure).WithRemedy("%s", remedy)}
 	case p.UnsealedFor > GetStallTimeout(s.Interval):
 		return []Problem{NewStall(p.MissingSigners,
 			"%d columns of round %d are attested by most of their custodians, and a seal needs %d",

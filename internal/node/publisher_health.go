@@ -39,7 +39,7 @@ func (n *Node) readPublisherSymptoms(machine *protocol.Machine) health.Publisher
 		}
 	case publishing.StallNotCertified, publishing.StallNotCommitted: // Package certification reports the missing voters.
 	default:
-		symptoms.LocalFailure = queue.StallDetail
+		symptoms.LocalFailure, symptoms.IsReadingChain = queue.StallDetail, queue.Stall == publishing.StallReadingChain
 	}
 	return symptoms
 }

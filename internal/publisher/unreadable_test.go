@@ -209,3 +209,26 @@ func TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "W32", func(t testing.TB) { require.NoError(t, err) })
 }
+
+func TestBaseBeforeALostRoundEndsTheWaitForIt(t *testing.T) {
+	for _, delay := range []time.Duration{2 * interval, 2 * publishing.LossTimeout} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			kept := h.publishKeyed("kept", 1)
+			h.network.unreadable.Store(h.publishKeyed("lost", 2).Round.Number, true)
+			h = h.failOver()
+			time.Sleep(delay)
+			require.Regexp(t, `until a node that has the round is started, or for .*\ds`, h.getStatus().StallDetail)
+
+			h.endTerm()
+			h.network.committed = h.network.committed.Truncate(kept.Round)
+			h.network.term.Configuration++
+			h.startTerm()
+			time.Sleep(interval)
+			status := h.getStatus()
+			require.True(t, status.IsReady)
+			require.Empty(t, status.Stall)
+			require.Equal(t, kept, h.publishKeyed("kept", 1))
+		})
+	}
+}

@@ -57,6 +57,9 @@ func (f *follower) readUpTo(committed *checkpoint.Checkpoint, isOwn bool) {
 			// The rounds of an outage are committed together, and say nothing about the time before.
 			f.scan.commitTime += min(f.context.Now-f.targetSeenAt, f.context.Config.Interval)
 		}
+		if f.scan != nil && committed.Term.Configuration != f.scan.target.Term.Configuration {
+			f.scan.isCanceled, f.scan = true, nil // The update may have given up the rounds that it awaits.
+		}
 		f.target, f.targetSeenAt = committed, f.context.Now
 		f.startScan()
 	}

@@ -46,6 +46,8 @@ type chainScan struct {
 	base       round.ID
 	stored     storedRounds
 	onFinished func()
+	// isCanceled ends the scan without a call of onFinished.
+	isCanceled bool
 
 	// next is the newest round that is not in rounds.
 	next round.ID
@@ -101,7 +103,7 @@ func (s *chainScan) getUnscannedRound() round.Number {
 
 // advanceScan starts every read that is due, and ends the scan when none is left.
 func (s *chainScan) advanceScan() {
-	for !s.isLoadingHeaders && s.readingCount < maxConcurrentReads {
+	for !s.isCanceled && !s.isLoadingHeaders && s.readingCount < maxConcurrentReads {
 		s.next = s.target.SkipGap(s.next)
 		if s.next.Number <= s.base.Number && s.next != s.base {
 			s.base = round.ID{}
@@ -224,6 +226,7 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
 	switch s.lastFailure = err; {
+	case s.isCanceled:
 	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):
 		s.lostRound = max(s.lostRound, number)
 	case header != nil && s.stored.hasKeys(header) && (s.stored.hasTokens(header) || s.hasTimedOut):

@@ -81,7 +81,8 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 	if scan := p.follower.scan; scan != nil && isOverdue(p.producer.startedAt) {
 		detail = fmt.Sprintf("The retry keys and tokens are being read from the chain, now at round %d.", scan.next.Number)
 		if scan.lastFailure != nil {
-			detail = fmt.Sprintf("The retry keys and tokens cannot be read from the chain: %v.", scan.lastFailure)
+			detail = fmt.Sprintf("The retry keys and tokens cannot be read from the chain: %v. "+
+				"New data is refused until a node that has the round is started, or for up to %s.", scan.lastFailure, LossTimeout+RetryWindow)
 		}
 		return StallReadingChain, detail, p.producer.startedAt
 	}

@@ -1,0 +1,15 @@
+# H43: the wait for lost rounds had no documented end or remedy
+
+A model tester showed this on real processes.
+
+**How it showed.** All nodes were restored to before a key rotation, whose base counts rounds that no backup has. The publisher was elected, but acknowledged nothing. For two minutes its status named no time, and neither the status nor the manual named a remedy.
+
+**Cause.** The wait is the fix of [W32](bug-w32-unreadable-round.md), and it stays. The publisher cannot tell lost rounds from those of a node that is down, and a checkpoint still counts them, so a retry could be listed twice. A confirmed launch does not change that checkpoint.
+
+Only a new base makes the rounds invalid. That remedy was itself delayed by up to two minutes, because a running scan of the chain kept its old target.
+
+**Fix.** A checkpoint of another configuration restarts the scan. The status gives the longest wait from the start, and names the command. The manual lists the operator's choices.
+
+**Cost.** A configuration update during a scan starts its two minutes again.
+
+**Tests.** `TestBaseBeforeALostRoundEndsTheWaitForIt` and `TestUnreadableChainNamesTheCommandThatEndsTheWait` fail without the fix.
