@@ -17,7 +17,7 @@ The testers' scripts show each known bug of 81e0f60 on real processes. A script 
 | S12 | The mock sent its certificate only if that verified. | It always sends it, and `verify` also gets it directly. |
 | H11 | The replacement now refuses until the lost members are named. | The refusal must sign nothing and name exactly those. The script then passes their IDs. |
 | H12 | Restoring every voter now needs `network launch`. | It runs that command. |
-| H21 | It waited for 2,080 gaps, but W35's fix spaces those beyond 2,048. | It also goes on after 200 restarts at that limit, and is marked as slow. |
+| H21 | It waited for 2,080 gaps, but W35's fix spaces those beyond 2,048. | It also goes on after 200 restarts at that limit, requires the last acknowledgement below it, and is marked as slow. |
 | P10 | It could kill the publisher during a release, which leaves a round that nobody can rebuild. On a busy machine most rounds are empty, and 81e0f60 passed. | It kills it after an acceptance, checks the logs, and exits 2 unless over 240 rounds have a row. |
 | L12, W2 | Retries and tokens were only logged. | They are asserted, and so is the fetch. |
 | W8, W9 | Counting the loss passed without a repair. | W8 and a new case of W9 require the repair. |
