@@ -50,6 +50,10 @@ type requestRecord struct {
 	fetches    []attempt
 }
 
+func (a attempt) String() string {
+	return fmt.Sprintf("(%v to %v: round %d, error %v)", a.start, a.end, a.reference.Round(), a.err)
+}
+
 // getStatusCode returns the HTTP status of the reply, or 0 if none arrived.
 func (a attempt) getStatusCode() int {
 	if refusal, isRefusal := errors.AsType[*client.APIError](a.err); isRefusal {

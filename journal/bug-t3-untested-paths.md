@@ -4,7 +4,7 @@
 
 | Gap | Fix |
 |---|---|
-| The simulator answers `standby` itself, and has no tokens, HTTP API, file-level restore or key rotation. | `TestRecordedRequestsKeepThePromisesThroughFaultsAndProcedures` runs these on the real binary. With the binary of 81e0f60 it fails, because revoked operator tokens keep publishing. |
+| The simulator answers `standby` itself, and has no tokens, HTTP API, file-level restore or key rotation. | `TestRecordedRequestsKeepThePromisesThroughFaultsAndProcedures` runs these on the real binary. With the binary of 81e0f60 it fails, because revoked operator tokens keep publishing. It also fails if the chain has wrong retry keys. |
 | A simulated connection sent a keep-alive after 15 s and ended after 30 s. The transport takes up to 30 and 45 s. | The model has the transport's upper bounds, with the shorter period for clients and behind NAT. |
 | Only the simulator told a restarted publisher when it had released a withheld round. | The process runner does too. One run with such a restart had no violation with or without this change. |
 | No pinned seed had a customer, and none checked that it reaches its faults. | `TestScheduleWithACustomerReachesItsFaultsAndKeepsThePromises` requires a failover, a new registry and a retry at another publisher. It is not a long test. |
