@@ -423,7 +423,7 @@ The same model read the changes to the scripts that show the bugs of 81e0f60 on 
 | Those that now pass `--yes`, name the lost members, confirm a launch or allow reduced durability | They follow the documented procedures. A refusal must sign nothing. |
 | Those of L10, L12, W2, W8, W9, S6, S10 and S12 | Stricter: they assert what they used to print. That of S12 passed on any refusal, and now requires the reason. |
 | Those of W30, W31 and P10 | As strict. W30 needs more stopped members since H35, and asserts that nothing is sealed. A version of W31 that avoided the publisher's restart was undone. P10 stops the publisher between two releases, with the same limit. |
-| That of H21 | **Weaker at 2,048 gaps,** where it no longer waits for an acknowledgement. That pause is the documented cost of W35. The rotation must still succeed. |
+| That of H21 | **Weaker at 2,048 gaps,** where it no longer waits for an acknowledgement. That pause is the documented cost of W35. The rotation must still succeed, and below that limit an acknowledgement must follow it. |
 
 ## Tests that changed after 16a36b0
 
@@ -438,3 +438,4 @@ The same model read these changes, and wrote none of them.
 | The tests of failed file operations count their timeout from the last injected burst. | Longer, and justified: each burst may cost a retry delay, the bursts are finite, and a hang still fails. They now require 200 call stacks instead of 50. |
 | `checkLostRise` takes the expected problem, and its snapshot case must pass. | Stricter. The rest of W26 and W27 has tests that are expected to fail. |
 | `TestBackfillEndsAtPrunedRoundsAfterAShorterInterval` signs with the real registry key. | The old setup was wrong. The assertions are unchanged. |
+| Only an event stream has a TCP user timeout. | It follows that change of the product, and is exact for both kinds of connection. |
