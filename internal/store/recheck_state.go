@@ -22,6 +22,12 @@ type stateFailure struct {
 	isDamaged bool
 }
 
+// MayBecomeReadable reports whether a state value counts as damaged only because its reads
+// keep failing, so that it can return intact until it is replaced.
+func MayBecomeReadable(err error) bool {
+	return errors.Is(err, ErrDamaged) && errors.Is(err, syscall.EIO)
+}
+
 // recordRead takes the error of a read of key, and returns the error for its caller.
 func (u *unreadableStates) recordRead(key string, err error) error {
 	if err == nil || IsMissingOrDamaged(err) {

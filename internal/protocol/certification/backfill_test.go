@@ -1,6 +1,7 @@
 package certification_test
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -112,5 +114,21 @@ func TestReadErrorLetsNoOlderProofReplaceTheStoredOne(t *testing.T) {
 	member.Store.SetStateReadError(certification.ProofKey, nil)
 	network.Run(protocoltest.Interval)
 	require.True(t, hasProof(network, member, newest.Number))
+	require.Equal(t, newest.ID, member.Machine.Proof.Checkpoint.Round)
+}
+
+func TestProofThatCountedAsDamagedIsLoadedOnceItIsReadable(t *testing.T) {
+	network, publisher := newDenseNetwork(t, 8, 1, 127)
+	member := network.Members[0]
+	newest := publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	protocoltest.SetPartition(1, member)
+	member.Store.SetStateReadError(certification.ProofKey, errors.Join(store.ErrDamaged, syscall.EIO))
+	protocoltest.RestartWithDisk(member, member.Store)
+	network.Run(protocoltest.Interval)
+	require.Nil(t, member.Machine.Proof)
+	member.Store.SetStateReadError(certification.ProofKey, nil)
+	network.Run(protocoltest.Interval)
+	require.NotNil(t, member.Machine.Proof)
 	require.Equal(t, newest.ID, member.Machine.Proof.Checkpoint.Round)
 }

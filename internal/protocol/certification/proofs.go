@@ -113,7 +113,7 @@ func (k *ProofKeeper) loadProof(onFinished func(error)) {
 	var encoded []byte
 	k.context.StartTask(core.QueueCommit, func(resources core.Resources) (err error) {
 		encoded, err = resources.Store.ReadState(ProofKey)
-		if store.IsMissingOrDamaged(err) {
+		if store.IsMissingOrDamaged(err) && !store.MayBecomeReadable(err) {
 			return nil
 		}
 		if err == nil {
@@ -123,7 +123,7 @@ func (k *ProofKeeper) loadProof(onFinished func(error)) {
 		}
 		return err
 	}, func(err error) {
-		k.isLoaded = k.isLoaded || err == nil
+		k.isLoaded = k.isLoaded || err == nil || store.MayBecomeReadable(err)
 		if proof != nil {
 			k.raiseProof(proof, encoded)
 		}
@@ -153,7 +153,7 @@ func (k *ProofKeeper) storeProof(proof *checkpoint.Proof, encoded []byte, onFini
 	k.raiseProof(proof, encoded)
 	if !k.isLoaded {
 		k.loadProof(func(err error) {
-			if err != nil {
+			if !k.isLoaded {
 				onFinished(err)
 			} else {
 				k.storeProof(proof, encoded, onFinished)

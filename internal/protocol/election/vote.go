@@ -59,7 +59,7 @@ func (v vote) addGrant(granted claim, committee []byte) vote {
 // isIntact is false for such a vote, and for a copy, which may lack later grants.
 func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	encoded, err := source.ReadState(voteKey)
-	if err != nil && !store.IsMissingOrDamaged(err) {
+	if err != nil && !store.IsMissingOrDamaged(err) || store.MayBecomeReadable(err) {
 		return vote{}, false, err
 	}
 	isValid := json.Unmarshal(encoded, &stored) == nil

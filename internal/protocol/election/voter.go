@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -101,6 +102,7 @@ func (v *Voter) canAnswer(peer identity.NodeID) bool {
 	return v.isLoaded && !v.isCatchingUp && record != nil && record.IsPublisher
 }
 
+// loadVote starts a recovery if the vote stays unreadable, and keeps reading it until that promises a term.
 func (v *Voter) loadVote() {
 	var stored vote
 	var isIntact bool
@@ -108,9 +110,14 @@ func (v *Voter) loadVote() {
 	v.context.RunFunction(core.QueueCommit, func(resources core.Resources) {
 		stored, isIntact, err = readVote(resources.Store)
 	}, func() {
+		if v.isLoaded && len(v.promised.Grants) > 0 {
+			return
+		}
 		if err != nil {
 			v.context.After(v.context.Config.Interval, v.loadVote)
-			return
+			if v.isLoaded || !store.MayBecomeReadable(err) {
+				return
+			}
 		}
 		recovered, _ := round.DecodeHeader(stored.RecoveredHeader) // It is nil if there was none.
 		if recovered.IsNewerThan(v.context.NewestHeader) {
@@ -119,7 +126,7 @@ func (v *Voter) loadVote() {
 		v.promised, v.isLoaded, v.context.IsVoteIntact = stored, true, isIntact
 		v.setDurable(stored)
 		v.isCatchingUp = v.isCatchingUp && v.hasSeat && isIntact
-		if !isIntact {
+		if v.recoveryNonce = 0; !isIntact {
 			v.recoveryNonce = v.context.Random.Uint64() | 1
 		}
 	})
