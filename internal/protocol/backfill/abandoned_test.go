@@ -29,3 +29,16 @@ func TestUnobtainableRoundIsMissingUnlessItIsGivenUpAndWasNeverPromised(t *testi
 		require.Equal(t, isCertified, member.Machine.Backfill.GetStatus().MissingColumnCount > 0)
 	}
 }
+
+func TestRoundWhoseHeaderNobodyStoredIsMissingUnlessItIsGivenUp(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 1)
+	network.PreloadAll(1, 1)
+	member, lost := network.Members[0], network.AppendRound(1)
+	network.PreloadAll(8, 1)
+	network.Run(3 * protocoltest.Interval)
+	require.Equal(t, 8, member.Machine.Backfill.GetStatus().MissingColumnCount)
+	member.Machine.Proof = &checkpoint.Proof{Checkpoint: &checkpoint.Checkpoint{Contents: checkpoint.Contents{
+		FirstRound: 1, Round: network.GetNewestID(), Gaps: []checkpoint.Gap{{Previous: network.Headers[0].ID, Last: lost.Header.Number}},
+	}}}
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+}

@@ -45,6 +45,10 @@ type entry struct {
 	isPromised, isInChain bool
 }
 
+func (e entry) lacksHeader() bool {
+	return e.state == stateHeaderMissing || e.state == stateHeaderRequested
+}
+
 // page holds the entries of pageRounds rounds from first on.
 type page struct {
 	first   round.Number

@@ -130,7 +130,8 @@ func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 	}
 	hasChainVariant := slices.ContainsFunc(stored.Variants, func(variant store.Variant) bool { return !variant.IsSuperseded })
 	if stored.HasLostHeader && !hasChainVariant && stored.Number <= b.context.GetChainHeight() {
-		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount + uint16(advertised.Len())}
+		// The variant whose header was lost may have been accepted.
+		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount + uint16(advertised.Len()), isPromised: true}
 	}
 	return deficit
 }

@@ -82,7 +82,7 @@ func (b *Backfiller) GetStatus() Status {
 		isAnswered, announced := b.getAnswers(p)
 		for index, deficit := range p.entries[:] {
 			isUnobtainable := deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0
-			if isUnobtainable && b.isAbandoned(p.first+round.Number(index), deficit) {
+			if (isUnobtainable || b.isHeaderUnobtainable(deficit)) && b.isAbandoned(p.first+round.Number(index), deficit) {
 				continue
 			}
 			status.MissingColumnCount += int(deficit.missingCount)
@@ -113,13 +113,13 @@ func (b *Backfiller) GetStatus() Status {
 }
 
 // isAbandoned reports whether the incomplete variants of a round were never promised, and
-// are superseded or given up by a checkpoint.
+// are superseded or given up by a checkpoint. Without a header, only the checkpoint can show that.
 func (b *Backfiller) isAbandoned(number round.Number, deficit entry) bool {
-	if deficit.isPromised || deficit.rowCount == 0 {
+	if deficit.isPromised || deficit.rowCount == 0 && !deficit.lacksHeader() {
 		return false
 	}
 	proof := b.context.Proof
-	return !deficit.isInChain || proof != nil && proof.Checkpoint.IsGivenUp(number)
+	return !deficit.isInChain && !deficit.lacksHeader() || proof != nil && proof.Checkpoint.IsGivenUp(number)
 }
 
 // mayBeStale reports whether the network may know later rounds or a higher advertisement.

@@ -15,14 +15,18 @@ func (b *Backfiller) IterateUnobtainableRounds() iter.Seq[round.Number] {
 			for index := pageRounds - 1; index >= 0; index-- {
 				deficit := p.entries[index]
 				lacksColumns := deficit.state == stateWaiting && isAnswered && announced.Bit(index) == 0
-				lacksHeader := deficit.state == stateHeaderMissing || deficit.state == stateHeaderRequested
-				isUnobtainable := lacksColumns || lacksHeader && b.schedule.headerBackoff > 0
+				isUnobtainable := lacksColumns || b.isHeaderUnobtainable(deficit)
 				if number := p.first + round.Number(index); isUnobtainable && b.NeedsDownload(number) && !yield(number) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// isHeaderUnobtainable reports whether a round has no header while requests for headers fail.
+func (b *Backfiller) isHeaderUnobtainable(deficit entry) bool {
+	return deficit.lacksHeader() && b.schedule.headerBackoff > 0
 }
 
 // NeedsDownload reports whether a round lacks advertised columns that the stored ones cannot rebuild.
