@@ -10,7 +10,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/reader"
 )
 
 // dialTimeout is the time that a member has to answer, and so to get a seat.
@@ -28,7 +27,7 @@ type liveness struct {
 
 // probeMembers dials members in the order of their rank, until those that are up fill a committee.
 func (r *Registrar) probeMembers(ctx context.Context, key ed25519.PrivateKey, assessed assessment) (liveness, error) {
-	source, err := reader.Open(reader.Options{Network: r.Network, Timeout: dialTimeout})
+	source, err := openReader(ctx, r.Network, dialTimeout)
 	if err != nil {
 		return liveness{}, err
 	}

@@ -59,6 +59,21 @@ type memberScan struct {
 	checkpoints   checkpointReports
 }
 
+// openReader returns a reader with timeout, or with reader.DefaultTimeout if the directory takes longer to download.
+func openReader(ctx context.Context, file *network.File, timeout time.Duration) (*reader.Reader, error) {
+	source, err := reader.Open(reader.Options{Network: file, Timeout: timeout})
+	if err != nil {
+		return nil, err
+	}
+	if _, err := source.GetDirectory(ctx); err == nil {
+		return source, nil
+	}
+	if err := errors.Join(source.Close(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	return reader.Open(reader.Options{Network: file})
+}
+
 // newMemberScan polls the committees, the full-custody nodes and the publishers.
 func newMemberScan(ctx context.Context, source *reader.Reader, file *network.File, registry *membership.Registry) (*memberScan, error) {
 	directory, err := source.GetDirectory(ctx)

@@ -57,3 +57,14 @@ func TestRotationRefusesABaseBeforeACommittedRound(t *testing.T) {
 	require.ErrorContains(t, s.checkCommittedRound(getHeader(4)), "round 5 is committed")
 	require.NoError(t, s.checkCommittedRound(getHeader(5)))
 }
+
+func TestDirectoryMayTakeLongerThanThePollOfAMember(t *testing.T) {
+	const timeout = 100 * time.Millisecond
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 8)
+	n.Mocks[0].ReplyDelay.Store(int64(2 * timeout))
+	source, err := openReader(t.Context(), n.File, timeout)
+	require.NoError(t, err)
+	defer source.Close()
+	_, err = source.GetDirectory(t.Context())
+	require.NoError(t, err)
+}

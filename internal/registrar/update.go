@@ -14,7 +14,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
-	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -203,7 +202,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 			return err
 		}
 	}
-	source, err := reader.Open(reader.Options{Network: u.getContacts(), Timeout: pollTimeout})
+	source, err := openReader(ctx, u.getContacts(), pollTimeout)
 	if err != nil {
 		return err
 	}
