@@ -14,6 +14,9 @@ import (
 // volumeFileName holds the mount point of the store, if that is not the data directory's.
 const volumeFileName = "store-volume"
 
+// bindMountSuffix follows the mount point in that file if it is on its parent's device.
+const bindMountSuffix = "\nbind"
+
 // checkStoreVolume refuses a store whose volume is not mounted. Backfill would otherwise fill the disk below
 // the mount point, and an old store there has outdated votes. An empty store on that volume is a wiped one.
 func (n *Node) checkStoreVolume() error {
@@ -23,15 +26,20 @@ func (n *Node) checkStoreVolume() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	recorded, current := strings.TrimSuffix(string(text), "\n"), vfs.FindMountPoint(storePath)
+	recorded, wasBindMount := strings.CutSuffix(strings.TrimSuffix(string(text), "\n"), bindMountSuffix)
+	current := vfs.FindMountPoint(storePath)
+	isBindMount := current != "" && !vfs.HasOwnDevice(current)
 	if current == vfs.FindMountPoint(n.DataDirectory) && current != recorded {
-		current = ""
+		current, isBindMount = "", false
 	}
 	entries, _ := os.ReadDir(storePath) // A missing store is empty, and store.Open reports other errors.
 	switch {
-	case current == recorded:
+	case current == recorded && isBindMount == wasBindMount:
 		return nil
-	case recorded != "" && len(entries) == 0:
+	case current == recorded && isBindMount:
+		return fmt.Errorf("store %s is bound to a directory of the parent's disk, so its volume is not mounted at %s; "+
+			"mount it, or delete %s to use this disk", storePath, recorded, recordPath)
+	case recorded != "" && current != recorded && len(entries) == 0:
 		return fmt.Errorf("store %s is empty, and its volume is not mounted at %s; "+
 			"mount it, or delete %s to download the columns again",
 			storePath, recorded, recordPath)
@@ -40,6 +48,8 @@ func (n *Node) checkStoreVolume() error {
 			storePath, recorded, recordPath)
 	case current == "":
 		err = vfs.RemoveIfExists(vfs.OS, recordPath)
+	case isBindMount:
+		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+bindMountSuffix+"\n"))
 	default:
 		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"))
 	}

@@ -65,6 +65,23 @@ func TestBindMountMustNotExposeAnEmptyOrOldStore(t *testing.T) {
 	}
 }
 
+// A container runtime creates the source of a bind mount on the root disk if its volume is missing.
+func TestBindMountOfAnUnmountedVolumeIsRefused(t *testing.T) {
+	options := devnettest.Create(t, 0, 1).GetOptions(1)
+	storePath := filepath.Join(options.DataDirectory, node.StoreDirectoryName)
+	require.NoError(t, os.MkdirAll(storePath, 0o700))
+	openWithMount := func(source, fileSystemType string, flags uintptr) error {
+		if err := unix.Mount(source, storePath, fileSystemType, flags, ""); err != nil {
+			t.Skipf("cannot mount %s: %v", source, err)
+		}
+		defer func() { require.NoError(t, unix.Unmount(storePath, unix.MNT_DETACH)) }()
+		return openAndClose(options)
+	}
+	require.NoError(t, openWithMount("tmpfs", "tmpfs", 0))
+	require.ErrorContains(t, openWithMount(t.TempDir(), "", unix.MS_BIND), "not mounted at "+storePath)
+	require.NoError(t, openWithMount("tmpfs", "tmpfs", 0))
+}
+
 func openAndClose(options node.Options) error {
 	opened, err := node.Open(options)
 	if err != nil {
