@@ -48,7 +48,14 @@ type SubmitOptions struct {
 	// key and data with the first call's reference, for an hour.
 	IdempotencyKey string
 
-	isKeyGenerated, canResubmit bool
+	// ResubmitsIfTaken keeps a call without IdempotencyKey separate from concurrent ones with the same
+	// data: it uploads again if the publisher takes one of those for its retry. It must not be set by
+	// a server whose caller may have given up unnoticed, because that caller's retry is then published twice.
+	ResubmitsIfTaken bool
+
+	isKeyGenerated bool
+	// startedAt is zero unless the call can resubmit.
+	startedAt time.Time
 }
 
 // Publication is the acknowledgement of data whose rounds are all certified and committed.
@@ -100,10 +107,12 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 		return Publication{}, err
 	}
 	defer release()
-	options.canResubmit = options.isKeyGenerated
+	if options.isKeyGenerated && options.ResubmitsIfTaken {
+		options.startedAt = time.Now()
+	}
 	published, err := p.submitFrom(ctx, source, start, options)
 	// The request that took this call's copy was no retry of it. A key that is not marked as generated says so.
-	if refusal, isRefusal := errors.AsType[*APIError](err); isRefusal && refusal.Code == "taken_by_retry" && options.canResubmit {
+	if refusal, isRefusal := errors.AsType[*APIError](err); isRefusal && refusal.Code == "taken_by_retry" && !options.startedAt.IsZero() {
 		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text()})
 	}
 	return published, err
@@ -139,7 +148,9 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	request.Header.Set("Expect", "100-continue") // A wrong token is refused before the upload.
 	request.Header.Set("Idempotency-Key", options.IdempotencyKey)
 	request.Header.Set("Idempotency-Key-Generated", strconv.FormatBool(options.isKeyGenerated))
-	request.Header.Set("Colonnade-Can-Resubmit", strconv.FormatBool(options.canResubmit))
+	if !options.startedAt.IsZero() {
+		request.Header.Set("Colonnade-Resubmitter-Start", options.startedAt.UTC().Format(time.RFC3339Nano))
+	}
 	if err := p.sendRequest(request, &published); err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, ErrNoActivePublisher) {
 			err = cause

@@ -187,3 +187,11 @@ func TestProbeThatWaitsAtAConnectionLimitShowsNoSilence(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A server such as alt-da may not notice that its caller has given up and retries.
+func TestDefaultCallDoesNotOfferToResubmit(t *testing.T) {
+	require.NoError(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+		assert.Empty(t, request.Header.Get("Colonnade-Resubmitter-Start"))
+		return answerAsActive(request, 1)
+	}))
+}

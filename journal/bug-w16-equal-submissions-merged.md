@@ -25,7 +25,9 @@ A model tester then showed three failures of this fix on real processes.
 - The generated keys of 81e0f60's clients counted as callers' keys. Their form decides again if the header is absent, and new clients always send it.
 - A restart merged queued equal submissions. Those now have keys that match no content.
 
-Concurrent equal requests of other HTTP clients share one entry, as at 81e0f60, since the second is exactly the retry above. A retry can still be published twice if its first request had itself been resubmitted, and then lost its connection unnoticed.
+A model tester then found two duplicates that `taken_by_retry` caused. `alt-da` resubmitted for a batcher that had given up unnoticed, so resubmitting is now an option that only `publish` sets. And a proxy delivered a failed request after its retry, so the request that began first by its client's clock is now the one that resubmits. `TestDefaultCallDoesNotOfferToResubmit` and `TestFailedRequestThatArrivesAfterItsRetryCausesNoResubmission` cover them. A retry from another host whose clock is behind the first call's start can still be published twice, while the first connection seems to wait.
+
+Concurrent equal requests of other clients share one entry, as at 81e0f60, since the second is exactly the retry above. A retry can still be published twice if its first request had itself been resubmitted, and then lost its connection unnoticed.
 
 `TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait` and `TestUnmarkedGeneratedKeyDoesNotHideARetry` show the first two. `TestConcurrentEqualSubmissionsAreEachPublished` now uses the Go client and the API, and `TestConcurrentEqualSubmissionsWithoutKeysAreEachPublished` is expected to fail.
 

@@ -104,6 +104,7 @@ func publishFile(command *cobra.Command, publisher client.Publisher, path string
 	if _, err := (progressReader{input, progress}).Seek(0, io.SeekCurrent); err != nil {
 		input = cli.NewPipeReader(command.Context(), input)
 	}
+	options.ResubmitsIfTaken = true
 	stopProgress := progress.Start(command.ErrOrStderr())
 	published, err := publisher.Submit(command.Context(), progressReader{input, progress}, options)
 	stopProgress()

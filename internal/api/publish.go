@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -58,7 +59,8 @@ func (s *Server) publishBody(
 	body := limitBody(writer, request, maxBytes)
 	submission.IdempotencyKey = getIdempotencyKey(request)
 	submission.IsKeyGenerated = isKeyGenerated(request)
-	submission.CanResubmit = request.Header.Get("Colonnade-Can-Resubmit") == "true"
+	// A missing or invalid time leaves the request unable to resubmit.
+	submission.ResubmitterStart, _ = time.Parse(time.RFC3339Nano, request.Header.Get("Colonnade-Resubmitter-Start"))
 	published, err := s.node.Publish(request.Context(), submission, body)
 	if errors.Is(err, tokens.ErrRevoked) {
 		err = refuseToken(writer)

@@ -48,7 +48,7 @@ func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
 	var published [submissionCount]client.Publication
 	for index := range published {
 		group.Go(func() (err error) {
-			published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{})
+			published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{ResubmitsIfTaken: true})
 			return err
 		})
 	}

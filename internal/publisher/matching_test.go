@@ -20,7 +20,7 @@ import (
 
 // A dead connection looks like a request that still waits.
 func TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait(t *testing.T) {
-	for _, first := range []publisher.Request{{}, {IdempotencyKey: generateKey(), IsKeyGenerated: true, CanResubmit: true}} {
+	for _, first := range []publisher.Request{{}, {IdempotencyKey: generateKey(), IsKeyGenerated: true, ResubmitterStart: time.Unix(1, 0)}} {
 		for _, retryKey := range []string{"", generateKey()} {
 			runOnHost(t, func(t *testing.T, h *host) {
 				h.startPublisher()
@@ -28,10 +28,22 @@ func TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait(t *testing.T) {
 				retried := h.publishKeyed(retryKey, 1)
 				time.Sleep(3 * interval)
 				require.Equal(t, []round.Reference{retried}, h.network.listCounted())
-				require.Equal(t, first.CanResubmit, errors.Is((<-unread).err, publishing.ErrTakenByRetry))
+				require.Equal(t, !first.ResubmitterStart.IsZero(), errors.Is((<-unread).err, publishing.ErrTakenByRetry))
 			})
 		}
 	}
+}
+
+func TestFailedRequestThatArrivesAfterItsRetryCausesNoResubmission(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		startRequest := func(start time.Time) <-chan result {
+			return h.startRequest(t.Context(), publisher.Request{IdempotencyKey: generateKey(), IsKeyGenerated: true, ResubmitterStart: start}, []byte{1})
+		}
+		retry, late := startRequest(time.Unix(2, 0)), startRequest(time.Unix(1, 0))
+		require.ErrorIs(t, (<-late).err, publishing.ErrTakenByRetry)
+		require.Equal(t, []round.Reference{h.requirePublished(retry, []byte{1})}, h.network.listCounted())
+	})
 }
 
 func TestWaitingRequestWithItsOwnKeyIsNotRepeatedByContent(t *testing.T) {

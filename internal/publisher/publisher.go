@@ -159,8 +159,8 @@ type Request struct {
 	IdempotencyKey string
 	// IsKeyGenerated is that of publishing.Submission.
 	IsKeyGenerated bool
-	// CanResubmit is that of publishing.Submitted.
-	CanResubmit bool
+	// ResubmitterStart is that of publishing.Submitted.
+	ResubmitterStart time.Time
 	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
 	TokenID tokens.ID
 }
@@ -192,8 +192,8 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	var isDelivered atomic.Bool
 	finished := make(chan error, 1)
 	err := received.submitContent(ctx, source, publishing.Submitted{
-		IsAbandoned: func() bool { return ctx.Err() != nil && !isDelivered.Load() },
-		CanResubmit: request.CanResubmit,
+		IsAbandoned:      func() bool { return ctx.Err() != nil && !isDelivered.Load() },
+		ResubmitterStart: request.ResubmitterStart,
 		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
 			result = acknowledgement
 			finished <- err

@@ -22,7 +22,7 @@ var (
 	ErrNotRetry = errors.New("the submission is not a retry")
 	// ErrDiskFailure reports that the Spool could not store or read the bytes. They are not published.
 	ErrDiskFailure = errors.New("the publisher's disk has failed")
-	// ErrTakenByRetry tells a submitter with Submitted.CanResubmit that its copy answers a later request.
+	// ErrTakenByRetry tells a submitter with Submitted.ResubmitterStart that its copy answers a later request.
 	ErrTakenByRetry = errors.New("a later request with the same bytes was taken for a retry of this one; send them again with a new key")
 	// ErrTooSlow reports a submission that was given up because its first round would expire too soon.
 	ErrTooSlow = errors.New("the start of the data would expire too soon after its end is published")
@@ -158,8 +158,9 @@ type Submitted struct {
 	OnFinished func(Acknowledgement, error)
 	// IsAbandoned, if not nil, reports whether the submitter has left without an acknowledgement. It must not block.
 	IsAbandoned func() bool
-	// CanResubmit is set if the submitter repeats its request with a key of its own after ErrTakenByRetry.
-	CanResubmit bool
+	// ResubmitterStart is when the submitter's call began by its own clock, if it repeats
+	// its request with a key of its own after ErrTakenByRetry. Otherwise it is zero.
+	ResubmitterStart time.Time
 }
 
 // TokenChangeRequested is the event that creates or revokes a token.

@@ -70,6 +70,10 @@ func (q *queue) findOriginal(retry *submission, isCurrent bool) (*submission, *r
 
 func (s *submission) joinRetry(retry *submission) {
 	if retry.isAwaited() && !slices.Contains(s.keys, retry.Key) {
+		if retry.precedesWaiterOf(s) {
+			retry.releaseResubmitters()
+			return
+		}
 		s.releaseResubmitters()
 	}
 	retry.dropUnawaitedKeys()

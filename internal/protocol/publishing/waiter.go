@@ -3,6 +3,7 @@ package publishing
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -14,15 +15,16 @@ type waiter struct {
 	isAbandoned           func() bool
 	timer                 *core.Timer
 	isFinished, hasFailed bool
-	// hasOwnKey is set if a retry would repeat the key. canResubmit is Submitted.CanResubmit.
-	hasOwnKey, canResubmit bool
+	// hasOwnKey is set if a retry would repeat the key. resubmitterStart is that of Submitted.
+	hasOwnKey        bool
+	resubmitterStart time.Time
 }
 
 // newWaiter returns a waiter that fails once no round was committed for a whole timeout.
 func (q *queue) newWaiter(event Submitted) *waiter {
 	waiting := &waiter{
 		onFinished: event.OnFinished, isAbandoned: event.IsAbandoned,
-		hasOwnKey: !event.isMatchedByContent(), canResubmit: event.CanResubmit,
+		hasOwnKey: !event.isMatchedByContent(), resubmitterStart: event.ResubmitterStart,
 	}
 	timeout := GetTimeout(q.context.Config.Interval)
 	var checkProgress func()
@@ -73,11 +75,20 @@ func (s *submission) isAwaitedWithOwnKey() bool {
 	return slices.ContainsFunc(s.waiters, func(waiting *waiter) bool { return waiting.hasOwnKey && waiting.isPresent() })
 }
 
+// precedesWaiterOf reports whether the submitter of s can resubmit, and began before one that awaits other.
+// A proxy may deliver a failed request after its retry.
+func (s *submission) precedesWaiterOf(other *submission) bool {
+	start := s.waiters[0].resubmitterStart
+	return !start.IsZero() && slices.ContainsFunc(other.waiters, func(waiting *waiter) bool {
+		return waiting.isPresent() && waiting.resubmitterStart.After(start)
+	})
+}
+
 // releaseResubmitters ends the requests of the submitters that can resubmit. One that is alive
 // then gets a copy of its own, and one whose connection is dead causes none.
 func (s *submission) releaseResubmitters() {
 	for _, waiting := range s.waiters {
-		if waiting.canResubmit {
+		if !waiting.resubmitterStart.IsZero() {
 			waiting.finishRequest(Acknowledgement{}, ErrTakenByRetry)
 		}
 	}
