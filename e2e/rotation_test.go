@@ -101,6 +101,22 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 	require.NoFileExists(t, getSiblingPath(n.operatorFile, network.UpdatesFileName))
 }
 
+func TestRotationDoesNotTakeVotersWithoutLogsForANewNetwork(t *testing.T) {
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.restartNodes(nil, nil)
+	for _, described := range n.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(described.DataDirectory, node.StoreDirectoryName, "segments")))
+		n.startNode(described, executable)
+	}
+	for _, described := range n.Nodes {
+		devnettest.WaitUntil(t, described.Name+" has caught up", func() bool { return waitForStatus(t, described).IsCaughtUp })
+	}
+	result := runCommand(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
+	require.Contains(t, result.stderr, "is committed, but no member that answered can read its header")
+	require.NoFileExists(t, getSiblingPath(n.operatorFile, network.UpdatesFileName))
+}
+
 func TestNetworkWithoutARoundRotatesItsKey(t *testing.T) {
 	n := startOperatedNetwork(t, time.Second)
 	n.restartNodes(n.Nodes[1:8], n.Nodes)

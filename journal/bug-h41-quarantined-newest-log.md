@@ -11,11 +11,11 @@ A model tester showed this on real processes.
 A review of the time before the log returns found three more faults:
 
 - An accepted round above the node's newest one was `pending`. It now gets `backfilling`. The quarantined index tells it from a round that is not released yet.
-- A publisher key rotation chose a base before the committed checkpoint, which would have revoked acknowledged rounds without a prompt. It now refuses. This was found by reading.
+- A publisher key rotation chose a base before the committed checkpoint, which would have revoked acknowledged rounds without a prompt. It now also asks members without a header for their checkpoints, and refuses.
 - The publisher's status blamed the voters' disks. It now names the round whose header it awaits.
 
 No publisher can equivocate or reuse a committed number meanwhile. Terms and checkpoints are in the votes, not in the logs, and a candidate is not elected without its checkpoint's header.
 
 **Cost.** None on an intact store.
 
-**Tests.** `TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable`, `TestStoreChangeRevealsTheNewestHeaderUnlessItAwaitsItsRelease` and `TestRotationRefusesABaseBeforeACommittedRound` fail without the fix.
+**Tests.** `TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable`, `TestStoreChangeRevealsTheNewestHeaderUnlessItAwaitsItsRelease`, `TestRotationRefusesABaseBeforeACommittedRound` and `TestRotationDoesNotTakeVotersWithoutLogsForANewNetwork` fail without the fix.

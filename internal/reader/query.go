@@ -103,6 +103,17 @@ func (r *Reader) Request(ctx context.Context, peer *membership.Record, buildRequ
 	return r.requestIfCapable(ctx, peer, 0, buildRequest)
 }
 
+// RequestOptional is Request, but returns no message and no error if peer lacks capability.
+func (r *Reader) RequestOptional(
+	ctx context.Context, peer *membership.Record, capability wire.Capabilities, buildRequest func(requestID uint64) wire.Control,
+) (wire.Message, error) {
+	message, err := r.requestIfCapable(ctx, peer, capability, buildRequest)
+	if errors.Is(err, errUnsupported) {
+		err = nil
+	}
+	return message, err
+}
+
 // requestIfCapable is Request, but fails with errUnsupported if peer lacks capability.
 func (r *Reader) requestIfCapable(
 	ctx context.Context, peer *membership.Record, capability wire.Capabilities, buildRequest func(requestID uint64) wire.Control,

@@ -29,7 +29,7 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	s.mutex.Lock()
 	known := s.checkpoints.proof.GetCheckpoint()
 	s.mutex.Unlock()
-	message, err := s.source.Request(ctx, record, func(requestID uint64) wire.Control {
+	message, err := s.source.RequestOptional(ctx, record, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
 		request := &wire.CheckpointRequest{RequestId: requestID, IncludesSigned: true}
 		if known != nil {
 			request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number

@@ -154,8 +154,8 @@ func (s *memberScan) pollMember(ctx context.Context, record *membership.Record, 
 	}
 	reply, err := s.source.ReadHeadersFrom(ctx, record, 0, 1)
 	newest := round.SelectNewest(reply.Headers)
-	// Until the publishers are upgraded, members of earlier versions must be able to answer.
-	if err == nil && newest != nil && newest.Term.IsSealing() {
+	// A member whose log is lost or unreadable has a checkpoint without a header.
+	if err == nil {
 		err = s.pollCheckpoints(ctx, record)
 	}
 	if err == nil && !reply.IsCatchingUp {
