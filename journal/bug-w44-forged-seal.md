@@ -1,17 +1,32 @@
-# W44: a withholding publisher that forges the seal makes some members accept (open)
+# W44: a withholding publisher that forges the seal made some members accept (fixed for large networks)
 
 **Found by** a model's search for the 63 columns that contain the most members' custody: 85 of 6,000. The publisher answers their samples, and signs the seal itself.
 
-**Cause.** A seal is the publisher's word. Members verify none of the attestations behind it.
+**Cause.** A seal is the publisher's word, and so are the samples that it supplies. Members checked nothing else.
 
-**Why it is open.** Three designs were worked through against the code. None was built.
+**Rejected, by reasoning.** A second model checked these arguments, and found that they hold.
 
 | Design | Obstacle |
 |---|---|
-| The seal carries attestations that cover 64 columns. | Members upgrade before publishers, and retain 18 days of rounds, so they must accept plain seals, and even terms without seals. A hostile publisher would use those. Ending that needs a new configuration switch that the registry key signs, and a new stored format. |
-| A member also needs the certificate. | Honest rounds that were given up have none, nor have networks whose voters cover under 64 columns. Those rounds would stay `pending` forever. Every member would also download 25 KB more per round. |
+| The seal carries attestations that cover 64 columns. | Members upgrade before publishers, and retain 18 days of rounds, so they must accept plain seals, and even terms without seals. A hostile publisher would use those. |
+| A member also needs the certificate. | Honest rounds that were given up have none, nor have networks whose voters cover under 64 columns. Those rounds would stay `pending` forever. |
 | A member takes samples or seals only from other members. | A column without a live custodian has only the publisher as its source. One colluding member also defeats it. |
 
-**What limits it.** Only members whose custody lies within the released columns accept. In a large committee the round gets no certificate, so `verify` and `sample` fail for it.
+**Fix.** All three rely on something that the publisher delivers. Instead, a member now asks custodians itself which columns they store (`internal/protocol/witness`), in terms without seals too.
+It accepts once 64 columns have witnesses: half as many as the column has ordinary custodians, at least one and at most three. Three outnumber a publisher and a standby that pose as members.
+The request is the `InventoryRequest` that 81e0f60 already answers, with a new field for the header's hash.
 
-**Test.** `TestFalseSealOfThePublisherDoesNotMakeAMemberAccept` is expected to fail.
+**A first version failed.** It required a majority of all custodians, up to three. In a network of 24 members, a returning member then stayed `pending` after the publisher and the full-custody node had died (`TestReturningAndNewMembersGetStoredSealsFromOrdinaryMembers`).
+
+**Still open.**
+
+- If some column has fewer than five ordinary custodians, two false witnesses suffice, and with fewer than three, one does. Promise 5 lets exactly 64 columns survive there, one of them at a single node. A member cannot tell that from 63 columns and one false claim.
+- A publisher with three registered identities can supply every witness.
+- During an upgrade, witnesses of 81e0f60 ignore the hash and may describe another variant. Connected members of older releases cannot be asked, and count as witnesses.
+
+**Cost.** A member sends three more requests per round, or some dozens without hubs. One simulated run each of `reference`, with 1,000 members, scale 8 and 3 rounds, gave, for an earlier order of the requests, a p50 of 0.741 s before and 0.755 s after, and a p99 of 0.820 s and 0.824 s.
+A member that has the seal now stays `pending` while it reaches too few custodians.
+
+**Tests.** `TestFalseSealOfThePublisherDoesNotMakeAMemberAccept` and `TestTermWithoutSealsDoesNotAvoidTheWitnesses` failed without the fix. `TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses` covers liveness.
+The earlier test, with 24 members of 8 columns, is now `TestFalseSealDoesNotMakeAMemberOfASmallNetworkAccept`, and is still expected to fail. No hostile publisher was run on real processes.
+Devnets of 81e0f60 and 0c6ec55 with 14 members kept accepting during a rolling upgrade to that earlier version (one run each).

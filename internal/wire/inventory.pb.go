@@ -26,10 +26,12 @@ const (
 
 // InventoryRequest asks which columns of consecutive rounds the receiver stores.
 type InventoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	FirstRound    uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	RoundCount    uint32                 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RequestId  uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstRound uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	RoundCount uint32                 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
+	// If set, only the header with this hash counts, superseded or not. Earlier releases ignore it.
+	HeaderHash    []byte `protobuf:"bytes,4,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -83,6 +85,13 @@ func (x *InventoryRequest) GetRoundCount() uint32 {
 		return x.RoundCount
 	}
 	return 0
+}
+
+func (x *InventoryRequest) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
 }
 
 // InventoryRun describes consecutive rounds with the same stored columns. Superseded
@@ -216,14 +225,16 @@ var File_inventory_proto protoreflect.FileDescriptor
 
 const file_inventory_proto_rawDesc = "" +
 	"\n" +
-	"\x0finventory.proto\x12\fcolonnade.v1\"s\n" +
+	"\x0finventory.proto\x12\fcolonnade.v1\"\x94\x01\n" +
 	"\x10InventoryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\rR\n" +
-	"roundCount\"I\n" +
+	"roundCount\x12\x1f\n" +
+	"\vheader_hash\x18\x04 \x01(\fR\n" +
+	"headerHash\"I\n" +
 	"\fInventoryRun\x12\x1f\n" +
 	"\vround_count\x18\x01 \x01(\rR\n" +
 	"roundCount\x12\x18\n" +

@@ -98,6 +98,8 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	case rounds.PhaseChanged:
 		b.reconcileTasks()
 		b.scanRounds(event.Header.Number, event.Header.Number)
+	case rounds.WitnessesFound:
+		b.scanRounds(event.Number, event.Number)
 	case core.BatchCommitted:
 		b.handleCommit(event.Batch)
 	case core.CommitFailed:

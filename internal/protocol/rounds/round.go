@@ -52,6 +52,8 @@ type Round struct {
 	isSampled, isSealStored bool
 	// isNew is set by Open.
 	isNew bool
+	// hasPolled is set once seekWitnesses has started a poll.
+	hasPolled bool
 	// relayTimer is pending while the verdict waits for the certificate.
 	relayTimer *core.Timer
 	write      pendingWrite
@@ -131,6 +133,10 @@ func (r *Round) Close() {
 		if r.table.context.IsAcceptanceDeferred && r.hasColumns() {
 			r.table.awaitsRecovery[r.Header.ID] = true
 		}
+		if r.hasEvidence() && r.needsWitnesses() {
+			r.table.awaitsWitnesses[r.Header.ID] = true
+			r.seekWitnesses()
+		}
 		if sampled := r.verified.Intersect(r.Samples); r.state == statePending && !sampled.IsEmpty() {
 			r.table.sampled[r.Header.ID] = sampled
 		}
@@ -207,9 +213,12 @@ func (r *Round) hasColumns() bool {
 	return r.NeedsVerdict() && stored.Union(r.writing).Contains(r.Custody) && hasSamples
 }
 
-// canAccept reports whether the next commit may carry the verdict. In a term without
-// seals a publisher needs the certificate, since its own copy proves nothing.
-func (r *Round) canAccept() bool {
+// canAccept reports whether the next commit may carry the verdict.
+func (r *Round) canAccept() bool { return r.hasEvidence() && !r.needsWitnesses() }
+
+// hasEvidence reports whether the round lacks at most witnesses for its verdict. In a term
+// without seals a publisher needs the certificate, since its own copy proves nothing.
+func (r *Round) hasEvidence() bool {
 	if r.table.context.IsAcceptanceDeferred {
 		return false
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -171,14 +170,4 @@ func TestRoundOfAPublisherFromBeforeSealsIsAcceptedWithoutOne(t *testing.T) {
 	n.waitForAcceptance(protocoltest.Interval, header, n.Members...)
 	_, err := n.Members[0].Store.ReadSeal(header.ID)
 	require.ErrorIs(t, err, store.ErrNotFound)
-}
-
-func TestFalseSealOfThePublisherDoesNotMakeAMemberAccept(t *testing.T) {
-	n := startNetwork(t, 24, 1)
-	member, config := n.Members[0], n.Publisher.Machine.Config
-	header := n.releaseInPartition(member)
-	forged := seal.Sign(config.Parameters, config.PublisherPrivateKey, header.ID, false)
-	member.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.Seals{Seals: forged[:]}})
-	n.Run(protocoltest.Interval)
-	knownbug.ExpectFailure(t, "W44", func(t testing.TB) { require.False(t, member.HasAccepted(header.ID)) })
 }

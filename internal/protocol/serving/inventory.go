@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -38,7 +39,7 @@ func (j *inventoryJob) Run(resources core.Resources) {
 		if len(listed) > 0 && listed[0].Number == number {
 			variants, listed = listed[0].Variants, listed[1:]
 		}
-		columns = getInventoryColumns(variants, columns)
+		columns = getInventoryColumns(variants, j.request.HeaderHash, columns)
 		j.reply.AddRound(columns)
 		j.addSuperseded(number, variants)
 	}
@@ -56,10 +57,10 @@ func (j *inventoryJob) addSuperseded(number round.Number, variants []store.Varia
 	}
 }
 
-func getInventoryColumns(variants []store.Variant, previous round.ColumnSet) (columns round.ColumnSet) {
+func getInventoryColumns(variants []store.Variant, hash []byte, previous round.ColumnSet) (columns round.ColumnSet) {
 	for _, variant := range variants {
 		switch {
-		case variant.IsSuperseded:
+		case len(hash) > 0 && !bytes.Equal(hash, variant.Hash[:]), len(hash) == 0 && variant.IsSuperseded:
 		case variant.RowCount == 0:
 			columns = columns.Union(previous)
 		default:

@@ -1,0 +1,107 @@
+package sealing_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// startDenseNetwork returns a network in which every column has at least five ordinary
+// custodians. The first two members have 8 columns.
+func startDenseNetwork(t *testing.T) testNetwork {
+	n := startNetwork(t, 24, 1)
+	for _, node := range n.Members[2:] {
+		node.Inject(discovery.CustodyOffered{GroupCount: 72})
+	}
+	n.Run(2 * protocoltest.Interval)
+	for column := range round.ColumnCount {
+		require.GreaterOrEqual(t, len(n.Directory.ListCustodians(column)), 5)
+	}
+	return n
+}
+
+// forgeSeal gives member a seal of header that no attestations justify.
+func (n testNetwork) forgeSeal(header *round.Header, member *engine.Node) {
+	config := n.Publisher.Machine.Config
+	forged := seal.Sign(config.Parameters, config.PublisherPrivateKey, header.ID, false)
+	member.Inject(core.MessageReceived{Peer: n.Publisher.ID, Message: &wire.Seals{Seals: forged[:]}})
+	n.Run(protocoltest.Interval)
+	_, err := member.Store.ReadSeal(header.ID)
+	require.NoError(n.t, err)
+}
+
+// The full-custody node stands for the publisher's second identity.
+func TestFalseSealOfThePublisherDoesNotMakeAMemberAccept(t *testing.T) {
+	n := startDenseNetwork(t)
+	member := n.Members[0]
+	header := n.releaseInPartition(member, n.FullNodes[0])
+	n.forgeSeal(header, member)
+	n.requireAwaitingSeal(header, member)
+	protocoltest.RestartWithDisk(member, member.Store)
+	n.Run(2 * protocoltest.Interval)
+	n.requireAwaitingSeal(header, member)
+
+	protocoltest.SetPartition(0, n.Nodes...)
+	n.waitForAcceptance(3*protocoltest.Interval, header, n.Nodes...)
+}
+
+func TestTermWithoutSealsDoesNotAvoidTheWitnesses(t *testing.T) {
+	n := startDenseNetwork(t)
+	member := n.Members[0]
+	term := &n.publisher.Terms[len(n.publisher.Terms)-1].Term
+	term.Counter, term.Nonce = term.Counter+1, 1
+	protocoltest.SetPartition(1, n.Publisher, member)
+	header := n.publisher.Release(1)
+	n.Run(2 * protocoltest.Interval)
+	require.False(t, member.HasAccepted(header.ID))
+
+	protocoltest.SetPartition(0, n.Nodes...)
+	n.waitForAcceptance(3*protocoltest.Interval, header, n.Members...)
+}
+
+func TestFalseSealDoesNotMakeAMemberOfASmallNetworkAccept(t *testing.T) {
+	n := startNetwork(t, 24, 1)
+	member := n.Members[0]
+	header := n.releaseInPartition(member)
+	n.forgeSeal(header, member)
+	knownbug.ExpectFailure(t, "W44", func(t testing.TB) { require.False(t, member.HasAccepted(header.ID)) })
+}
+
+func TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses(t *testing.T) {
+	n := startDenseNetwork(t)
+	returning := n.Members[0]
+	returning.Kill()
+	header := n.publisher.Release(1)
+	n.waitForAcceptance(protocoltest.Interval, header, n.Members[1:]...)
+	protocoltest.KillAll(slices.Concat([]*engine.Node{n.Publisher}, n.FullNodes, n.Members[12:])...)
+	returning.Start()
+	n.waitForAcceptance(2*protocoltest.Interval, header, returning)
+}
+
+func TestMemberWithoutTheColumnsDoesNotRepeatItsPoll(t *testing.T) {
+	n := startDenseNetwork(t)
+	member, config := n.Members[0], n.Publisher.Machine.Config
+	header := n.releaseInPartition()
+	requests := collectSent[*wire.InventoryRequest](member)
+	forged := seal.Sign(config.Parameters, config.PublisherPrivateKey, header.ID, false)
+	for _, message := range []wire.Message{&wire.HeaderPush{Header: header.Encode()}, &wire.Seals{Seals: forged[:]}} {
+		member.Inject(core.MessageReceived{Peer: n.FullNodes[0].ID, Message: message})
+		n.Run(time.Second)
+	}
+	n.Run(6 * protocoltest.Interval)
+	require.NotEmpty(t, *requests)
+	*requests = nil
+	n.Run(6 * protocoltest.Interval)
+	require.Empty(t, *requests)
+}

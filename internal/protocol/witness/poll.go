@@ -1,0 +1,151 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxWitnessCount outnumbers a publisher and its standby, which can pose as members.
+const maxWitnessCount = 3
+
+// spareColumnCount more columns are requested than needed, so that a silent member causes no timeout.
+const spareColumnCount = 16
+
+// missingCounts holds the number of further witnesses that each column needs.
+type missingCounts [round.ColumnCount]int8
+
+// addWitness reports whether any of columns needed a witness.
+func (m *missingCounts) addWitness(columns round.ColumnSet) (isNeeded bool) {
+	for column := range columns.All() {
+		if m[column] > 0 {
+			m[column], isNeeded = m[column]-1, true
+		}
+	}
+	return isNeeded
+}
+
+func (m *missingCounts) isSatisfied() bool { return m.countSatisfied() >= round.DataColumnCount }
+
+func (m *missingCounts) countSatisfied() (satisfiedCount int) {
+	for _, count := range m {
+		if count == 0 {
+			satisfiedCount++
+		}
+	}
+	return satisfiedCount
+}
+
+// poll is the search for the witnesses of one round.
+type poll struct {
+	context   *core.Context
+	id        round.ID
+	requestID uint64
+	// reported holds the advertised columns that each node has claimed to store.
+	reported      map[identity.NodeID]round.ColumnSet
+	requestCounts map[identity.NodeID]int
+	missing       missingCounts
+	// timer ends the attempt in progress, which has this timeout.
+	timer   *core.Timer
+	timeout time.Duration
+}
+
+func newPoll(context *core.Context, id round.ID) *poll {
+	return &poll{
+		context: context, id: id, requestID: context.AllocateID(), requestCounts: map[identity.NodeID]int{},
+		// The verdict needs these columns anyway.
+		reported: map[identity.NodeID]round.ColumnSet{context.Config.NodeID: context.GetCustodyColumns(id.Number)},
+	}
+}
+
+// countMissing sets missing for the current directory. A connected member of a release
+// without inventories cannot be asked, so it counts as a witness until it is upgraded.
+func (p *poll) countMissing() {
+	for _, peer := range p.context.Peers.List() {
+		if peer.Record != nil && !peer.Capabilities.Has(wire.CapabilityCheckpoints) {
+			p.reported[peer.ID] = peer.Record.GetColumns(p.id.Number)
+		}
+	}
+	for column := range p.missing {
+		var custodianCount int8
+		for _, record := range p.context.Directory.ListCustodians(column) {
+			if custodianCount == 2*maxWitnessCount {
+				break
+			}
+			if record.GetColumns(p.id.Number).Has(column) {
+				custodianCount++
+			}
+		}
+		p.missing[column] = max(1, (custodianCount+1)/2)
+	}
+	for _, columns := range p.reported {
+		p.missing.addWitness(columns)
+	}
+}
+
+func (p *poll) getUnreportedColumns(record *membership.Record) round.ColumnSet {
+	return record.GetColumns(p.id.Number).Subtract(p.reported[record.NodeID])
+}
+
+func (p *poll) addReply(sender identity.NodeID, reply *wire.InventoryReply) {
+	if record := p.context.Directory.GetRecord(sender); record != nil && p.requestCounts[sender] > 0 && len(reply.Runs) == 1 {
+		added := round.DecodeColumnSet(reply.Runs[0].Columns).Intersect(p.getUnreportedColumns(record))
+		p.reported[sender] = p.reported[sender].Union(added)
+		p.missing.addWitness(added)
+	}
+}
+
+// listCandidates returns the responsive members: the least often asked first, then those with most
+// columns, with publishers after hubs, and then the last used, which are probably up and stay connected anyway.
+func (p *poll) listCandidates() []*core.Peer {
+	candidates := slices.DeleteFunc(slices.Clone(p.context.Peers.List()), func(peer *core.Peer) bool {
+		return peer.Record == nil || peer.IsSuspect
+	})
+	countColumns := func(peer *core.Peer) int {
+		if peer.Record.IsPublisher {
+			return round.ColumnCount - 1
+		}
+		return peer.Record.Columns.Len()
+	}
+	slices.SortStableFunc(candidates, func(a, b *core.Peer) int {
+		return cmp.Or(cmp.Compare(p.requestCounts[a.ID], p.requestCounts[b.ID]),
+			cmp.Compare(countColumns(b), countColumns(a)), cmp.Compare(b.UsedAt, a.UsedAt))
+	})
+	return candidates
+}
+
+// askCustodians asks as many connected custodians as could confirm the round. It dials
+// others for the next attempt, unless those that it asks for the first time suffice.
+func (p *poll) askCustodians() {
+	expected, expectedOfNew := p.missing, p.missing
+	for _, peer := range p.listCandidates() {
+		record := peer.Record
+		if expected.countSatisfied() >= round.DataColumnCount+spareColumnCount {
+			break
+		}
+		if !expected.addWitness(p.getUnreportedColumns(record)) {
+			continue
+		}
+		if p.requestCounts[record.NodeID]++; p.requestCounts[record.NodeID] == 1 {
+			expectedOfNew = expected
+		}
+		p.context.Send(record.NodeID, &wire.InventoryRequest{
+			RequestId: p.requestID, FirstRound: p.id.Number, RoundCount: 1, HeaderHash: p.id.Hash[:],
+		})
+	}
+	peers, records := p.context.Peers, p.context.Directory.ListRecords()
+	start := p.context.Random.IntN(max(1, len(records)))
+	for offset := 0; offset < len(records) && !expectedOfNew.isSatisfied() && peers.HasSpareDialCapacity(); offset++ {
+		record := records[(start+offset)%len(records)]
+		isUnconnected := peers.Get(record.NodeID) == nil && peers.IsReachable(record.NodeID)
+		if isUnconnected && expectedOfNew.addWitness(p.getUnreportedColumns(record)) && peers.TrySpendDial() {
+			peers.Connect(record)
+		}
+	}
+}
