@@ -22,6 +22,7 @@ import (
 func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*round.Header, error) {
 	// Waiting only for members that are known to be up keeps the suspension short.
 	ids := s.forgetAnswers()
+	var refreshedAt time.Time
 	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
 		s.pollMembers(ctx, ids, version)
 		tip, certified, err := s.findAuthenticTip(ctx)
@@ -38,6 +39,10 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 		}
 		for _, committee := range s.addForgottenSuccessor(committees) {
 			if cause := s.checkAnswers(committee); cause != nil {
+				if time.Since(refreshedAt) > pollTimeout {
+					s.refreshRecords(ctx)
+					refreshedAt = time.Now()
+				}
 				err, ids = cause, committee.ListVoters(s.directory)
 			}
 		}
@@ -50,6 +55,14 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 		if time.Now().After(deadline) {
 			return nil, fmt.Errorf("%w; if the others never started or are gone for good, add --replace-committee", err)
 		}
+	}
+}
+
+// refreshRecords downloads the directory from another node. The first source may have
+// had a new disk, and a voter may have returned with another address.
+func (s *memberScan) refreshRecords(ctx context.Context) {
+	if directory, err := s.source.RefreshDirectory(ctx); err == nil {
+		s.directory = directory
 	}
 }
 
