@@ -9,3 +9,9 @@ A model tester of the operator's tools found it. A dual-stack member whose firew
 **Cost.** One more dial-back every 10 s on a dual-stack node.
 
 **Test.** `TestDialBackProvesOnlyItsOwnFamily` fails if both families share one state. The tester's script passes.
+
+## The IPv4 result never expired without IPv4 sessions
+
+A model tester found this by reading the fix. Only a check over IPv4 advanced that state. A node whose last IPv4 session ended after one failed check, or after a proof, kept that result and took no relay.
+
+A check that tests only IPv6 now ages an earlier IPv4 result, which then ends as unproven. The cost is two reservations for such a node. `TestIPv4ResultExpiresWhileOnlyIPv6IsTested` fails without the fix. The case was not shown on real processes.

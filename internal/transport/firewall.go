@@ -44,8 +44,9 @@ func (f *firewallState) isSufficient(first dialBack) bool {
 	return !first.sender.IsValid() || first.hasArrived && (!first.wasContacted || isSettled)
 }
 
-func (f *firewallState) recordCheck(results []dialBack) {
-	isSent, hasArrived, isProven, blockedSenders := false, false, false, map[netip.Addr]bool{}
+// recordCheck reports whether a dial-back was sent. Otherwise it changes nothing.
+func (f *firewallState) recordCheck(results []dialBack) (isSent bool) {
+	hasArrived, isProven, blockedSenders := false, false, map[netip.Addr]bool{}
 	for _, result := range results {
 		isSent, hasArrived = isSent || result.sender.IsValid(), hasArrived || result.hasArrived
 		switch {
@@ -57,7 +58,7 @@ func (f *firewallState) recordCheck(results []dialBack) {
 		}
 	}
 	if !isSent {
-		return
+		return false
 	}
 	f.checkCount++
 	switch {
@@ -71,6 +72,7 @@ func (f *firewallState) recordCheck(results []dialBack) {
 	if f.isFirewalled() {
 		f.provenUntil = 0
 	}
+	return true
 }
 
 // familyFirewalls has a state for each IP family, because a firewall has separate rules for each.
@@ -81,6 +83,14 @@ func (f *familyFirewalls) getState(ip netip.Addr) *firewallState {
 		return &f.ipv4
 	}
 	return &f.ipv6
+}
+
+// recordChecks also ages an earlier result for IPv4 if only IPv6 could be tested, so that it ends as unproven.
+func (f *familyFirewalls) recordChecks(ipv4Results, ipv6Results []dialBack) {
+	isIPv4Tested, isIPv6Tested := f.ipv4.recordCheck(ipv4Results), f.ipv6.recordCheck(ipv6Results)
+	if f.ipv4.checkCount > 0 && !isIPv4Tested && isIPv6Tested {
+		f.ipv4.checkCount++
+	}
 }
 
 // isFirewalled is the result for IPv4, which most dialers need, or else for IPv6.
@@ -104,15 +114,19 @@ func (m *addressManager) checkFirewall() {
 		state := m.firewall.getState(observed.observer)
 		observationsByState[state] = append(observationsByState[state], observed)
 	}
+	var ipv4Results, ipv6Results []dialBack
 	var checks sync.WaitGroup
-	for state, observations := range observationsByState {
-		checks.Go(func() { state.runCheck(observations) })
-	}
+	checks.Go(func() { ipv4Results = m.firewall.ipv4.requestDialBacks(observationsByState[&m.firewall.ipv4]) })
+	checks.Go(func() { ipv6Results = m.firewall.ipv6.requestDialBacks(observationsByState[&m.firewall.ipv6]) })
 	checks.Wait()
+	m.firewall.recordChecks(ipv4Results, ipv6Results)
 }
 
-// runCheck requests dial-backs from the sessions of observations, which must not be empty.
-func (f *firewallState) runCheck(observations []observation) {
+// requestDialBacks returns the results of one check with the sessions of observations.
+func (f *firewallState) requestDialBacks(observations []observation) []dialBack {
+	if len(observations) == 0 {
+		return nil
+	}
 	rand.Shuffle(len(observations), func(i, j int) {
 		observations[i], observations[j] = observations[j],
 			observations[i]
@@ -126,7 +140,7 @@ func (f *firewallState) runCheck(observations []observation) {
 		}
 		calls.Wait()
 	}
-	f.recordCheck(results)
+	return results
 }
 
 // isAdvertisedAddressBlocked is false for a configured address that dial-backs do not test, such as a load balancer's.

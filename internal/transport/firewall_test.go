@@ -66,3 +66,33 @@ func TestDialBackProvesOnlyItsOwnFamily(t *testing.T) {
 		})
 	}
 }
+
+func TestIPv4ResultExpiresWhileOnlyIPv6IsTested(t *testing.T) {
+	ipv4 := netip.MustParseAddr("203.0.113.1")
+	ipv6Proof := []dialBack{{sender: netip.MustParseAddr("2001:db8::1"), hasArrived: true}}
+	for name, test := range map[string]struct {
+		lastIPv4Result     dialBack
+		expectedCheckCount int
+	}{
+		"blocked":          {dialBack{sender: ipv4}, 1},
+		"contacted sender": {dialBack{sender: ipv4, hasArrived: true, wasContacted: true}, 1},
+		"proven":           {dialBack{sender: ipv4, hasArrived: true}, proofCheckCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var firewalls familyFirewalls
+			firewalls.recordChecks([]dialBack{test.lastIPv4Result}, ipv6Proof)
+			for range 2 * proofCheckCount {
+				firewalls.recordChecks(nil, nil) // An outage changes no result.
+			}
+			for range test.expectedCheckCount {
+				require.False(t, firewalls.isUnproven())
+				firewalls.recordChecks(nil, ipv6Proof)
+			}
+			require.True(t, firewalls.isUnproven())
+			require.False(t, firewalls.isFirewalled())
+
+			firewalls.recordChecks([]dialBack{{sender: ipv4, hasArrived: true}}, ipv6Proof)
+			require.False(t, firewalls.isUnproven())
+		})
+	}
+}

@@ -150,3 +150,23 @@ func TestIPv6OnlyMemberReachesAnIPv4OnlyMember(t *testing.T) {
 	})
 	knownbug.ExpectFailure(t, "P20", func(t testing.TB) { require.Equal(t, 2, dialer.GetStatus().ConnectionCount) })
 }
+
+func TestIPv6OnlyClientReachesAMemberThroughADualStackRelay(t *testing.T) {
+	t.Parallel()
+	internet := netnstest.NewInternet(t)
+	clientHost, relayHost := internet.AddHost(netnstest.NoNAT), internet.AddHost(netnstest.NoNAT)
+	clientHost.DisableIPv4()
+	clientHost.EnableIPv6()
+	relay, _ := openOnWildcard(t, relayHost, 1, relayHost.EnableIPv6(), relayHost.Address)
+	member, memberEvents := openInNamespace(t, internet.AddHost(netnstest.PortRestrictedNAT), 2, Options{})
+	checkReachable(t, member, memberEvents, relay)
+	waitUntil(t, "member has a relay", func() bool { return len(listRelayAddresses(member)) > 0 })
+	client, clientEvents := openOnWildcard(t, clientHost, 3)
+	checkReachable(t, client, clientEvents, relay)
+	client.Perform(newDial(member))
+	waitUntil(t, "the dial has ended", func() bool {
+		_, isPending := client.getDialAddresses(member.nodeID)
+		return !isPending
+	})
+	knownbug.ExpectFailure(t, "P20", func(t testing.TB) { require.Equal(t, 2, client.GetStatus().ConnectionCount) })
+}
