@@ -105,3 +105,24 @@ func TestMemberWithoutTheColumnsDoesNotRepeatItsPoll(t *testing.T) {
 	n.Run(6 * protocoltest.Interval)
 	require.Empty(t, *requests)
 }
+
+// A server bans a peer with too many unfinished requests.
+func TestRequestsToAHubWithABlockedDiskDoNotGrowWithTheBacklog(t *testing.T) {
+	const roundCount = 120
+	n := startNetwork(t, 6, 1)
+	returning, hub := n.Members[0], n.FullNodes[0]
+	returning.Kill()
+	var headers []*round.Header
+	for range roundCount {
+		headers = append(headers, n.publisher.Release(1))
+		n.Run(time.Second)
+	}
+	hub.DiskDelay = time.Hour
+	returning.Start()
+	for _, header := range headers {
+		n.waitForAcceptance(10*time.Minute, header, returning)
+	}
+	queuedCount := hub.Machine.Serving.GetStatus().QueuedRequestCount
+	require.Positive(t, queuedCount)
+	require.Less(t, queuedCount, roundCount/2)
+}

@@ -18,6 +18,9 @@ const maxWitnessCount = 3
 // spareColumnCount more columns are requested than needed, so that a silent member causes no timeout.
 const spareColumnCount = 16
 
+// maxUnansweredCount bounds the requests at one peer, far below the number at which it bans their sender.
+const maxUnansweredCount = 2 * maxAttemptCount
+
 // missingCounts holds the number of further witnesses that each column needs.
 type missingCounts [round.ColumnCount]int8
 
@@ -122,16 +125,18 @@ func (p *poll) listCandidates() []*core.Peer {
 
 // askCustodians asks as many connected custodians as could confirm the round. It dials
 // others for the next attempt, unless those that it asks for the first time suffice.
-func (p *poll) askCustodians() {
+// It adds its requests to unansweredCounts.
+func (p *poll) askCustodians(unansweredCounts map[identity.NodeID]int) {
 	expected, expectedOfNew := p.missing, p.missing
 	for _, peer := range p.listCandidates() {
 		record := peer.Record
 		if expected.countSatisfied() >= round.DataColumnCount+spareColumnCount {
 			break
 		}
-		if !expected.addWitness(p.getUnreportedColumns(record)) {
+		if unansweredCounts[peer.ID] >= maxUnansweredCount || !expected.addWitness(p.getUnreportedColumns(record)) {
 			continue
 		}
+		unansweredCounts[peer.ID]++
 		if p.requestCounts[record.NodeID]++; p.requestCounts[record.NodeID] == 1 {
 			expectedOfNew = expected
 		}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -35,6 +36,8 @@ type Poller struct {
 	// due holds the polls whose next attempt waits for attemptCount to fall, the next one first.
 	due          []*poll
 	attemptCount int
+	// unansweredCounts holds each connected peer's requests without a reply, also those of ended polls.
+	unansweredCounts map[identity.NodeID]int
 }
 
 // NewPoller returns a poller that calls onConfirmed when a poll succeeds, but never from within StartPoll.
@@ -43,6 +46,7 @@ func NewPoller(context *core.Context, isAwaited func(round.ID) bool, onConfirmed
 	return &Poller{
 		context: context, isAwaited: isAwaited, onConfirmed: onConfirmed,
 		polls: map[round.ID]*poll{}, byRequestID: map[uint64]*poll{}, isConfirmed: map[round.ID]bool{},
+		unansweredCounts: map[identity.NodeID]int{},
 	}
 }
 
@@ -92,10 +96,22 @@ func (p *Poller) RemoveRoundsBelow(floor round.Number) {
 
 // HandleEvent takes the replies to the polls' requests.
 func (p *Poller) HandleEvent(event core.Event) {
-	received, _ := event.(core.MessageReceived)
-	if reply, isReply := received.Message.(*wire.InventoryReply); isReply && p.byRequestID[reply.RequestId] != nil {
-		answered := p.byRequestID[reply.RequestId]
-		answered.addReply(received.Peer, reply)
+	switch event := event.(type) {
+	case core.MessageReceived:
+		if reply, isReply := event.Message.(*wire.InventoryReply); isReply {
+			p.handleReply(event.Peer, reply)
+		}
+	case core.PeerDisconnected:
+		delete(p.unansweredCounts, event.Peer)
+	}
+}
+
+func (p *Poller) handleReply(sender identity.NodeID, reply *wire.InventoryReply) {
+	if p.unansweredCounts[sender] > 0 {
+		p.unansweredCounts[sender]--
+	}
+	if answered := p.byRequestID[reply.RequestId]; answered != nil {
+		answered.addReply(sender, reply)
 		p.finishIfConfirmed(answered)
 		p.startDueAttempts()
 	}
@@ -118,7 +134,7 @@ func (p *Poller) startAttempt(current *poll) {
 	}
 	context := p.context
 	p.byRequestID[current.requestID] = current
-	current.askCustodians()
+	current.askCustodians(p.unansweredCounts)
 	current.timeout = max(minTimeout, min(2*current.timeout, context.Config.Interval/4))
 	p.attemptCount++
 	current.timer = context.After(current.timeout+context.Peers.GetQueueingDelay()+context.GetRequestDelay(), func() {
