@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // FindWindowStart returns the first round of window that committed describes. That is below
@@ -69,7 +70,7 @@ func (r *Reader) checkRetained(ctx context.Context, window round.Window, number 
 
 // findEarlierWindowEnd returns the round below which members had pruned when a delayed update
 // lengthened the window, or 0. Most of answers, which hold newest headers, must claim it,
-// and the release time of that round must be outside the window.
+// and the release time of the first header from that round on must be outside the window.
 func (r *Reader) findEarlierWindowEnd(ctx context.Context, answers headerAnswers) (bound round.Number) {
 	file, newest := r.GetNetwork(), round.SelectNewest(answers.headers)
 	if newest == nil {
@@ -86,10 +87,13 @@ func (r *Reader) findEarlierWindowEnd(ctx context.Context, answers headerAnswers
 	}
 	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node supplied its oldest header")
 	defer cancel()
-	// Without a header the claims stay unproven.
-	oldest, _ := r.collectHeaders(ctx, bound, 1, absenceQuorum, func(headers []*round.Header) bool { return len(headers) > 0 })
+	oldest, _ := r.collectHeaders(ctx, bound, wire.MaxRoundsPerRequest, absenceQuorum, func(headers []*round.Header) bool { return len(headers) > 0 })
+	if len(oldest.headers) == 0 {
+		return 0 // Without a header the claims stay unproven.
+	}
+	first := slices.MinFunc(oldest.headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) }).Number
 	cutoff := r.getWindow(newest.Number, newest).Cutoff
-	if len(oldest.headers) == 0 || slices.ContainsFunc(oldest.headers, func(header *round.Header) bool { return !header.ReleasedAt.Before(cutoff) }) {
+	if slices.ContainsFunc(oldest.headers, func(header *round.Header) bool { return header.Number == first && !header.ReleasedAt.Before(cutoff) }) {
 		return 0
 	}
 	return bound

@@ -13,12 +13,23 @@ import (
 
 // The update was signed at round 1, but the nodes pruned by the earlier window until round 150.
 func TestRoundsPrunedBeforeADelayedUpdateExpireByTheirReleaseTime(t *testing.T) {
+	checkExpiryAfterDelayedUpdate(t, false)
+}
+
+func TestRoundsBelowAPrunedBoundWithoutAHeaderExpire(t *testing.T) {
+	checkExpiryAfterDelayedUpdate(t, true)
+}
+
+func checkExpiryAfterDelayedUpdate(t *testing.T, isBoundMissing bool) {
 	for age, expected := range map[time.Duration]error{time.Hour: reader.ErrExpired, 0: reader.ErrUnavailable} {
 		runInVirtualTime(t, 6, func(t *testing.T, n *virtualNetwork) {
 			first := n.commitEntry(round.ID{}, time.Now().Add(-age))
 			n.hideRound(first, 0, 1, 2, 3, 4, 5)
 			for range 148 {
-				n.commitEntry(n.GetNewestRound(), time.Now().Add(-age))
+				header := n.commitEntry(n.GetNewestRound(), time.Now().Add(-age))
+				if isBoundMissing && header.Number == 151-n.File.RetentionRounds {
+					n.hideRound(header, 0, 1, 2, 3, 4, 5)
+				}
 			}
 			n.commitEntry(n.GetNewestRound(), time.Now())
 			updated, err := n.File.SignUpdate(n.RegistryKey, network.Change{NewestRound: 1, Interval: settings.Interval / 4})

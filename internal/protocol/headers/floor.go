@@ -58,8 +58,8 @@ func (s *Syncer) adoptPrunedBound(claimed round.Number) {
 	}
 	var rounds []store.Round
 	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
-		// The next reply repeats a failed listing.
-		rounds, _ = resources.Store.ListRounds(claimed-min(claimed, wire.MaxRoundsPerRequest), claimed)
+		// Round claimed can lack a header at every node, so a later one also counts. The next reply repeats a failed listing.
+		rounds, _ = resources.Store.ListRounds(claimed-min(claimed, wire.MaxRoundsPerRequest), claimed+wire.MaxRoundsPerRequest)
 	}, func() {
 		for _, stored := range rounds {
 			if !slices.ContainsFunc(stored.Variants, func(variant store.Variant) bool { return !variant.ReleasedAt.Before(window.Cutoff) }) {

@@ -55,6 +55,39 @@ func TestBackfillEndsAtPrunedRoundsAfterAShorterInterval(t *testing.T) {
 	}
 }
 
+// Pruning stops after the last expired header, so its bound can be a round that nobody stored.
+func TestBackfillEndsAtAPrunedBoundWithoutAHeader(t *testing.T) {
+	const bound = windowRounds
+	network := newNetwork(t)
+	network.Run(time.Millisecond)
+	protocoltest.KillAll(network.Nodes...)
+	member, others := network.Members[0], network.Members[1:]
+	for number := 1; number <= 3*windowRounds; number++ {
+		if built := network.AppendRound(1); number < bound || number > bound+2 {
+			network.StoreColumns(built, round.AllColumns(), others...)
+		}
+		network.Run(protocoltest.Interval)
+	}
+	for _, node := range others {
+		require.NoError(t, node.Store.PruneBefore(bound))
+	}
+	file := *network.GetNetworkFile()
+	file.Scheme = "kzg"
+	updated, err := file.SignUpdate(network.GetRegistryKey(), networkfile.Change{NewestRound: 1, Interval: protocoltest.Interval / 4})
+	require.NoError(t, err)
+	for _, node := range network.Members {
+		node.Start()
+	}
+	network.Run(time.Millisecond)
+	for _, node := range network.Members {
+		node.Machine.SetNetwork(updated)
+	}
+	network.Run(4 * protocoltest.Interval)
+	view := member.Machine.Serving.GetView()
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_EXPIRED, view.ClassifyMissingHeader(bound-1))
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING, view.ClassifyMissingHeader(bound))
+}
+
 func TestChainThatRewindsBelowThePrunedRoundsIsStored(t *testing.T) {
 	// The member learns of the new chain while that is below its bound, or after it has passed the bound.
 	for _, chainLength := range []int{6, 2*windowRounds + 4} {
