@@ -34,10 +34,10 @@ The runs used 12 jobs or more on 7 cores of a saturated machine, and omit the sl
 |---|---|
 | 133 cases at 5c41e0a | 130 exit 0. S18 exits 1, because that bug is open. W23 and P10 are described below. |
 | 133 controls at 44550c1 | All exit 0. That run preceded the check of P10's logs. |
-| The adapted scripts at 81e0f60 | Each exits 1, except H21. W31 ran with its new assertion and another way to lose the round. |
+| The adapted scripts at 81e0f60 | Each exits 1. W31 ran with its new assertion and another way to lose the round. |
 
-- `pruning_fails_commit.py` (W23) exited 1 in two of four runs, both on the saturated machine. No event was missing. Its members, whose `fsync` calls it delays, fell over 15 s behind and reported that as `store_failure`.
-- `backfill_after_shorter_interval.py` (W20) exited 1 once, when a new member still lacked expired rounds after 25 s. Eight further runs passed, and the cause is unknown.
+- `pruning_fails_commit.py` (W23) exited 1 in two of four runs, both on the saturated machine. No event was missing. Its members, whose `fsync` calls it delays, fell over 15 s behind and reported that as `store_failure`. Three runs on one overloaded core at d6ef96c repeated this, one of them before any round had expired. The report was true: the commit queue had been busy for up to 57 s. In the one run whose competing load was then ended, it cleared within 10 s. The script counts every `store_failure`, so it needs spare CPU time.
+- `backfill_after_shorter_interval.py` (W20) exited 1 once, when a new member still lacked expired rounds after 25 s. Eight further runs passed, and the cause is unknown. Traced runs at d6ef96c, some on one overloaded core, did not repeat it. Reading the code found [a fault with that symptom](bug-w20-shorter-interval.md#the-claimed-bound-had-no-header), which is fixed, but nothing shows that it caused that run.
 - P10 exited 2, because its first minimum of 400 rounds with a row was too high. With the present one, it exits 1 at 81e0f60 and 0 at 5c41e0a, in one run each.
-- The adapted H21 has not run to its end on either version, and its control passed before the change. On the network that the original left with 2,047 gaps, a rotation and a committee replacement both succeeded. Acknowledgements then paused, as W35's cost predicts; their resumption was not observed.
+- The adapted H21 exits 1 at 81e0f60, with about 2,081 gaps, and 0 at d6ef96c, with about 2,046, in one run each. Its control passed before the change. After the rotation and the committee replacement, acknowledgements paused, as W35's cost predicts; their resumption was not observed.
 - S12, S13, W19, W31, W32 and W4 pass, but their journal files name cases that stay open and that the scripts do not reach.
