@@ -3,8 +3,14 @@ package node
 import (
 	"context"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
+
+// ReadRoundState is the read of GetRound while the machine knows no round after newestRound.
+func (n *Node) ReadRoundState(newestRound, number round.Number) (RoundState, error) {
+	return n.readRoundState(serving.View{NewestRound: newestRound}, number)
+}
 
 // IsRoundLost is the loss monitor's read of a round that a checkpoint counts.
 func (n *Node) IsRoundLost(ctx context.Context, number round.Number) (bool, error) {

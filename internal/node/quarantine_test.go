@@ -80,3 +80,19 @@ func TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable
 		devnettest.WaitForAcceptance(t, described, published.Round)
 	}
 }
+
+// The store deletes a salvaged log before the machine has read the newest header again.
+func TestAcceptedRoundAboveTheMachinesNewestIsNotPending(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 2, 0)
+	var running *daemon.Daemon
+	for index := range network.Nodes {
+		running, _ = network.StartNode(network.GetOptions(index))
+	}
+	_, published := network.Publish(100)
+	devnettest.WaitForAcceptance(t, network.Nodes[len(network.Nodes)-1], published.Round)
+
+	state, err := running.ReadRoundState(0, published.Round)
+	require.NoError(t, err)
+	require.Equal(t, node.VerdictAccepted, state.Status)
+}

@@ -123,9 +123,24 @@ func (n *Node) refuseUnreadRound(number round.Number, cause error) error {
 	return fmt.Errorf("round %d is unreadable: %w", number, ErrBackfilling)
 }
 
+// isRoundAccepted reports whether the store has a verdict on a header of number that is neither superseded
+// nor revoked. The machine learns only later of a round that returns from a quarantine.
+func (n *Node) isRoundAccepted(number round.Number) bool {
+	rounds, _ := n.Store.ListRounds(number, number) // MayHaveVerdict reports an unreadable round.
+	if len(rounds) == 0 {
+		return false
+	}
+	variant, _ := serving.SelectVariant(rounds[0], round.Hash{})
+	if !variant.IsAccepted {
+		return false
+	}
+	header, err := n.Store.ReadHeader(round.ID{Number: number, Hash: variant.Hash})
+	return err == nil && !n.GetNetwork().IsHeaderRevoked(header)
+}
+
 // findRound returns what is stored for number, which may be nothing, or a refusal.
 func (n *Node) findRound(view serving.View, number round.Number) (store.Round, error) {
-	if number > view.NewestRound {
+	if number > view.NewestRound && !n.isRoundAccepted(number) {
 		return store.Round{}, nil // The publisher stores a round before its release.
 	}
 	rounds, err := n.Store.ListRounds(number, number)
