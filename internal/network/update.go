@@ -282,7 +282,8 @@ func (f *File) applyKeys(change Change) error {
 	}
 	f.PublisherKey, f.IsAnchor = change.PublisherKey, isAnchor
 	for version := range f.EarlierConfigurations {
-		if earlier := &f.EarlierConfigurations[version]; !earlier.IsRevoked {
+		// A base before an earlier rotation also shortens the range of that rotation's key.
+		if earlier := &f.EarlierConfigurations[version]; !earlier.IsRevoked || earlier.LastHeader.IsNewerThan(f.Base.Header) {
 			earlier.IsRevoked, earlier.LastHeader = true, f.Base.Header
 		}
 	}

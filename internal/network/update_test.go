@@ -71,6 +71,19 @@ func TestHeaderIsVerifiedByItsOwnConfiguration(t *testing.T) {
 	require.Equal(t, original.GetDigest(), received.GetDigest())
 }
 
+func TestBaseBeforeAnEarlierRotationRevokesTheRoundsOfItsKey(t *testing.T) {
+	encodeRound := func(number round.Number) []byte { return encodeHeader(t, firstPublisherKey, 0, number, 0) }
+	for lastNumber, secondBase := range map[round.Number][]byte{6: encodeRound(6), 12: encodeHeader(t, nextKey, 1, 20, 0)} {
+		_, updated := newUpdatedFile(t,
+			Change{PublisherKey: identity.GetPublicKey(nextKey), HasBase: true, BaseHeader: encodeRound(12)},
+			Change{PublisherKey: identity.GetPublicKey(deriveKey(4)), HasBase: true, BaseHeader: secondBase})
+		_, err := updated.VerifyHeader(encodeRound(lastNumber))
+		require.NoError(t, err)
+		_, err = updated.VerifyHeader(encodeRound(lastNumber + 1))
+		require.ErrorIs(t, err, round.ErrRevokedKey)
+	}
+}
+
 func TestOnlyTheCurrentRegistryKeySignsTheNextUpdate(t *testing.T) {
 	original, rotated := newUpdatedFile(t, Change{RegistryKey: identity.GetPublicKey(nextKey)})
 	_, err := rotated.SignUpdate(firstRegistryKey, Change{MaxRows: 3})
