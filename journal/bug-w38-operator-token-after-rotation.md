@@ -8,7 +8,7 @@ Its hash depended on the publisher key.
 
 ## Fix
 
-The hash of a generated token no longer does; see [S3](bug-s3-rotation-revives-operator-token.md).
+The hash of a generated token no longer does; see [S3](bug-s3-rotation-revives-operator-token.md). Admitting it at once caused [S26](bug-s26-leaked-key-keeps-operator-token.md), so it gets a retryable 503 until its publisher has the new key.
 
 ## What remains
 

@@ -8,10 +8,12 @@ A model tester showed this on real processes. It was caused by the fix of [S3](b
 
 **Fix.** A new entry is encoded with its publisher's ID inverted, so 81e0f60 leaves it alone, and publishers announce the HMAC again. A token file that is replaced under 81e0f60 revokes only the HMAC entry, so that revocation also applies to the new entry.
 
-An upgraded leader also ignored the announcements of 81e0f60, so that such a standby's replaced token stayed valid and its new one was refused. It now records them, and writes HMAC entries while such a publisher is connected.
+An upgraded leader also ignored the announcements of 81e0f60, so that such a standby's replaced token stayed valid and its new one was refused. It now records them.
 
-**Cost.** One more entry for each secret while both releases run.
+Every secret also gets an HMAC entry. Writing it only while 81e0f60 was connected left the old token valid if its file was replaced in the same restart as a rollback.
 
-**Limit.** An upgraded leader cannot relate a new entry to an HMAC that was never recorded. If a token file is replaced in the same restart that rolls its publisher back, the old token can stay valid until that publisher is upgraded again, or until `token revoke default`.
+**Cost.** One more entry for each secret and publisher key.
 
-**Tests.** `TestOperatorTokensWorkWhileBothReleasesLeadInTurn` and `TestOperatorTokenIsReplacedUnderALeaderOfTheOtherRelease` fail without the fix. `TestRollbackRevivesNoRevokedOperatorToken` guards S3.
+**Limit.** The HMAC entry of a shared secret names one publisher, because 81e0f60 merges entries by hash. If another holder is rolled back and replaces the secret, nothing relates its new entry to its announcement. The old token then stays valid until that publisher is upgraded again, or until `token revoke default`. Applying the HMAC's revocation to all holders would revoke a token that one of them still has.
+
+**Tests.** `TestOperatorTokensWorkWhileBothReleasesLeadInTurn` and `TestOperatorTokenIsReplacedUnderALeaderOfTheOtherRelease` fail without the fix. `TestRollbackRevivesNoRevokedOperatorToken` guards S3. `TestOperatorTokenIsReplacedInTheRestartOfARollback` fails without the unconditional HMAC entry. `TestSharedOperatorTokenIsReplacedAfterARollback` is expected to fail.

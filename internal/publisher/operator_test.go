@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -199,6 +200,46 @@ func TestOperatorTokensOfFormatVersion3KeepTheirState(t *testing.T) {
 			h.config.PublisherPrivateKey = newKey(9)
 			h.startWithStandby("standby")
 			require.ErrorIs(t, h.checkToken("standby"), expected, "after a key rotation")
+		})
+	}
+}
+
+// A member that has used a leaked key looks like a standby that is down.
+func TestOperatorTokenIsSuspendedUntilItsPublisherHasTheRotatedKey(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby("standby")
+		h.startAfterUpgradeAndRotation()
+		own, standby := signRecord(t, 1, testKey), signRecord(t, 2, testKey)
+		for _, records := range [][]*membership.Record{{own}, {own, standby.ApplyRevocation(h.config.Parameters)}} {
+			h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory(records)})
+			err := h.checkToken("standby")
+			require.ErrorIs(t, err, tokens.ErrSuspended)
+			require.ErrorIs(t, err, publishing.ErrNotReady)
+		}
+		h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory([]*membership.Record{own, standby})})
+		require.NoError(t, h.checkToken("standby"))
+	})
+}
+
+func TestRevocationCoversTheTokenOfASolePublisher(t *testing.T) {
+	for _, isReplaced := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			startAlone := func(index byte, secret string) {
+				h.stop()
+				h = h.newSuccessor()
+				record := signRecord(t, index, testKey)
+				h.initial.Directory = membership.NewDirectory([]*membership.Record{record})
+				h.config.NodeID, h.config.PrivateKey, h.operatorToken = record.NodeID, newKey(index), newOperatorCredential(secret)
+				h.startPublisher()
+				time.Sleep(interval + 2*time.Second)
+			}
+			startAlone(1, generatedSecret)
+			if isReplaced {
+				startAlone(2, "successor")
+			}
+			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+			startAlone(1, generatedSecret)
+			require.ErrorIs(t, h.checkToken(generatedSecret), tokens.ErrRevoked)
 		})
 	}
 }

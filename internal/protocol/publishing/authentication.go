@@ -39,6 +39,8 @@ func (p *Publisher) FindToken(query *TokenQuery) (token tokens.Token, err error)
 	query.startedAt = cmp.Or(query.startedAt, p.context.Now)
 	switch token, err = p.tokens.FindToken(query.Credential); {
 	case errors.Is(err, tokens.ErrRevoked) || errors.Is(err, tokens.ErrOperatorHashRequired):
+	case errors.Is(err, tokens.ErrSuspended):
+		err = fmt.Errorf("%w: %w", ErrNotReady, err)
 	case !p.isReady():
 		err = ErrNotReady
 	case err != nil && query.startedAt >= p.exclusiveUntil:

@@ -37,6 +37,8 @@ var (
 	ErrRevoked = errors.New("the token is revoked")
 	// ErrUnknown holds only as far as the chain has been read.
 	ErrUnknown = errors.New("the token is unknown")
+	// ErrSuspended holds until the token's publisher has the current key, since it may have used a leaked one.
+	ErrSuspended = errors.New("the token's publisher has not run with the rotated publisher key; give it that key, or use another publisher's token")
 	// ErrOperatorHashRequired asks the caller to set Credential.OperatorHash.
 	ErrOperatorHashRequired = errors.New("the token may be an operator's")
 )
@@ -122,7 +124,11 @@ func (k *Keeper) FindToken(credential Credential) (Token, error) {
 	case credential.isGenerated() && credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
 		return Token{}, ErrOperatorHashRequired
 	default:
-		token, isFound = k.table.findOperatorToken(credential.getHashes(k.context.Config))
+		hashes := credential.getHashes(k.context.Config)
+		token, isFound = k.table.findOperatorToken(hashes)
+		if isFound && !token.IsRevoked && k.isSuspended(hashes) {
+			return Token{}, ErrSuspended
+		}
 	}
 	switch {
 	case !isFound:

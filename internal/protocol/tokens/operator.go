@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -13,7 +12,7 @@ import (
 
 const (
 	// maxOperatorTokenCount bounds the operators' tokens ever recorded. Each publisher
-	// adds one for each new token file and, with a chosen secret, for each new publisher key.
+	// adds two for each new token file, and up to two for each new publisher key.
 	maxOperatorTokenCount = 1024
 	announcementPeriod    = time.Second
 )
@@ -64,20 +63,16 @@ func (k *Keeper) newAnnouncement() *wire.OperatorToken {
 }
 
 // listOperatorChanges returns what makes the table hold each publisher's current
-// operator token, and no other. A network that has only had one publisher needs no entry.
-// While a publisher of format version 3 is connected, each secret also gets an entry that it can check.
+// operator token, and no other. A sole publisher needs its entry too, so that a later one can revoke it.
+// Each secret also gets an entry of format version 3, which a publisher can check and replace after a rollback.
 func (k *Keeper) listOperatorChanges() Table {
 	config, publishers := k.context.Config, k.context.Directory.ListPublishers()
 	recorded := k.table.selectTokens(Token.IsOperator).mergeTable(k.listUndecided().selectTokens(Token.IsOperator))
 	changes := recorded.revokeTokens(func(token Token) bool { return !token.IsRevoked && k.isFormerPublisher(token.Publisher) })
-	isKeyRotated := slices.ContainsFunc(config.EarlierConfigurations, func(earlier round.Configuration) bool { return earlier.IsRevoked })
-	isMixed := slices.ContainsFunc(publishers, func(record *membership.Record) bool {
-		hashes, isKnown := k.operatorHashes[record.NodeID]
-		return isKnown && hashes.isOfFormatVersion3()
-	})
+	isKeyRotated := k.isKeyRotated()
 	addToken := func(token Token) {
 		_, isRecorded := recorded.findToken(token.Hash)
-		if !isRecorded && (len(publishers) > 1 || len(recorded) > 0) && len(recorded) < maxOperatorTokenCount {
+		if !isRecorded && len(recorded) < maxOperatorTokenCount {
 			token.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
 			changes = append(changes, token)
 		}
@@ -110,11 +105,27 @@ func (k *Keeper) listOperatorChanges() Table {
 			}
 			addToken(current)
 		}
-		if isMixed && !current.IsRevoked {
+		if !current.IsRevoked {
 			addToken(keyed)
 		}
 	}
 	return changes
+}
+
+func (k *Keeper) isKeyRotated() bool {
+	return slices.ContainsFunc(k.context.Config.EarlierConfigurations, func(earlier round.Configuration) bool { return earlier.IsRevoked })
+}
+
+// isSuspended reports whether the key has been rotated, and no holder of a valid secret is known to have the current one.
+func (k *Keeper) isSuspended(hashes operatorHashes) bool {
+	if !k.isKeyRotated() {
+		return false
+	}
+	token, isFound := k.table.selectTokens(func(token Token) bool {
+		record := k.context.Directory.GetRecord(token.Publisher)
+		return record != nil && record.IsPublisher
+	}).findOperatorToken(hashes)
+	return !isFound || token.IsRevoked
 }
 
 // isFormerPublisher reports whether a node has signed a record as a member, or has left the

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -40,9 +41,16 @@ func newMixedNetwork(t *testing.T) *mixedNetwork {
 	return n
 }
 
+const generatedSecret = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+
+// newHashedCredential uses SHA-256 in place of the slow HashOperatorSecret.
+func newHashedCredential(secret string) Credential {
+	return Credential{Secret: secret, OperatorHash: HashSecret(secret)}
+}
+
 func (n *mixedNetwork) newKeeper(index int) *Keeper {
 	context := core.NewContext(n.configs[index], core.InitialState{Directory: n.directory})
-	return NewKeeper(context, DecodeEntries(n.entries), 0, Credential{Secret: n.secrets[index]}, func() *membership.Registry { return nil })
+	return NewKeeper(context, DecodeEntries(n.entries), 0, newHashedCredential(n.secrets[index]), func() *membership.Registry { return nil })
 }
 
 func (n *mixedNetwork) getKeyedHash(secret string) []byte {
@@ -87,7 +95,7 @@ func (n *mixedNetwork) checkSecret(secret string) (isAdmitted [3]bool) {
 	entry := n.findEntry(n.getKeyedHash(secret))
 	isAdmitted[0] = entry != nil && !entry.IsRevoked
 	for index := range n.configs {
-		_, err := n.newKeeper(index).FindToken(Credential{Secret: secret})
+		_, err := n.newKeeper(index).FindToken(newHashedCredential(secret))
 		isAdmitted[index+1] = err == nil
 	}
 	return isAdmitted
@@ -126,6 +134,35 @@ func TestOperatorTokenIsReplacedUnderALeaderOfTheOtherRelease(t *testing.T) {
 		require.Equal(t, admittedByNone, n.checkSecret(replaced))
 		require.Equal(t, admittedByAll, n.checkSecret("replacement"))
 	}
+}
+
+func TestOperatorTokenIsReplacedInTheRestartOfARollback(t *testing.T) {
+	for _, isLeaderUpgraded := range []bool{false, true} {
+		n := newMixedNetwork(t)
+		n.secrets[0] = generatedSecret
+		n.runUpgradedTerm(true)
+		n.secrets[0] = "replacement"
+		if isLeaderUpgraded {
+			n.runUpgradedTerm(false)
+		} else {
+			n.runOldTerm()
+		}
+		require.Equal(t, admittedByNone, n.checkSecret(generatedSecret))
+		require.Equal(t, admittedByAll, n.checkSecret("replacement"))
+		require.Equal(t, admittedByAll, n.checkSecret("second"))
+	}
+}
+
+// Format version 3 has one entry for a shared secret, which names only one of its publishers.
+func TestSharedOperatorTokenIsReplacedAfterARollback(t *testing.T) {
+	n := newMixedNetwork(t)
+	n.secrets[1] = generatedSecret
+	n.runUpgradedTerm(true)
+	n.secrets[0] = generatedSecret
+	n.runUpgradedTerm(true)
+	n.secrets = [2]string{"replacement", "replacement"}
+	n.runUpgradedTerm(false)
+	knownbug.ExpectFailure(t, "W66", func(t testing.TB) { require.Equal(t, admittedByNone, n.checkSecret(generatedSecret)) })
 }
 
 func TestRollbackRevivesNoRevokedOperatorToken(t *testing.T) {
