@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
@@ -36,6 +38,32 @@ func TestRestoredNetworkContinuesAfterTheLaunchCommand(t *testing.T) {
 	requireSuccess(t, append(launch, "--yes")...)
 	n.requirePublication(1000)
 	n.verifyAcknowledged()
+}
+
+func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	staleFile := filepath.Join(t.TempDir(), filepath.Base(n.operatorFile))
+	copyFile(t, n.operatorFile, staleFile)
+	copyFile(t, getSiblingPath(n.NetworkFile, network.RegistryFileName), getSiblingPath(staleFile, network.RegistryFileName))
+	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
+	// Empty stores are the oldest backup. The absent standby makes the publisher wait for a launch.
+	n.restartNodes(n.Nodes[:8], n.Nodes)
+	publisher := n.Nodes[0]
+	launch := []string{"network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network"}
+	requireFailure(t, "the publisher has configuration 0, expected 2", append(launch, n.operatorFile)...)
+
+	requireSuccess(t, append(launch, staleFile)...)
+	published := n.requirePublication(1000)
+	const warning = "sending configuration 2 gives up"
+	requireFailure(t, warning, "registry", "send", "--network", n.operatorFile)
+	requireFailure(t, warning, "registry", "add", "--network", n.operatorFile, "--yes", identity.NodeID{1}.String())
+	n.requireRefusal(warning)
+	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", staleFile), published.String())
+
+	n.updateNetwork("--yes")
+	devnettest.WaitUntil(t, "the publisher has the rotation", func() bool { return waitForStatus(t, publisher).ConfigurationVersion == 2 })
 }
 
 func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {

@@ -114,6 +114,9 @@ func TestRotationDoesNotTakeVotersWithoutLogsForANewNetwork(t *testing.T) {
 	}
 	result := runCommand(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
 	require.Contains(t, result.stderr, "is committed, but no member that answered can read its header")
+	require.NotContains(t, result.stderr, "--replace-committee")
+	n.requireRefusal("is committed, but no member", "--replace-committee", "--yes")
+	n.requireRefusal("is committed, but no member", "--replace-committee", "--rotate-publisher-key", "--yes")
 	require.NoFileExists(t, getSiblingPath(n.operatorFile, network.UpdatesFileName))
 }
 

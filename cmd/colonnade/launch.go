@@ -33,7 +33,7 @@ func newNetworkLaunchCommand() *cobra.Command {
 		Args: cobra.NoArgs, RunE: f.launchNetwork,
 	}
 	flags := command.Flags()
-	flags.StringVar(&f.networkPath, "network", "", "Network file, with the newest registry.bin beside it.")
+	flags.StringVar(&f.networkPath, "network", "", "Network file, with the newest registry.bin and updates.bin beside it.")
 	flags.StringVar(&f.publisher.URL, "api", "", "URL of the publisher's HTTP API.")
 	flags.StringVar(&f.publisher.TokenFile, "token-file", "", "File that holds that publisher's API token.")
 	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask for confirmation.")
@@ -59,6 +59,11 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 	}
 	if !registry.HasMember(status.NodeID) {
 		return fmt.Errorf("%s is missing, or does not list the publisher %s", file.GetSiblingPath(network.RegistryFileName), status.NodeID)
+	}
+	// The base of a missing update would later give up the rounds of this launch.
+	if expected := file.GetConfigurationVersion(); status.ConfigurationVersion < expected {
+		return fmt.Errorf("the publisher has configuration %d, expected %d; run 'colonnade network update' without a change, and repeat this command",
+			status.ConfigurationVersion, expected)
 	}
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {

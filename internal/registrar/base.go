@@ -3,6 +3,7 @@ package registrar
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,6 +54,9 @@ func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*roun
 			ids = s.forgetAnswers() // The checkpoint may have been committed during the poll.
 		}
 		if time.Now().After(deadline) {
+			if errors.Is(err, errUnreadCommit) {
+				return nil, err
+			}
 			return nil, fmt.Errorf("%w; if the others never started or are gone for good, add --replace-committee", err)
 		}
 	}
@@ -72,7 +76,7 @@ func (s *memberScan) checkCommittedRound(tip *round.Header) error {
 	if proven == nil || proven.Round.Number == 0 || tip != nil && (proven.Round.Number <= tip.Number || proven.IsAbandonedBy(tip)) {
 		return nil
 	}
-	return fmt.Errorf("round %d is committed, but no member that answered can read its header; start or repair a node that has it", proven.Round.Number)
+	return fmt.Errorf("round %d is committed, but no member that answered can read its header; %w", proven.Round.Number, errUnreadCommit)
 }
 
 // findAuthenticTip returns the newest header, or nil, and the last certificate of
@@ -118,7 +122,7 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 	for ; certified == nil && ancestor.Number > 1 && (ancestor == tip || !ancestor.Term.IsZero()); certified = s.readCertificate(ctx, ancestor) {
 		index := slices.IndexFunc(others, func(other *round.Header) bool { return other.ID == ancestor.GetParentID() })
 		if index < 0 {
-			return nil, nil, fmt.Errorf("round %d, the newest, descends from no recent certified round, so %w", tip.Number, errUnprovenChain)
+			return nil, nil, s.newUncertifiedTipError(tip)
 		}
 		ancestor = others[index]
 		chain[ancestor.ID] = true
@@ -129,6 +133,17 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 		}
 	}
 	return tip, certified, nil
+}
+
+// newUncertifiedTipError names both causes, because an honest publisher also releases rounds without a quorum.
+func (s *memberScan) newUncertifiedTipError(tip *round.Header) error {
+	var committedRound round.Number
+	if proven := s.checkpoints.getProven(s.file); proven != nil {
+		committedRound = proven.Round.Number
+	}
+	return fmt.Errorf("round %d, the newest, descends from no recent certified round, and the last reported commit is round %d; "+
+		"if the voters have had no quorum since then, start them and a publisher, and repeat this command after the next commit; "+
+		"if that is impossible, or if the key was misused, name the last genuine round with --base-round", tip.Number, committedRound)
 }
 
 // readCertificate asks the holders that have answered, and returns nil if none has it.

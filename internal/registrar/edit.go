@@ -92,6 +92,9 @@ func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error)
 	if err = cmp.Or(r.checkInterruptedUpdate(), err); err != nil {
 		return Change{}, err
 	}
+	if err := r.checkForgottenBase(ctx); err != nil {
+		return Change{}, err
+	}
 	registry := local.Registry
 	key, err := r.Network.ReadRegistryKey(r.getKeyPath())
 	if err != nil {

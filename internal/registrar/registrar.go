@@ -163,6 +163,9 @@ func (r *Registrar) SendRegistry(ctx context.Context) error {
 	if local.Registry == nil {
 		return fmt.Errorf("%s does not exist, or its key was replaced", r.Network.GetSiblingPath(network.RegistryFileName))
 	}
+	if err := r.checkForgottenBase(ctx); err != nil {
+		return err
+	}
 	err = r.submitRegistry(ctx, local)
 	if err == nil && lockError == nil {
 		err = r.writeRegistry(localRegistry{Registry: local.Registry})

@@ -33,6 +33,9 @@ func (u *updater) chooseReplacement(ctx context.Context, members *memberScan) ([
 		u.printSilentMembers(live)
 		return nil, fmt.Errorf("%w; bring the silent members back, or add the node IDs of those that are gone for good to this command, which then removes them", err)
 	}
+	if err := u.checkReplacementBase(ctx, members); err != nil {
+		return nil, err
+	}
 	consequence := "are superseded"
 	if u.RotatesPublisherKey {
 		consequence = "become invalid for good"
@@ -40,6 +43,18 @@ func (u *updater) chooseReplacement(ctx context.Context, members *memberScan) ([
 	return seats, u.confirmHazard("%s. They are replaced by %d members that answered, and %d members leave the registry. "+
 		"The newest reported round is %d. Rounds that only silent members know %s.", members.describeAnswers(members.acting),
 		len(seats), len(u.registry.ListMembers())-len(u.listRemainingMembers(members.directory)), members.getNewestRound(), consequence)
+}
+
+// checkReplacementBase fails if a replacement without the operator's base would give up a committed round.
+func (u *updater) checkReplacementBase(ctx context.Context, members *memberScan) error {
+	if !u.ReplacesCommittee || u.Base.Number > 0 || members.checkCommittedRound(members.getNewestHeader()) == nil {
+		return nil
+	}
+	// The round may have been committed during the poll, or be on a member that was not asked.
+	if header, err := members.source.ReadHeader(ctx, members.checkpoints.getProven(members.file).Round); err == nil {
+		members.earlierHeader = header
+	}
+	return members.checkCommittedRound(members.getNewestHeader())
 }
 
 // listRemainingMembers returns the members after a replacement. A lost one without a

@@ -36,7 +36,10 @@ const (
 	maxUncertifiedRounds = wire.MaxRoundsPerRequest / 2
 )
 
-var errUnprovenChain = errors.New("the key may have been misused; name the last genuine round with --base-round")
+var (
+	errUnprovenChain = errors.New("the key may have been misused; name the last genuine round with --base-round")
+	errUnreadCommit  = errors.New("start or repair a node that has it, or give it up with --base-round")
+)
 
 // memberScan asks members for their newest headers, to find the header from which the
 // chain continues after a change of the publisher key or the committee.
@@ -54,7 +57,7 @@ type memberScan struct {
 	// isVoteIntact holds those of them that have lost no receipt with their disks.
 	isVoteIntact map[identity.NodeID]bool
 	oldestRounds map[identity.NodeID]round.Number
-	// earlierHeader is the newest header of the answers that repeatPoll has replaced, or nil.
+	// earlierHeader is the newest header that is known apart from newestHeaders, or nil.
 	earlierHeader *round.Header
 	checkpoints   checkpointReports
 }

@@ -68,3 +68,16 @@ func TestDirectoryMayTakeLongerThanThePollOfAMember(t *testing.T) {
 	_, err = source.GetDirectory(t.Context())
 	require.NoError(t, err)
 }
+
+func TestRefusalOfUncertifiedRoundsNamesALostQuorumAndTheLastCommit(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+	tip := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	proof := n.SignProof(tip.ID)
+	for range maxUncertifiedRounds + 2 {
+		tip = n.ReleaseInTerm(tip.ID, n.GetFirstTerm())
+	}
+	s := scanMocks(t, n)
+	s.earlierHeader, s.checkpoints.proof = tip, proof
+	_, _, err := s.inspectChain(t.Context())
+	require.ErrorContains(t, err, "the last reported commit is round 1; if the voters have had no quorum")
+}

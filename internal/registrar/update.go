@@ -75,6 +75,9 @@ func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*ne
 	if err != nil || update.IsDryRun {
 		return preview, err
 	}
+	if err := u.confirmForgottenBase(ctx); err != nil {
+		return nil, err
+	}
 	if reflect.DeepEqual(update.Change, network.Change{}) && !u.needsBase() && !u.RotatesRegistryKey && !r.Network.IsSuspended {
 		return r.Network, u.sendUpdate(ctx)
 	}
@@ -305,6 +308,9 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 
 // findBase returns the base header, or nil, by the answers of members that have stored version.
 func (u *updater) findBase(ctx context.Context, members *memberScan, version uint64) (base *round.Header, err error) {
+	if err := u.checkReplacementBase(ctx, members); err != nil {
+		return nil, err
+	}
 	switch {
 	case u.Base.Number > 0:
 		base, err = members.readChosenHeader(ctx, u.Base)

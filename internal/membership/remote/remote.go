@@ -77,6 +77,21 @@ func DownloadConfiguration(ctx context.Context, connection Connection, file *net
 	}
 }
 
+// ReadNewestHeader returns the node's newest header, or nil if it has none that is valid under file.
+func ReadNewestHeader(ctx context.Context, connection Connection, file *network.File) (*round.Header, error) {
+	if err := connection.Send(ctx, &wire.HeadersRequest{RequestId: RequestID, RoundCount: 1}); err != nil {
+		return nil, err
+	}
+	reply, err := receiveMessage[*wire.HeadersReply](ctx, connection)
+	var headers []*round.Header
+	for _, encoded := range reply.GetHeaders() {
+		if header, err := file.VerifyHeader(encoded); err == nil {
+			headers = append(headers, header)
+		}
+	}
+	return round.SelectNewest(headers), err
+}
+
 // DownloadRegistry returns the node's registry, or nil if it has none.
 func DownloadRegistry(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, error) {
 	if err := connection.Send(ctx, &wire.RegistryRequest{RequestId: RequestID}); err != nil {
