@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -172,13 +175,45 @@ func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) 
 	return found.Load()
 }
 
+// readVariants returns the headers of a round at the members that have answered, most of which
+// must answer again. Any one of them may have only a superseded header.
+func (s *memberScan) readVariants(ctx context.Context, number round.Number) ([]*round.Header, error) {
+	variants, replyCount := map[round.ID]*round.Header{}, 0
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentPolls)
+	for id := range s.newestHeaders {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+			defer cancel()
+			reply, err := s.source.ReadHeadersFrom(ctx, s.directory.GetRecord(id), number, 1)
+			if err != nil {
+				return err
+			}
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			replyCount++
+			for _, header := range reply.Headers {
+				variants[header.ID] = header
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); 2*replyCount <= len(s.newestHeaders) {
+		return nil, fmt.Errorf("%d of %d members answered the request for round %d, expected more than half: %w", replyCount, len(s.newestHeaders), number, err)
+	}
+	if len(variants) == 0 { // A member without a seat may have the round.
+		return s.source.ReadHeaders(ctx, number, 1)
+	}
+	return slices.Collect(maps.Values(variants)), nil
+}
+
 // readChosenHeader returns the header of id. A zero hash selects the round's only
 // header, or else its only certified one.
 func (s *memberScan) readChosenHeader(ctx context.Context, id round.ID) (*round.Header, error) {
 	if id.Hash != (round.Hash{}) {
 		return s.source.ReadHeader(ctx, id)
 	}
-	variants, err := s.source.ReadHeaders(ctx, id.Number, 1)
+	variants, err := s.readVariants(ctx, id.Number)
 	if err != nil {
 		return nil, err
 	}

@@ -81,3 +81,23 @@ func TestRefusalOfUncertifiedRoundsNamesALostQuorumAndTheLastCommit(t *testing.T
 	_, _, err := s.inspectChain(t.Context())
 	require.ErrorContains(t, err, "the last reported commit is round 1; if the voters have had no quorum")
 }
+
+// Each mock in turn is the only one with the certified header, so no order of requests can pass by chance.
+func TestBaseRoundIsTheCertifiedHeaderWhicheverMemberAnswersFirst(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{128}, 8)...)
+	n.ReleaseInTerm(round.ID{}, n.GetFirstTerm(), 1)
+	laterTerm := n.GetFirstTerm()
+	laterTerm.Counter++
+	certified := n.ReleaseInTerm(round.ID{}, laterTerm, 2)
+	n.StoreCertificate(certified)
+	s := scanMocks(t, n)
+	for _, holder := range n.Mocks {
+		for _, mock := range n.Mocks {
+			mock.Missing.Store(certified.ID, true)
+		}
+		holder.Missing.Delete(certified.ID)
+		base, err := s.readChosenHeader(t.Context(), round.ID{Number: 1})
+		require.NoError(t, err)
+		require.Equal(t, certified.ID, base.ID)
+	}
+}
