@@ -448,6 +448,6 @@ Another model, which wrote none of these changes, reviewed them and injected def
 |---|---|
 | `TestSlowHubStaysWithoutChildrenAfterOneRetry` (b879484) | **Weaker after round 1,** where the bound is on the sum of three seeds, and five times stricter from round 4 on. Accepted: it fails with a `hubAvoidRatio` of 1 or 2, and if all or a quarter of the members ignore the first late round. Its three seeds also meet the old bound at d6ef96c. That bound is no general property: in one of eight seeds, the hub keeps 788 of 2,304 children after round 1. From round 4 on, it has at most 2 in all eight. |
 | `TestFalseSealOfThePublisherDoesNotMakeAMemberAccept` uses a denser network (d6ef96c). | Justified. The old case remains under another name, and is still expected to fail. Both now require that the forged seal was stored. |
-| The other tests of d6ef96c | They fail without witnesses, without them in terms that have no seals, with two witnesses, if a repeated reply counts again, if a poll is always or never repeated, and if the server ignores the hash. **They miss two defects:** a poll that needs only 63 or 16 columns, and a request without the hash. |
+| The other tests of d6ef96c | They fail without witnesses, without them in terms that have no seals, with two witnesses, if a repeated reply counts again, if a poll is always or never repeated, and if the server ignores the hash. They missed two defects: a poll that needs only 63 or 16 columns, and a request without the hash. `TestPollNeedsEveryWitnessOfEnoughColumnsToRecoverTheRound` and `TestWitnessRequestsNameTheHeader` now fail with those. |
 | H21's script ends its restarts at the spacing limit, and requires the last acknowledgement only below it. | It exits 1 at 81e0f60 and 0 at d6ef96c. **Weaker at that limit,** which the fixed product always reaches: the main case then requires no acknowledgement. Its 2,046 gaps still give an update of about 131,900 bytes, by extrapolation, which exceeds the old limit of 131,072. |
 | P10's script checks the logs, and needs over 240 rounds with a row instead of 400. | Stricter than the original, with the same deadline. Two rebuilds a second restore about 230 rounds within its 115 s, so the minimum is sufficient, but has little margin. |

@@ -126,3 +126,15 @@ func TestRequestsToAHubWithABlockedDiskDoNotGrowWithTheBacklog(t *testing.T) {
 	require.Positive(t, queuedCount)
 	require.Less(t, queuedCount, roundCount/2)
 }
+
+// Without the hash, a witness would also report the columns of another variant.
+func TestWitnessRequestsNameTheHeader(t *testing.T) {
+	n := startNetwork(t, 6, 1)
+	requests := collectSent[*wire.InventoryRequest](n.Members[0])
+	header := n.publisher.Release(1)
+	n.waitForAcceptance(protocoltest.Interval, header, n.Members[0])
+	require.NotEmpty(t, *requests)
+	for _, request := range *requests {
+		require.Equal(t, header.ID.Hash[:], request.HeaderHash)
+	}
+}
