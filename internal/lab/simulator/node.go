@@ -180,7 +180,7 @@ func (n *nodeState) observeStep(step engine.Step) {
 			n.addViolation(0, 0, "%s sent a malformed %s: %v", peer.planned.Name, wire.GetTypeName(event.Message), event.Err)
 		}
 	}
-	if n.wasUnconfirmed && !n.Machine.IsCustodyUnconfirmed {
+	if n.wasUnconfirmed && !n.Machine.Discovery.GetStatus().IsCustodyUnconfirmed {
 		n.checkAdvertisement()
 	}
 	n.checkInvariants(step.Now)

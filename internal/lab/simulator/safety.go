@@ -197,12 +197,13 @@ func (n *nodeState) observeRequiredCount() {
 func (n *nodeState) checkAdvertisement() {
 	oldest, newest := n.simulation.getRetainedRounds()
 	n.promised = n.promised.Merge(limitHistory(n.advertised, newest))
-	n.wasUnconfirmed = n.Machine.IsCustodyUnconfirmed
+	status := n.Machine.Discovery.GetStatus()
+	n.wasUnconfirmed = status.IsCustodyUnconfirmed
 	if n.wasUnconfirmed && n.hasLostDisk {
 		return
 	}
 	n.hasLostDisk = false
-	n.advertised = n.Machine.Discovery.GetStatus().PromisedHistory
+	n.advertised = status.PromisedHistory
 	for _, step := range slices.Concat(n.promised, n.advertised) {
 		number := max(step.FirstRound, oldest)
 		if actual, expected := n.advertised.GetCount(number), n.promised.GetCount(number); actual < expected {

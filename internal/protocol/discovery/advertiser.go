@@ -60,6 +60,9 @@ type advertiser struct {
 	risingOffers []offer
 	// replicatedCount is the count of that rise, once enough members have stored it.
 	replicatedCount int
+	// isRiseResumed is set while a rise from before the start is pending. If the disk
+	// is a snapshot, the node may have promised that rise already.
+	isRiseResumed bool
 	// notifiedHistory is the promised history at the start, or at the last PromisedHistoryChanged.
 	notifiedHistory custody.History
 	// networkRecord is the newest own record that a peer has shown.
@@ -94,7 +97,7 @@ type advertiser struct {
 func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser {
 	a := &advertiser{
 		context: context, durable: initial.Advertisement, registry: initial.Registry,
-		onRecordChanged: func(*membership.Record) {},
+		onRecordChanged: func(*membership.Record) {}, isRiseResumed: len(initial.Advertisement.HistoryBeforeRise) > 0,
 	}
 	if context.Config.IsDirectorySupplied {
 		a.stage = stageConfirmed
@@ -421,6 +424,7 @@ func (a *advertiser) announceAddresses(record *membership.Record) {
 func (a *advertiser) applyAdvertisement(job *advertisementJob) {
 	previous := a.durable
 	a.durable, a.storeError, a.isStoreStale = job.next, nil, false
+	a.isRiseResumed = a.isRiseResumed && len(a.durable.HistoryBeforeRise) > 0
 	if previous.Record != nil && a.durable.Record.CustodySequence > previous.Record.CustodySequence && a.stage == stageConfirmed {
 		a.isCustodyChanged = false
 	}

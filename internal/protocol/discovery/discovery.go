@@ -74,7 +74,8 @@ type Status struct {
 	PromisedHistory custody.History
 	// RecordSequence is 0 until the node has a record.
 	RecordSequence uint64
-	// IsCustodyProvisional and IsCustodyUnconfirmed are those of core.Context.
+	// IsCustodyProvisional and IsCustodyUnconfirmed are those of core.Context. The second is
+	// also set while PromisedHistory lacks a rise from before the start.
 	IsCustodyProvisional, IsCustodyUnconfirmed bool
 	// SpaceError describes the last rise that the disk could not hold, whether it
 	// came from stake and is advertised, or from the configuration and is refused.
@@ -130,7 +131,8 @@ func (s *Service) GetStatus() Status {
 		RecordCount:     len(s.context.Directory.ListRecords()), StakeGroupCount: getStakeGroupCount(config, a.registry),
 		RequiredGroupCount:   a.durable.Schedule.RequiredCount,
 		AdvertisedGroupCount: s.context.Custody.GetCurrentCount(), PromisedHistory: a.getPromisedHistory(),
-		IsCustodyProvisional: s.context.IsCustodyProvisional, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed, SpaceError: a.spaceError, StoreError: a.storeError,
+		IsCustodyProvisional: s.context.IsCustodyProvisional, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed || a.isRiseResumed,
+		SpaceError: a.spaceError, StoreError: a.storeError,
 	}
 	_, status.IsInRegistry = a.registry.GetStake(config.NodeID)
 	if a.durable.Record != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -91,4 +92,25 @@ func TestOnlyANewOrCopiedDiskMakesTheCustodyUnknown(t *testing.T) {
 			require.Equal(t, disk != intact, n.context.IsCustodyUnknown)
 		}
 	}
+}
+
+func TestDiskFromTheMiddleOfARiseShowsNoSmallerSetAsConfirmed(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	n, peers := c.nodes[3], c.nodes[:3]
+	for _, peer := range peers {
+		peer.stop()
+	}
+	n.step(discovery.CustodyOffered{GroupCount: 24})
+	c.runFor(time.Second)
+	snapshot := n.copyState()
+	startNodes(peers...)
+	require.NoError(t, n.offerCustody(24))
+
+	n.checkStep = func([]core.Action) {
+		if !n.service.GetStatus().IsCustodyUnconfirmed {
+			require.Equal(t, 24, n.getPromisedCount())
+		}
+	}
+	n.restartWithDisk(snapshot)
+	c.waitUntil("the confirmation", func() bool { return !n.service.GetStatus().IsCustodyUnconfirmed })
 }
