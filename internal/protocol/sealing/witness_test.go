@@ -1,6 +1,7 @@
 package sealing_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -137,4 +138,17 @@ func TestWitnessRequestsNameTheHeader(t *testing.T) {
 	for _, request := range *requests {
 		require.Equal(t, header.ID.Hash[:], request.HeaderHash)
 	}
+}
+
+// The hubs reply that they store nothing. With only three of them in each attempt, the timeouts add up to several intervals.
+func TestManyHubsWithFullDisksDoNotHoldBackAcceptance(t *testing.T) {
+	n := startNetwork(t, 32, 24)
+	for _, node := range n.Members {
+		node.Inject(discovery.CustodyOffered{GroupCount: 120})
+	}
+	n.Run(2 * protocoltest.Interval)
+	for _, hub := range n.FullNodes {
+		hub.Store.SetWriteError(errors.New("disk is full"))
+	}
+	n.waitForAcceptance(protocoltest.Interval/2, n.publisher.Release(1), n.Members...)
 }

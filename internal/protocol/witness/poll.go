@@ -54,6 +54,9 @@ type poll struct {
 	reported      map[identity.NodeID]round.ColumnSet
 	requestCounts map[identity.NodeID]int
 	missing       missingCounts
+	// isHubLate is set once a hub has replied without enough columns. A seal does not wait for the
+	// hubs, so all of them may lack the round, while most ordinary custodians store it.
+	isHubLate bool
 	// timer ends the attempt in progress, which has this timeout.
 	timer   *core.Timer
 	timeout time.Duration
@@ -101,16 +104,21 @@ func (p *poll) addReply(sender identity.NodeID, reply *wire.InventoryReply) {
 		added := round.DecodeColumnSet(reply.Runs[0].Columns).Intersect(p.getUnreportedColumns(record))
 		p.reported[sender] = p.reported[sender].Union(added)
 		p.missing.addWitness(added)
+		p.isHubLate = p.isHubLate || record.IsFullCustody() && p.reported[sender].Len() < round.DataColumnCount
 	}
 }
 
 // listCandidates returns the responsive members: the least often asked first, then those with most
 // columns, with publishers after hubs, and then the last used, which are probably up and stay connected anyway.
+// With isHubLate, ordinary members precede hubs and publishers.
 func (p *poll) listCandidates() []*core.Peer {
 	candidates := slices.DeleteFunc(slices.Clone(p.context.Peers.List()), func(peer *core.Peer) bool {
 		return peer.Record == nil || peer.IsSuspect
 	})
 	countColumns := func(peer *core.Peer) int {
+		if p.isHubLate && peer.Record.IsFullCustody() {
+			return 0
+		}
 		if peer.Record.IsPublisher {
 			return round.ColumnCount - 1
 		}

@@ -111,8 +111,11 @@ func (p *Poller) handleReply(sender identity.NodeID, reply *wire.InventoryReply)
 		p.unansweredCounts[sender]--
 	}
 	if answered := p.byRequestID[reply.RequestId]; answered != nil {
+		reliesOnHubs := !answered.isHubLate && len(answered.requestCounts) <= maxWitnessCount
 		answered.addReply(sender, reply)
-		p.finishIfConfirmed(answered)
+		if !p.finishIfConfirmed(answered) && reliesOnHubs && answered.isHubLate {
+			answered.askCustodians(p.unansweredCounts)
+		}
 		p.startDueAttempts()
 	}
 }
