@@ -45,11 +45,20 @@ func TestReadsAreAnsweredOnAFloodedDownlink(t *testing.T) {
 }
 
 func TestFaultsOnSlowLinksMissNoDeadline(t *testing.T) {
+	runSeedsWithDelays(t, "P2", 9000149, 9000181, 9000268, 9000378, 9000501)
+}
+
+func TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline(t *testing.T) {
+	t.Parallel()
+	runSeedsWithDelays(t, "P35", 1910052, 1910211)
+}
+
+func runSeedsWithDelays(t *testing.T, bugID string, seeds ...uint64) {
 	longtest.SkipUnlessEnabled(t)
-	for _, seed := range []uint64{9000149, 9000181, 9000268, 9000378, 9000501} {
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			knownbug.AllowFailure(t, "P2", runWithDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{}))
+			knownbug.AllowFailure(t, bugID, runWithDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{}))
 		})
 	}
 }

@@ -62,9 +62,10 @@ func (c *recordCheck) checkCompletion() {
 	if c.advertiser.stage == stageConfirmed || c.replica.registry == nil {
 		return
 	}
-	if c.registry != c.replica.registry || c.puller.isGrowing() { // Members without a known record cannot be dialed yet.
-		c.registry, c.grownAt = c.replica.registry, c.context.Now
+	if c.registry == nil || c.puller.isGrowing() { // Members without a known record cannot be dialed yet.
+		c.grownAt = c.context.Now
 	}
+	c.registry = c.replica.registry
 	if c.context.Now-c.grownAt >= sampleGrowthInterval {
 		c.sampleSize, c.grownAt = min(2*c.sampleSize+1, maxSampleSize), c.context.Now
 	}

@@ -106,3 +106,34 @@ func TestRecordIsConfirmedAlthoughMostMembersNeverStarted(t *testing.T) {
 	})
 	require.NoError(t, started[0].offerCustody(24))
 }
+
+func TestRecordIsConfirmedWithoutSpareDialCapacity(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n, other := c.nodes[59], c.nodes[58]
+	n.config.UplinkBitsPerSecond = 100_000
+	n.restartWithDisk(n.store.CopyFiles())
+	c.waitUntil("the confirmation", func() bool {
+		n.disconnect(other)
+		n.connect(other)
+		require.False(t, n.context.Peers.HasSpareDialCapacity())
+		return !n.context.IsAcceptanceDeferred
+	})
+}
+
+// Some nodes have no live majority in their smallest sample.
+func TestRecordIsConfirmedWhileTheRegistryKeepsChanging(t *testing.T) {
+	c := startCluster(t, 30, 3)
+	for _, n := range c.nodes {
+		n.stop()
+	}
+	running := c.nodes[:17]
+	startNodes(running...)
+	for index := range 15 {
+		c.signRegistry(c.nodes[29], 9+index)
+		c.publishRegistry()
+		c.runFor(4 * time.Second)
+	}
+	for _, n := range running[1:] {
+		require.False(t, n.context.IsCustodyUnconfirmed)
+	}
+}
