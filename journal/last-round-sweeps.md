@@ -6,5 +6,37 @@ All use the default flags of `colonnade-lab sweep`.
 |---|---|---|
 | 16a36b0 | From 900,000, fewer than 600 | No violation in 4.1 core-hours. The run was stopped, so the number of finished seeds is unknown. |
 | 4503fc4, with the fix of P18 and an earlier version of that of W44 | 901,000 to 901,099 | No violation. |
+| d6ef96c | 910,000 to 911,999 | 2 of 2,000 failed. |
+| d6ef96c, slow links | 1,910,000 to 1,910,999 | 33 of 1,000 failed. 81e0f60 failed 12 of 512 other seeds, under a less strict checker. |
+| With the fixes of W69, P33 and P35 | 912,000 to 912,249 | 1 of 250 failed. |
+| The same, slow links | 1,911,000 to 1,911,249 | 7 of 250 failed. |
 
 The long tests of the simulator and of `internal/protocol` passed at 16a36b0, including seed 2675 and `TestFallBesideATCPUploadIsFollowedWithinThreeRounds`. Their earlier failures were not traced.
+
+## Failures of the last four sweeps
+
+Each seed is listed by its first violation. None of those is a loss or a wrong byte. The further violations were read for the ordinary seeds, and for the slow-link seeds of d6ef96c except 1910978; they include none either.
+
+| First violation | Seeds | Cause |
+|---|---|---|
+| A smaller advertised set | 1910042, 1910166 | [W69](bug-w69-disk-from-a-pending-rise.md), from the fix of W25. Fixed. |
+| The same, and then `not_custodied` | 912112 | [W79](bug-w79-restored-sample.md). Open. |
+| `backfilling` for a stored column | 910644, 911510; not traced: 1910546, 1910978, 1911201 | [P32](bug-p32-shared-round-refused-by-number.md), from the fix of W11. Open. |
+| Sampled, but pending for too long | 1910035, 1910052, 1910092, 1910211, 1910421; not traced: 1910438, 1910630, 1910742 | [P35](bug-p35-starved-record-check.md), from the fixes of W26 and W44. Partly fixed. |
+| No accepted round | 1910792 | No bug. The only publisher left reached 55 of 96 voters, and an election needs 58, as at 81e0f60. |
+| Late custody or sampling | 18 at d6ef96c, and 6 afterwards | Not traced. The symptoms are those of [P2](bug-p2-slow-link-deadlines.md) and [P3](bug-p3-links-below-the-floor.md). Many members are late in 1910189, 1910684 and 1911087. |
+| A read timed out | 1910100, 1910256 | Not traced. The symptom is that of [P1](bug-p1-reads-on-slow-links.md). |
+
+The last two kinds are those that 81e0f60 had. They hit 2.0% of the slow-link seeds at d6ef96c, against 2.3% then. So the other rows account for the rise to 3.3%.
+
+## Confirmation with 6,000 members
+
+Each row is one run of `colonnade-lab simulate scenarios/reference.toml --members 6000 --scale 1`, with `kzg` and five rounds. The first is the figure recorded at that release.
+
+| Code | Median | p99 | p99 of round 1 | p99 of the other rounds |
+|---|---|---|---|---|
+| 81e0f60 | | 0.74 s | | |
+| d6ef96c | 0.768 s | 2.323 s | 2.355 s | 0.806 to 0.831 s |
+| With the fix of [P33](bug-p33-witnesses-wait-for-hubs.md) | 0.768 s | 0.865 s | 0.898 s | 0.806 to 0.828 s |
+
+The remaining 0.07 s of the later rounds matches the witnesses' round trip after the seal; no run isolated it. The slowest member of round 1 waits 3.2 s, for a custody chunk. Members receive 1.12 bytes per useful byte.

@@ -1,12 +1,16 @@
 package discovery_test
 
 import (
+	"cmp"
+	"encoding/binary"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -113,4 +117,30 @@ func TestDiskFromTheMiddleOfARiseShowsNoSmallerSetAsConfirmed(t *testing.T) {
 	}
 	n.restartWithDisk(snapshot)
 	c.waitUntil("the confirmation", func() bool { return !n.service.GetStatus().IsCustodyUnconfirmed })
+}
+
+// The node and 8 of the 15 members of its smallest sample return from old disks, while the other 51 are down.
+func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n, others := c.nodes[59], slices.Clone(c.nodes[:59])
+	getPrefix := func(node *testNode) uint64 { return binary.BigEndian.Uint64(node.config.NodeID[:]) }
+	multiplier := getPrefix(n) | 1
+	slices.SortFunc(others, func(a, b *testNode) int { return cmp.Compare(getPrefix(a)*multiplier, getPrefix(b)*multiplier) })
+	restored, disks := slices.Concat(others[:8], []*testNode{n}), map[*testNode]*storetest.Memory{}
+	for _, node := range restored {
+		disks[node] = node.copyState()
+	}
+	require.NoError(t, n.offerCustody(24))
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	for _, node := range restored {
+		node.restartWithDisk(disks[node])
+	}
+	c.runFor(time.Minute)
+	knownbug.ExpectFailure(t, "W79", func(t testing.TB) {
+		require.True(t, n.context.IsCustodyUnconfirmed || n.getPromisedCount() == 24)
+	})
+	startNodes(others[8:]...)
+	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }
