@@ -216,9 +216,9 @@ func (s *supervisor) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !s.Layout.HasStandby {
-		s.tasks.Go(func() { _ = s.waitForElection(ctx) }) // The publisher's status reports a failure.
-	} else if err := s.waitForElection(ctx); err != nil { // The standby must not win the first election.
+	// The first election needs every member, and the standby must not win it. Without
+	// a standby, the nodes keep running after a timeout, and the publisher's status has the cause.
+	if err := s.waitForElection(ctx); err != nil && s.Layout.HasStandby {
 		return err
 	}
 	if err := s.startNodes(len(s.manifest.Nodes)); err != nil {
