@@ -41,3 +41,4 @@ The runs used 12 jobs or more on 7 cores of a saturated machine, and omit the sl
 - P10 exited 2, because its first minimum of 400 rounds with a row was too high. With the present one, it exits 1 at 81e0f60 and 0 at 5c41e0a, in one run each.
 - The adapted H21 exits 1 at 81e0f60, with about 2,081 gaps, and 0 at d6ef96c, with about 2,046, in one run each. Its control passed before the change. After the rotation and the committee replacement, acknowledgements paused, as W35's cost predicts; their resumption was not observed.
 - S12, S13, W19, W31, W32 and W4 pass, but their journal files name cases that stay open and that the scripts do not reach.
+- Since the fix of S26, a stopped publisher's token gets 503 after a key rotation. W38's script expects 200, and has not been adapted.
