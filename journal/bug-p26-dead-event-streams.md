@@ -20,4 +20,4 @@ Other systems than Linux keep their own retransmission limit.
 
 ## Test
 
-`TestOnlyAnEventStreamHasAUserTimeout` failed before the fix.
+[W72](bug-w72-silent-end-of-events.md) has replaced this fix and its test.

@@ -8,4 +8,4 @@
 
 **Cost.** As at 81e0f60, a reply that exceeds the send buffer still ends once the kernel has taken no byte of it for 30 s. The kernel reopens a large window only in large steps, so that can happen to a reader of 10 kB/s after a fast start.
 
-**Test.** `TestOnlyAnEventStreamHasAUserTimeout`.
+**Test.** `TestNoConnectionHasAUserTimeout`. Since [W72](bug-w72-silent-end-of-events.md), event streams lack the option too.

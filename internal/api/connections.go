@@ -49,18 +49,6 @@ var defaultConnectionLimits = connectionLimits{
 // connectionKey is the context key of a request's *connection.
 type connectionKey struct{}
 
-// limitUnacknowledgedTime closes the connection of request once sent data is unacknowledged for the stall timeout.
-// Small writes to an unreachable client never block, so no deadline would end an event stream. It does
-// not suit other replies, because it also ends a slow reader whose receive window stays closed that long.
-func limitUnacknowledgedTime(request *http.Request) {
-	c := request.Context().Value(connectionKey{}).(*connection)
-	if socket, ok := c.Conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			tcp.SetUserTimeout(raw, c.listener.limits.stallTimeout)
-		}
-	}
-}
-
 // applyLimits sets the timeouts of server and wraps its handler. The server must
 // serve only the returned listener.
 func (l connectionLimits) applyLimits(server *http.Server, listener net.Listener) net.Listener {
@@ -161,6 +149,16 @@ func (c *connection) serveRequest(handler http.Handler, writer http.ResponseWrit
 		request.Body = body
 	}
 	handler.ServeHTTP(writer, request)
+}
+
+// getSilenceDuration returns the time since the client's last acknowledgement, or 0 if that is unknown.
+func (c *connection) getSilenceDuration() time.Duration {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return tcp.GetSilenceDuration(raw)
+		}
+	}
+	return 0
 }
 
 // waitForClient runs a read or a write, during which the connection can be evicted.

@@ -2,10 +2,12 @@ package api
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -13,7 +15,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
-func TestOnlyAnEventStreamHasAUserTimeout(t *testing.T) {
+// A user timeout would reset a slow reader, and end a stream unnoticed during an outage of its link.
+func TestNoConnectionHasAUserTimeout(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -37,5 +40,34 @@ func TestOnlyAnEventStreamHasAUserTimeout(t *testing.T) {
 	cancel() // The stream ends after its first line.
 	server := &Server{node: &node.Node{}}
 	require.NoError(t, server.streamEvents(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/v1/events", nil)))
-	require.EqualValues(t, defaultConnectionLimits.stallTimeout.Milliseconds(), getUserTimeout())
+	require.Zero(t, getUserTimeout())
+}
+
+func TestStreamBeyondTheLimitEvictsOnlyASilentOne(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	owner, streams := &evictingListener{limits: connectionLimits{stallTimeout: time.Hour}}, &streamSet{connections: map[*connection]struct{}{}}
+	openStream := func(isAdmitted bool) net.Conn {
+		client, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { client.Close() })
+		accepted, err := listener.Accept()
+		require.NoError(t, err)
+		t.Cleanup(func() { accepted.Close() })
+		require.Equal(t, isAdmitted, streams.admitStream(&connection{Conn: accepted, listener: owner}))
+		return client
+	}
+	silent := openStream(true)
+	time.Sleep(200 * time.Millisecond)
+	for range maxEventStreamCount - 1 {
+		openStream(true)
+	}
+	openStream(false)
+	owner.limits.stallTimeout = 100 * time.Millisecond
+	openStream(true)
+	require.Len(t, streams.connections, maxEventStreamCount)
+	require.NoError(t, silent.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = silent.Read(make([]byte, 1))
+	require.ErrorIs(t, err, io.EOF)
 }

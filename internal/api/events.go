@@ -50,7 +50,6 @@ func (s *Server) streamEvents(writer http.ResponseWriter, request *http.Request)
 	if request.Method == http.MethodHead {
 		return nil // The body would be discarded, so no write could ever end the stream.
 	}
-	limitUnacknowledgedTime(request)
 	_, err := io.WriteString(writer, ": connected\n\n")
 	for err == nil {
 		if err := http.NewResponseController(writer).Flush(); err != nil {

@@ -14,3 +14,14 @@ func SetUserTimeout(conn syscall.RawConn, timeout time.Duration) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 	})
 }
+
+// GetSilenceDuration returns the time since conn last received an acknowledgement, or 0 if that is unknown.
+func GetSilenceDuration(conn syscall.RawConn) (duration time.Duration) {
+	// This fails on a closed socket.
+	_ = conn.Control(func(descriptor uintptr) {
+		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			duration = time.Duration(info.Last_ack_recv) * time.Millisecond
+		}
+	})
+	return duration
+}

@@ -9,3 +9,6 @@ import (
 
 // SetUserTimeout leaves unacknowledged data to the system's retransmission limit.
 func SetUserTimeout(syscall.RawConn, time.Duration) {}
+
+// GetSilenceDuration returns 0, because the time of the last acknowledgement is not read on this system.
+func GetSilenceDuration(syscall.RawConn) time.Duration { return 0 }
