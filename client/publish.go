@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"sync"
@@ -37,7 +38,7 @@ type Publisher struct {
 	FailoverTimeout time.Duration
 	// Token is a customer's token, or the operator's. It selects the namespace.
 	Token string
-	// HTTPClient defaults to one that notices a dead connection within 30 s. A timeout
+	// HTTPClient defaults to http.DefaultClient, with socket options that end a dead connection. A timeout
 	// on it must allow one round interval for each round that the data fills.
 	HTTPClient *http.Client
 }
@@ -174,7 +175,10 @@ func (p Publisher) newRequest(ctx context.Context, method, url, path string, bod
 
 // sendRequest decodes the reply into reply, or returns it as an *APIError.
 func (p Publisher) sendRequest(request *http.Request, reply any) error {
-	response, err := cmp.Or(p.HTTPClient, defaultHTTPClient).Do(request)
+	if p.HTTPClient == nil {
+		request = request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: p.setConnectionTimeout}))
+	}
+	response, err := cmp.Or(p.HTTPClient, http.DefaultClient).Do(request)
 	if err != nil {
 		return err
 	}

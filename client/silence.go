@@ -3,39 +3,52 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
-	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/tcp"
 )
 
 const (
-	// connectionTimeout ends a TCP connection whose peer acknowledges nothing.
+	// connectionTimeout ends a TCP connection whose peer acknowledges nothing, if the call can continue on another.
 	connectionTimeout = 30 * time.Second
-	// probeCount unanswered probes, of a connection or of a publisher, span its timeout.
-	probeCount = 6
+	// maxOutageDuration keeps the timeouts within the range of the socket options.
+	maxOutageDuration = 24 * time.Hour
+	// probeCount unanswered probes of a publisher, and keepAliveCount of a connection, span its timeout.
+	probeCount, keepAliveCount = 6, 14
 )
 
-var defaultHTTPClient = &http.Client{Transport: &http.Transport{
-	DialContext: (&net.Dialer{
-		Timeout: connectionTimeout,
-		Control: func(_, _ string, conn syscall.RawConn) error {
-			tcp.SetUserTimeout(conn, connectionTimeout)
-			return nil
-		},
-		KeepAliveConfig: net.KeepAliveConfig{
-			Enable: true, Idle: connectionTimeout / probeCount, Interval: connectionTimeout / probeCount, Count: probeCount - 1,
-		},
-	}).DialContext,
-	// The rest is as in http.DefaultTransport.
-	Proxy: http.ProxyFromEnvironment, ForceAttemptHTTP2: true,
-	IdleConnTimeout: 90 * time.Second, TLSHandshakeTimeout: 10 * time.Second, ExpectContinueTimeout: time.Second,
-}}
+// getConnectionTimeout outlasts FailoverTimeout with one URL, because the end of the connection then ends the call.
+func (p Publisher) getConnectionTimeout() time.Duration {
+	if len(p.StandbyURLs) > 0 {
+		return connectionTimeout
+	}
+	timeout := min(cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout), maxOutageDuration)
+	return max(connectionTimeout, timeout+timeout/probeCount)
+}
+
+// setConnectionTimeout makes the kernel end a dead connection, whichever transport has dialed it.
+func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
+	conn := info.Conn
+	if encrypted, ok := conn.(*tls.Conn); ok {
+		conn = encrypted.NetConn()
+	}
+	socket, ok := conn.(*net.TCPConn)
+	if !ok {
+		return
+	}
+	timeout := p.getConnectionTimeout()
+	period := timeout / keepAliveCount
+	// This fails on a closed socket, or on a system without the options, whose own limits then apply.
+	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: period, Interval: period, Count: keepAliveCount - 1})
+	if raw, err := socket.SyscallConn(); err == nil {
+		tcp.SetUserTimeout(raw, timeout)
+	}
+}
 
 // waitForSilence returns ErrNoActivePublisher once url has neither taken bytes of body nor answered
 // for FailoverTimeout, or the error of ctx. The kernel keeps a paused publisher's connections open.

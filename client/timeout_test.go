@@ -195,3 +195,11 @@ func TestDefaultCallDoesNotOfferToResubmit(t *testing.T) {
 		return answerAsActive(request, 1)
 	}))
 }
+
+func TestPublisherUsesTheConfiguredDefaultClient(t *testing.T) {
+	original := http.DefaultClient
+	defer func() { http.DefaultClient = original }()
+	http.DefaultClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (int, string, error) { return answerAsActive(request, 1) })}
+	_, err := client.Publisher{URL: "memory://first"}.Publish(t.Context(), strings.NewReader("data"))
+	require.NoError(t, err)
+}

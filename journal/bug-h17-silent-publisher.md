@@ -16,7 +16,7 @@ During every submission, the client asks the publisher for its state each 10 s u
 
 ## Cost
 
-A waiting submission sends one small request in 10 s. The default client no longer follows changes to `http.DefaultClient`. On other systems than Linux, unacknowledged data has the system's own limit.
+A waiting submission sends one small request in 10 s. [W73](bug-w73-connection-timeout-ends-publish.md) has since changed the default client and its timeout. On other systems than Linux, unacknowledged data has the system's own limit.
 
 ## Test
 
