@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
@@ -28,6 +29,8 @@ const (
 	// A round that only its release time retains is audited until the longer of these margins before its expiry.
 	clockMarginRounds, clockMarginsPerWindow = 4, 256
 )
+
+var errRoundReturned = fmt.Errorf("%w: rounds that seemed lost became readable during the audit; repeat it", ErrUnavailable)
 
 // AuditOptions configure Reader.Audit.
 type AuditOptions struct {
@@ -72,6 +75,9 @@ type auditRun struct {
 	committed   *checkpoint.Checkpoint
 	newestRound round.Number
 	newestTerm  round.Term
+	// currentNodes reported a header of newestTerm. areCurrentNodesSilent is set once none of them has answered a request.
+	currentNodes          []*membership.Record
+	areCurrentNodesSilent atomic.Bool
 	// clockLag is how far the local clock was behind the newest release time.
 	clockLag time.Duration
 	// abort ends the audit with an error.
@@ -83,6 +89,8 @@ type auditRun struct {
 	liveMembers []*membership.Record
 	// rowReads maps a round number to its *rowRead.
 	rowReads sync.Map
+	// lostIDs maps the number of a lost round to its round.ID, if a node supplied its header.
+	lostIDs sync.Map
 	// earlierWindowEnd is the result of findEarlierWindowEnd.
 	earlierWindowEnd round.Number
 }
@@ -98,6 +106,56 @@ type rowRead struct {
 // inventories. Options.Timeout applies to each dial and each cell.
 func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error) {
 	defer r.watchLink()()
+	for range maxCheckCount {
+		if result, err := r.runAudit(ctx, options); !errors.Is(err, errRoundReturned) {
+			return result, err
+		}
+	}
+	return Audit{}, errRoundReturned
+}
+
+// confirmLoss reads random rounds of lost again, between two checks of this client's reach, because a
+// partial outage may have ended before the audit did. It returns errRoundReturned if one is readable.
+func (a *auditRun) confirmLoss(ctx context.Context, lost []round.Number) error {
+	if err := a.checkReach(ctx); err != nil {
+		return err
+	}
+	// The reads must be able to dial the members that have failed.
+	if err := a.Sleep(ctx, dialRetryDelay); err != nil {
+		return err
+	}
+	order := a.scheduler.newRandom().Perm(len(lost))
+	err := a.RunConcurrently(ctx, min(len(lost), roundWorkerCount), roundWorkerCount, func(ctx context.Context, index int) error {
+		var isReadable bool
+		err := a.confirmFailure(ctx, func() bool {
+			header, err := a.readLostHeader(ctx, lost[order[index]])
+			isReadable = err == nil && (header.RowCount() == 0 || a.canReadFirstRow(ctx, header))
+			return isReadable
+		})
+		if isReadable {
+			return errRoundReturned
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return a.checkReach(ctx)
+}
+
+// readLostHeader prefers the variant that was found lost, because a stale node may supply another.
+func (a *auditRun) readLostHeader(ctx context.Context, number round.Number) (*round.Header, error) {
+	stored, _ := a.lostIDs.LoadOrStore(number, round.ID{Number: number})
+	id, _ := stored.(round.ID)
+	return a.ReadHeader(ctx, id)
+}
+
+func (r *Reader) canReadFirstRow(ctx context.Context, header *round.Header) bool {
+	request := &fetch.Request{Header: header, Columns: round.DataColumns(), Rows: round.RowRange{Count: 1}, Mode: fetch.ModeDecode}
+	return r.tryRequest(ctx, request) == nil && request.IsComplete()
+}
+
+func (r *Reader) runAudit(ctx context.Context, options AuditOptions) (Audit, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	directory, err := r.mergeDirectories(ctx)
@@ -136,7 +194,7 @@ func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error)
 		result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	}
 	if err == nil && len(result.LostRounds) > 0 && r.client != nil {
-		err = r.checkReach(ctx)
+		err = a.confirmLoss(ctx, result.LostRounds)
 	}
 	if err != nil {
 		return Audit{}, err
@@ -186,6 +244,7 @@ func (a *auditRun) selectRounds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	newest, a.currentNodes = a.findCurrentNodes(ctx, newest)
 	newestAge := a.scheduler.getTime().Sub(newest.ReleasedAt)
 	a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, -newestAge)
 	if file := a.GetNetwork(); file.GetPruningLimit(newest.Number) > file.GetFirstRetainedRound(newest.Number) {
@@ -250,20 +309,35 @@ func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) erro
 }
 
 // readHeaderPage returns the variants of each round. It asks further nodes until it has every
-// round, so that a node cannot keep a round out of the audit by omitting its header.
+// round, so that a node cannot keep a round out of the audit by omitting its header. It starts
+// with currentNodes, because any number of nodes behind a partition can share a superseded variant.
 func (a *auditRun) readHeaderPage(ctx context.Context, numbers []round.Number) (map[round.Number][]*round.Header, error) {
 	first, count := numbers[0], int(numbers[len(numbers)-1]-numbers[0])+1
-	// The search waits for each silent node in turn.
-	ctx, cancel := a.withTimeout(ctx, max(a.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
-	defer cancel()
+	var known []*round.Header
 	replyCount := 0
-	isComplete := func(headers []*round.Header) bool {
-		replyCount++
-		mayBeSuperseded := slices.ContainsFunc(headers, func(header *round.Header) bool { return header.Term != a.newestTerm })
-		return len(GroupHeaders(headers)) == count && (!mayBeSuperseded || replyCount > 1)
+	isComplete := func() bool {
+		mayBeSuperseded := slices.ContainsFunc(known, func(header *round.Header) bool { return header.Term != a.newestTerm })
+		return len(GroupHeaders(known)) == count && (!mayBeSuperseded || replyCount > 1)
 	}
-	answers, err := a.collectHeaders(ctx, first, count, absenceQuorum, isComplete)
-	return GroupHeaders(answers.headers), err
+	askNodes := func(listNodes func() []*membership.Record) error {
+		// The search waits for each silent node in turn.
+		ctx, cancel := a.withTimeout(ctx, max(a.timeout, DefaultTimeout), fmt.Sprintf("no node supplied the headers from round %d on", first))
+		defer cancel()
+		_, err := a.collectHeadersFrom(ctx, listNodes, first, count, absenceQuorum, func(headers []*round.Header) bool {
+			known = appendNewHeaders(known, headers)
+			replyCount++
+			return isComplete()
+		})
+		return err
+	}
+	if len(a.currentNodes) > 0 && !a.areCurrentNodesSilent.Load() && askNodes(func() []*membership.Record { return slices.Clone(a.currentNodes) }) != nil {
+		a.areCurrentNodesSilent.Store(true)
+	}
+	var err error
+	if !isComplete() && replyCount < absenceQuorum {
+		err = askNodes(a.listKnownNodes)
+	}
+	return GroupHeaders(known), err
 }
 
 // runCheck is confirmFailure that aborts the audit if the auditor's link stays interrupted.
@@ -335,8 +409,7 @@ func (a *auditRun) isObtainable(ctx context.Context, header *round.Header) bool 
 	read, _ := stored.(*rowRead)
 	if !isStarted {
 		a.runCheck(ctx, func() bool {
-			request := &fetch.Request{Header: header, Columns: round.DataColumns(), Rows: round.RowRange{Count: 1}, Mode: fetch.ModeDecode}
-			read.isComplete = a.tryRequest(ctx, request) == nil && request.IsComplete()
+			read.isComplete = a.canReadFirstRow(ctx, header)
 			return read.isComplete
 		})
 		close(read.finished)

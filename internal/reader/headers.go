@@ -93,6 +93,16 @@ func GroupHeaders(headers []*round.Header) map[round.Number][]*round.Header {
 	return variants
 }
 
+// appendNewHeaders appends those of headers that known lacks.
+func appendNewHeaders(known, headers []*round.Header) []*round.Header {
+	for _, header := range headers {
+		if !slices.ContainsFunc(known, func(other *round.Header) bool { return other.ID == header.ID }) {
+			known = append(known, header)
+		}
+	}
+	return known
+}
+
 // headerAnswers is what several nodes answered to one request.
 type headerAnswers struct {
 	// headers has no duplicates.
@@ -120,10 +130,17 @@ func (a headerAnswers) countPruned(number round.Number) (prunedCount int) {
 // collectHeaders asks one node after another, until quorum of them have answered or
 // isSufficient, which may be nil, is true. If fewer are reachable, those decide.
 func (r *Reader) collectHeaders(ctx context.Context, first round.Number, count, quorum int, isSufficient func([]*round.Header) bool) (headerAnswers, error) {
+	return r.collectHeadersFrom(ctx, r.listKnownNodes, first, count, quorum, isSufficient)
+}
+
+// collectHeadersFrom is collectHeaders among the nodes that listNodes returns.
+func (r *Reader) collectHeadersFrom(
+	ctx context.Context, listNodes func() []*membership.Record, first round.Number, count, quorum int, isSufficient func([]*round.Header) bool,
+) (headerAnswers, error) {
 	answers := headerAnswers{oldestRounds: map[identity.NodeID]round.Number{}}
 	// A commitment has the size of a proof.
 	query := fetch.Query{BuildMessage: buildHeadersRequest(first, count), ReplyBytes: count * r.GetNetwork().MaxRows * r.host.Codec.ProofBytes()}
-	err := r.tryPeers(ctx, r.listKnownNodes, func(remaining []*membership.Record) (identity.NodeID, error) {
+	err := r.tryPeers(ctx, listNodes, func(remaining []*membership.Record) (identity.NodeID, error) {
 		queryContext, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
 		defer cancel()
 		if len(answers.oldestRounds) == 0 {
@@ -131,17 +148,13 @@ func (r *Reader) collectHeaders(ctx context.Context, first round.Number, count, 
 		}
 		answer, err := r.runQuery(queryContext, remaining, query)
 		if errors.Is(err, errNoReply) && len(answers.oldestRounds) > 0 {
-			answers.isPartial = len(answers.oldestRounds) < len(r.listKnownNodes())
+			answers.isPartial = len(answers.oldestRounds) < len(listNodes())
 			return answer.sender, nil
 		} else if err != nil {
 			return answer.sender, err
 		}
 		verified, err := r.verifyHeaders(answer.sender, answer.messages[0], first, count)
-		for _, header := range verified.Headers {
-			if !slices.ContainsFunc(answers.headers, func(known *round.Header) bool { return known.ID == header.ID }) {
-				answers.headers = append(answers.headers, header)
-			}
-		}
+		answers.headers = appendNewHeaders(answers.headers, verified.Headers)
 		if err == nil && !verified.IsCatchingUp {
 			answers.oldestRounds[answer.sender] = verified.OldestRound
 		}

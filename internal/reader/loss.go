@@ -110,7 +110,10 @@ func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 		number := numbers[index]
 		var state roundState
 		s.runCheck(ctx, func() bool {
-			state = s.checkRound(ctx, s.selectHeader(ctx, number, variants))
+			header := s.selectHeader(ctx, number, variants)
+			if state = s.checkRound(ctx, header); state == stateLost && header != nil {
+				s.lostIDs.Store(number, header.ID)
+			}
 			return state == stateNotLost
 		})
 		if s.states[s.inventory.findIndex(number)] = state; state == stateLost {

@@ -15,6 +15,9 @@ import (
 // overdueIntervalCount intervals without a newer header suggest that the connected nodes are cut off.
 const overdueIntervalCount = 2
 
+// currentSampleCount random nodes are asked by findCurrentNodes.
+const currentSampleCount = 32
+
 // staleDetector records since when the connected nodes have reported the same newest header.
 type staleDetector struct {
 	mutex             sync.Mutex
@@ -65,4 +68,29 @@ func (r *Reader) searchBeyondPeers(ctx context.Context, newest *round.Header, an
 		r.staleness.postponeSearch(r.scheduler.getTime().Add(max(interval, silentNodeDelay)))
 	}
 	return cmp.Or(newer.Load(), newest)
+}
+
+// findCurrentNodes asks random nodes for their newest headers. It returns newest, or the newest
+// header of a later term, and the nodes that reported a header of the returned one's term.
+func (r *Reader) findCurrentNodes(ctx context.Context, newest *round.Header) (_ *round.Header, current []*membership.Record) {
+	nodes := r.listKnownNodes()
+	order := r.scheduler.newRandom().Perm(len(nodes))
+	headers := make([]*round.Header, min(len(nodes), currentSampleCount))
+	// A node that fails is left out, and the caller's next request reports a canceled ctx.
+	_ = r.RunConcurrently(ctx, len(headers), currentSampleCount, func(ctx context.Context, index int) error {
+		ctx, cancel := r.withTimeoutCause(ctx, silentNodeDelay, errNoReply)
+		defer cancel()
+		reply, _ := r.ReadHeadersFrom(ctx, nodes[order[index]], 0, 1)
+		headers[index] = round.SelectNewest(reply.Headers)
+		return nil
+	})
+	if reported := round.SelectNewest(headers); reported != nil && reported.Term.Compare(newest.Term) > 0 {
+		newest = reported
+	}
+	for index, header := range headers {
+		if header != nil && header.Term == newest.Term {
+			current = append(current, nodes[order[index]])
+		}
+	}
+	return newest, current
 }

@@ -92,3 +92,30 @@ func TestConnectedClientLearnsOfAnUpdate(t *testing.T) {
 		require.EqualValues(t, 1, r.GetNetwork().GetConfigurationVersion())
 	})
 }
+
+func TestRoundThatIsReadableAtTheEndOfAnAuditIsNotLost(t *testing.T) {
+	for outage, lostCount := range map[time.Duration]int{5 * time.Second: 0, time.Hour: 1} {
+		runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
+			n.commitEntry(round.ID{}, time.Now().Add(-time.Minute))
+			n.Withhold(round.AllColumns())
+			defer time.AfterFunc(outage, func() { n.Withhold(round.ColumnSet{}) }).Stop()
+			result, err := n.openReader(4).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+			require.NoError(t, err)
+			require.Len(t, result.LostRounds, lostCount)
+		})
+	}
+}
+
+func TestStaleNodesHideNoLostRoundFromAnAudit(t *testing.T) {
+	runInVirtualTime(t, 12, func(t *testing.T, n *virtualNetwork) {
+		releasedAt := time.Now().Add(-time.Minute)
+		n.hideRound(n.ReleaseFields(round.HeaderFields{ReleasedAt: releasedAt}, nil), 10, 11)
+		n.hideRound(n.commitEntry(round.ID{}, releasedAt), 0, 1, 2, 3, 4, 5, 6, 7, 8, 9)
+		n.Withhold(round.AllColumns())
+		for range 8 {
+			result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 1, ChecksAllRounds: true})
+			require.NoError(t, err)
+			require.Equal(t, []round.Number{1}, result.LostRounds)
+		}
+	})
+}
