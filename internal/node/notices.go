@@ -20,7 +20,9 @@ type observations struct {
 	receivedColumnBytes int64
 	// headerDelays are the local times at which recent headers arrived, less their release times.
 	headerDelays []time.Duration
-	roundSizes   roundSizes
+	// nextDelayAt is the uptime from which a header starts another entry of headerDelays.
+	nextDelayAt time.Duration
+	roundSizes  roundSizes
 	// commitError is the last failed commit, at commitFailedAt.
 	commitError    error
 	commitFailedAt time.Duration
@@ -41,8 +43,13 @@ type observations struct {
 	damagedAt   time.Duration
 }
 
-func (o *observations) addRound(header *round.Header, now time.Time) {
-	o.headerDelays = core.AppendBounded(o.headerDelays, clockSampleCount, now.Sub(header.ReleasedAt))
+// addRound keeps one delay for a burst of headers, so that the late ones after a pause do not displace all others.
+func (o *observations) addRound(header *round.Header, wall time.Time, now, interval time.Duration) {
+	if delay, last := wall.Sub(header.ReleasedAt), len(o.headerDelays)-1; now < o.nextDelayAt {
+		o.headerDelays[last] = min(o.headerDelays[last], delay)
+	} else {
+		o.headerDelays, o.nextDelayAt = core.AppendBounded(o.headerDelays, clockSampleCount, delay), now+interval/2
+	}
 }
 
 func (o *observations) getRecentCommitError(now time.Duration) error {
@@ -76,7 +83,7 @@ func (n *Node) handleNotice(notice core.Event) {
 	n.observed.recordProgress(notice, n.machine.Now, n.machine.GetChainHeight())
 	switch notice := notice.(type) {
 	case core.RoundActivated:
-		n.observed.addRound(notice.Header, n.machine.Wall)
+		n.observed.addRound(notice.Header, n.machine.Wall, n.machine.Now, n.machine.Config.Interval)
 		n.observed.arrivals.recordHeader(notice.Header, n.machine.Wall, n.machine.Now, estimateClockOffset(n.observed.headerDelays), n.machine.Config.Interval)
 	case core.HeaderVerified:
 		n.observed.roundSizes.recordRound(notice.Header.Number, notice.Header.RowCount())

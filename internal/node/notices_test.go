@@ -15,7 +15,7 @@ func TestClockOffsetIgnoresLateHeadersAndFollowsAJump(t *testing.T) {
 	header := &round.Header{ReleasedAt: time.Unix(1000, 0)}
 	addDelays := func(delays ...time.Duration) time.Duration {
 		for _, delay := range delays {
-			observed.addRound(header, header.ReleasedAt.Add(delay))
+			observed.addRound(header, header.ReleasedAt.Add(delay), 0, 0)
 		}
 		return estimateClockOffset(observed.headerDelays)
 	}
@@ -41,4 +41,16 @@ func TestSubscriberThatFallsBehindIsClosed(t *testing.T) {
 		count++
 	}
 	require.Equal(t, subscriptionCapacity, count)
+}
+
+func TestLateHeadersAfterAPauseShowNoClockOffset(t *testing.T) {
+	var observed observations
+	header := &round.Header{}
+	for index := range clockSampleCount {
+		observed.addRound(header, header.ReleasedAt, time.Duration(index)*time.Second, time.Second)
+	}
+	for range clockSampleCount {
+		observed.addRound(header, header.ReleasedAt.Add(time.Minute), 2*time.Minute, time.Second)
+	}
+	require.Zero(t, estimateClockOffset(observed.headerDelays))
 }

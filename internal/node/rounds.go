@@ -87,7 +87,9 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 	stored, err := n.findRound(view, number)
 	variant, isStored := view.SelectVariant(stored, round.Hash{})
 	if !isStored {
-		if err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)) {
+		if number < view.FloorRound { // The store's bound follows the floor only at the next pruning.
+			err = fmt.Errorf("round %d: %w", number, ErrExpired)
+		} else if err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)) {
 			err = n.refuseUnreadRound(number, store.ErrNotFound)
 		}
 		return state, err

@@ -206,3 +206,13 @@ func TestRefusedVerdictIsNoStoreFailureAndDropsNoOtherEvent(t *testing.T) {
 	_, hasEvent := member.acceptedRounds.Load(published.Round)
 	require.True(t, hasEvent)
 }
+
+func TestMissingRoundThatTheMembersHavePrunedIsExpired(t *testing.T) {
+	member := startFaultyMember(t)
+	const missing = 1_000_000
+	require.NoError(t, member.Inspect(t.Context(), func(machine *protocol.Machine) { machine.Headers.RaiseFloorRound(missing + 1) }))
+	_, err := member.ReadHeader(t.Context(), round.ID{Number: missing})
+	require.ErrorIs(t, err, node.ErrExpired)
+	_, err = member.GetRound(t.Context(), missing)
+	require.ErrorIs(t, err, node.ErrExpired)
+}
