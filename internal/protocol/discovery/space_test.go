@@ -58,3 +58,15 @@ func TestNewMembersConfiguredCountMustFitTheNetworksRounds(t *testing.T) {
 	require.Equal(t, round.ColumnCount, n.service.GetOwnRecord().Columns.Len())
 	require.NoError(t, n.service.GetStatus().SpaceError)
 }
+
+func TestRiseBeforeTheFirstRoundMustFitFullFutureRounds(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	c.File.RetentionRounds = 10_000
+	n := c.nodes[1]
+	startNodes(c.nodes...)
+	neededBytes := custody.GetStorageBytes(64, 300, float64(c.File.MaxRows), 0)
+	n.store.SetFreeBytes(neededBytes * 9 / 10)
+	require.ErrorIs(t, n.offerCustody(64), discovery.ErrInsufficientSpace)
+	n.store.SetFreeBytes(neededBytes * 11 / 10)
+	require.NoError(t, n.offerCustody(64))
+}
