@@ -1,0 +1,43 @@
+# Leads of the testers' reports
+
+The model testers of 81e0f60 ended their reports with leads. A model went through them again after the fixes.
+"Run" means real processes on one machine, and "read" means the code alone. "Journal" means that the named bug's file covers the lead, which was not tried again.
+
+| Report | Lead | Check | Outcome |
+|---|---|---|---|
+| guards | `--base-round` trusts one node's variant. | Run | It lost an acknowledged round. Fixed as [L29](bug-l29-base-round-of-a-stale-node.md). |
+| guards | `audit` trusts one variant. | Run | It showed. Fixed as [W75](bug-w75-stale-nodes-hide-a-loss.md). |
+| later | An expired round is `pending`. | Run | It showed on a wiped member, and not at a pruning or a restart. Fixed as [W76](bug-w76-expired-round-is-pending.md). |
+| custody, later | An empty store accepts any custody count. | Run | It still showed before round 1. Fixed as [H53](bug-h53-rise-before-the-first-round.md), after [H19](bug-h19-new-member-skips-disk-check.md). |
+| history | `clock_offset` follows a pause or a restart. | Run | It showed after pauses. Fixed as [W77](bug-w77-clock-offset-after-pause.md). |
+| custody, machines | `store/segments` is deleted under a node. | Run | Publishing went on, and the member served its rounds again ([W8](bug-w8-lost-log-unreported.md)). |
+| history | `data_lost` follows a mass restart. | Run | It did not show in three runs with 8 nodes ([W29](bug-w29-own-outage-raises-data-lost.md)). |
+| operator | `--replace-committee` revives a token whose revocation the standby knows. | Run | The token got 401, also after a restart of the standby. A revocation that only the named members know is still lost ([L16](bug-l16-replacement-in-partition.md)). |
+| history, machines | One node's disk errors raise `data_lost`. | Read | It needs other custodians' failures, or a failed read from the network. It is right if that disk has the only copy. |
+| guards | Voters accept a forged checkpoint as a proposal. | Read | `hasAncestor` passes if `FirstRound` is above the proposal's round and `Extends` takes the earlier rounds for expired. That needs the publisher key and a granted term. Not changed; [L12](bug-l12-rotation-signs-forged-checkpoint.md) has the recovery and its limits. |
+| guards | Over 256 headers make a reply malformed. | Read | The reply now ends at 256. |
+| operator | `audit` counts revoked publishers, and voters without a vote. | Read | `Record.CanVote` and [W61](bug-w61-audit-counts-recovering-voters.md) exclude them from the quorum. |
+| operator | A wiped publisher needs `updates.bin`. | Read | The manual now says so. Nothing is lost. |
+| custody, stress | The scrub makes under four passes in a window. | Read | The manual now says three. It still skips up to a third of its ticks, which slows a pass further. Not changed. |
+| stress | `isDown` never expires. | Read | It holds. A node that reports a problem dials one such member in 5 s, so 80 take about 7 minutes. Not changed. |
+| stress | `verify` refuses a document of over 256 MiB. | Read | It holds, and the error names the limit. It takes one submission of about 7,000 rounds. Not changed. |
+| clients | Ctrl-C publishes partial input. | Journal | [W7](bug-w7-interrupted-pipeline.md) |
+| clients | "Reply is inconclusive" ends a follower. | Journal | [H34](bug-h34-inconclusive-reply.md) |
+| clients | Reads block rises and repairs. | Journal | [H4](bug-h4-reads-starve-backfill.md) |
+| custody | Partitions raise `data_lost`. | Journal | [W29](bug-w29-own-outage-raises-data-lost.md) covers a node's own outage. A side with under 64 columns cannot tell a partition from a loss. |
+| guards, machines | Honest failovers fill four variants. | Journal | [L17](bug-l17-variant-limit.md) |
+| guards, history | A skip of numbers bounds or slows `audit`, and leaves columns missing. | Journal | [W2](bug-w2-window-by-number.md), [P31](bug-p31-given-up-round-without-header.md) |
+| history | Wiped members cannot backfill superseded rounds. | Journal | [L1](bug-l1-rotation-hides-round.md) |
+| history | `publish` does not fail over on a full disk. | Journal | [P22](bug-p22-failover-on-a-full-disk.md) |
+| history | A retry drops the warning of reduced durability. | Journal | [L7](bug-l7-retry-hides-reduced-durability.md) |
+| operator, publishing | An old queue is published again. | Journal | [W15](bug-w15-restored-old-queue.md) |
+| operator | A lost quorum is reported as misuse. | Journal | [W68](bug-w68-lost-quorum-reported-as-misuse.md) |
+| operator | A lost quorum needs `registry remove`. | Journal | [H11](bug-h11-lost-quorum-procedure.md) |
+| publishing | A queue file survives; an upload's fsync hangs; a cut-off publisher replies 401. | Journal | [W46](bug-w46-undeleted-queue-file.md), [H30](bug-h30-hanging-publisher-disk.md), [W48](bug-w48-cut-off-publisher-refuses-token.md) |
+| review | The shaper's mutex; requests for unknown rounds; limits after a reconnection. | Journal | [S19](bug-s19-false-claims.md) |
+| machines | A duplicate publisher stayed `active` for 26 s. | Not tried | Duplicate identities are open as [P20](bug-p20-duplicates-and-address-families.md). |
+| operator | `audit` calls an unacknowledged round of 0246dc9 lost. | Read | It holds: a round without a term has no record of its acknowledgement, so `checkRound` assumes one. Not changed. |
+| stress | On a link of 1 Mbit/s, `audit` fails healthy members, and `registry add` seats fewer. | Not tried | A later model tester saw the first again at 0.5 Mbit/s, once. It is open. |
+| clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
+
+The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.
