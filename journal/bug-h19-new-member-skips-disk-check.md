@@ -10,6 +10,6 @@ Rounds without a stored header count as full, so the check may refuse too much. 
 
 Waiting until the headers have caught up was rejected on paper. Every full-custody node would first advertise 8 columns, also at the launch of a network.
 
-**Limit.** If all of the first peers run an earlier release or know no round, only the headroom is checked ([H53](bug-h53-rise-before-the-first-round.md)).
+**Limit.** If all of the first peers run an earlier release or know no round, the check passes as before.
 
 **Test.** `TestNewMembersConfiguredCountMustFitTheNetworksRounds` fails without the fix.

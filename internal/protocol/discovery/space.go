@@ -24,7 +24,10 @@ const (
 // header is not stored counts as max_blobs rows.
 func checkSpace(config *core.Config, s store.Store, newest round.Number, groupCount int) error {
 	oldest, newestStored := s.GetBounds()
-	newest = max(newest, newestStored, oldest-1) // Without a retained round, only the headroom counts.
+	newest = max(newest, newestStored)
+	if newest < oldest {
+		return nil
+	}
 	windowRounds := config.GetWindowRounds(newest)
 	oldest = max(oldest, newest-min(newest, windowRounds)+1)
 	rowCount := int64(newest-oldest+1+headroomRoundCount) * int64(config.MaxRows)
