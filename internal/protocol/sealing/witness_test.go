@@ -136,7 +136,7 @@ func TestWitnessRequestsNameTheHeader(t *testing.T) {
 	n.waitForAcceptance(protocoltest.Interval, header, n.Members[0])
 	require.NotEmpty(t, *requests)
 	for _, request := range *requests {
-		require.Equal(t, header.ID.Hash[:], request.HeaderHash)
+		require.Equal(t, header.Hash[:], request.HeaderHash)
 	}
 }
 
