@@ -6,7 +6,7 @@
 
 **Fix.** On Linux 5.8 and later, a mount also counts if it shows another directory than the one that it hides. A directory that is bound to itself does not count, since systemd's sandbox makes such mounts only for the service. A store below the recorded mount point is refused whatever it holds.
 
-A model tester showed that this let a bind mount of an unmounted volume pass, as a container runtime creates it. The record therefore also says whether the mount had a device of its own, and the loss of that is refused (`TestBindMountOfAnUnmountedVolumeIsRefused`).
+A model tester showed that this let a bind mount of an unmounted volume pass, as a container runtime creates it. The record therefore also says whether the mount had a device of its own, and the loss of that is refused (`TestBindMountOfAnUnmountedVolumeIsRefused`). [W70](bug-w70-bind-mount-root.md) replaced that comparison.
 
 **Cost.** An operator who copies the store off its volume to the same path must delete `store-volume`, as the error says.
 

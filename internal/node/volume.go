@@ -12,10 +12,8 @@ import (
 )
 
 // volumeFileName holds the mount point of the store, if that is not the data directory's.
+// A second line holds the result of vfs.FindMountRoot, if that is known.
 const volumeFileName = "store-volume"
-
-// bindMountSuffix follows the mount point in that file if it is on its parent's device.
-const bindMountSuffix = "\nbind"
 
 // checkStoreVolume refuses a store whose volume is not mounted. Backfill would otherwise fill the disk below
 // the mount point, and an old store there has outdated votes. An empty store on that volume is a wiped one.
@@ -26,19 +24,19 @@ func (n *Node) checkStoreVolume() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	recorded, wasBindMount := strings.CutSuffix(strings.TrimSuffix(string(text), "\n"), bindMountSuffix)
+	recorded, recordedRoot, _ := strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
 	current := vfs.FindMountPoint(storePath)
-	isBindMount := current != "" && !vfs.HasOwnDevice(current)
 	if current == vfs.FindMountPoint(n.DataDirectory) && current != recorded {
-		current, isBindMount = "", false
+		current = ""
 	}
+	currentRoot := vfs.FindMountRoot(current)
 	entries, _ := os.ReadDir(storePath) // A missing store is empty, and store.Open reports other errors.
 	switch {
-	case current == recorded && isBindMount == wasBindMount:
+	case current == recorded && (currentRoot == recordedRoot || currentRoot == ""):
 		return nil
-	case current == recorded && isBindMount:
-		return fmt.Errorf("store %s is bound to a directory of the parent's disk, so its volume is not mounted at %s; "+
-			"mount it, or delete %s to use this disk", storePath, recorded, recordPath)
+	case current == recorded && !isRootChangeAllowed(recordedRoot, currentRoot, len(entries) == 0):
+		return fmt.Errorf("store %s is now bound to directory %s of a disk, so its volume is not mounted at %s; "+
+			"mount it, or delete %s to use this directory", storePath, currentRoot, recorded, recordPath)
 	case recorded != "" && current != recorded && len(entries) == 0:
 		return fmt.Errorf("store %s is empty, and its volume is not mounted at %s; "+
 			"mount it, or delete %s to download the columns again",
@@ -48,8 +46,8 @@ func (n *Node) checkStoreVolume() error {
 			storePath, recorded, recordPath)
 	case current == "":
 		err = vfs.RemoveIfExists(vfs.OS, recordPath)
-	case isBindMount:
-		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+bindMountSuffix+"\n"))
+	case currentRoot != "":
+		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"+currentRoot+"\n"))
 	default:
 		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"))
 	}
@@ -57,4 +55,14 @@ func (n *Node) checkStoreVolume() error {
 		n.Logger.Warn("cannot record the store's volume", "error", err)
 	}
 	return nil
+}
+
+// isRootChangeAllowed reports whether a mount whose root was recordedRoot still has its volume.
+// A bind mount of /mnt/disk/store has the root /store while a volume is mounted at /mnt/disk, and
+// otherwise /mnt/disk/store. So a suffix of recordedRoot is on a volume that was added.
+func isRootChangeAllowed(recordedRoot, currentRoot string, isStoreEmpty bool) bool {
+	if !strings.HasPrefix(recordedRoot, "/") { // Earlier releases recorded no root.
+		return currentRoot == "/" || !isStoreEmpty
+	}
+	return currentRoot == "/" || strings.HasSuffix(recordedRoot, currentRoot)
 }

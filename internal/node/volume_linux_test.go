@@ -82,6 +82,53 @@ func TestBindMountOfAnUnmountedVolumeIsRefused(t *testing.T) {
 	require.NoError(t, openWithMount("tmpfs", "tmpfs", 0))
 }
 
+// In a container, the data directory is on another device than both the volume and the disk below its mount point.
+func TestBindMountOfAnUnmountedVolumeIsRefusedOnAnyDevice(t *testing.T) {
+	for name, subdirectory := range map[string]string{"whole volume": "", "subdirectory": "member store"} {
+		t.Run(name, func(t *testing.T) {
+			options, hostDisk := devnettest.Create(t, 0, 1).GetOptions(1), t.TempDir()
+			storePath, volumePath := filepath.Join(options.DataDirectory, node.StoreDirectoryName), filepath.Join(hostDisk, "volume")
+			recordPath, source := filepath.Join(options.DataDirectory, "store-volume"), filepath.Join(volumePath, subdirectory)
+			require.NoError(t, os.MkdirAll(storePath, 0o700))
+			openWithBindMount := func() error {
+				require.NoError(t, os.MkdirAll(source, 0o700))
+				require.NoError(t, unix.Mount(source, storePath, "", unix.MS_BIND, ""))
+				defer func() { require.NoError(t, unix.Unmount(storePath, unix.MNT_DETACH)) }()
+				return openAndClose(options)
+			}
+			openWithNewVolume := func() error {
+				defer mountEmptyVolume(t, volumePath)()
+				return openWithBindMount()
+			}
+			defer mountEmptyVolume(t, hostDisk)()
+
+			require.NoError(t, openWithNewVolume())
+			require.ErrorContains(t, openWithBindMount(), "not mounted at "+storePath)
+			require.NoError(t, openWithNewVolume(), "a replaced disk")
+
+			require.NoError(t, os.WriteFile(recordPath, []byte(storePath+"\n"), 0o600))
+			require.ErrorContains(t, openWithBindMount(), "not mounted at "+storePath, "an earlier release's record and an empty store")
+			require.NoError(t, os.Remove(recordPath))
+			require.NoError(t, openWithBindMount(), "the operator chose the host's disk")
+			require.NoError(t, os.WriteFile(recordPath, []byte(storePath+"\n"), 0o600))
+			require.NoError(t, openWithBindMount(), "an earlier release's record and its store")
+			require.NoError(t, os.RemoveAll(source))
+			require.NoError(t, openWithBindMount(), "a wiped store")
+
+			require.NoError(t, openWithNewVolume(), "a disk that is added at the same path")
+			require.ErrorContains(t, openWithBindMount(), "not mounted at "+storePath, "an old store below the mount point")
+		})
+	}
+}
+
+func mountEmptyVolume(t *testing.T, mountPoint string) (unmountVolume func()) {
+	require.NoError(t, os.MkdirAll(mountPoint, 0o700))
+	if err := unix.Mount("tmpfs", mountPoint, "tmpfs", 0, ""); err != nil {
+		t.Skipf("cannot mount a tmpfs: %v", err)
+	}
+	return func() { require.NoError(t, unix.Unmount(mountPoint, unix.MNT_DETACH)) }
+}
+
 func openAndClose(options node.Options) error {
 	opened, err := node.Open(options)
 	if err != nil {

@@ -20,12 +20,6 @@ func IsBelowMountPoint(path, mountPoint string) bool {
 	return isWithin(resolvePath(path), mountPoint) && !isWithin(FindMountPoint(path), mountPoint)
 }
 
-// HasOwnDevice reports whether mountPoint is on another device than its parent, or has no parent.
-func HasOwnDevice(mountPoint string) bool {
-	parent := filepath.Dir(mountPoint)
-	return parent == mountPoint || !isSameDevice(mountPoint, parent)
-}
-
 func isWithin(path, directory string) bool {
 	relativePath, err := filepath.Rel(directory, path)
 	return err == nil && filepath.IsLocal(relativePath)

@@ -1,12 +1,25 @@
 package vfs
 
 import (
+	"bytes"
+	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
+
+// FindMountRoot returns the directory that is mounted at mountPoint, as a path within its file system,
+// or "" if that is unknown. It is "/" for a whole volume, and does not depend on the device.
+func FindMountRoot(mountPoint string) string {
+	mounts, _ := procfs.GetMounts() // Without /proc, the root is unknown.
+	if mount := findMount(mounts, mountPoint); mount != nil {
+		return mount.Root
+	}
+	return ""
+}
 
 // isBindMount reports whether path shows another directory than the one that parent has under that name.
 // A directory that is bound to itself, as by systemd's ReadWritePaths, hides nothing.
@@ -20,13 +33,18 @@ func isBindMount(path, parent string) bool {
 	return err == nil && inner.Root != filepath.Join(outer.Root, relativePath)
 }
 
-// findMount returns the element of mounts that holds path, or nil, as before Linux 5.8.
+// findMount returns the element of mounts that holds path, or nil.
 func findMount(mounts []*procfs.MountInfo, path string) *procfs.MountInfo {
-	var status unix.Statx_t
-	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &status) != nil || status.Mask&unix.STATX_MNT_ID == 0 {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
 		return nil
 	}
-	index := slices.IndexFunc(mounts, func(mount *procfs.MountInfo) bool { return uint64(mount.MountID) == status.Mnt_id })
+	defer func() { _ = unix.Close(descriptor) }()
+	// statx reports the mount ID only since Linux 5.8. After a failed read, no mount matches.
+	info, _ := os.ReadFile(fmt.Sprintf("/proc/self/fdinfo/%d", descriptor))
+	index := slices.IndexFunc(mounts, func(mount *procfs.MountInfo) bool {
+		return bytes.Contains(info, fmt.Appendf(nil, "\nmnt_id:\t%d\n", mount.MountID))
+	})
 	if index < 0 {
 		return nil
 	}
