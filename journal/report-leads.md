@@ -8,7 +8,7 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | guards | `--base-round` trusts one node's variant. | Run | It lost an acknowledged round. Fixed as [L29](bug-l29-base-round-of-a-stale-node.md). |
 | guards | `audit` trusts one variant. | Run | It showed. Fixed as [W75](bug-w75-stale-nodes-hide-a-loss.md). |
 | later | An expired round is `pending`. | Run | It showed on a wiped member, and not at a pruning or a restart. Fixed as [W76](bug-w76-expired-round-is-pending.md). |
-| custody, later | An empty store accepts any custody count. | Run | It still shows before round 1, and is open as [H53](bug-h53-rise-before-the-first-round.md), after [H19](bug-h19-new-member-skips-disk-check.md). |
+| custody, later | An empty store accepts any custody count. | Run | It showed before round 1. Fixed as [H53](bug-h53-rise-before-the-first-round.md), after [H19](bug-h19-new-member-skips-disk-check.md). |
 | history | `clock_offset` follows a pause or a restart. | Run | It showed after pauses. Fixed as [W77](bug-w77-clock-offset-after-pause.md). |
 | custody, machines | `store/segments` is deleted under a node. | Run | Publishing went on, and the member served its rounds again ([W8](bug-w8-lost-log-unreported.md)). |
 | history | `data_lost` follows a mass restart. | Run | It did not show in three runs with 8 nodes ([W29](bug-w29-own-outage-raises-data-lost.md)). |

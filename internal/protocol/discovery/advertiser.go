@@ -284,6 +284,7 @@ func (a *advertiser) updateAdvertisement() {
 		current, a.offers = a.offers[0], a.offers[1:]
 		next = a.applyOffer(next, current)
 		job.isRefusable = current.GroupCount > max(stakeCount, next.Schedule.History.GetCurrentCount())
+		job.isAPIRequest = !current.isConfigured
 	}
 	next = applyRequiredCount(next, stakeCount)
 	next.IsRecovering, next.RecoveredCount = next.IsRecovering && a.context.IsCustodyUnconfirmed, a.context.RecoveredGroupCount

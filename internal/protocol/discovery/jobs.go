@@ -84,6 +84,7 @@ type advertisementJob struct {
 	next        membership.Advertisement
 	// isRefusable is set for a rise that only the operator's offer causes.
 	isRise, isRefusable    bool
+	isAPIRequest           bool
 	spaceError, writeError error
 }
 
@@ -99,7 +100,7 @@ func (j *advertisementJob) isRefused() bool { return j.isRefusable && j.spaceErr
 
 func (j *advertisementJob) Run(r core.Resources) {
 	if j.isRise {
-		j.spaceError = checkSpace(j.config, r.Store, j.newestRound, j.next.Schedule.History.GetCurrentCount())
+		j.spaceError = checkSpace(j.config, r.Store, j.newestRound, j.next.Schedule.History.GetCurrentCount(), j.isAPIRequest)
 	}
 	if !j.isRefused() && j.writeError == nil {
 		j.writeError = writeAdvertisement(r.Store, j.config.NodeID, j.next)

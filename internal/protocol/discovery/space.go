@@ -21,12 +21,16 @@ const (
 
 // checkSpace returns an ErrInsufficientSpace unless groupCount columns of every
 // retained round up to newest, and of the headroom, fit on the disk. A round whose
-// header is not stored counts as max_blobs rows.
-func checkSpace(config *core.Config, s store.Store, newest round.Number, groupCount int) error {
+// header is not stored counts as max_blobs rows. Without a retained round, only a count
+// that the API requested is checked: refusing a hub's configured count would stop a launch.
+func checkSpace(config *core.Config, s store.Store, newest round.Number, groupCount int, isAPIRequest bool) error {
 	oldest, newestStored := s.GetBounds()
 	newest = max(newest, newestStored)
 	if newest < oldest {
-		return nil
+		if !isAPIRequest {
+			return nil
+		}
+		newest = oldest - 1
 	}
 	windowRounds := config.GetWindowRounds(newest)
 	oldest = max(oldest, newest-min(newest, windowRounds)+1)

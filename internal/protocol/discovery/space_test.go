@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -67,6 +66,17 @@ func TestRiseBeforeTheFirstRoundMustFitFullFutureRounds(t *testing.T) {
 	startNodes(c.nodes...)
 	neededBytes := custody.GetStorageBytes(64, 300, float64(c.File.MaxRows), 0)
 	n.store.SetFreeBytes(neededBytes * 9 / 10)
-	err := n.offerCustody(64)
-	knownbug.ExpectFailure(t, "H53", func(t testing.TB) { require.ErrorIs(t, err, discovery.ErrInsufficientSpace) })
+	require.ErrorIs(t, n.offerCustody(64), discovery.ErrInsufficientSpace)
+	n.store.SetFreeBytes(neededBytes * 11 / 10)
+	require.NoError(t, n.offerCustody(64))
+}
+
+func TestConfiguredCountOfALaunchNeedsNoHeadroom(t *testing.T) {
+	c := newCluster(t, 2, 1)
+	n := c.nodes[1]
+	n.config.OfferedGroupCount = round.ColumnCount
+	n.store.SetFreeBytes(1 << 20)
+	startNodes(c.nodes...)
+	c.waitForConvergence()
+	require.Equal(t, round.ColumnCount, n.service.GetOwnRecord().Columns.Len())
 }

@@ -158,7 +158,7 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	next.IsRecovering = next.IsRecovering || encoded == nil && !config.IsDirectorySupplied
 	// A rise that does not fit is left to the advertiser, which reports it.
 	fitsDisk := func(groupCount int) bool {
-		return groupCount <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, initial.NewestRound, groupCount) == nil
+		return groupCount <= next.Schedule.History.GetCurrentCount() || checkSpace(config, s, initial.NewestRound, groupCount, false) == nil
 	}
 	// A node without a record has yet to learn from its peers how many rounds are retained.
 	knowsRounds := next.Record != nil || config.IsDirectorySupplied || config.OfferedGroupCount <= custody.MinGroupCount
