@@ -19,4 +19,6 @@ If every reachable voter is restored, none knows more than the publisher. The el
 **Tests.** `TestPublisherSealsNothingWhileVotersKnowCustodiansThatItMisses` failed without the fix. `TestFalseDirectoryReportsOfAMinorityDelayNoSeal` and `TestVotersThatReportedMoreCustodiansAreAskedAgain` cover liveness.
 The checker had excused every join and increase. It now counts those that had the liveness limit to spread.
 
+On a busy machine the reproducer later lost a round in one run. `registry send` had just added the absent members, and `network launch` showed and confirmed the list of silent voters from before that, which was empty. A pending launch now carries its registry version, and is neither shown nor confirmed under another (`TestPendingLaunchOfAnOlderRegistryIsNeitherShownNorConfirmed`).
+
 The reproducer waited for the unsafe election. It now also accepts a pending launch without an accepted round, then ends the partition, confirms the launch, and applies its original check to the first acknowledgement.

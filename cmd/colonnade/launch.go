@@ -75,6 +75,9 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 			_, err = fmt.Fprintln(command.OutOrStdout(), "A publisher is active.")
 			return err
 		}
+		if err := pending.CheckRegistryVersion(registry.GetHead().Version); err != nil {
+			return err
+		}
 		command.PrintErr(describePendingLaunch(pending))
 		askedAt := time.Now()
 		if !f.isConfirmed && !cli.AskConfirmation(ctx, command.InOrStdin(), command.ErrOrStderr(), "Launch the network?") {

@@ -45,6 +45,8 @@ type Candidate struct {
 	// pendingLaunch, if not nil, described the poll at pendingLaunchAt.
 	pendingLaunch   *PendingLaunch
 	pendingLaunchAt time.Duration
+	// knownRegistryVersion is the version of the last registry whose committee was added to known.
+	knownRegistryVersion uint64
 	// isLaunchConfirmed is set from LaunchConfirmed until the next checkpoint.
 	isLaunchConfirmed bool
 	termState
@@ -129,6 +131,7 @@ func (c *Candidate) getElectorate() electorate {
 func (c *Candidate) handleTick() {
 	now, timeout := c.context.Now, c.context.Config.GetVerdictTimeout()
 	c.known.addCommittee(c.membership.GetRegistry().GetCommittee())
+	c.knownRegistryVersion = c.membership.GetRegistry().GetHead().Version
 	if c.known.getParent() == nil {
 		c.known.addCommittee(c.membership.GetRegistry().GetFirstCommittee())
 	}

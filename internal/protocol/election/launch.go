@@ -22,6 +22,17 @@ type PendingLaunch struct {
 	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
 	// UnstartedMemberCount counts the registry's members without a record. Seals do not count them.
 	UnstartedMemberCount int `json:"unstarted_member_count"`
+	// RegistryVersion is the version of the registry that the other fields describe.
+	RegistryVersion uint64 `json:"registry_version"`
+}
+
+// CheckRegistryVersion fails if p may omit members that the registry has at expectedVersion.
+func (p *PendingLaunch) CheckRegistryVersion(expectedVersion uint64) error {
+	if p.RegistryVersion < expectedVersion {
+		return fmt.Errorf("%w: its registry has version %d, expected %d; run 'colonnade registry send', and start the members that it adds",
+			ErrLaunchRefused, p.RegistryVersion, expectedVersion)
+	}
+	return nil
 }
 
 // LaunchConfirmed is the operator's statement that a PendingLaunch gives nothing up. It
@@ -47,19 +58,17 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 }
 
 func (c *Candidate) checkLaunch(registryVersion uint64) error {
-	switch version := c.membership.GetRegistry().GetHead().Version; {
-	case c.getPendingLaunch() == nil:
+	pending := c.getPendingLaunch()
+	if pending == nil {
 		return fmt.Errorf("%w: no launch is pending", ErrLaunchRefused)
-	case version < registryVersion:
-		return fmt.Errorf("%w: its registry has version %d, expected %d; run 'colonnade registry send', and start the members that it adds",
-			ErrLaunchRefused, version, registryVersion)
 	}
-	return nil
+	return pending.CheckRegistryVersion(registryVersion)
 }
 
-// getPendingLaunch keeps the result of one poll during the next.
+// getPendingLaunch keeps the result of one poll during the next, unless the registry has changed.
 func (c *Candidate) getPendingLaunch() *PendingLaunch {
-	if c.poll == nil || c.context.Now-c.pendingLaunchAt > c.context.Config.GetVerdictTimeout() {
+	if c.poll == nil || c.pendingLaunch == nil || c.context.Now-c.pendingLaunchAt > c.context.Config.GetVerdictTimeout() ||
+		c.pendingLaunch.RegistryVersion != c.membership.GetRegistry().GetHead().Version {
 		return nil
 	}
 	return c.pendingLaunch
@@ -69,6 +78,7 @@ func (c *Candidate) recordPendingLaunch() {
 	pending := &PendingLaunch{
 		SilentVoters:         c.listSilentVoters(c.getElectorate()),
 		UnstartedMemberCount: max(0, len(c.membership.GetRegistry().ListMembers())-len(c.context.Directory.ListRecords())),
+		RegistryVersion:      c.knownRegistryVersion,
 	}
 	if parent := c.known.getParent(); parent != nil {
 		pending.NewestRound = parent.Number

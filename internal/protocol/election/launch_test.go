@@ -132,6 +132,29 @@ func TestRestoredNetworkNeedsAConfirmationWithTheNewestRegistry(t *testing.T) {
 	require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
 }
 
+func TestPendingLaunchOfAnOlderRegistryIsNeitherShownNorConfirmed(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	for _, node := range network.FullNodes {
+		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
+	}
+	publisher.Restart(publisher.Store.CopyFiles())
+	requireNoTerm(t, network, publisher)
+	getPendingLaunch := func() *election.PendingLaunch { return publisher.Machine.Candidate.GetStatus().PendingLaunch }
+	require.Empty(t, getPendingLaunch().SilentVoters)
+
+	added := registerNodes(network, 1)[0]
+	const version = 2
+	for deadline := network.Now() + time.Minute; publisher.Machine.Discovery.GetRegistry().GetHead().Version < version; network.Run(time.Millisecond) {
+		require.Less(t, network.Now(), deadline)
+	}
+	require.Nil(t, getPendingLaunch(), "the last poll omits the added voter")
+	require.ErrorIs(t, confirmLaunch(t, network, publisher, version), election.ErrLaunchRefused)
+	require.True(t, network.RunUntil(time.Minute, func() bool { return getPendingLaunch() != nil }))
+	require.Equal(t, []identity.NodeID{added.ID}, getPendingLaunch().SilentVoters)
+	require.NoError(t, confirmLaunch(t, network, publisher, version))
+}
+
 func TestNodesThatMoveInTurnNeedNoConfirmation(t *testing.T) {
 	network, publisher := newNetwork(t, 2)
 	for _, node := range network.FullNodes {
