@@ -37,7 +37,7 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | review | The shaper's mutex; requests for unknown rounds; limits after a reconnection. | Journal | [S19](bug-s19-false-claims.md) |
 | machines | A duplicate publisher stayed `active` for 26 s. | Not tried | Duplicate identities are open as [P20](bug-p20-duplicates-and-address-families.md). |
 | operator | `audit` calls an unacknowledged round of 0246dc9 lost. | Read | It holds: a round without a term has no record of its acknowledgement, so `checkRound` assumes one. Not changed. |
-| stress | On a link of 1 Mbit/s, `audit` fails healthy members, and `registry add` seats fewer. | Not tried | A later model tester saw the first again at 0.5 Mbit/s, once. It is open. |
+| stress | On a link of 1 Mbit/s, `audit` fails healthy members, and `registry add` seats fewer. | Run | The first showed. Both are fixed as [W83](bug-w83-audit-on-a-slow-link.md). |
 | clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
 
 The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.

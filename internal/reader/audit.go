@@ -95,6 +95,23 @@ type auditRun struct {
 	earlierWindowEnd round.Number
 }
 
+// memberCheck is the progress of one member's check, which resumes at the request that timed out.
+type memberCheck struct {
+	finding coverage.Finding
+	// cellCount cells have been requested. unanswered is the header of the last, which is cell, if that timed out.
+	cellCount  int
+	unanswered *round.Header
+	cell       coverage.Cell
+	// inventoryIndex is the first index of the audit's inventory that lacks the member's claims.
+	inventoryIndex              int
+	areCellsChecked, isComplete bool
+}
+
+// hasInventory reports whether the member's claims count.
+func (c *memberCheck) hasInventory() bool {
+	return c.areCellsChecked && c.finding.Outcome != coverage.OutcomeInvalid
+}
+
 // rowRead is an attempt to read one row of a round. isComplete is valid once finished is closed.
 type rowRead struct {
 	finished   chan struct{}
@@ -175,21 +192,29 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions) (Audit, err
 		WindowRoundCount: len(a.inventory.rounds), AreAllRoundsChecked: options.ChecksAllRounds,
 	}
 	records, findings := directory.ListRecords(), map[identity.NodeID]coverage.Finding{}
-	order := r.scheduler.newRandom().Perm(len(records)) // The first members supply whole inventories.
+	checks := make([]memberCheck, len(records))
 	var mutex sync.Mutex
-	err = r.RunConcurrently(ctx, len(records), auditWorkerCount, func(ctx context.Context, index int) error {
-		record := records[order[index]]
-		finding, checkCount := a.auditMember(ctx, record)
-		finding.IsVoteRecovering = !finding.IsDown() && a.isVoteRecovering(ctx, record, committees.Acting)
+	// The order is random, and the first members supply whole inventories.
+	err = r.CheckMembers(ctx, records, auditWorkerCount, r.timeout, func(ctx context.Context, index int) bool {
+		hasAnswered := a.auditMember(ctx, records[index], committees.Acting, &checks[index])
 		mutex.Lock()
 		defer mutex.Unlock()
-		findings[record.NodeID] = finding
-		result.CheckCount += checkCount
-		if finding.IsLive {
+		if hasAnswered {
+			a.liveMembers = append(a.liveMembers, records[index])
+		}
+		return hasAnswered
+	})
+	for index, check := range checks {
+		record := records[index]
+		findings[record.NodeID] = check.finding
+		result.CheckCount += check.cellCount
+		if check.finding.IsLive && !check.isComplete {
 			a.liveMembers = append(a.liveMembers, record)
 		}
-		return context.Cause(r.lifetime)
-	})
+		if check.hasInventory() {
+			a.inventory.addAdvertisedClaims(record, check.inventoryIndex)
+		}
+	}
 	if err == nil {
 		result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	}
@@ -347,54 +372,77 @@ func (a *auditRun) runCheck(ctx context.Context, check func() (hasPassed bool)) 
 	}
 }
 
-func (a *auditRun) auditMember(ctx context.Context, member *membership.Record) (finding coverage.Finding, checkCount int) {
-	a.runCheck(ctx, func() bool {
-		finding, checkCount = a.checkCells(ctx, member)
-		return finding.Outcome != coverage.OutcomeUnreachable && finding.Outcome != coverage.OutcomeSilent
-	})
-	finding.CheckedAt = a.scheduler.getTime()
-	if finding.IsLive && finding.Outcome != coverage.OutcomeInvalid && finding.Outcome != coverage.OutcomeSilent {
-		finding.IsOutdated, _ = inspectEngine(ctx, a.Reader, func(engine *fetch.Engine) bool { // Audit reports the error.
-			peer := engine.GetContext().Peers.Get(member.NodeID)
-			return peer != nil && !peer.Capabilities.Has(wire.CapabilitySeals)
+// auditMember continues check, and reports whether member has answered all of its requests.
+func (a *auditRun) auditMember(ctx context.Context, member *membership.Record, acting *membership.Committee, check *memberCheck) bool {
+	if !check.areCellsChecked {
+		a.runCheck(ctx, func() bool {
+			check.finding = a.checkCells(ctx, member, check)
+			check.areCellsChecked = check.finding.Outcome != coverage.OutcomeUnreachable && check.finding.Outcome != coverage.OutcomeSilent
+			return check.areCellsChecked
 		})
-		a.readInventory(ctx, member, &a.inventory)
+		check.finding.CheckedAt = a.scheduler.getTime()
 	}
-	return finding, checkCount
+	check.isComplete = check.areCellsChecked
+	if check.hasInventory() {
+		check.finding.IsOutdated, _ = inspectEngine(ctx, a.Reader, func(engine *fetch.Engine) bool { // Audit reports the error.
+			peer := engine.GetContext().Peers.Get(member.NodeID)
+			return check.finding.IsOutdated || peer != nil && !peer.Capabilities.Has(wire.CapabilitySeals)
+		})
+		check.inventoryIndex, check.isComplete = a.readInventory(ctx, member, &a.inventory, check.inventoryIndex)
+	}
+	if !check.finding.IsDown() && !check.finding.IsVoteRecovering {
+		var err error
+		check.finding.IsVoteRecovering, err = a.isVoteRecovering(ctx, member, acting)
+		check.isComplete = check.isComplete && !isUnanswered(err)
+	}
+	return check.isComplete
+}
+
+// isUnanswered reports whether a request to one member ended with a timeout or a failed dial.
+func isUnanswered(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.Is(err, errDialFailed)
 }
 
 // isVoteRecovering reports whether member is a voter of the newest term, and states that it lacks its vote.
-func (a *auditRun) isVoteRecovering(ctx context.Context, member *membership.Record, acting *membership.Committee) bool {
+func (a *auditRun) isVoteRecovering(ctx context.Context, member *membership.Record, acting *membership.Committee) (bool, error) {
 	if !member.CanVote() || !acting.HasSeat(member.NodeID) || acting.Hash != a.newestTerm.Committee || !a.newestTerm.IsSealing() {
-		return false
+		return false, nil
 	}
 	ctx, cancel := a.withTimeout(ctx, a.timeout, "no reply")
 	defer cancel()
 	reply, err := a.ReadHeadersFrom(ctx, member, 0, 1)
-	return err == nil && !reply.IsVoteIntact
+	return err == nil && !reply.IsVoteIntact, err
 }
 
-// checkCells draws one round from each of CellCount equal parts of a.headers.
-func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record) (finding coverage.Finding, checkCount int) {
+// checkCells draws one round from each of CellCount equal parts of a.headers. It requests an unanswered
+// cell again, so that a member which lacks that cell gains nothing from its silence.
+func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record, check *memberCheck) coverage.Finding {
 	if len(a.headers) == 0 && !a.isReachable(ctx, custodian) {
-		return coverage.Finding{Outcome: coverage.OutcomeUnreachable}, 0
+		return coverage.Finding{Outcome: coverage.OutcomeUnreachable}
 	}
-	finding.IsLive = true
-	random := a.scheduler.newRandom()
-	for ; checkCount < a.options.CellCount && len(a.headers) > 0; checkCount++ {
-		header := a.headers[(checkCount*len(a.headers)+random.IntN(len(a.headers)))/a.options.CellCount]
-		cell := coverage.DrawCell(random, custodian, header)
-		switch outcome := a.checkCell(ctx, custodian, header, cell); {
+	finding, random := coverage.Finding{IsLive: true}, a.scheduler.newRandom()
+	for check.unanswered != nil || check.cellCount < a.options.CellCount && len(a.headers) > 0 {
+		header := check.unanswered
+		if check.unanswered = nil; header == nil {
+			header = a.headers[(check.cellCount*len(a.headers)+random.IntN(len(a.headers)))/a.options.CellCount]
+			check.cell = coverage.DrawCell(random, custodian, header)
+			check.cellCount++
+		}
+		switch outcome := a.checkCell(ctx, custodian, header, check.cell); {
 		case outcome == coverage.OutcomePassed:
 			finding.Outcome = outcome
 		case outcome == coverage.OutcomeUnreachable:
-			return coverage.Finding{Outcome: outcome}, checkCount + 1
+			check.unanswered = header
+			return coverage.Finding{Outcome: outcome}
+		case outcome == coverage.OutcomeSilent:
+			check.unanswered = header
+			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		case outcome == coverage.OutcomeBackfilling && !a.isObtainable(ctx, header):
 		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(header):
-			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: cell}, checkCount + 1
+			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		}
 	}
-	return finding, checkCount
+	return finding
 }
 
 func (a *auditRun) mayHaveExpired(header *round.Header) bool {

@@ -42,9 +42,9 @@ func (r *Reader) getRegistry() *membership.Registry {
 // ListLiveMembers returns those of members that accept a connection within Options.Timeout.
 func (r *Reader) ListLiveMembers(ctx context.Context, members []*membership.Record) (live []*membership.Record, _ error) {
 	isLive := make([]bool, len(members))
-	err := r.RunConcurrently(ctx, len(members), auditWorkerCount, func(ctx context.Context, index int) error {
+	err := r.CheckMembers(ctx, members, auditWorkerCount, r.timeout, func(ctx context.Context, index int) bool {
 		isLive[index] = r.isReachable(ctx, members[index])
-		return context.Cause(r.lifetime)
+		return isLive[index]
 	})
 	for index, member := range members {
 		if isLive[index] {

@@ -78,37 +78,44 @@ func (v *inventory) findUnsaturated(index int) (start, end int) {
 	return start, end
 }
 
-// readInventory adds the claims of a live member. One that sends none, as an earlier
-// version does, counts with what it advertises.
-func (r *Reader) readInventory(ctx context.Context, member *membership.Record, combined *inventory) {
-	isAnswering := true
-	for start, end := combined.findUnsaturated(0); start < end; start, end = combined.findUnsaturated(end) {
-		first := combined.numbers[start]
-		count := int(combined.numbers[end-1]-first) + 1
-		var claimed []round.ColumnSet
-		if isAnswering {
-			claimed = r.readInventoryPage(ctx, member, first, count)
-			isAnswering = len(claimed) == count
-		}
-		columns := member.GetColumns(first)
-		combined.mutex.Lock()
-		for index := start; index < end; index++ {
-			if isAnswering {
-				columns = claimed[combined.numbers[index]-first]
-			}
-			combined.rounds[index].addClaim(columns)
-		}
-		combined.mutex.Unlock()
+// addClaims adds the columns that getColumns returns for each round with an index in [start, end).
+func (v *inventory) addClaims(start, end int, getColumns func(round.Number) round.ColumnSet) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for index := start; index < end; index++ {
+		v.rounds[index].addClaim(getColumns(v.numbers[index]))
 	}
 }
 
-// readInventoryPage returns nil unless member answers.
-func (r *Reader) readInventoryPage(ctx context.Context, member *membership.Record, first round.Number, count int) []round.ColumnSet {
+// addAdvertisedClaims counts a live member with what it advertises, from index on. It is
+// for a member that has sent no inventory, as an earlier version does.
+func (v *inventory) addAdvertisedClaims(member *membership.Record, index int) {
+	for start, end := v.findUnsaturated(index); start < end; start, end = v.findUnsaturated(end) {
+		columns := member.GetColumns(v.numbers[start])
+		v.addClaims(start, end, func(round.Number) round.ColumnSet { return columns })
+	}
+}
+
+// readInventory adds the claims of a live member from index on, and returns the first index that lacks them.
+func (r *Reader) readInventory(ctx context.Context, member *membership.Record, combined *inventory, index int) (next int, hasAnswered bool) {
+	for start, end := combined.findUnsaturated(index); start < end; start, end = combined.findUnsaturated(end) {
+		first := combined.numbers[start]
+		count := int(combined.numbers[end-1]-first) + 1
+		claimed, err := r.readInventoryPage(ctx, member, first, count)
+		if len(claimed) != count {
+			return start, !isUnanswered(err)
+		}
+		combined.addClaims(start, end, func(number round.Number) round.ColumnSet { return claimed[number-first] })
+	}
+	return len(combined.rounds), true
+}
+
+func (r *Reader) readInventoryPage(ctx context.Context, member *membership.Record, first round.Number, count int) ([]round.ColumnSet, error) {
 	ctx, cancel := r.withTimeout(ctx, r.timeout, "no reply")
 	defer cancel()
-	message, _ := r.requestIfCapable(ctx, member, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
+	message, err := r.requestIfCapable(ctx, member, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
 		return &wire.InventoryRequest{RequestId: requestID, FirstRound: first, RoundCount: uint32(count)}
 	})
 	reply, _ := message.(*wire.InventoryReply)
-	return reply.ListRounds()
+	return reply.ListRounds(), err
 }

@@ -150,7 +150,8 @@ func (r *Reader) askPeer(ctx context.Context, peer identity.NodeID, ask func() e
 			switch peers := engine.GetContext().Peers; {
 			case peers.IsBanned(peer):
 				return ErrInvalidReply
-			case peers.HasFailedDial(peer) || peers.IsDialing(peer):
+			// The timeout can also end the wait for dial capacity.
+			case peers.HasFailedDial(peer) || peers.IsDialing(peer) || peers.Get(peer) == nil && ctx.Err() != nil:
 				return errDialFailed
 			default:
 				return nil

@@ -17,9 +17,13 @@ import (
 // runSimulatedClient calls run on a new client of n, and returns the virtual time that it took.
 func runSimulatedClient(t testing.TB, n *protocoltest.Network, run func(context.Context, *reader.Reader)) time.Duration {
 	t.Helper()
+	return runSimulatedClientWithOptions(t, n, engine.NewNodeOptions(0), run)
+}
+
+func runSimulatedClientWithOptions(t testing.TB, n *protocoltest.Network, options engine.NodeOptions, run func(context.Context, *reader.Reader)) time.Duration {
+	t.Helper()
 	var client *reader.SteppedClient
 	startedAt, finishedAt := n.Now(), time.Duration(0)
-	options := engine.NewNodeOptions(0)
 	options.NewClient = func(config *core.Config, initial core.InitialState) protocol.Stepper {
 		client = reader.NewSteppedClient(config, n.NewCodec(), 10*time.Second)
 		client.UseDirectory(initial.Directory)

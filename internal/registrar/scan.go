@@ -243,7 +243,14 @@ func (s *memberScan) repeatPoll(ctx context.Context, version uint64, checkAnswer
 func (s *memberScan) seatLiveMembers(ctx context.Context, key ed25519.PrivateKey) []identity.NodeID {
 	for members := slices.Clone(s.registry.ListMembers()); ; {
 		seats := membership.SeatCommittee(key, members, s.directory)
-		s.pollMembers(ctx, seats, 0)
+		var records []*membership.Record
+		for _, id := range slices.DeleteFunc(slices.Clone(seats), s.hasAnswered) {
+			records = append(records, s.directory.GetRecord(id))
+		}
+		// The only error is the end of ctx, after which no member answers.
+		_ = s.source.CheckMembers(ctx, records, maxConcurrentPolls, pollTimeout, func(ctx context.Context, index int) bool {
+			return s.pollMember(ctx, records[index], 0) == nil
+		})
 		silent := slices.DeleteFunc(slices.Clone(seats), s.hasAnswered)
 		if len(silent) == 0 {
 			return seats
