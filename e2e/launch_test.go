@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +14,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -52,7 +56,15 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 	n.restartNodes(n.Nodes[:8], n.Nodes)
 	publisher := n.Nodes[0]
 	launch := []string{"network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network"}
-	requireFailure(t, "the publisher has configuration 0, expected 2", append(launch, n.operatorFile)...)
+	const refusal = "has configuration 0, expected 2"
+	requireFailure(t, refusal, append(launch, n.operatorFile)...)
+	devnettest.WaitUntil(t, "a launch is pending", func() bool { return waitForStatus(t, publisher).Publisher.PendingLaunch != nil })
+	for body, expectedMessage := range map[string]string{
+		`{"registry_version": 1}`: "configuration_version is missing", `{"registry_version": 1, "configuration_version": 2}`: refusal,
+	} {
+		err := publisher.GetClient().Call(t.Context(), http.MethodPost, "/v1/publisher/launch", strings.NewReader(body), new(node.PublisherStatus))
+		require.ErrorContains(t, err, expectedMessage)
+	}
 
 	requireSuccess(t, append(launch, staleFile)...)
 	published := n.requirePublication(1000)
@@ -64,6 +76,28 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 
 	n.updateNetwork("--yes")
 	devnettest.WaitUntil(t, "the publisher has the rotation", func() bool { return waitForStatus(t, publisher).ConfigurationVersion == 2 })
+}
+
+// The operator's directory is restored together with the nodes. Only a node that was down has the rotation.
+func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
+	publisher, returning := n.Nodes[0], n.Nodes[7]
+	devnettest.WaitUntil(t, "the returning node has the rotation", func() bool { return waitForStatus(t, returning).ConfigurationVersion == 2 })
+	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
+	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.NetworkFile)
+	published := n.requirePublication(1001)
+	fetch := []string{"fetch", published.String(), "--network", n.clientFile, "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output")}
+	requireSuccess(t, fetch...)
+
+	n.startNode(returning, executable)
+	for _, described := range n.Nodes[:8] {
+		devnettest.WaitUntil(t, described.Name+" has the rotation", func() bool { return waitForStatus(t, described).ConfigurationVersion == 2 })
+	}
+	result := runCommand(t, fetch...)
+	knownbug.ExpectFailure(t, "L27", func(t testing.TB) { require.Zero(t, result.exitCode, result.stderr) })
 }
 
 func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {

@@ -6,10 +6,15 @@
 
 **Cause.** The launch compared only the registry version. Commands sent a stored base without checking what the network had done since.
 
-**Fix.** The launch refuses while the publisher lacks an update of the operator's directory. If the bootstrap nodes lack a base and its suspension, and have a round with a later number or release time, `registry` commands refuse and `network update` asks.
+**Fix.** The launch refuses while the publisher lacks an update of the operator's directory. The publisher makes that check too, and the HTTP route requires `configuration_version` for it.
+If the bootstrap nodes lack a base and its suspension, and have a round with a later number or release time, `registry` commands refuse and `network update` asks.
 
 **Cost.** Such a restore needs one more command.
 
-**Limit.** After a launch from an outdated directory or through the HTTP route, a node that starts with the newer `updates.bin` still spreads the rotation. Nodes must not refuse one, or a thief of the key could prevent it by signing rounds.
+**Still open.** If the operator's directory is as old as the nodes' backups, the launch succeeds. A node that later starts with the rotation spreads it, which makes the rounds since the launch invalid. No rule prevents that:
 
-**Test.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation`.
+1. The launch cannot refuse. Every running node and the operator's directory have the same bytes as in a network that never rotated its key, and that network must be able to launch. The command names the silent voters, and asks.
+2. The nodes cannot refuse the rotation. They see committed rounds of the old key after its base, which is also what they see after `--base-round` against a thief. Whoever has the old key could otherwise prevent every rotation.
+3. A flag that marks a base as automatic would tell those two cases apart at the nodes, but would not keep the rounds. A client with the newer `updates.bin` rejects them offline, and must, because after the restore a thief of the old key can produce the same rounds and certificates.
+
+**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` is expected to fail.

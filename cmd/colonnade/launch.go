@@ -60,10 +60,8 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 	if !registry.HasMember(status.NodeID) {
 		return fmt.Errorf("%s is missing, or does not list the publisher %s", file.GetSiblingPath(network.RegistryFileName), status.NodeID)
 	}
-	// The base of a missing update would later give up the rounds of this launch.
-	if expected := file.GetConfigurationVersion(); status.ConfigurationVersion < expected {
-		return fmt.Errorf("the publisher has configuration %d, expected %d; run 'colonnade network update' without a change, and repeat this command",
-			status.ConfigurationVersion, expected)
+	if err := election.CheckConfigurationVersion(status.ConfigurationVersion, file.GetConfigurationVersion()); err != nil {
+		return err
 	}
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {
@@ -84,7 +82,7 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 			return errors.New("the launch is not confirmed; start the absent members, or add --yes")
 		}
 		deadline = deadline.Add(time.Since(askedAt))
-		if err := f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version); err != nil {
+		if err := f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, file.GetConfigurationVersion()); err != nil {
 			return err
 		}
 	}

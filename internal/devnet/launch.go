@@ -35,7 +35,7 @@ func (s *supervisor) waitForElection(ctx context.Context) error {
 		}
 		pending := status.Publisher.PendingLaunch
 		if pending != nil && !slices.ContainsFunc(pending.SilentVoters, func(id identity.NodeID) bool { return isStarted[id] }) {
-			_ = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version) // The next poll repeats it.
+			_ = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, file.GetConfigurationVersion()) // The next poll repeats it.
 		}
 		return status.Publisher.State == election.StateActive
 	})

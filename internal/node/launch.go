@@ -8,11 +8,11 @@ import (
 )
 
 // ConfirmLaunch passes election.LaunchConfirmed to this node's publisher.
-func (n *Node) ConfirmLaunch(ctx context.Context, registryVersion uint64) error {
+func (n *Node) ConfirmLaunch(ctx context.Context, registryVersion, configurationVersion uint64) error {
 	if n.publisher == nil {
 		return ErrNotPublisher
 	}
 	return n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
-		return election.LaunchConfirmed{RegistryVersion: registryVersion, OnFinished: onFinished}
+		return election.LaunchConfirmed{RegistryVersion: registryVersion, ConfigurationVersion: configurationVersion, OnFinished: onFinished}
 	})
 }

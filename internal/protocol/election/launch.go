@@ -35,12 +35,21 @@ func (p *PendingLaunch) CheckRegistryVersion(expectedVersion uint64) error {
 	return nil
 }
 
+// CheckConfigurationVersion fails if the publisher lacks an update, whose base would later give up the rounds of a launch.
+func CheckConfigurationVersion(version, expectedVersion uint64) error {
+	if version < expectedVersion {
+		return fmt.Errorf("%w: it has configuration %d, expected %d; first run 'colonnade network update' without a change",
+			ErrLaunchRefused, version, expectedVersion)
+	}
+	return nil
+}
+
 // LaunchConfirmed is the operator's statement that a PendingLaunch gives nothing up. It
 // is never stored, and expires with the next checkpoint, so no later disk loss can reuse it.
 type LaunchConfirmed struct {
 	core.EventMarker
-	// RegistryVersion is the newest version that the operator has signed.
-	RegistryVersion uint64
+	// RegistryVersion and ConfigurationVersion are the newest versions that the operator has signed.
+	RegistryVersion, ConfigurationVersion uint64
 	// OnFinished is called on the event loop. A driver that has just created the network
 	// leaves it nil, and need not wait for a PendingLaunch.
 	OnFinished func(error)
@@ -49,7 +58,7 @@ type LaunchConfirmed struct {
 func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 	var err error
 	if event.OnFinished != nil {
-		err = c.checkLaunch(event.RegistryVersion)
+		err = c.checkLaunch(event)
 		event.OnFinished(err)
 	}
 	if err == nil {
@@ -57,12 +66,15 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 	}
 }
 
-func (c *Candidate) checkLaunch(registryVersion uint64) error {
+func (c *Candidate) checkLaunch(event LaunchConfirmed) error {
+	if err := CheckConfigurationVersion(c.context.Config.GetConfigurationVersion(), event.ConfigurationVersion); err != nil {
+		return err
+	}
 	pending := c.getPendingLaunch()
 	if pending == nil {
 		return fmt.Errorf("%w: no launch is pending", ErrLaunchRefused)
 	}
-	return pending.CheckRegistryVersion(registryVersion)
+	return pending.CheckRegistryVersion(event.RegistryVersion)
 }
 
 // getPendingLaunch keeps the result of one poll during the next, unless the registry has changed.
