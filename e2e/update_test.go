@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -61,6 +62,27 @@ func TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing(t *testin
 	}
 	n.updateNetwork("--rotate-publisher-key") // The abandoned rounds are no sign of misuse.
 	n.requirePublication(1000)
+}
+
+func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.updateNetwork("--replace-committee", "--yes")
+	n.restartNodes(n.Nodes[1:8], n.Nodes)
+	n.updateNetwork()
+	n.startNode(n.Nodes[0], executable)
+	n.startNode(n.Nodes[8], executable)
+	// In the second iteration, the nodes store the rounds that are given up.
+	for range 2 {
+		n.requireRefusal("Rounds 1 to ", "--rotate-publisher-key", "--base-round=none")
+		n.updateNetwork("--rotate-publisher-key", "--base-round=none", "--yes")
+		next := n.requirePublication(1000)
+		listed := requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile, "--json")
+		require.Len(t, strings.Split(listed, "\n"), 1)
+		require.Contains(t, listed, next.String())
+		requireSuccess(t, "sample", next.String(), "--network", n.clientFile)
+	}
 }
 
 func TestBaseOfARetiredCommitteeResumesPublishing(t *testing.T) {

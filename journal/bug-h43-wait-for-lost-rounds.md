@@ -10,6 +10,10 @@ Only a new base makes the rounds invalid. That remedy was itself delayed by up t
 
 **Fix.** A checkpoint of another configuration restarts the scan. The status gives the longest wait from the start, and names the command. The manual lists the operator's choices.
 
+**A wiped network.** A second model tester deleted every store after a rotation. Sending the updates again restored a base whose rounds no node had, and `--base-round` had no readable round to name.
+`--rotate-publisher-key --base-round none` now signs an empty base, which nodes already understood. The value is not 0, because 0 meant "the newest round" in 81e0f60, and a script that passes it must not revoke the chain.
+It also ran on real processes after a replacement, together with a registry key rotation, and with a pruned window, a stopped member and tokens.
+
 **Cost.** A configuration update during a scan starts its two minutes again.
 
-**Tests.** `TestBaseBeforeALostRoundEndsTheWaitForIt` and `TestUnreadableChainNamesTheCommandThatEndsTheWait` fail without the fix.
+**Tests.** `TestBaseBeforeALostRoundEndsTheWaitForIt`, `TestEmptyBaseResumesPublishingAfterAllStoresAreWiped` and `TestUnreadableChainNamesTheCommandThatEndsTheWait` fail without the fix.

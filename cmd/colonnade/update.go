@@ -7,6 +7,7 @@ import (
 	"io"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,7 +26,7 @@ type updateFlags struct {
 	registryFlags
 	update                           registrar.Update
 	interval                         network.Duration
-	baseHash                         string
+	baseRound, baseHash              string
 	addedBootstrap, removedBootstrap []string
 }
 
@@ -60,7 +61,7 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.BoolVar(&f.update.RotatesRegistryKey, "rotate-registry-key", false, "Revoke the registry key, and write a new one to its file.")
 	flags.BoolVar(&f.update.KeepsLocalRegistry, "keep-local-registry", false, "With --rotate-registry-key: discard the registry versions that the local file lacks.")
 	flags.BoolVar(&f.update.ReplacesCommittee, "replace-committee", false, "Seat members that are up, without the consent of a committee that is gone for good.")
-	flags.Uint64Var(&f.update.Base.Number, "base-round", 0, "Last valid round before a new publisher key or committee. Default: the newest round.")
+	flags.StringVar(&f.baseRound, "base-round", "", "Last valid round before a new publisher key or committee, or 'none' to give up all rounds. Default: the newest round.")
 	flags.StringVar(&f.baseHash, "base-hash", "", "Header hash of --base-round, if that round has several headers.")
 	flags.IntVar(&f.update.Change.MaxRows, "max-blobs", 0, "New largest row count of a round.")
 	flags.Var(&f.interval, "round-interval", "New time between two rounds. The retention window keeps its duration.")
@@ -114,8 +115,16 @@ func saveBootstrapList(file network.File, added []network.BootstrapNode) error {
 	return file.Save()
 }
 
-func (f *updateFlags) parseBase() error {
-	switch update := &f.update; {
+func (f *updateFlags) parseBase() (err error) {
+	update := &f.update
+	if update.RevokesAllRounds = f.baseRound == "none"; !update.RevokesAllRounds && f.baseRound != "" {
+		update.Base.Number, err = strconv.ParseUint(f.baseRound, 10, 64)
+	}
+	switch {
+	case err != nil:
+		return fmt.Errorf("--base-round is %q, expected a round number or 'none'", f.baseRound)
+	case update.RevokesAllRounds && !update.RotatesPublisherKey:
+		return errors.New("--base-round none needs --rotate-publisher-key")
 	case update.KeepsLocalRegistry && !update.RotatesRegistryKey:
 		return errors.New("--keep-local-registry needs --rotate-registry-key")
 	case update.Base.Number > 0 && !update.RotatesPublisherKey && !update.ReplacesCommittee:
@@ -123,7 +132,7 @@ func (f *updateFlags) parseBase() error {
 	case f.baseHash == "":
 		return nil
 	case update.Base.Number == 0:
-		return errors.New("--base-hash needs --base-round")
+		return errors.New("--base-hash needs --base-round with a round number")
 	default:
 		return update.Base.Hash.UnmarshalText([]byte(f.baseHash))
 	}

@@ -47,7 +47,8 @@ func (s Symptoms) diagnosePublisher() []Problem {
 		remedy := "Check this node's disk and log."
 		if p.IsReadingChain {
 			remedy = "Start the members that are down, and run 'colonnade audit --all-rounds'. If rounds are lost for good, wait, or give up " +
-				"all rounds after the last intact one before them with 'colonnade network update --rotate-publisher-key --base-round N'."
+				"all rounds after the last intact one before them with 'colonnade network update --rotate-publisher-key --base-round N', " +
+				"where N is 'none' if no such round exists."
 		}
 		return []Problem{NotAcknowledging.NewProblem("No submission is acknowledged. %s", p.LocalFailure).WithRemedy("%s", remedy)}
 	case p.UnsealedFor > GetStallTimeout(s.Interval):

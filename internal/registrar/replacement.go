@@ -47,7 +47,7 @@ func (u *updater) chooseReplacement(ctx context.Context, members *memberScan) ([
 
 // checkReplacementBase fails if a replacement without the operator's base would give up a committed round.
 func (u *updater) checkReplacementBase(ctx context.Context, members *memberScan) error {
-	if !u.ReplacesCommittee || u.Base.Number > 0 || members.checkCommittedRound(members.getNewestHeader()) == nil {
+	if !u.ReplacesCommittee || u.hasChosenBase() || members.checkCommittedRound(members.getNewestHeader()) == nil {
 		return nil
 	}
 	// The round may have been committed during the poll, or be on a member that was not asked.

@@ -31,6 +31,8 @@ type Update struct {
 	// Base is the operator's choice of the last valid round. If its Number is 0, the
 	// committee is asked. Its Hash is needed only if the round has several headers.
 	Base round.ID
+	// RevokesAllRounds chooses an empty chain instead of Base. It requires RotatesPublisherKey.
+	RevokesAllRounds bool
 	// LostMembers are gone for good, by the operator's word. ReplacesCommittee removes them.
 	LostMembers []identity.NodeID
 	// KeepsLocalRegistry makes a new registry key sign the local registry file
@@ -109,6 +111,8 @@ type updater struct {
 }
 
 func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
+
+func (u *updater) hasChosenBase() bool { return u.Base.Number > 0 || u.RevokesAllRounds }
 
 func (u *updater) getRegistryKeyFile() keyFile { return resolveKeyFile(u.getKeyPath()) }
 
@@ -259,7 +263,7 @@ func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats [
 			return nil, err
 		}
 	}
-	if u.Base.Number > 0 {
+	if u.hasChosenBase() {
 		if err := u.confirmBase(members); err != nil {
 			return nil, err
 		}
@@ -270,7 +274,7 @@ func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats [
 	case u.RotatesRegistryKey:
 		err = u.confirmElection(ctx, members)
 		seats = members.chooseRotatedSeats()
-	case u.Base.Number > 0, !u.RotatesPublisherKey && !u.Network.IsSuspended: // Otherwise setBase checks the voters, or no term runs.
+	case u.hasChosenBase(), !u.RotatesPublisherKey && !u.Network.IsSuspended: // Otherwise setBase checks the voters, or no term runs.
 		err = u.confirmElection(ctx, members)
 	}
 	return seats, err
@@ -283,7 +287,7 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if err == nil && u.RotatesPublisherKey && base != nil && base.Term.IsSealing() {
 		err = u.setAnchors(ctx, members, base)
 	}
-	if err == nil && u.Base.Number > 0 {
+	if err == nil && u.hasChosenBase() {
 		// If the update is stored but not sent, it must not revoke what is acknowledged until it is.
 		err = u.suspendPublishing(ctx)
 	} else if err == nil {
@@ -297,7 +301,7 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
 	}
 	// The committee of an old base may have left, or be forgotten. It has consented to its successors already.
-	if u.Base.Number > 0 && !u.ReplacesCommittee && members.acting != nil && members.acting.Hash != base.Term.Committee {
+	if u.hasChosenBase() && !u.ReplacesCommittee && members.acting != nil && (base == nil || members.acting.Hash != base.Term.Committee) {
 		u.Change.Committee = members.acting.Encode()
 	}
 	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, members.isVoter, func(id round.ID) (*round.Header, error) {
@@ -312,6 +316,7 @@ func (u *updater) findBase(ctx context.Context, members *memberScan, version uin
 		return nil, err
 	}
 	switch {
+	case u.RevokesAllRounds:
 	case u.Base.Number > 0:
 		base, err = members.readChosenHeader(ctx, u.Base)
 	case !u.RotatesPublisherKey:
