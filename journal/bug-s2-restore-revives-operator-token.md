@@ -16,6 +16,8 @@ Refusing the token without replacing the file would lock the operator out until 
 
 `token revoke default` now also ends the active publisher's own token, so programs that hold a copy need the new one. Until a restored publisher has read the revocation, the token still opens its local routes, such as profiles.
 
+81e0f60 also revoked the active publisher's own entry, but kept accepting that token at that node alone. The upgrade ends this and replaces the token, as a run on real processes confirmed. Keeping it would revive a revoked token. A run that replaced the token file, as that release's manual says, kept its new token.
+
 ## Test
 
 `TestRestoredTokenFileAdmitsNothingThatTheChainHasRevoked` and `TestRevokedOperatorTokensAreRefusedAndReplacedAlsoAfterARestore` fail without the fix.

@@ -16,6 +16,8 @@ Treating a missing record or a missing announcement as a departure would revoke 
 
 A publisher that is once started without its key file gets a new token afterwards.
 
+A publisher does not revoke its own entry, because its successor may get the same token file. A model found by reading that a removed one could, in the 100 ms before its term ends. Five runs on real processes, four of them with a round every 30 ms, did not show it. `TestRemovedPublisherLeavesItsTokenToItsSuccessor` does.
+
 ## Test
 
 `TestFormerPublisherLosesItsOperatorToken` fails without the fix.

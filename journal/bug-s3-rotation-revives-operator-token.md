@@ -22,8 +22,14 @@ A second model checked two conceded limits. That a weak secret could be guessed 
 
 A token that 81e0f60 had revoked came back if its publisher stayed down until after the upgrade and a rotation. That was fixable: if such a publisher has only revoked entries of format 3, its first unknown secret is now recorded as revoked, and it generates another. That also replaces a new secret which it was given in the meantime.
 
-One case remains. The revoked secret is known only under the old key, and returns on a node that has no entry of its own: one that shared it under 81e0f60 or, for a chosen secret, one that was never recorded. Nothing left in the chain relates the two. Revoking the first secret of every new publisher would close it, and would break the documented sharing of a token file for good.
+A publisher that shared the secret under 81e0f60 has no entry of its own, so that rule missed it. The leader now writes a revoked entry of no secret for each silent publisher without one, unless it first ran with a rotated key. On real processes, the shared token got 200 before this change, and 401 after it. A publisher whose token was never recorded, and which is down during a rotation, may thus get a new token.
+
+## What remains
+
+The token file is put on a node that the upgraded network has never seen as a publisher, or is restored on one that has had a valid token since, after the upgrade and a rotation.
+
+The chain then has only the secret's HMAC under the old key, which the rotation overwrites and which may have been lost before it. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation` is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So does `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements, and is expected to fail.

@@ -33,7 +33,14 @@ Concurrent equal requests of other clients share one entry, as at 81e0f60, since
 
 ## Review
 
-A second model agrees that no fix is possible without a caller's key. A publisher that dies just before its reply leaves the same chain as one that dies just after it, and the next request is the same too. Recording the delivery before the reply would publish real retries twice. A row for each delivery on an idle network would only shorten the interval, and would double the storage of sparse traffic.
+No fix is possible without a caller's key. In each row, the publisher has the same inputs in both runs, and the runs require opposite answers.
+
+| Inputs | Run that requires one entry | Run that requires two |
+|---|---|---|
+| A second request with equal bytes and no key arrives while the first connection is open. | The first client's link has failed, which TCP has not reported yet, and it retries. | Two clients submit the same bytes. |
+| A successor reads a committed round without a delivery, and gets equal bytes under a new generated key. | The publisher died just before its reply, and the user repeats `publish`. | It died just after its reply, and the user publishes the same bytes again. |
+
+Promise 6 decides for one entry, and the bytes are stored in both runs. Recording the delivery before the reply moves the second row's instant, and then publishes real retries twice. A row for each delivery on an idle network would only shorten the interval, and would double the storage of sparse traffic. Requiring a key would break the programs that follow the docs of 81e0f60.
 
 ## Test
 

@@ -16,10 +16,16 @@ Accepting the retired replication messages of 0c6ec55 would close the remaining 
 
 There is one new message type, 101. Until the former leader runs the new version, no running program has those records. To avoid that interval, stop both publishers and start the former leader first.
 
-## Review
+## Retries before the former leader is upgraded
 
-A second model agrees with the limit, which needs an upgrade from 0c6ec55 against the order in the changelog. A new leader could wait for the former one to be upgraded, but cannot tell it from one that is destroyed, and a revocation has no expiry that could end that wait. The retired replication protocol would help only while the former leader is up.
+The old rounds' indexes have each submission's digest. A submission with a caller's key now gets a retryable 503 if an old round has the same bytes, and no key or delivery of that entry is known. That ends when the former leader sends its records, or with the entry's 75 minutes. On real processes, such a retry got a second reference before this change. It now gets 503, and then the first reference.
+
+## What remains
+
+Until the former leader is upgraded, the new one admits a token that was revoked after its own upgrade. That needs an order that the changelog advises against.
+
+0c6ec55 wrote a revocation only to its disk and to standbys of its own version. Take two runs in which it is stopped after the standby's upgrade, and has revoked a token in one. The standby has the same inputs in both. So it admits the revoked token, or refuses every valid one until the former leader returns, which is never if that machine is destroyed. A revocation has no expiry that could end the wait, and no change to this release can make 0c6ec55 wait before it confirms.
 
 ## Test
 
-`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas` fails without the fix. `TestRetryIsRecognizedBeforeTheFormerLeaderIsUpgraded` is expected to fail.
+`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas` and `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded` fail without the fixes. `TestRevocationIsKnownBeforeTheFormerLeaderIsUpgraded` is expected to fail.

@@ -14,6 +14,8 @@ Every secret also gets an HMAC entry. Writing it only while 81e0f60 was connecte
 
 **Cost.** One more entry for each secret and publisher key.
 
-**Limit.** The HMAC entry of a shared secret names one publisher, because 81e0f60 merges entries by hash. If another holder is rolled back and replaces the secret, nothing relates its new entry to its announcement. The old token then stays valid until that publisher is upgraded again, or until `token revoke default`. Applying the HMAC's revocation to all holders would revoke a token that one of them still has.
+**Shared secrets.** The HMAC entry of a shared secret names one publisher, because 81e0f60 merges entries by hash. If another holder was rolled back and replaced the secret, nothing related its new entry to its announcement, and the old token stayed valid. Each such holder now gets a further entry whose verifier is the HMAC, and an announcement of another HMAC revokes that holder's entries. On real processes, the replaced token got 200 before this change, and 401 after it.
 
-**Tests.** `TestOperatorTokensWorkWhileBothReleasesLeadInTurn` and `TestOperatorTokenIsReplacedUnderALeaderOfTheOtherRelease` fail without the fix. `TestRollbackRevivesNoRevokedOperatorToken` guards S3. `TestOperatorTokenIsReplacedInTheRestartOfARollback` fails without the unconditional HMAC entry. `TestSharedOperatorTokenIsReplacedAfterARollback` is expected to fail.
+A publisher that runs 81e0f60 across a key rotation announces another HMAC for the same secret. If that secret is chosen or shared, the publisher replaces it at its upgrade. The upgrade steps put the rotation last.
+
+**Tests.** `TestOperatorTokensWorkWhileBothReleasesLeadInTurn` and `TestOperatorTokenIsReplacedUnderALeaderOfTheOtherRelease` fail without the fix. `TestRollbackRevivesNoRevokedOperatorToken` guards S3. `TestOperatorTokenIsReplacedInTheRestartOfARollback` fails without the unconditional HMAC entry. `TestSharedOperatorTokenIsReplacedAfterARollback` fails without the further entry.

@@ -34,13 +34,18 @@ func signRecord(t testing.TB, index byte, publisherKey ed25519.PrivateKey) *memb
 	return record
 }
 
+// startWithRecords restarts h as node 1 with the operator token "own".
+func (h *host) startWithRecords(records ...*membership.Record) {
+	h.stop()
+	h.initial.Directory = membership.NewDirectory(records)
+	h.config.NodeID, h.config.PrivateKey, h.operatorToken = signRecord(h.network.t, 1, nil).NodeID, newKey(1), newOperatorCredential("own")
+	h.startPublisher()
+}
+
 // startWithStandby starts h with the operator token "own", beside a standby that announces standbySecret unless that is empty.
 func (h *host) startWithStandby(standbySecret string) {
 	own, standby := signRecord(h.network.t, 1, testKey), signRecord(h.network.t, 2, testKey)
-	h.stop()
-	h.initial.Directory = membership.NewDirectory([]*membership.Record{own, standby})
-	h.config.NodeID, h.config.PrivateKey, h.operatorToken = own.NodeID, newKey(1), newOperatorCredential("own")
-	h.startPublisher()
+	h.startWithRecords(own, standby)
 	if standbySecret != "" {
 		h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
 		h.announceToken(standby.NodeID, standbySecret)
@@ -70,13 +75,10 @@ func TestOperatorTokenKeepsItsStateAcrossAKeyRotation(t *testing.T) {
 }
 
 func TestChosenOperatorTokenKeepsItsStateOnceItsPublisherReturnsAfterAKeyRotation(t *testing.T) {
-	var whileStopped error
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startWithStandby("standby")
 		for _, seed := range []byte{7, 8} {
 			h = h.rotateKey(seed)
-			h.startWithStandby("")
-			whileStopped = h.checkToken("standby")
 			h.startWithStandby("standby")
 			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("standby")))
 		}
@@ -85,7 +87,82 @@ func TestChosenOperatorTokenKeepsItsStateOnceItsPublisherReturnsAfterAKeyRotatio
 		h.startWithStandby("standby")
 		require.Equal(t, []error{tokens.ErrRevoked, tokens.ErrRevoked}, []error{h.checkToken("own"), h.checkToken("standby")})
 	})
-	knownbug.ExpectFailure(t, "W38", func(t testing.TB) { require.NoError(t, whileStopped) })
+}
+
+// startWithSilentStandby starts h while the standby is down. Its record has the revoked key if h has a rotated one.
+func (h *host) startWithSilentStandby() {
+	own, standby := signRecord(h.network.t, 1, testKey), signRecord(h.network.t, 2, testKey)
+	h.startWithRecords(own, standby.ApplyRevocation(h.config.Parameters))
+	time.Sleep(interval + 2*time.Second)
+}
+
+// After a rotation nobody can check an HMAC under the old key, so a secret that may have one is not called unknown.
+func TestTokenOfAStoppedPublisherIsNotRefusedForGoodAfterARotation(t *testing.T) {
+	const otherGeneratedSecret = "AAAAAAAAAAAAAAAAAAAAAAAAAA"
+	for name, test := range map[string]struct {
+		secret                      string
+		otherChosen, otherGenerated error
+	}{
+		"generated":        {generatedSecret, tokens.ErrUnknown, tokens.ErrUnknown},
+		"chosen":           {"standby", tokens.ErrSuspended, tokens.ErrUnknown},
+		"format version 3": {"standby", tokens.ErrSuspended, tokens.ErrSuspended},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *host) {
+				if name == "format version 3" {
+					h.storeTokenOfFormatVersion3(2, false)
+				} else {
+					h.startWithStandby(test.secret)
+				}
+				h.revokeKey()
+				h.startWithSilentStandby()
+				require.ErrorIs(t, h.checkToken(test.secret), tokens.ErrSuspended)
+				require.ErrorIs(t, h.checkToken("other"), test.otherChosen)
+				require.ErrorIs(t, h.checkToken(otherGeneratedSecret), test.otherGenerated)
+
+				own, standby := signRecord(t, 1, testKey), signRecord(t, 2, testKey)
+				h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory([]*membership.Record{own, standby})})
+				h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
+				h.announceToken(standby.NodeID, test.secret)
+				require.NotErrorIs(t, h.checkToken(test.secret), tokens.ErrUnknown, "before the commit of its entry")
+				time.Sleep(2 * interval)
+				require.NoError(t, h.checkToken(test.secret))
+				require.ErrorIs(t, h.checkToken("other"), tokens.ErrUnknown)
+			})
+		})
+	}
+}
+
+// Node 2 is the operator's standby in W38, and a member with a leaked key in S26. No input of the publisher says which.
+func TestTokenOfAStoppedPublisherIsAdmittedAfterARotation(t *testing.T) {
+	var err error
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby(generatedSecret)
+		h.revokeKey()
+		h.startWithSilentStandby()
+		err = h.checkToken(generatedSecret)
+		require.ErrorIs(t, err, tokens.ErrSuspended, "S26")
+	})
+	knownbug.ExpectFailure(t, "W38", func(t testing.TB) { require.NoError(t, err) })
+}
+
+func TestRemovedPublisherLeavesItsTokenToItsSuccessor(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		successor := signRecord(t, 3, testKey)
+		h.startWithStandby("")
+		registry, err := membership.SignRegistry(testKey, testParameters.NetworkID, 1, []membership.Member{{NodeID: successor.NodeID}})
+		require.NoError(t, err)
+		h.inspectMachine(func(*core.Context, *publishing.Publisher) { h.network.registry = registry })
+		h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory(nil)})
+		time.Sleep(2 * interval)
+		h.stop()
+		h = h.newSuccessor()
+		h.initial.Directory = membership.NewDirectory([]*membership.Record{successor})
+		h.config.NodeID, h.config.PrivateKey, h.operatorToken = successor.NodeID, newKey(3), newOperatorCredential("own")
+		h.startPublisher()
+		time.Sleep(2 * interval)
+		require.NoError(t, h.checkToken("own"))
+	})
 }
 
 // Whoever lacks the keys cannot test a guess, since no part of the entry but the node ID is independent of them.
@@ -149,19 +226,29 @@ func TestRestoredTokenFileAdmitsNothingThatTheChainHasRevoked(t *testing.T) {
 
 // storeTokenOfFormatVersion3 stores the secret "standby" as the token of node index.
 func (h *host) storeTokenOfFormatVersion3(index byte, isRevoked bool) {
+	h.storeToken(tokens.Token{
+		Name: round.DefaultNamespace, Hash: h.getKeyedHash("standby"), IsRevoked: isRevoked, Publisher: signRecord(h.network.t, index, nil).NodeID,
+	})
+}
+
+func (h *host) storeToken(token tokens.Token) {
 	t := h.network.t
-	stored := tokens.Table{{Name: round.DefaultNamespace, Hash: h.getKeyedHash("standby"), IsRevoked: isRevoked, Publisher: signRecord(t, index, nil).NodeID}}
-	encoded, err := proto.Marshal(&wire.TokenList{Entries: stored.EncodeEntries()})
+	encoded, err := proto.Marshal(&wire.TokenList{Entries: tokens.Table{token}.EncodeEntries()})
 	require.NoError(t, err)
 	require.NoError(t, h.openPublisher())
 	require.NoError(t, h.disk.WriteState("publisher-tokens", encoded))
 }
 
-// startAfterUpgradeAndRotation starts h with another publisher key, and the standby announces "standby" for the first time.
-func (h *host) startAfterUpgradeAndRotation() {
+// revokeKey stops h, and gives it another publisher key in a configuration that revokes the first.
+func (h *host) revokeKey() {
 	h.stop()
 	h.config.PublisherPrivateKey, h.config.EarlierConfigurations = newKey(9), []round.Configuration{{IsRevoked: true}}
 	h.config.PublisherKey, h.network.term.Configuration = identity.GetPublicKey(newKey(9)), 1
+}
+
+// startAfterUpgradeAndRotation starts h with another publisher key, and the standby announces "standby" for the first time.
+func (h *host) startAfterUpgradeAndRotation() {
+	h.revokeKey()
 	h.startWithStandby("standby")
 }
 
@@ -179,13 +266,34 @@ func TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation(t
 
 // Format version 3 has one entry for a shared secret, which names only one of its publishers.
 func TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation(t *testing.T) {
-	var err error
-	runOnHost(t, func(_ *testing.T, h *host) {
-		h.storeTokenOfFormatVersion3(3, true)
-		h.startAfterUpgradeAndRotation()
-		err = h.checkToken("standby")
-	})
-	knownbug.ExpectFailure(t, "S3", func(t testing.TB) { require.ErrorIs(t, err, tokens.ErrRevoked) })
+	for _, isRotatedFirst := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.storeTokenOfFormatVersion3(3, true)
+			if isRotatedFirst {
+				h.revokeKey()
+			}
+			h.startWithSilentStandby()
+			h.startAfterUpgradeAndRotation()
+			require.ErrorIs(t, h.checkToken("standby"), tokens.ErrRevoked)
+			h.startWithStandby("replacement")
+			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("replacement")))
+		})
+	}
+}
+
+// The table cannot tell the two secrets apart: it has an HMAC of one of them, under a key that no node has.
+func TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation(t *testing.T) {
+	errs := map[string]error{}
+	for _, secret := range []string{"standby", "new"} {
+		runOnHost(t, func(_ *testing.T, h *host) {
+			h.storeTokenOfFormatVersion3(3, true)
+			h.revokeKey()
+			h.startWithStandby(secret)
+			errs[secret] = h.checkToken(secret)
+		})
+	}
+	require.NoError(t, errs["new"])
+	knownbug.ExpectFailure(t, "S3", func(t testing.TB) { require.ErrorIs(t, errs["standby"], tokens.ErrRevoked) })
 }
 
 func TestOperatorTokensOfFormatVersion3KeepTheirState(t *testing.T) {

@@ -148,10 +148,20 @@ func (t *retryTable) findOriginal(retry *submission) (*retryEntry, error) {
 			return found, found.checkContent(retry.Submission)
 		}
 	}
-	if !retry.isMatchedByContent() {
-		return nil, nil
+	equal := t.byDigest[retryKey{retry.Namespace, retry.Digest}]
+	if retry.isMatchedByContent() {
+		return t.findEntry(equal, func(entry *retryEntry) bool { return entry.isRepeatedBy(retry) }), nil
 	}
-	return t.findEntry(t.byDigest[retryKey{retry.Namespace, retry.Digest}], func(entry *retryEntry) bool { return entry.isRepeatedBy(retry) }), nil
+	if found := t.findEntry(equal, t.mayHaveUnknownKey); found != nil {
+		return found, fmt.Errorf("%w: round %d has the same bytes, and only the publisher that acknowledged it has their idempotency key; "+
+			"upgrade and start that publisher, or wait for %s", ErrNotReady, found.Reference.Round.Number, max(0, found.expiresAt-t.context.Now).Round(time.Second))
+	}
+	return nil, nil
+}
+
+// mayHaveUnknownKey reports whether entry is from before rounds had records, and its publisher has sent nothing about it.
+func (t *retryTable) mayHaveUnknownKey(entry *retryEntry) bool {
+	return entry.Reference.Round.Number < t.inherited.firstSealedRound && entry.IsForeign && !entry.IsDelivered && len(entry.keys) == 0
 }
 
 // mergeCounted adds a submission that the chain counts, with the key that its round has.

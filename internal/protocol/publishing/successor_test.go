@@ -116,18 +116,6 @@ func TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas(t *testing.T) {
 	require.Equal(t, map[string]bool{"leaked": true, "new": false}, isRevoked)
 }
 
-// A former leader that still runs 0c6ec55 has the key of a round only on its disk, and sends nothing.
-func TestRetryIsRecognizedBeforeTheFormerLeaderIsUpgraded(t *testing.T) {
-	former := startPublisher(t)
-	standby := former.startStandby()
-	reference := former.requirePublished(0)
-	former.network.Run(protocoltest.Interval)
-	protocoltest.KillAll(former.Node)
-	standby.waitForTerm()
-	retried := standby.requirePublished(1)
-	knownbug.ExpectFailure(t, "W6", func(t testing.TB) { require.Equal(t, reference, retried) })
-}
-
 func TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound(t *testing.T) {
 	active := startPublisher(t)
 	standby := active.startStandby()

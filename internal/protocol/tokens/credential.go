@@ -87,6 +87,19 @@ func (t Token) isOfFormatVersion3() bool {
 	return !bytes.HasPrefix(t.Publisher[:], t.Hash[publisherOffset:])
 }
 
+// hasVerifier reports whether t is the result of newToken for an operatorHashes.secret of verifier.
+func (t Token) hasVerifier(verifier round.Hash) bool {
+	expected := operatorHashes{secret: verifier}.newToken(t.Publisher).Hash
+	return bytes.Equal(t.Hash[:ownerOffset], expected[:ownerOffset])
+}
+
+// hasKeyedVerifier reports whether the verifier of token is the HMAC that an entry of t has.
+func (t Table) hasKeyedVerifier(token Token) bool {
+	return slices.ContainsFunc(t, func(keyed Token) bool {
+		return keyed.IsOperator() && keyed.isOfFormatVersion3() && token.hasVerifier(keyed.Hash)
+	})
+}
+
 // applyKeyedRevocation returns token, revoked if its publisher's entry of format version 3 for the
 // same secret is. Only that entry is revoked when a token file is replaced under a publisher of that version.
 func (t Table) applyKeyedRevocation(token Token, hashes operatorHashes) Token {
@@ -98,8 +111,7 @@ func (t Table) applyKeyedRevocation(token Token, hashes operatorHashes) Token {
 // findOperatorToken returns an entry of the secret. It is a revoked one only if all are.
 func (t Table) findOperatorToken(hashes operatorHashes) (found Token, isFound bool) {
 	for _, token := range t.selectTokens(Token.IsOperator) {
-		expected := hashes.newToken(token.Publisher).Hash
-		if (!isFound || found.IsRevoked) && bytes.Equal(token.Hash[:ownerOffset], expected[:ownerOffset]) {
+		if (!isFound || found.IsRevoked) && token.hasVerifier(hashes.secret) {
 			found, isFound = t.applyKeyedRevocation(token, hashes), true
 		}
 	}
@@ -126,6 +138,19 @@ func (t Table) mayRevokeUnderEarlierKey(publisher identity.NodeID, hashes operat
 	own := t.selectTokens(func(token Token) bool { return token.Publisher == publisher })
 	_, isFound := t.findOperatorToken(hashes)
 	return !isFound && len(own) > 0 && !slices.ContainsFunc(own, func(token Token) bool { return !token.IsRevoked || !token.isOfFormatVersion3() })
+}
+
+// listReplaced returns those of own, the entries of one publisher, that its announcement of format version 3 replaces.
+func (t Table) listReplaced(own Table, keyed round.Hash) Table {
+	hasOwnerWith := func(token Token, isSelected func(Token) bool) bool {
+		return slices.ContainsFunc(own, func(other Token) bool { return other.hasSameOwner(token) && isSelected(other) })
+	}
+	return own.revokeTokens(func(token Token) bool {
+		if token.IsRevoked || token.isOfFormatVersion3() {
+			return !token.IsRevoked && token.Hash != keyed
+		}
+		return hasOwnerWith(token, t.hasKeyedVerifier) && !hasOwnerWith(token, func(other Token) bool { return other.hasVerifier(keyed) })
+	})
 }
 
 // GetOwnToken returns the token in this publisher's token file. It is valid unless t revokes it.

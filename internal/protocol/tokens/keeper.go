@@ -38,7 +38,7 @@ var (
 	// ErrUnknown holds only as far as the chain has been read.
 	ErrUnknown = errors.New("the token is unknown")
 	// ErrSuspended holds until the token's publisher has the current key, since it may have used a leaked one.
-	ErrSuspended = errors.New("the token's publisher has not run with the rotated publisher key; give it that key, or use another publisher's token")
+	ErrSuspended = errors.New("the token may be that of a publisher which has not run with the rotated publisher key; give it that key, or use another publisher's token")
 	// ErrOperatorHashRequired asks the caller to set Credential.OperatorHash.
 	ErrOperatorHashRequired = errors.New("the token may be an operator's")
 )
@@ -126,7 +126,7 @@ func (k *Keeper) FindToken(credential Credential) (Token, error) {
 	default:
 		hashes := credential.getHashes(k.context.Config)
 		token, isFound = k.table.findOperatorToken(hashes)
-		if isFound && !token.IsRevoked && k.isSuspended(hashes) {
+		if isFound && !token.IsRevoked && k.isSuspended(hashes) || !isFound && k.mayBeRecordedUnderEarlierKey(credential) {
 			return Token{}, ErrSuspended
 		}
 	}

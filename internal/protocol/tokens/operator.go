@@ -1,6 +1,7 @@
 package tokens
 
 import (
+	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 
 const (
 	// maxOperatorTokenCount bounds the operators' tokens ever recorded. Each publisher
-	// adds two for each new token file, and up to two for each new publisher key.
+	// adds up to three for each new token file, and up to two for each new publisher key.
 	maxOperatorTokenCount = 1024
 	announcementPeriod    = time.Second
 )
@@ -86,10 +87,9 @@ func (k *Keeper) listOperatorChanges() Table {
 			continue
 		}
 		own := recorded.selectTokens(func(token Token) bool { return token.Publisher == record.NodeID })
-		isOtherValid := func(token Token) bool { return token.Hash != hashes.keyed && !token.IsRevoked }
 		keyed := Token{Name: round.DefaultNamespace, Hash: hashes.keyed, Publisher: record.NodeID}
 		if hashes.isOfFormatVersion3() {
-			changes = append(changes, own.revokeTokens(func(token Token) bool { return isOtherValid(token) && token.isOfFormatVersion3() })...)
+			changes = append(changes, recorded.listReplaced(own, hashes.keyed)...)
 			// After a key rotation, the HMAC of a revoked secret is unknown too.
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
 				addToken(keyed)
@@ -98,18 +98,45 @@ func (k *Keeper) listOperatorChanges() Table {
 		}
 		current, isRecorded := recorded.resolveOperatorToken(record.NodeID, hashes)
 		if !isRecorded {
-			changes = append(changes, own.revokeTokens(func(token Token) bool { return isOtherValid(token) && !token.hasSameOwner(current) })...)
+			changes = append(changes, own.revokeTokens(func(token Token) bool {
+				return token.Hash != hashes.keyed && !token.IsRevoked && !token.hasSameOwner(current)
+			})...)
 			// In format version 3, a sole publisher's valid token has no entry.
 			if len(publishers) > 1 && isKeyRotated && recorded.mayRevokeUnderEarlierKey(record.NodeID, hashes) {
 				current.IsRevoked = true
 			}
 			addToken(current)
 		}
-		if !current.IsRevoked {
-			addToken(keyed)
+		if current.IsRevoked {
+			continue
+		}
+		addToken(keyed)
+		// The HMAC entry of a shared secret names one publisher. Each other needs an entry that listReplaced can relate to it.
+		if shared, isFound := recorded.findToken(hashes.keyed); isFound && shared.Publisher != record.NodeID {
+			addToken(operatorHashes{secret: hashes.keyed, owner: hashes.owner}.newToken(record.NodeID))
 		}
 	}
+	for _, publisher := range k.listUnrecordedHolders(recorded) {
+		addToken(Token{Name: round.DefaultNamespace, Hash: sha256.Sum256(publisher[:]), IsRevoked: true, Publisher: publisher})
+	}
 	return changes
+}
+
+// listUnrecordedHolders returns the silent publishers without an entry that may share a revoked secret of format
+// version 3. Each gets a revoked entry of no secret, so that mayRevokeUnderEarlierKey applies to it.
+// A node that first ran with a rotated key is a new publisher.
+func (k *Keeper) listUnrecordedHolders(recorded Table) (holders []identity.NodeID) {
+	if !slices.ContainsFunc(recorded.selectRevoked(), Token.isOfFormatVersion3) {
+		return nil
+	}
+	isKeyRotated := k.isKeyRotated()
+	for _, record := range k.context.Directory.ListRecords() {
+		if id := record.NodeID; (record.HasRevokedKey || record.IsPublisher && !isKeyRotated) && id != k.context.Config.NodeID &&
+			k.context.Peers.Get(id) == nil && !slices.ContainsFunc(recorded, func(token Token) bool { return token.Publisher == id }) {
+			holders = append(holders, id)
+		}
+	}
+	return holders
 }
 
 func (k *Keeper) isKeyRotated() bool {
@@ -121,18 +148,50 @@ func (k *Keeper) isSuspended(hashes operatorHashes) bool {
 	if !k.isKeyRotated() {
 		return false
 	}
-	token, isFound := k.table.selectTokens(func(token Token) bool {
-		record := k.context.Directory.GetRecord(token.Publisher)
-		return record != nil && record.IsPublisher
-	}).findOperatorToken(hashes)
+	token, isFound := k.table.selectTokens(func(token Token) bool { return k.hasCurrentKey(token.Publisher) }).findOperatorToken(hashes)
 	return !isFound || token.IsRevoked
+}
+
+func (k *Keeper) hasCurrentKey(id identity.NodeID) bool {
+	record := k.context.Directory.GetRecord(id)
+	return record != nil && record.IsPublisher
+}
+
+// mayBeRecordedUnderEarlierKey reports whether credential, which matches no entry, may be
+// a valid secret whose only verifier is its HMAC under a revoked publisher key.
+func (k *Keeper) mayBeRecordedUnderEarlierKey(credential Credential) bool {
+	if !k.isKeyRotated() {
+		return false
+	}
+	valid := k.table.selectTokens(func(token Token) bool {
+		return token.IsOperator() && !token.IsRevoked && !k.isRecordedUnderCurrentKey(token.Publisher)
+	})
+	return slices.ContainsFunc(valid, func(token Token) bool {
+		return !slices.ContainsFunc(valid, func(other Token) bool {
+			// Only a generated secret has an unkeyed verifier, and only a chosen one has nothing but keyed ones.
+			return other.Publisher == token.Publisher && !other.isOfFormatVersion3() && (credential.isGenerated() || !k.table.hasKeyedVerifier(other))
+		})
+	})
+}
+
+// isRecordedUnderCurrentKey reports whether a publisher has the current key, and no announcement of it is awaited or uncommitted.
+func (k *Keeper) isRecordedUnderCurrentKey(id identity.NodeID) bool {
+	if id == k.context.Config.NodeID {
+		return true
+	}
+	_, isRecorded := k.table.findToken(k.operatorHashes[id].keyed)
+	return k.hasCurrentKey(id) && (isRecorded || k.context.Peers.Get(id) == nil)
 }
 
 // isFormerPublisher reports whether a node has signed a record as a member, or has left the
 // registry. A missing record shows nothing, nor does a publisher key that awaits its replacement.
+// This node's entry is left to its successor, which may hold the same secret.
 func (k *Keeper) isFormerPublisher(id identity.NodeID) bool {
+	if id == k.context.Config.NodeID {
+		return false
+	}
 	if record := k.context.Directory.GetRecord(id); record != nil {
-		return !record.IsCountersigned() && id != k.context.Config.NodeID
+		return !record.IsCountersigned()
 	}
 	registry := k.getRegistry()
 	return registry != nil && !registry.HasMember(id)

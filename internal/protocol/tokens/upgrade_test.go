@@ -9,7 +9,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -155,14 +154,24 @@ func TestOperatorTokenIsReplacedInTheRestartOfARollback(t *testing.T) {
 
 // Format version 3 has one entry for a shared secret, which names only one of its publishers.
 func TestSharedOperatorTokenIsReplacedAfterARollback(t *testing.T) {
-	n := newMixedNetwork(t)
-	n.secrets[1] = generatedSecret
-	n.runUpgradedTerm(true)
-	n.secrets[0] = generatedSecret
-	n.runUpgradedTerm(true)
-	n.secrets = [2]string{"replacement", "replacement"}
-	n.runUpgradedTerm(false)
-	knownbug.ExpectFailure(t, "W66", func(t testing.TB) { require.Equal(t, admittedByNone, n.checkSecret(generatedSecret)) })
+	for _, shared := range []string{generatedSecret, "chosen"} {
+		for _, replacement := range []string{"replacement", "own replacement"} {
+			n := newMixedNetwork(t)
+			n.secrets[1] = shared
+			n.runUpgradedTerm(true)
+			n.secrets[0] = shared
+			n.runUpgradedTerm(true)
+			n.runUpgradedTerm(false)
+			require.Equal(t, admittedByAll, n.checkSecret(shared))
+			n.secrets[1] = "replacement"
+			n.runUpgradedTerm(false)
+			require.Equal(t, [3]bool{false, true, true}, n.checkSecret(shared), "publisher 0 still holds it")
+			n.secrets[0] = replacement
+			n.runUpgradedTerm(false)
+			require.Equal(t, admittedByNone, n.checkSecret(shared))
+			require.Equal(t, admittedByAll, n.checkSecret(replacement))
+		}
+	}
 }
 
 func TestRollbackRevivesNoRevokedOperatorToken(t *testing.T) {
