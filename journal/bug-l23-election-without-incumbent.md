@@ -13,6 +13,13 @@
 
 **Cost.** An upgrade from 0246dc9 with an absent voter needs `network launch` once, and `status` says so. A replacement committee that loses two fifths of its voters before its first round must be replaced again.
 
-**What remains.** After a round of term 0, no node knows which committee acted first. A later committee that answers completely, and none of whose members has seen a later round, still continues from that round.
+**Second fix.** A later committee that answered completely, and whose members had all been down since term 0, still elected a publisher with an empty disk.
+After a round of term 0, an election now needs `network launch` unless the publisher's store has the state that only 0246dc9 wrote. That disk signed those rounds, and would have a later term.
+Its headers would be no such evidence, because a wiped publisher downloads them. An upgrade from 0246dc9 with another publisher disk now needs the command once. The model is safe with this rule, and finds a retraction without it.
 
-**Tests.** `TestReturningVotersNeedTheConsentOfTheReplacementCommittee` and `TestWipedQuorumDoesNotContinueFromARoundOfTermZero` fail without the fix. `TestLaterCommitteeDoesNotContinueFromARoundOfTermZero` shows what remains.
+**What remains.** The publisher's disk is from term 0 too, as an old backup, and the operator has exchanged the whole committee for members of that time. Every running node then has the same store as at the start of an upgrade from 0246dc9 in which the operator exchanged the members first.
+Requiring `network launch` after every round of term 0 would cover that. It was rejected, because the changelog of 0c6ec55 promises that this upgrade needs only a restart, and every such upgrade would stop until the operator acts.
+To check it, delete `votes.hasAllHistory() && c.hasTermZeroDisk ||` in `canStartWithoutIncumbent`: the expected failure passes, and `TestUpgradeFromTermZeroNeedsAConfirmationOnlyWithoutThePublishersDisk` elects nobody.
+
+**Tests.** `TestReturningVotersNeedTheConsentOfTheReplacementCommittee`, `TestWipedQuorumDoesNotContinueFromARoundOfTermZero` and `TestLaterCommitteeDoesNotContinueFromARoundOfTermZero` fail without the fixes.
+`TestPublisherWithABackupOfTermZeroDoesNotContinueWithALaterCommittee` is expected to fail.

@@ -39,6 +39,8 @@ func countIntactVoters(voters ...voter) (intactCount int) {
 // hasAllHistory reports whether half of each electing committee is intact. Otherwise all its voters
 // must answer, and so must the registry's committee, to which they may have consented.
 func (s *search) hasAllHistory(current state, e election) bool {
+	// The registry may name the second committee only after the first election.
+	needsLastCommittee := s.deviation != registryIsOutdated && (!s.startsAtTermZero || e.term > 1)
 	for committee, quorum := range e.electors {
 		intactCount := s.faultyCount
 		current.updateVoters(uint8(committee), quorum, func(elector *voter) { intactCount += countIntactVoters(*elector) })
@@ -46,7 +48,7 @@ func (s *search) hasAllHistory(current state, e election) bool {
 			continue
 		}
 		if bits.OnesCount(quorum) < s.countHonestVoters() ||
-			e.electors[s.countCommittees()-1] == 0 && s.deviation != registryIsOutdated {
+			e.electors[s.countCommittees()-1] == 0 && needsLastCommittee {
 			return false
 		}
 	}

@@ -21,6 +21,7 @@ const (
 	parentIsTheCheckpoint     deviation = "a term continues from the checkpoint's round"
 	releaseBeforeCommit       deviation = "a term releases before its first commit"
 	anyCommitteeStartsAChain  deviation = "any committee starts a chain"
+	anyPublisherEndsTermZero  deviation = "a publisher with an empty disk continues from a round of term 0"
 	lastRoundSuffices         deviation = "a submission counts if its last round does"
 	baseNeedsProof            deviation = "a base names only a checkpoint with a proof"
 	baseIgnoresGrants         deviation = "a base asks only the newest header's committee"
@@ -40,7 +41,9 @@ type scenario struct {
 	rotationTerm int
 	// diskLossCount bounds the wipes and restores of honest voters.
 	diskLossCount int
-	deviation     deviation
+	// startsAtTermZero makes the empty chain a round of term 0, after which no voter has a vote and no committee is known to be the first.
+	startsAtTermZero bool
+	deviation        deviation
 	// expected is the violation, or empty.
 	expected string
 }
@@ -63,14 +66,15 @@ func runScenario(t *testing.T, name string, tested scenario) {
 }
 
 var safeScenarios = map[string]scenario{
-	"three honest voters":       {voterCount: 3, termCount: 3, headerCount: 2},
-	"one faulty of four":        {voterCount: 4, faultyCount: 1, termCount: 2, headerCount: 4},
-	"one faulty of five":        {voterCount: 5, faultyCount: 1, termCount: 3, headerCount: 2},
-	"four terms":                {voterCount: 4, faultyCount: 1, termCount: 4, headerCount: 2},
-	"committee change":          {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 2, hasSecondCommittee: true},
-	"rotation":                  {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 3, rotationTerm: 2},
-	"two disk losses of three":  {voterCount: 3, termCount: 3, headerCount: 1, diskLossCount: 2},
-	"three disk losses of four": {voterCount: 4, termCount: 2, headerCount: 2, diskLossCount: 3},
+	"three honest voters":           {voterCount: 3, termCount: 3, headerCount: 2},
+	"one faulty of four":            {voterCount: 4, faultyCount: 1, termCount: 2, headerCount: 4},
+	"one faulty of five":            {voterCount: 5, faultyCount: 1, termCount: 3, headerCount: 2},
+	"four terms":                    {voterCount: 4, faultyCount: 1, termCount: 4, headerCount: 2},
+	"committee change":              {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 2, hasSecondCommittee: true},
+	"rotation":                      {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 3, rotationTerm: 2},
+	"two disk losses of three":      {voterCount: 3, termCount: 3, headerCount: 1, diskLossCount: 2},
+	"three disk losses of four":     {voterCount: 4, termCount: 2, headerCount: 2, diskLossCount: 3},
+	"committee change after term 0": {voterCount: 3, termCount: 3, headerCount: 2, hasSecondCommittee: true, startsAtTermZero: true},
 	"committee change and disk losses": {
 		voterCount: 3, termCount: 2, headerCount: 1, diskLossCount: 3, hasSecondCommittee: true,
 	},
@@ -115,6 +119,7 @@ func TestDeviationsAreUnsafe(t *testing.T) {
 		{deviation: parentIsTheCheckpoint, termCount: 2, headerCount: 2, expected: supersededRound},
 		{deviation: releaseBeforeCommit, termCount: 3, headerCount: 2, hasSecondCommittee: true, expected: retraction},
 		{deviation: anyCommitteeStartsAChain, termCount: 2, headerCount: 1, hasSecondCommittee: true, expected: retraction},
+		{deviation: anyPublisherEndsTermZero, termCount: 2, headerCount: 1, hasSecondCommittee: true, startsAtTermZero: true, expected: retraction},
 		{deviation: restoredVotersAreIntact, termCount: 2, headerCount: 1, diskLossCount: 1, expected: retraction},
 		{deviation: recoveryAdoptsNothing, termCount: 3, headerCount: 1, diskLossCount: 1, expected: retraction},
 		{deviation: silentVotersTimeOut, termCount: 2, headerCount: 1, diskLossCount: 1, expected: retraction},

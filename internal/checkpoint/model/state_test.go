@@ -110,8 +110,12 @@ func (s *search) hasAncestor(descendant, ancestor headerIndex) bool {
 func findViolation(tested scenario) (violation string, stateCount int) {
 	s := &search{scenario: tested, headers: []header{{}}, checkpointIndexes: map[string]checkpointIndex{}}
 	s.addCheckpoint(checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1})
-	isVisited := map[state]bool{{}: true}
-	for queue := []state{{}}; len(queue) > 0 && violation == ""; queue = queue[1:] {
+	var initial state
+	for committee := range initial.voters {
+		initial.updateVoters(uint8(committee), 1<<s.countHonestVoters()-1, func(started *voter) { started.isRecovering = s.startsAtTermZero })
+	}
+	isVisited := map[state]bool{initial: true}
+	for queue := []state{initial}; len(queue) > 0 && violation == ""; queue = queue[1:] {
 		s.visitSuccessors(queue[0], func(next state) {
 			for committee := range next.voters {
 				slices.SortFunc(next.voters[committee][:s.countHonestVoters()], compareVoters)

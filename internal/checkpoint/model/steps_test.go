@@ -62,7 +62,7 @@ func (s *search) visitElections(current state, term uint8, visit func(state)) {
 	choices := [2][]uint{{0}, {0}}
 	for committee := range s.countCommittees() {
 		// More electors than size matter only if some are recovering.
-		for count := size; count == size || count <= s.voterCount && current.diskLossCount > 0; count++ {
+		for count := size; count == size || count <= s.voterCount && (current.diskLossCount > 0 || s.startsAtTermZero); count++ {
 			quorums := s.listQuorums(current.voters[committee], count, func(elector voter) bool { return elector.term < term })
 			choices[committee] = append(choices[committee], quorums...)
 		}
@@ -128,8 +128,12 @@ func (s *search) visitReports(current state, e election, visit func(state)) {
 func (s *search) hasConsent(e election) bool {
 	parent := s.headers[e.reported.header]
 	ignoresGrants := s.deviation == baseIgnoresGrants && int(e.term) == s.rotationTerm
+	// Only term 1 has the disk that signed the rounds of term 0. The others need a committee that has granted a term.
+	if s.startsAtTermZero && e.term > 1 && e.reported.grants == [2]uint8{} && s.deviation != anyPublisherEndsTermZero {
+		return false
+	}
 	for committee, quorum := range e.electors {
-		isActive := int(parent.committee) == committee && (parent.number > 0 || s.deviation != anyCommitteeStartsAChain)
+		isActive := int(parent.committee) == committee && (parent.number > 0 || s.deviation != anyCommitteeStartsAChain && !s.startsAtTermZero)
 		if quorum == 0 && (isActive || e.reported.grants[committee] > parent.term && !ignoresGrants) {
 			return false
 		}

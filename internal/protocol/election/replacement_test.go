@@ -3,6 +3,7 @@ package election_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
@@ -93,15 +95,43 @@ func TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide(t *testing.T) {
 	knownbug.ExpectFailure(t, "L16", func(t testing.TB) { require.Equal(t, acknowledged.ID, parent.ID) })
 }
 
-// The operator exchanges all members for ones that have been down since the rounds of term 0.
-func TestLaterCommitteeDoesNotContinueFromARoundOfTermZero(t *testing.T) {
+// newTermZeroNetwork returns a stopped network whose publisher has the disk that signed its rounds.
+func newTermZeroNetwork(t *testing.T) (*protocoltest.Network, *protocoltest.Signer) {
 	network, publisher := newNetwork(t, 5)
 	network.PreloadAll(3, 1)
-	first, later := network.FullNodes[:2], network.FullNodes[2:]
+	network.Run(time.Millisecond) // The engine confirms the launch of the first process.
+	protocoltest.KillAll(network.Nodes...)
+	require.NoError(t, publisher.Store.WriteState(election.TermZeroStateKey, []byte("{}")))
+	return network, publisher
+}
+
+func TestUpgradeFromTermZeroNeedsAConfirmationOnlyWithoutThePublishersDisk(t *testing.T) {
+	for _, isWiped := range []bool{false, true} {
+		network, publisher := newTermZeroNetwork(t)
+		if isWiped {
+			wipeDisks(publisher)
+		} else {
+			publisher.Restart(publisher.Store)
+		}
+		startAll(network.FullNodes...)
+		if isWiped {
+			requireNoTerm(t, network, publisher)
+			require.NoError(t, confirmLaunch(t, network, publisher, 1))
+		}
+		require.Equal(t, network.GetNewestID(), publisher.WaitForTerm().Parent.ID)
+	}
+}
+
+// seatMembersOfTermZero commits a round, and exchanges all members for ones that have been down since
+// the rounds of term 0. It returns the publisher's disk of that time.
+func seatMembersOfTermZero(t *testing.T) (*protocoltest.Network, *protocoltest.Signer, *storetest.Memory) {
+	network, publisher := newTermZeroNetwork(t)
+	first, later, backup := network.FullNodes[:2], network.FullNodes[2:], publisher.Store.CopyFiles()
 	for _, node := range later {
-		node.Kill()
 		node.Unregister()
 	}
+	startAll(first...)
+	publisher.Restart(publisher.Store)
 	publisher.ReleaseCommitted()
 	protocoltest.KillAll(network.Nodes...)
 	for _, node := range first {
@@ -111,6 +141,20 @@ func TestLaterCommitteeDoesNotContinueFromARoundOfTermZero(t *testing.T) {
 		node.Register()
 		node.Start()
 	}
+	return network, publisher, backup
+}
+
+func TestLaterCommitteeDoesNotContinueFromARoundOfTermZero(t *testing.T) {
+	network, publisher, _ := seatMembersOfTermZero(t)
 	publisher.Restart(storetest.NewMemory())
+	requireNoTerm(t, network, publisher)
+	publisher.Restart(publisher.Store) // It has downloaded the rounds of term 0.
+	requireNoTerm(t, network, publisher)
+	require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+}
+
+func TestPublisherWithABackupOfTermZeroDoesNotContinueWithALaterCommittee(t *testing.T) {
+	network, publisher, backup := seatMembersOfTermZero(t)
+	publisher.Restart(backup)
 	knownbug.ExpectFailure(t, "L23", func(t testing.TB) { requireNoTerm(t, network, publisher) })
 }
