@@ -5,8 +5,9 @@
 **Cause.** The first checkpoint counts a round that no later header vouches for only if its certificate is found. The publisher took 4 s of silence as proof that none exists, or two minutes if most holders were silent.
 
 **Fix.** While most holders are silent, the publisher waits without a timeout. It waits a minute for a silent minority, which outlasts a restart. `not_acknowledging` names the nodes and the remedy.
+It also waits without a timeout for the publisher that signed the round, until that answers or leaves the registry. 0c6ec55 wrote the certificate there before it acknowledged, so that node's answer is evidence, and the minute only covers the loss of its copy.
 
-**Still open.** If every node with the certificate stays down for longer, and they are a minority of the holders, the round is not listed. Its data stays fetchable.
+**Still open.** If the round's publisher has lost its copy or left the registry, and the other nodes with the certificate are a minority that stays down for over a minute, the round is not listed. Its data stays fetchable.
 That state is indistinguishable from a round that was never certified, and both alternatives fail in that far more common case. Neither was built:
 
 - Waiting for every holder stops publishing while any one member is down, which is always so in a large network.
@@ -17,7 +18,7 @@ That state is indistinguishable from a round that was never certified, and both 
 - Listing the round without matching retries to it publishes its retry twice.
 - Voters could sign again for the old term, so "never" above describes today's protocol. A certificate must not precede the checkpoint that makes its round final, and a crash between the two leaves a counted round without one. Voters would also have to sign for a term below their grant.
 
-**Cost.** Such an upgrade publishes nothing for a minute if some round is uncertified and one of its holders is down.
+**Cost.** Such an upgrade publishes nothing for a minute if some round is uncertified and one of its holders is down. If that is the round's publisher, the operator must start or remove it.
 
-**Tests.** `TestFirstCheckpointWaitsForARestartingHolder` failed without the fix, as did `TestFirstCheckpointWaitsWhileMostHoldersAreDown`, which now waits ten minutes instead of one.
+**Tests.** `TestFirstCheckpointWaitsForARestartingHolder` and `TestFirstCheckpointWaitsForThePublisherOfARoundUntilItLeavesTheRegistry` failed without the fix, as did `TestFirstCheckpointWaitsWhileMostHoldersAreDown`, which now waits ten minutes instead of one.
 `TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown` is expected to fail.

@@ -67,7 +67,7 @@ func (m *migration) advanceSearches() {
 
 // advanceSearch asks the sources that have not replied, and reports whether the search
 // has ended. Silent sources are awaited for silentSourceTimeout, and until most of the
-// connected ones, and half of all, have replied.
+// connected ones, half of all, and the round's publisher have replied.
 func (m *migration) advanceSearch(search *certificateSearch) bool {
 	if search.round.isCertified || search.jobCount > 0 {
 		return search.round.isCertified
@@ -101,17 +101,27 @@ func (m *migration) advanceSearch(search *certificateSearch) bool {
 	if len(search.silent) == 0 {
 		return true
 	}
-	if len(search.hasReplied) < len(search.silent) || context.Now-m.searchesStartedAt < silentSourceTimeout {
+	if len(search.hasReplied) < len(search.silent) || search.isPublisherSilent() || context.Now-m.searchesStartedAt < silentSourceTimeout {
 		m.candidate.RecordProgress()
 		return false
 	}
 	return context.Now-search.askedAt >= requestTimeout && len(search.hasReplied) > connectedSilentCount && m.isConnected()
 }
 
-// listProblems describes the search with the most silent sources.
+func (s *certificateSearch) isPublisherSilent() bool {
+	return slices.Contains(s.silent, s.round.publisher)
+}
+
+// listProblems describes a search whose publisher is silent, or else the one with the most silent sources.
 func (m *migration) listProblems() []health.Problem {
 	if m == nil || len(m.searches) == 0 || m.context.Now-m.searchesStartedAt < requestTimeout {
 		return nil
+	}
+	if index := slices.IndexFunc(m.searches, (*certificateSearch).isPublisherSilent); index >= 0 {
+		awaited := m.searches[index].round
+		return []health.Problem{health.NewStall([]identity.NodeID{awaited.publisher},
+			"the first checkpoint waits for the publisher of round %d, which may have its only certificate", awaited.Number,
+		).WithRemedy("Start that publisher with its disk. If it is gone for good, remove it from the registry.")}
 	}
 	search := slices.MaxFunc(m.searches, func(a, b *certificateSearch) int { return len(a.silent) - len(b.silent) })
 	return []health.Problem{health.NewStall(slices.SortedFunc(slices.Values(search.silent), identity.NodeID.Compare),

@@ -17,7 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-type olderRound struct{ vouchesForParent, hasCertificate, isLost bool }
+type olderRound struct{ vouchesForParent, hasCertificate, isLost, isSignedByHolder bool }
 
 // storeOlderRounds stops all nodes, and gives the certificates to holder. It returns the IDs by round number.
 func storeOlderRounds(
@@ -35,6 +35,9 @@ func storeOlderRounds(
 		fields := round.HeaderFields{
 			NetworkID: config.NetworkID, Parent: ids[len(ids)-1], Term: round.Term{Counter: 1, Committee: committee.Hash},
 			ReleasedAt: engine.StartTime, Commitments: [][]byte{make([]byte, publisher.Costs.CommitmentBytes)},
+		}
+		if stored.isSignedByHolder {
+			fields.Term.Publisher = round.Hash(holder.ID)
 		}
 		if stored.vouchesForParent {
 			fields.CertifiedAncestors = 1
@@ -125,6 +128,30 @@ func TestFirstCheckpointWaitsForARestartingHolder(t *testing.T) {
 	require.EqualValues(t, 1, migrateWithoutHolder(t, 45*time.Second))
 }
 
+func TestFirstCheckpointWaitsForThePublisherOfARoundUntilItLeavesTheRegistry(t *testing.T) {
+	for _, isRemoved := range []bool{false, true} {
+		network := protocoltest.NewNetwork(t, 0, 3)
+		running := slices.Clone(network.Nodes)
+		formerLeader := network.StartStandby().Node
+		publisher, ids := storeOlderRounds(t, network, formerLeader, []olderRound{{hasCertificate: true, isSignedByHolder: true}})
+		for _, node := range running {
+			node.Start()
+		}
+		network.Run(5 * time.Minute)
+		require.False(t, publisher.HasTerm())
+		require.Contains(t, fmt.Sprint(publisher.Machine.CollectProblems()), "waits for the publisher of round 1")
+		expected := ids[1]
+		if isRemoved {
+			formerLeader.Unregister()
+			expected = ids[0]
+		} else {
+			formerLeader.Start()
+		}
+		require.Equal(t, expected, publisher.WaitForTerm().Checkpoint.Round)
+	}
+}
+
+// The round's publisher has lost its copy of the certificate.
 func TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown(t *testing.T) {
 	number := migrateWithoutHolder(t, 5*time.Minute)
 	knownbug.ExpectFailure(t, "W34", func(t testing.TB) { require.EqualValues(t, 1, number) })
