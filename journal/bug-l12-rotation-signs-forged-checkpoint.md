@@ -12,9 +12,15 @@
 
 Requiring two reports of each checkpoint was rejected on paper: after lost disks, one voter may have the only copy of a committed one.
 
-**Limits.** If no member shows the newest proof, and the thief has as many voters as there are honest ones that report that checkpoint, he can still put the rounds after the last proof into a gap. Gaps that a thief's committed checkpoint has deleted cannot be restored, so their rounds count again.
+**Review.** A second model found that two honest voters that reported consecutive checkpoints counted as one each, so a single liar won the tie. Full-custody nodes without a seat counted like voters. Both are fixed.
 
-**Review.** A second model found the limit wider than stated. Two honest voters that reported consecutive checkpoints counted as one each, so a single liar won the tie. Full-custody nodes without a seat counted like voters. Both are fixed.
-What remains needs a stolen key and at least two lying voters, which the overlap of the quorums does not tolerate in an election either. Preferring the checkpoint that counts more rounds would let the thief make abandoned rounds count, and refusing any conflict would let one liar block the rotation.
+**Second fix.** Ranking by reports still let as many liars as informed voters win, which is half of what an election tolerates. With a forged header of a later term, one liar sufficed, because the genuine checkpoint then counted as outdated.
+The registrar now uses the election's rule. A checkpoint may be committed unless an election quorum of intact voters reports neither it nor an extension. The base must extend every such checkpoint, and the command refuses if two of them conflict.
+Preferring the checkpoint that counts more rounds would let the thief make abandoned rounds count. Refusing every conflict would let one liar block the rotation.
 
-**Tests.** `TestForgedCheckpointRetractsNoDecision`, `TestForgedGapCannotLinkToAnotherHistory` and `TestBaseBelowAThiefsCommittedCheckpointCountsTheEarlierRounds` fail without the fix, and so do `TestOneLyingVoterCannotOutweighTwoThatReportDifferentCheckpoints` and `TestMembersWithoutASeatCannotOutweighVoters`. `TestAsManyLyingVotersAsInformedOnesRetractNoDecision` is expected to fail. The reproducer now also asserts the retry and the token, which it only logged.
+**Cost.** Lying voters cause that refusal while fewer honest voters answer than an election needs. The operator then starts more voters, or names the last proven round, which the message prints, with `--base-round`. Publishing stays suspended meanwhile.
+
+**Limits.** More lying voters than an election tolerates can hide a checkpoint from a rotation too; see `TestFaultsBeyondTheOverlapAreUnsafe`. Gaps that a thief's committed checkpoint has deleted cannot be restored, so their rounds count again.
+
+**Tests.** `TestForgedCheckpointRetractsNoDecision`, `TestForgedGapCannotLinkToAnotherHistory`, `TestBaseBelowAThiefsCommittedCheckpointCountsTheEarlierRounds`, `TestOneLyingVoterCannotOutweighTwoThatReportDifferentCheckpoints`, `TestMembersWithoutASeatCannotOutweighVoters` and `TestAsManyLyingVotersAsInformedOnesRetractNoDecision` fail without the fixes.
+So does `TestToleratedLyingVotersRetractNoDecision`, which tries three forgeries with every tolerated number of lying and silent voters in committees of 4 to 30. The reproducer now also asserts the retry and the token, which it only logged.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -13,6 +15,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
+
+var errConflictingCheckpoints = errors.New("members report conflicting checkpoints")
 
 // checkpointReports holds the verified checkpoints that members have reported.
 type checkpointReports struct {
@@ -92,7 +96,39 @@ func (r checkpointReports) getProven(file *network.File) *checkpoint.Checkpoint 
 	return checkpoint.SelectNewest(checkpoint.GetBase(file), r.proof.GetCheckpoint())
 }
 
-// listCandidates returns the signed checkpoints after proven that may be committed, the most credible first.
+// reportingCommittee is a committee that may have committed a checkpoint.
+type reportingCommittee struct {
+	voterCount int
+	// intactVoters have answered from an intact disk.
+	intactVoters []identity.NodeID
+}
+
+func (s *memberScan) listReportingCommittees() (committees []reportingCommittee) {
+	for _, committee := range s.listConsentingCommittees() {
+		voters := committee.ListVoters(s.directory)
+		committees = append(committees, reportingCommittee{
+			voterCount:   len(voters),
+			intactVoters: slices.DeleteFunc(slices.Clone(voters), func(id identity.NodeID) bool { return !s.hasAnswered(id) || !s.isVoteIntact[id] }),
+		})
+	}
+	return committees
+}
+
+// mayBeCommitted is false if, in each committee, an election quorum of intact voters reports neither
+// candidate nor an extension. That tolerates as many lying voters as an election does.
+func (r checkpointReports) mayBeCommitted(parameters round.Parameters, candidate *checkpoint.Checkpoint, committees []reportingCommittee) bool {
+	return slices.ContainsFunc(committees, func(committee reportingCommittee) bool {
+		denialCount := 0
+		for _, id := range committee.intactVoters {
+			if signed := r.signed[id]; signed == nil || !signed.Extends(parameters, candidate.Contents) {
+				denialCount++
+			}
+		}
+		return denialCount < membership.GetElectionQuorum(committee.voterCount)
+	})
+}
+
+// listCandidates returns the signed checkpoints after proven, the most credible first.
 func (r checkpointReports) listCandidates(
 	parameters round.Parameters, proven *checkpoint.Checkpoint, base *round.Header, isVoter func(identity.NodeID) bool,
 ) (candidates []*checkpoint.Checkpoint) {
@@ -131,11 +167,13 @@ func getReportWeight(isVoter bool, reportCount int) int {
 // encodeBase returns network.Change.BaseCheckpoint for the base header, which may be nil: the
 // decisions that may be committed, without the rounds that base revokes. Whoever stole the publisher key can sign
 // any checkpoint, so one without a proof counts only as far as base, and only if it keeps the more credible decisions.
+// It fails if two checkpoints conflict and either may be committed.
 func (r checkpointReports) encodeBase(
-	file *network.File, base *round.Header, isVoter func(identity.NodeID) bool, readHeader func(round.ID) (*round.Header, error),
-) []byte {
+	file *network.File, base *round.Header, isVoter func(identity.NodeID) bool, committees []reportingCommittee,
+	readHeader func(round.ID) (*round.Header, error),
+) ([]byte, error) {
 	if base == nil {
-		return nil
+		return nil, nil
 	}
 	proven := r.getProven(file)
 	var selected *checkpoint.Contents
@@ -146,20 +184,41 @@ func (r checkpointReports) encodeBase(
 			selected.FirstRound = min(selected.FirstRound, getFirstDescribedRound(file, base.Number))
 		}
 	}
+	certain := selected
+	var uncommitted []checkpoint.Contents
 	for _, signed := range r.listCandidates(file.Parameters, proven, base, isVoter) {
 		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
-		if signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader) {
-			continue
+		switch {
+		case signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader):
+		case certain != nil && !candidate.Extends(file.Parameters, *certain):
+		case !r.mayBeCommitted(file.Parameters, signed, committees):
+			uncommitted = append(uncommitted, candidate)
+		case selected == nil || candidate.Round != selected.Round && candidate.Extends(file.Parameters, *selected):
+			selected = &candidate
+		case !selected.Extends(file.Parameters, candidate):
+			return nil, newConflictingCheckpointsError(certain)
 		}
-		isOutdated := selected != nil && signed.Term.Compare(base.Term) < 0 && signed.Term.Compare(selected.Term) < 0
+	}
+	for _, candidate := range uncommitted {
+		isOutdated := selected != nil && candidate.Term.Compare(base.Term) < 0 && candidate.Term.Compare(selected.Term) < 0
 		if selected == nil || !isOutdated && candidate.Round != selected.Round && candidate.Extends(file.Parameters, *selected) {
 			selected = &candidate
 		}
 	}
 	if selected == nil {
-		return nil
+		return nil, nil
 	}
-	return selected.EncodeContents()
+	return selected.EncodeContents(), nil
+}
+
+// newConflictingCheckpointsError names the base at which no checkpoints conflict. proven may be nil.
+func newConflictingCheckpointsError(proven *checkpoint.Contents) error {
+	lastRound := "none"
+	if proven != nil && proven.Round.Number > 0 {
+		lastRound = strconv.FormatUint(proven.Round.Number, 10)
+	}
+	return fmt.Errorf("%w, and too few voters have answered to show which is committed; start more voters, "+
+		"or give up the rounds without a proof with --rotate-publisher-key --base-round %s", errConflictingCheckpoints, lastRound)
 }
 
 // isLinkedTo reports whether the recent rounds that contents names by hash are ancestors of base. Readers follow those hashes.

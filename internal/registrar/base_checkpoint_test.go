@@ -1,15 +1,15 @@
 package registrar
 
 import (
-	"bytes"
 	"crypto/sha256"
+	"errors"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -49,12 +49,25 @@ func encodeTestBase(base round.Number, proven *checkpoint.Checkpoint, signed ...
 
 // encodeBaseWithVoters is encodeTestBase if only the first voterCount members are voters.
 func encodeBaseWithVoters(voterCount int, base round.Number, proven *checkpoint.Checkpoint, signed ...*checkpoint.Checkpoint) []byte {
+	encoded, _ := encodeBaseWithSilentVoters(voterCount, 0, getHeader(base), proven, signed...) // A failure gives nil.
+	return encoded
+}
+
+// encodeBaseWithSilentVoters is encodeBaseWithVoters if silentCount further voters have not answered.
+func encodeBaseWithSilentVoters(
+	voterCount, silentCount int, base *round.Header, proven *checkpoint.Checkpoint, signed ...*checkpoint.Checkpoint,
+) ([]byte, error) {
 	reports := checkpointReports{proof: &checkpoint.Proof{Checkpoint: proven}, signed: map[identity.NodeID]*checkpoint.Checkpoint{}}
+	committee := reportingCommittee{voterCount: voterCount + silentCount}
 	for index, reported := range signed {
-		reports.signed[identity.NodeID{byte(index)}] = reported
+		id := identity.NodeID{byte(index)}
+		if reports.signed[id] = reported; index < voterCount {
+			committee.intactVoters = append(committee.intactVoters, id)
+		}
 	}
 	isVoter := func(id identity.NodeID) bool { return int(id[0]) < voterCount }
-	return reports.encodeBase(testFile, getHeader(base), isVoter, func(id round.ID) (*round.Header, error) { return getHeader(id.Number), nil })
+	return reports.encodeBase(testFile, base, isVoter, []reportingCommittee{committee},
+		func(id round.ID) (*round.Header, error) { return getHeader(id.Number), nil })
 }
 
 func TestBaseNamesTheNewestCheckpointThatMayBeCommitted(t *testing.T) {
@@ -93,9 +106,40 @@ func TestMembersWithoutASeatCannotOutweighVoters(t *testing.T) {
 }
 
 func TestAsManyLyingVotersAsInformedOnesRetractNoDecision(t *testing.T) {
-	genuine, forged := countRounds(1, 2, 3, 4), countRounds(1, 2, 5)
-	encoded := encodeTestBase(5, countRounds(1, 2), genuine, genuine, forged, forged)
-	knownbug.ExpectFailure(t, "L12", func(t testing.TB) { require.True(t, bytes.Equal(genuine.EncodeContents(), encoded)) })
+	proven, genuine, forged := countRounds(1, 2), countRounds(1, 2, 3, 4), countRounds(1, 2, 5)
+	_, err := encodeBaseWithSilentVoters(4, 0, getHeader(5), proven, genuine, genuine, forged, forged)
+	require.ErrorContains(t, err, "--base-round 2")
+	require.Equal(t, proven.EncodeContents(), encodeTestBase(2, proven, genuine, genuine, forged, forged))
+}
+
+// A quorum that includes the lying voters has committed a checkpoint whose proof no member shows.
+func TestToleratedLyingVotersRetractNoDecision(t *testing.T) {
+	proven, committed := countRounds(1, 2), countRounds(1, 2, 3, 4)
+	laterTerm := round.Term{Counter: 2, Nonce: testTerm.Nonce}
+	for name, forged := range map[string]*checkpoint.Checkpoint{
+		"gap": countRounds(1, 2, 5), "gap of a later term": countRounds(1, 2, 5), "prefix of a later term": countRounds(1, 2),
+	} {
+		base := getHeader(5)
+		if name != "gap" {
+			base.Term, forged.Term, forged.Hash = laterTerm, laterTerm, round.Hash{1}
+		}
+		for voterCount := 4; voterCount <= 30; voterCount++ {
+			quorum, electionQuorum := membership.GetQuorum(voterCount), membership.GetElectionQuorum(voterCount)
+			for liarCount := 1; liarCount < quorum+electionQuorum-voterCount; liarCount++ {
+				for silentCount := 0; silentCount <= voterCount-electionQuorum; silentCount++ {
+					informedCount := quorum - liarCount - silentCount
+					signed := slices.Concat(
+						slices.Repeat([]*checkpoint.Checkpoint{forged}, liarCount), slices.Repeat([]*checkpoint.Checkpoint{committed}, informedCount),
+						slices.Repeat([]*checkpoint.Checkpoint{proven}, voterCount-quorum))
+					encoded, err := encodeBaseWithSilentVoters(len(signed), silentCount, base, proven, signed...)
+					if voterCount-liarCount-silentCount < electionQuorum && errors.Is(err, errConflictingCheckpoints) {
+						continue // Only an election quorum of honest voters excludes the forged checkpoint.
+					}
+					require.Equal(t, committed.EncodeContents(), encoded, "%s: %d voters, %d lying, %d silent", name, voterCount, liarCount, silentCount)
+				}
+			}
+		}
+	}
 }
 
 func TestForgedGapCannotLinkToAnotherHistory(t *testing.T) {

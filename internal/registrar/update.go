@@ -304,10 +304,9 @@ func (u *updater) setBase(ctx context.Context, members *memberScan, seats []iden
 	if u.hasChosenBase() && !u.ReplacesCommittee && members.acting != nil && (base == nil || members.acting.Hash != base.Term.Committee) {
 		u.Change.Committee = members.acting.Encode()
 	}
-	u.Change.BaseCheckpoint = members.checkpoints.encodeBase(u.Network, base, members.isVoter, func(id round.ID) (*round.Header, error) {
-		return members.source.ReadHeader(ctx, id)
-	})
-	return ctx.Err() // Canceled requests look like silent members.
+	u.Change.BaseCheckpoint, err = members.checkpoints.encodeBase(u.Network, base, members.isVoter, members.listReportingCommittees(),
+		func(id round.ID) (*round.Header, error) { return members.source.ReadHeader(ctx, id) })
+	return cmp.Or(ctx.Err(), err) // Canceled requests look like silent members.
 }
 
 // findBase returns the base header, or nil, by the answers of members that have stored version.
