@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -106,10 +107,11 @@ func describePendingLaunch(pending *election.PendingLaunch) string {
 	} else {
 		fmt.Fprintf(&text, "The publisher would continue after round %d.\n", pending.NewestRound)
 	}
-	if len(pending.SilentVoters) > 0 {
-		text.WriteString("These voters have not answered. Rounds that only they know would be given up, even if they were acknowledged:\n")
+	silent := slices.Concat(pending.SilentVoters, pending.SilentPublishers)
+	if len(silent) > 0 {
+		text.WriteString("These voters and publishers have not answered. Rounds that only they know would be given up, even if they were acknowledged:\n")
 	}
-	for _, id := range pending.SilentVoters {
+	for _, id := range silent {
 		fmt.Fprintf(&text, "  %s\n", id)
 	}
 	if pending.UnstartedMemberCount > 0 {

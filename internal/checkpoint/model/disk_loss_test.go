@@ -27,6 +27,26 @@ func (s *search) visitDiskLosses(current state, visit func(state)) {
 	}
 }
 
+// visitLaunches stops all terms, gives up their decisions, and restores the first state of all
+// voters but one. That one takes part in later elections, and none may retract a later decision.
+func (s *search) visitLaunches(current state, visit func(state)) {
+	if !s.hasLaunch || current.lostTerms != 0 {
+		return
+	}
+	for term := range current.leaders {
+		if process := &current.leaders[term]; process.proposalCount > 0 {
+			current.lostTerms |= 1 << term
+			clear(process.isCertified[:])
+			clear(process.isCommitted[:])
+		}
+	}
+	for _, absent := range current.voters[0][:s.countHonestVoters()] {
+		next := current
+		next.voters[0] = [maxHonestCount]voter{absent}
+		visit(next)
+	}
+}
+
 func countIntactVoters(voters ...voter) (intactCount int) {
 	for _, counted := range voters {
 		if !counted.isRecovering {

@@ -29,6 +29,7 @@ const (
 	restoredVotersAreIntact   deviation = "a restored voter counts as intact"
 	silentVotersTimeOut       deviation = "a timeout replaces the answers of silent voters"
 	registryIsOutdated        deviation = "voters that lost their disks elect without the registry's committee"
+	launchReusesTerms         deviation = "a launch continues the terms of the restored voters"
 	recoveryAdoptsNothing     deviation = "a recovering voter grants without adopting the reports"
 )
 
@@ -43,7 +44,9 @@ type scenario struct {
 	diskLossCount int
 	// startsAtTermZero makes the empty chain a round of term 0, after which no voter has a vote and no committee is known to be the first.
 	startsAtTermZero bool
-	deviation        deviation
+	// hasLaunch allows one restore of all voters but one, after which the operator gives up all earlier decisions.
+	hasLaunch bool
+	deviation deviation
 	// expected is the violation, or empty.
 	expected string
 }
@@ -74,7 +77,8 @@ var safeScenarios = map[string]scenario{
 	"rotation":                      {voterCount: 4, faultyCount: 1, termCount: 3, headerCount: 3, rotationTerm: 2},
 	"two disk losses of three":      {voterCount: 3, termCount: 3, headerCount: 1, diskLossCount: 2},
 	"three disk losses of four":     {voterCount: 4, termCount: 2, headerCount: 2, diskLossCount: 3},
-	"committee change after term 0": {voterCount: 3, termCount: 3, headerCount: 2, hasSecondCommittee: true, startsAtTermZero: true},
+	"committee change after term 0": {voterCount: 3, termCount: 3, headerCount: 1, hasSecondCommittee: true, startsAtTermZero: true},
+	"launch after a restore":        {voterCount: 3, termCount: 3, headerCount: 2, hasLaunch: true},
 	"committee change and disk losses": {
 		voterCount: 3, termCount: 2, headerCount: 1, diskLossCount: 3, hasSecondCommittee: true,
 	},
@@ -120,6 +124,7 @@ func TestDeviationsAreUnsafe(t *testing.T) {
 		{deviation: releaseBeforeCommit, termCount: 3, headerCount: 2, hasSecondCommittee: true, expected: retraction},
 		{deviation: anyCommitteeStartsAChain, termCount: 2, headerCount: 1, hasSecondCommittee: true, expected: retraction},
 		{deviation: anyPublisherEndsTermZero, termCount: 2, headerCount: 1, hasSecondCommittee: true, startsAtTermZero: true, expected: retraction},
+		{deviation: launchReusesTerms, termCount: 3, headerCount: 2, hasLaunch: true, expected: retraction},
 		{deviation: restoredVotersAreIntact, termCount: 2, headerCount: 1, diskLossCount: 1, expected: retraction},
 		{deviation: recoveryAdoptsNothing, termCount: 3, headerCount: 1, diskLossCount: 1, expected: retraction},
 		{deviation: silentVotersTimeOut, termCount: 2, headerCount: 1, diskLossCount: 1, expected: retraction},

@@ -61,6 +61,8 @@ type state struct {
 	// leaders is indexed by term, from 1.
 	leaders                    [maxTermCount + 1]leader
 	headerCount, diskLossCount int
+	// lostTerms is the bitmap of the terms that were elected before a launch.
+	lostTerms uint8
 }
 
 type search struct {
@@ -149,7 +151,7 @@ func (s *search) checkState(current *state) string {
 	var committed []*checkpoint.Checkpoint
 	for term, process := range current.leaders {
 		for _, earlier := range certified {
-			if (process.headerCount > 0 || term == s.rotationTerm && process.proposalCount > 0) &&
+			if current.lostTerms>>term&1 == 0 && (process.headerCount > 0 || term == s.rotationTerm && process.proposalCount > 0) &&
 				!s.hasAncestor(process.tip, earlier) {
 				return supersededRound
 			}
@@ -180,6 +182,9 @@ func (s *search) checkState(current *state) string {
 }
 
 func (s *search) checkList(committed *checkpoint.Checkpoint, certified []headerIndex) string {
+	if s.hasLaunch { // A launch deletes the record of the earlier certificates.
+		return ""
+	}
 	isListed := false
 	for index := getHeaderIndex(committed.Round); index != 0; index = s.headers[index].parent {
 		last := s.headers[index]

@@ -9,9 +9,12 @@ import (
 
 func (s *search) visitSuccessors(current state, visit func(state)) {
 	s.visitDiskLosses(current, visit)
+	s.visitLaunches(current, visit)
 	for term := uint8(1); int(term) <= s.termCount; term++ {
 		isElected := current.leaders[term].proposalCount > 0
 		switch {
+		case current.lostTerms>>term&1 == 1:
+		case current.lostTerms>>term > 0 && s.deviation != launchReusesTerms:
 		case !isElected && int(term) == s.rotationTerm:
 			s.visitElections(current, term, visit)
 			return // Higher terms need the new key.
@@ -143,7 +146,9 @@ func (s *search) hasConsent(e election) bool {
 
 // visitTermStart gives the term the newest committee that has electors.
 func (s *search) visitTermStart(next state, e election, visit func(state)) {
-	if !s.hasConsent(e) || !s.hasAllHistory(next, e) {
+	// No quorum has the headers of the lost terms, so they come from the node that reports their checkpoint.
+	lacksCheckpointHeader := next.lostTerms != 0 && s.isNewerHeader(getHeaderIndex(s.checkpoints[e.reported.checkpoint].Round), e.reported.header)
+	if !s.hasConsent(e) || !s.hasAllHistory(next, e) || lacksCheckpointHeader {
 		return
 	}
 	contents, isRotation := s.checkpoints[e.reported.checkpoint].Contents, int(e.term) == s.rotationTerm

@@ -49,6 +49,8 @@ type Candidate struct {
 	knownRegistryVersion uint64
 	// isLaunchConfirmed is set from LaunchConfirmed until the next checkpoint.
 	isLaunchConfirmed bool
+	// isNetworkNew is set if that confirmation came from the driver that created the network.
+	isNetworkNew bool
 	// hasTermZeroDisk is set once the store is known to have TermZeroStateKey.
 	hasTermZeroDisk bool
 	termState

@@ -4,11 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
+
+// maxForgottenTermCount bounds the elections since a backup, for a launch with a clock that is behind.
+const maxForgottenTermCount = 1 << 20
 
 // ErrLaunchRefused is wrapped by the errors that LaunchConfirmed.OnFinished receives.
 var ErrLaunchRefused = errors.New("the publisher refuses the launch")
@@ -20,6 +24,8 @@ type PendingLaunch struct {
 	NewestRound round.Number `json:"newest_round"`
 	// SilentVoters holds the registered voters that have not answered, in ascending order.
 	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
+	// SilentPublishers holds the other publishers that are not connected. They are not awaited.
+	SilentPublishers []identity.NodeID `json:"silent_publishers,omitempty"`
 	// UnstartedMemberCount counts the registry's members without a record. Seals do not count them.
 	UnstartedMemberCount int `json:"unstarted_member_count"`
 	// RegistryVersion is the version of the registry that the other fields describe.
@@ -62,8 +68,14 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 		event.OnFinished(err)
 	}
 	if err == nil {
-		c.isLaunchConfirmed, c.pendingLaunch = true, nil
+		c.isLaunchConfirmed, c.isNetworkNew, c.pendingLaunch = true, event.OnFinished == nil, nil
 	}
+}
+
+// getLaunchCounter returns a term counter above those that absent nodes may have, which would otherwise
+// supersede the rounds after the launch. Only the clock orders two launches from the same backup.
+func getLaunchCounter(nextCounter uint64, wall time.Time) uint64 {
+	return max(nextCounter+maxForgottenTermCount, uint64(max(0, wall.UnixMicro())))
 }
 
 func (c *Candidate) checkLaunch(event LaunchConfirmed) error {
@@ -94,6 +106,11 @@ func (c *Candidate) recordPendingLaunch() {
 	}
 	if parent := c.known.getParent(); parent != nil {
 		pending.NewestRound = parent.Number
+	}
+	for _, record := range c.context.Directory.ListPublishers() {
+		if record.NodeID != c.context.Config.NodeID && c.context.Peers.Get(record.NodeID) == nil {
+			pending.SilentPublishers = append(pending.SilentPublishers, record.NodeID)
+		}
 	}
 	c.pendingLaunch, c.pendingLaunchAt = pending, c.context.Now
 }

@@ -132,6 +132,40 @@ func TestRestoredNetworkNeedsAConfirmationWithTheNewestRegistry(t *testing.T) {
 	require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
 }
 
+// The standby is down during each launch, and has higher terms than the backups.
+func TestNodeThatReturnsAfterALaunchRetractsNoLaterDecision(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher)
+	publisher.ReleaseCommitted()
+	restored, backups := append(slices.Clone(network.FullNodes), publisher.Node), map[*engine.Node]*storetest.Memory{}
+	for _, node := range restored {
+		backups[node] = node.Store.CopyFiles()
+	}
+	for range 2 { // The second restore also loses the terms of the first launch.
+		for range 3 {
+			publisher.Restart(publisher.Store)
+			publisher.ReleaseCommitted()
+		}
+		network.Run(protocoltest.Interval / 2)
+		lost := standby.Machine.NewestHeader
+		require.Equal(t, publisher.Machine.NewestHeader.ID, lost.ID)
+		protocoltest.KillAll(network.Nodes...)
+		for _, node := range network.FullNodes {
+			protocoltest.RestartWithDisk(node, backups[node].CopyFiles())
+		}
+		publisher.Restart(backups[publisher.Node].CopyFiles())
+		requireNoTerm(t, network, publisher)
+		require.Equal(t, []identity.NodeID{standby.ID}, publisher.Machine.Candidate.GetStatus().PendingLaunch.SilentPublishers)
+		require.NoError(t, confirmLaunch(t, network, publisher, network.Registry.GetHead().Version))
+		committed := publisher.ReleaseCommitted()
+		require.Positive(t, committed.Term.Compare(lost.Term))
+
+		standby.Restart(standby.Store)
+		network.Run(protocoltest.Interval)
+		require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
+	}
+}
+
 func TestPendingLaunchOfAnOlderRegistryIsNeitherShownNorConfirmed(t *testing.T) {
 	network, publisher := newNetwork(t, 3)
 	publisher.ReleaseCommitted()

@@ -69,6 +69,9 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 	if highest := c.known.highestTerm; highest.Configuration == term.Configuration {
 		term.Counter = highest.Counter + 1
 	}
+	if c.isLaunchConfirmed && !c.isNetworkNew {
+		term.Counter = getLaunchCounter(term.Counter, c.context.Wall)
+	}
 	c.setPhase(phaseClaiming)
 	c.termState = termState{
 		claim: signClaim(config, term), committee: committee, grants: replies{}, isWorking: true,
