@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -40,6 +41,7 @@ func (r *changingReply) ServeHTTP(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func TestDashboardShowsNothingStaleAsCurrent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const roundCount = 8
 	network := devnettest.Create(t, 1, 1)

@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -145,6 +146,7 @@ func TestBadInputHasClearErrorsAndExitStatuses(t *testing.T) {
 }
 
 func TestDevnetOutlivesANodeAndReportsItsMissingRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	directory := t.TempDir()
 	results := make(chan commandResult, 1)

@@ -21,6 +21,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -60,6 +61,7 @@ var faultSteps = []faultStep{
 }
 
 func TestRecordedRequestsKeepThePromisesThroughFaultsAndProcedures(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, time.Second)
 	r := newRecorder(n, *faultSeed)
 	f := &faultRun{operatedNetwork: n, recorder: r, backupDirectory: t.TempDir()}

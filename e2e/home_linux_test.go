@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/transport"
@@ -115,6 +116,7 @@ func TestNetworkOnOneLAN(t *testing.T) {
 }
 
 func TestPublicMemberBehindAFirewallUsesRelays(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := createHomeNetwork(t)
 	member := network.addNode(netnstest.NoNAT, nil, "--group-count=128")
 	member.host.EnableFirewall()

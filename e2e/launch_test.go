@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -45,6 +46,7 @@ func TestRestoredNetworkContinuesAfterTheLaunchCommand(t *testing.T) {
 }
 
 func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
@@ -101,6 +103,7 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 }
 
 func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
 		t.Skip("the file system provides no file IDs")
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -33,6 +34,7 @@ import (
 // These tests run the procedures of docs/procedures.md.
 
 func TestFailoverKeyRotationsAndNewLimitsUnderLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	stopLoad := n.startLoad()

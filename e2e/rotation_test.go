@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
@@ -80,6 +81,7 @@ func TestKeyRotationWaitsForVotersWithIntactDisks(t *testing.T) {
 
 // The wiped voters have lost the others' records too, so those seem never to have started.
 func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
 	n.requirePublication(1000)
@@ -102,6 +104,7 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 }
 
 func TestRotationDoesNotTakeVotersWithoutLogsForANewNetwork(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
 	n.restartNodes(nil, nil)

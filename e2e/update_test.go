@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
@@ -44,6 +45,7 @@ func (n *operatedNetwork) requireRefusal(expectedMessage string, arguments ...st
 }
 
 func TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	for _, flag := range []string{"--rotate-publisher-key", "--replace-committee"} {
@@ -86,6 +88,7 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 }
 
 func TestBaseOfARetiredCommitteeResumesPublishing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	kept := n.requirePublication(1000)
@@ -131,6 +134,7 @@ func TestRegistryKeyRotationKeepsTheActingCommittee(t *testing.T) {
 
 // Four of seven voters certify rounds, but cannot elect a publisher.
 func TestUpdateThatNoElectionCanFollowIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
@@ -141,6 +145,7 @@ func TestUpdateThatNoElectionCanFollowIsRefused(t *testing.T) {
 }
 
 func TestCommitteeReplacementRemovesOnlyNamedMembersAndLeavesEnoughCustodians(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)

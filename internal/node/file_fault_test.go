@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/daemon"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
@@ -233,6 +234,7 @@ func (r *faultRun) requireEachPayloadOnce() {
 
 // The faults cover the first start, live rounds, the recovery from a power loss and the catch-up after it.
 func TestEachFailedFileOperationKeepsThePromisesOfEachRole(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for role, index := range map[node.Role]int{node.RolePublisher: 0, node.RoleFull: 1, node.RoleMember: 4} {
 		t.Run(string(role), func(t *testing.T) {
@@ -258,6 +260,7 @@ func TestEachFailedFileOperationKeepsThePromisesOfEachRole(t *testing.T) {
 }
 
 func TestEachFailedFileOperationOnlyDelaysPruning(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	r := startFaultRun(t, 4, 16*time.Second)
 	r.fileSystem.SetHook(nil) // The other test covers the start.
 	r.startFaulty()

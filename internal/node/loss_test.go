@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -150,6 +151,7 @@ func (c *droppingConn) WriteTo(packet []byte, address net.Addr) (int, error) {
 }
 
 func TestReadDuringAnOutageOfTheOwnLinkShowsNoLoss(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 1, 1)
 	network.StartNode(network.GetOptions(0))

@@ -17,6 +17,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -111,6 +112,7 @@ func (m *faultyMember) setFirstLogReadHook(hook func() error) {
 }
 
 func TestEachFailedFileOperationCostsOnlyTime(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	member := startFaultyMember(t)
 	faults := injectCallStackFaults(member.fileSystem, 1, 2, 4)
 	_, published := member.network.Publish(8 * round.RowPayloadBytes)
@@ -138,6 +140,7 @@ func TestEachFailedFileOperationCostsOnlyTime(t *testing.T) {
 }
 
 func TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	member := startFaultyMember(t)
 	member.isDroppingSeals.Store(true)
 	sampled := member.getStatus().LatestRound + 2
@@ -157,6 +160,7 @@ func TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards(t *testing.T) 
 }
 
 func TestHangingReadIsAStoreFailure(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	member := startFaultyMember(t)
 	released := make(chan struct{})
 	releaseReads := sync.OnceFunc(func() { close(released) })

@@ -64,18 +64,21 @@ func runSeedsWithDelays(t *testing.T, bugID string, seeds ...uint64) {
 }
 
 func TestLinksTooSlowForAReleasedRoundMissNoDeadline(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	knownbug.ExpectFailure(t, "P3", runWithDelays(t, loadLinkPlan(t, "links-below-floor"), HostLayout{}))
 }
 
 // All members share one core with a seventh of the modeled speed.
 func TestMembersWithoutEnoughCPUTimeMissNoDeadline(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	hosts := HostLayout{Count: 4, DedicatedCount: 3, ComputerOptions: netmodel.ComputerOptions{CoreCount: 1, Slowdown: 7}}
 	knownbug.AllowFailure(t, "P4", runWithDelays(t, resolvePlan(t, "members = 24\nrounds = 3\nwarm_up = \"60s\""), hosts))
 }
 
 func TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	plan := resolvePlan(t, `
 members = 48

@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -57,6 +58,7 @@ func requireViolation(t *testing.T, violations []history.Violation, promise int,
 }
 
 func TestScenariosOfPastFaultsKeepThePromises(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, name := range []string{
 		"publisher-acceptance", "first-acceptance", "slow-clock", "stale-custodians", "stalling-full-custody",
 		"new-term-with-slow-clock",
@@ -85,6 +87,7 @@ func TestCheckerCatchesAnAcknowledgementAtTheRelease(t *testing.T) {
 }
 
 func TestCheckerCatchesAPublisherThatAcceptsAtTheRelease(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	violations := checkWithDefect(t, "publisher-acceptance", func(machine *protocol.Machine, event core.RoundReleased) {
 		machine.Notify(core.RoundAccepted{Header: event.Header})
 	})

@@ -159,6 +159,7 @@ func TestSchedulesThatOnceFailedKeepThePromises(t *testing.T) {
 
 // A change of the generator or of the protocol's timing must not leave this schedule without its subject.
 func TestScheduleWithACustomerReachesItsFaultsAndKeepsThePromises(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const seed = 17
 	result, err := RunText(t.Context(), AddCustomer(seed, GenerateScenarioWithLinks(seed)))

@@ -6,11 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 // At this scale a member's link has 1.04 Mbit/s. Partitioned members also learn
 // the later variant of an equivocated round first.
 func TestCombinedFaultsOnSlowLinksKeepThePromises(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	file, err := scenario.Load("../../../scenarios/combined-faults.toml")
 	require.NoError(t, err)
