@@ -77,7 +77,12 @@ func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, er
 		samples = append(samples, search.drawSample(holders))
 	}
 	search.askSources(ctx, samples...)
+	hadCheckpoint := r.getCheckpoint() != nil
 	search.askSources(ctx, search.listHoldersByRound()...)
+	if !hadCheckpoint && r.getCheckpoint() != nil {
+		// In a term without seals, the first checkpoint adds earlier rounds to listHoldersByRound.
+		search.askSources(ctx, search.listHoldersByRound()...)
+	}
 	if !search.isComplete() && search.lacksMostRecords() {
 		return nil, fmt.Errorf("%w: the nodes that answered know too few members to find the newest checkpoint", ErrUnavailable)
 	}

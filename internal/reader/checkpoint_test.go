@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -35,6 +37,27 @@ func TestNewestProofIsFoundAtOneHolderAmongStaleAndLyingNodes(t *testing.T) {
 	committed, err = r.PollCheckpoint(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, second.ID, committed.Round)
+}
+
+// While no checkpoint is known, only the holders of the newest round of a term without seals are asked.
+func TestFirstProofExtendsTheSearchToEarlierRounds(t *testing.T) {
+	n := startNetwork(t, slices.Repeat([]int{64}, 48)...)
+	first, second, third := releaseInFirstTerm(n), releaseInFirstTerm(n), releaseInFirstTerm(n)
+	sources, _ := certificate.ListSources(membership.NewDirectory(n.Records), third.Number, func(int, func(i, j int)) {})
+	for _, node := range n.Mocks {
+		switch index := slices.IndexFunc(sources, func(source *membership.Record) bool { return source.NodeID == node.Record.NodeID }); {
+		case index == 0:
+			node.Proof.Store(n.SignProof(first.ID))
+		case index < 0:
+			node.Proof.Store(n.SignProof(first.ID, second.ID))
+		}
+	}
+	// One in 11 random samples includes the node with the first proof.
+	for range 3 {
+		committed, err := openReader(t, n, 0).ReadCheckpoint(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, second.ID, committed.Round)
+	}
 }
 
 func TestNetworkWithoutACheckpointIsAnErrorAndNoEmptyList(t *testing.T) {
