@@ -74,7 +74,8 @@ func (e *Engine) findSource(query *Query) (peer *core.Peer, expectsSource bool) 
 		}
 		peer, lost = cmp.Or(peer, found.stalled), cmp.Or(lost, found.lost)
 	}
-	if lost != nil && len(query.dials) == 0 && e.trySpendDial() {
+	// Joining a pending dial needs no dial capacity.
+	if lost != nil && len(query.dials) == 0 && (e.trySpendDial() || e.context.Peers.IsDialing(lost.NodeID)) {
 		e.context.Peers.Connect(lost)
 		query.addDial(lost.NodeID)
 	}
