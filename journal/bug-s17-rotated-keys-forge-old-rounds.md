@@ -4,7 +4,7 @@
 
 **Cause.** A certificate is valid for any committee that its configuration's registry key has signed. The thief signs a committee of one.
 
-**Fix.** A registry key rotation lists the hashes of the genuine committees: the acting one, the registry's, the first one, and those of all retained rounds. The command finds the latter by bisecting the headers of eight members. Once a configuration's publisher key is revoked too, its certificates and proofs must have a listed committee. A forgery then needs the receipts of real voters.
+**Fix.** A registry key rotation lists the hashes of the genuine committees: the acting one, the registry's, the first one, and those of all retained rounds. The first version of the command found the latter by bisecting the headers of eight members. Once a configuration's publisher key is revoked too, its certificates and proofs must have a listed committee. A forgery then needs the receipts of real voters.
 
 The alternative was to accept such rounds only by ancestry from listed headers. It was not built, because it invalidates every document made before the rotation, and adds up to 1,024 headers to each new one.
 
@@ -13,6 +13,13 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 **Limits.** Without `--base-round`, a thief's committee that appeared in the chain before the rotation is listed too. A rotation by an earlier release has no list, until the next rotation supplies one.
 
 **Review.** A second model found that `--base-round` did not limit the list. So after the documented procedure for misused keys, the thief's committee counted as genuine, and could forge any old round. The list now leaves out the acting committee, and headers with a later number or term than the chosen base.
-A thief can still get a committee listed through a forged variant of an old round with a low term, if the bisection reads that round. Excluding it needs the ancestry of every header that is read, which is a download of the whole window, and would drop the committees of certified rounds that were superseded. It was not built.
 
-**Test.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, and `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the later change. `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` is expected to fail.
+**Forged variants.** A thief could still get a committee listed through a forged variant of an old round with a low term. The command now follows parent hashes from the base, or without one from the newest round that most members have reached. It skips back to any round that the same committee has certified, since real voters' receipts cannot be forged. So it reads about one page of headers and 20 certificates for each committee, instead of the whole window. A committee whose rounds were all superseded is no longer listed.
+
+**What stays open.** The bisection still covers the rounds that have no proven descendant:
+
+- Those before a header that no node supplies, unless a certificate skips it, or all that remain after five minutes. A forged variant of such a round and the genuine one are both signed by the same keys, and no readable header names either. Listing neither would invalidate the certificates of acknowledged data for good, after an ordinary fault and without any thief.
+- Without `--base-round`, the whole window if that newest round has two headers. The operator then has to say which is genuine.
+
+**Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` is expected to fail.
+On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

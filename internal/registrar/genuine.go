@@ -24,23 +24,31 @@ const (
 
 // listGenuineCommittees returns the hashes of the committees of the retained rounds, and of
 // those that may certify a round before the update arrives. If chosenBase is not zero, the
-// rounds after it and the acting committee may be a thief's, and are left out.
+// rounds after it and the acting committee may be a thief's, and are left out. A thief can also
+// sign a variant of any old round, so a header needs ancestry wherever the chain can be read.
 func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round.ID) ([]round.Hash, error) {
 	isGenuine := map[round.Hash]bool{}
 	committees := []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()}
-	var base *round.Header
+	var base, descendant *round.Header
 	if chosenBase.Number == 0 {
-		committees = append(committees, s.acting)
+		committees, descendant = append(committees, s.acting), s.findUndisputedHeader(ctx)
 	} else {
 		var err error
 		if base, err = s.readChosenHeader(ctx, chosenBase); err != nil {
 			return nil, err
 		}
-		isGenuine[base.Term.Committee] = true
+		descendant = base
 	}
 	for _, committee := range committees {
 		if committee != nil {
 			isGenuine[committee.Hash] = true
+		}
+	}
+	unproven := [][2]round.Number{{1, s.getNewestRound()}}
+	if descendant != nil {
+		unproven = [][2]round.Number{{1, s.addAncestorCommittees(ctx, descendant, isGenuine)}}
+		if base == nil {
+			unproven = append(unproven, [2]round.Number{descendant.Number, s.getNewestRound()})
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
@@ -49,7 +57,11 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round
 	errs := make([]error, min(len(ids), searchedMemberCount))
 	var searches sync.WaitGroup
 	for index := range errs {
-		searches.Go(func() { errs[index] = s.searchCommittees(ctx, ids[index], base, isGenuine) })
+		searches.Go(func() {
+			for _, rounds := range unproven {
+				errs[index] = errors.Join(errs[index], s.searchCommittees(ctx, ids[index], rounds[0], rounds[1], base, isGenuine))
+			}
+		})
 	}
 	searches.Wait()
 	if len(errs) > 0 && !slices.Contains(errs, nil) {
@@ -61,10 +73,12 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round
 	return slices.SortedFunc(maps.Keys(isGenuine), func(a, b round.Hash) int { return slices.Compare(a[:], b[:]) }), nil
 }
 
-// searchCommittees adds the committees of a member's headers to isGenuine. Within a
+// searchCommittees adds the committees of a member's headers of rounds first to last to isGenuine. Within a
 // configuration no committee acts again after its successor, so a bisection finds all.
-// Unless base is nil, headers with a later number or term are ignored.
-func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeID, base *round.Header, isGenuine map[round.Hash]bool) (err error) {
+// Unless base is nil, headers with a later term are ignored.
+func (s *memberScan) searchCommittees(
+	ctx context.Context, member identity.NodeID, first, last round.Number, base *round.Header, isGenuine map[round.Hash]bool,
+) (err error) {
 	// readTerm returns the configuration and the committee of a round, or zeros if the member lacks it.
 	readTerm := func(number round.Number) round.Term {
 		requestContext, cancel := context.WithTimeout(ctx, slowMemberTimeout)
@@ -91,11 +105,8 @@ func (s *memberScan) searchCommittees(ctx context.Context, member identity.NodeI
 			bisectRounds(middle, last, middleTerm, lastTerm)
 		}
 	}
-	last := max(s.getNewestRound(), 1)
-	if base != nil {
-		last = base.Number
+	if first = max(first, s.oldestRounds[member]); first <= last {
+		bisectRounds(first, last, readTerm(first), readTerm(last))
 	}
-	first := min(max(s.oldestRounds[member], 1), last)
-	bisectRounds(first, last, readTerm(first), readTerm(last))
 	return err
 }

@@ -2,6 +2,7 @@ package registrar
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,7 +76,59 @@ func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
 	term, stolen := round.Term{Counter: 2, Committee: round.Hash{1}}, round.Hash{2}
 	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
 	base := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, term).ID, term)
+	for _, chosenBase := range []round.ID{base.ID, {}} {
+		committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), chosenBase)
+		require.NoError(t, err)
+		require.NotContains(t, committees, stolen)
+	}
+}
+
+// hideRound makes every node lack header.
+func hideRound(n *readertest.Network, header *round.Header) {
+	for _, node := range n.Mocks {
+		node.Missing.Store(header.ID, nil)
+	}
+}
+
+// The rounds of the second committee are certified. Only a skip gets past the lost round among them.
+func TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	first, stolen, term := round.Hash{1}, round.Hash{2}, n.GetFirstTerm()
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: first})
+	for term.Counter = 2; n.GetNewestRound().Number < 300; {
+		header := n.ReleaseInTerm(n.GetNewestRound(), term)
+		if n.StoreCertificate(header); header.Number == 200 {
+			hideRound(n, header)
+		}
+	}
+	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), n.GetNewestRound())
+	require.NoError(t, err)
+	require.ElementsMatch(t, []round.Hash{first, term.Committee}, committees)
+}
+
+// Round 2, which linked the committees, is lost. Nothing then tells the two headers of round 1 apart.
+func TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	first, stolen, term := round.Hash{1}, round.Hash{2}, round.Term{Counter: 2, Committee: round.Hash{3}}
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
+	lost := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: first}).ID, term)
+	hideRound(n, lost)
+	base := n.ReleaseInTerm(lost.ID, term)
 	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), base.ID)
 	require.NoError(t, err)
+	require.Contains(t, committees, first)
 	knownbug.ExpectFailure(t, "S17", func(t testing.TB) { require.NotContains(t, committees, stolen) })
+}
+
+func TestAncestryEndsAtTheRetentionWindow(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256", Interval: time.Second, Retention: 64 * time.Second}, round.ColumnCount, round.ColumnCount)
+	term := round.Term{Counter: 1, Committee: round.Hash{1}}
+	var newest *round.Header
+	for range 100 {
+		if newest = n.ReleaseInTerm(n.GetNewestRound(), term); newest.Number <= 100-64 {
+			hideRound(n, newest)
+		}
+	}
+	require.Zero(t, scanMocks(t, n).addAncestorCommittees(t.Context(), newest, map[round.Hash]bool{}))
 }

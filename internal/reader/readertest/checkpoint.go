@@ -42,6 +42,6 @@ func (n *Network) StoreCertificate(header *round.Header) {
 	for _, node := range n.Nodes {
 		formed.Receipts = append(formed.Receipts, certificate.SignReceipt(node.PrivateKey, header, round.AllColumns()))
 	}
-	index := slices.IndexFunc(n.Mocks, func(node *Node) bool { return node.Record.Columns.Has(int(header.Number)) })
+	index := slices.IndexFunc(n.Mocks, func(node *Node) bool { return node.Record.Columns.Has(int(header.Number % round.ColumnCount)) })
 	n.Mocks[index].Certificates.Store(header.Hash, formed.Encode())
 }
