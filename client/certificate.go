@@ -66,6 +66,19 @@ func VerifyCertificates(networkPath string, document []byte) (Certification, err
 	if err != nil {
 		return Certification{}, err
 	}
+	return verifyDocument(file, document)
+}
+
+// VerifyCertificates is the function of that name, but first asks members for configuration updates,
+// so that it trusts no key that they know to be revoked. The error wraps ErrUnavailable if none answers.
+func (c *Client) VerifyCertificates(ctx context.Context, document []byte) (Certification, error) {
+	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
+		return Certification{}, err
+	}
+	return verifyDocument(c.reader.GetNetwork(), document)
+}
+
+func verifyDocument(file *network.File, document []byte) (Certification, error) {
 	bundle, err := certificate.VerifyBundle(file, document)
 	if bundle == nil {
 		return Certification{}, err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,9 @@ import (
 
 // maxDocumentBytes allows for the certificates of some 7,000 rounds.
 const maxDocumentBytes = 256 << 20
+
+// updateCheckTimeout is how long verify waits for the network before it does without.
+const updateCheckTimeout = 5 * time.Second
 
 func newCertificateCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -37,13 +41,16 @@ func newCertificateCommand() *cobra.Command {
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify FILE --network PATH",
-		Short: "Check certificates offline",
-		Long:  "Check the output of 'colonnade certificate' or of GET /v1/rounds/{number}/certificate.\nFILE may be - for standard input. The exit status is 1 unless all of it is valid.",
-		Args:  cobra.ExactArgs(1),
+		Short: "Check certificates, with or without the network",
+		Long: "Check the output of 'colonnade certificate' or of GET /v1/rounds/{number}/certificate.\n" +
+			"FILE may be - for standard input. The exit status is 1 unless all of it is valid.\n" +
+			"It first asks members for key revocations, and works offline if none answers.",
+		Args: cobra.ExactArgs(1),
 	}
 	networkPath := command.Flags().String("network", "", "path of the network file")
 	isJSON := command.Flags().Bool("json", false, "print JSON")
 	isIndexOptional := command.Flags().Bool("rounds-only", false, "accept a document of version 1, which does not prove its reference's SHA-256")
+	isOffline := command.Flags().Bool("offline", false, "contact no node, and know only the revocations in updates.bin and FILE")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *networkPath == "" {
 			return cli.NewUsageError("--network is required")
@@ -52,7 +59,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := client.VerifyCertificates(*networkPath, document)
+		result, err := verifyDocument(command, *networkPath, document, *isOffline)
 		switch isUnproven := errors.Is(err, client.ErrReferenceUnproven); {
 		case isUnproven && *isIndexOptional:
 			command.PrintErrf("Note: %v.\n", client.ErrReferenceUnproven)
@@ -79,6 +86,25 @@ func newVerifyCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// verifyDocument uses the members' configuration updates, unless isOffline is set or no member can be reached.
+func verifyDocument(command *cobra.Command, networkPath string, document []byte, isOffline bool) (client.Certification, error) {
+	if isOffline {
+		return client.VerifyCertificates(networkPath, document)
+	}
+	flags := clientFlags{networkPath: networkPath, timeout: updateCheckTimeout}
+	if reader, err := flags.openClient(); err == nil { // A sandbox may allow no socket.
+		defer reader.Close()
+		if result, err := reader.VerifyCertificates(command.Context(), document); !errors.Is(err, client.ErrUnavailable) {
+			return result, err
+		}
+	}
+	result, err := client.VerifyCertificates(networkPath, document)
+	if len(result.Rounds) > 0 {
+		command.PrintErrln("Note: no member could be asked for key revocations, so only those in updates.bin and the document are known.")
+	}
+	return result, err
 }
 
 func readDocument(input io.Reader, path string) ([]byte, error) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -16,7 +17,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -120,4 +124,31 @@ func TestSampleRefusesAWrongDigestInTermZero(t *testing.T) {
 	forged := n.Publish(0, []byte("data"))
 	forged.Digest[0]++
 	requireExit(t, 1, "SHA-256", "sample", forged.String(), "--network", n.File.Path)
+}
+
+func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+	reference := round.Reference{Round: round.ID{Number: 1}, Length: 1, Digest: sha256.Sum256([]byte{0})}
+	payload := round.IndexEntry{Namespace: "own", Reference: reference}.AppendEncoding([]byte{0})
+	header := n.ReleaseFields(round.HeaderFields{Term: n.GetFirstTerm(), DataBytes: 1, IndexBytes: len(payload) - 1}, payload)
+	n.StoreCertificate(header)
+	reference.Round = header.ID
+	status, document, stderr := runWithInput("", "certificate", reference.String(), "--output", "-", "--network", n.File.Path)
+	require.Zero(t, status, stderr)
+	requireVerdict := func(expectedStatus int, expectedMessage string, flags ...string) {
+		t.Helper()
+		status, _, stderr := runWithInput(document, append([]string{"verify", "-", "--network", n.File.Path}, flags...)...)
+		require.Equal(t, expectedStatus, status, stderr)
+		require.Contains(t, stderr, expectedMessage)
+	}
+	requireVerdict(0, "")
+
+	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{PublisherKey: identity.GetPublicKey(n.Nodes[0].PrivateKey), HasBase: true})
+	require.NoError(t, err)
+	n.Updated.Store(rotated)
+	requireVerdict(1, round.ErrRevokedKey.Error())
+	requireVerdict(0, "", "--offline")
+	n.Mocks[0].Stop()
+	requireVerdict(0, "no member could be asked")
 }
