@@ -164,3 +164,29 @@ func TestClientThatReachesOneMemberLosesNoRoundWhileTheNetworkSeals(t *testing.T
 		})
 	}
 }
+
+func TestClientWhoseClockIsAheadLosesNoRoundWhileTheNetworkSeals(t *testing.T) {
+	const clockOffset = time.Hour
+	runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+		first := n.commitEntry(round.ID{}, time.Now().Add(-clockOffset))
+		r := n.openReader(8)
+		_, err := r.ReadCheckpoint(t.Context())
+		require.NoError(t, err)
+		n.hideRound(first, 0)
+		for _, mock := range n.Mocks[1:] {
+			mock.Stop()
+		}
+		result := make(chan error, 1)
+		go func() {
+			result <- r.ConfirmAbsence(t.Context(), func() error {
+				_, err := r.ReadHeader(t.Context(), first.ID)
+				return err
+			})
+		}()
+		for ; len(result) == 0; time.Sleep(n.File.Interval) {
+			fields := round.HeaderFields{Parent: n.GetNewestRound(), Term: n.GetFirstTerm(), ReleasedAt: time.Now().Add(-clockOffset)}
+			n.StoreCertificate(n.ReleaseFields(fields, nil))
+		}
+		require.ErrorContains(t, <-result, "reaches few of its voters")
+	})
+}

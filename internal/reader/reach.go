@@ -1,6 +1,7 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -16,6 +17,8 @@ const (
 	reachSampleCount = 31
 	// A seal shows that a quorum is up for sealLifetimeIntervals after the newest release.
 	sealLifetimeIntervals = 3
+	// maxReleaseWait bounds the wait for the next release in a network with a long interval.
+	maxReleaseWait = time.Minute
 )
 
 var errPartialReach = fmt.Errorf("%w: the network seals new rounds, but this client reaches few of its voters", ErrUnavailable)
@@ -65,9 +68,9 @@ func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
 
 // checkNotSealing returns errPartialReach if the newest round is recent, and it or its parent is sealed.
 func (r *Reader) checkNotSealing(ctx context.Context) error {
-	answers, err := r.collectNewestHeaders(ctx, newestQuorum)
+	answers, err := r.collectRecentHeaders(ctx)
 	newest := round.SelectNewest(answers.headers)
-	if err != nil || newest == nil || r.scheduler.getTime().Sub(newest.ReleasedAt) > sealLifetimeIntervals*r.GetNetwork().Interval {
+	if err != nil || newest == nil {
 		return err
 	}
 	sources := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool {
@@ -78,4 +81,29 @@ func (r *Reader) checkNotSealing(ctx context.Context) error {
 		return errPartialReach
 	}
 	return context.Cause(ctx)
+}
+
+// collectRecentHeaders is collectNewestHeaders, but returns no header unless the newest is recent. The
+// local clock may be ahead, so a header is old only once no newer one has followed for a seal's lifetime.
+func (r *Reader) collectRecentHeaders(ctx context.Context) (headerAnswers, error) {
+	interval := r.GetNetwork().Interval
+	lifetime := sealLifetimeIntervals * interval
+	var first *round.Header
+	for startedAt := r.scheduler.getTime(); ; {
+		answers, err := r.collectNewestHeaders(ctx, newestQuorum)
+		newest, now := round.SelectNewest(answers.headers), r.scheduler.getTime()
+		first = cmp.Or(first, newest)
+		if err != nil || newest == nil || now.Sub(newest.ReleasedAt) <= lifetime || newest.IsNewerThan(first) {
+			return answers, err
+		}
+		if now.Sub(startedAt) > min(lifetime, maxReleaseWait) {
+			r.oldHeader.Store(first)
+		}
+		if !first.IsNewerThan(r.oldHeader.Load()) {
+			return headerAnswers{}, nil
+		}
+		if err := r.Sleep(ctx, min(interval, silentNodeDelay)); err != nil {
+			return headerAnswers{}, err
+		}
+	}
 }
