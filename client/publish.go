@@ -13,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -124,10 +125,21 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 	if len(p.StandbyURLs) > 0 {
 		return p.submitWithFailover(ctx, source, start, options)
 	}
-	if _, err := source.Seek(start, io.SeekStart); err != nil {
-		return Publication{}, err
+	postSource := func() (Publication, error) {
+		if _, err := source.Seek(start, io.SeekStart); err != nil {
+			return Publication{}, err
+		}
+		return p.postData(ctx, p.URL, source, options)
 	}
-	return p.postData(ctx, p.URL, source, options)
+	published, err := postSource()
+	// During an outage, the publisher's kernel can drop the connection with the reply. The same key gets that reply again.
+	if !errors.Is(err, syscall.ECONNRESET) || errors.Is(err, errSource) {
+		return published, err
+	}
+	if published, retryError := postSource(); retryError == nil {
+		return published, nil
+	}
+	return Publication{}, cmp.Or(ctx.Err(), err)
 }
 
 func (p Publisher) postData(ctx context.Context, url string, data io.Reader, options SubmitOptions) (published Publication, err error) {

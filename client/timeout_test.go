@@ -203,3 +203,20 @@ func TestPublisherUsesTheConfiguredDefaultClient(t *testing.T) {
 	_, err := client.Publisher{URL: "memory://first"}.Publish(t.Context(), strings.NewReader("data"))
 	require.NoError(t, err)
 }
+
+func TestResetConnectionToTheOnlyURLIsRepeatedOnceWithItsKey(t *testing.T) {
+	for resetCount, expected := range map[int]error{1: nil, 2: syscall.ECONNRESET} {
+		var keys []string
+		err := submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+			statusCode, reply, err := answerAsActive(request, 1)
+			if request.Method == http.MethodPost {
+				if keys = append(keys, request.Header.Get("Idempotency-Key")); len(keys) <= resetCount {
+					return failAfter(request, 0)
+				}
+			}
+			return statusCode, reply, err
+		})
+		require.ErrorIs(t, err, expected)
+		require.Equal(t, []string{keys[0], keys[0]}, keys)
+	}
+}

@@ -6,6 +6,8 @@
 
 **Fix.** The default is `http.DefaultClient` again, and each request sets the socket options on the connection that it gets. With one URL the timeout is a sixth longer than `FailoverTimeout`. Sending again was rejected, because a pipe cannot be read twice.
 
+**A second cause.** Another model tester still lost the reply after outages of 55 to 57 s. The publisher had closed the idle socket, and its kernel dropped it before the next retransmission. After a reset, seekable data is now sent once more with the same key (`TestResetConnectionToTheOnlyURLIsRepeatedOnceWithItsKey`). A pipe to one URL still gets the error.
+
 **Cost.** With one URL, a dropped TCP flow fails a call after about 70 s instead of 30 s. Pooled connections to the publisher keep the options. An outage of over a minute can still lose a reply ([W16](bug-w16-equal-submissions-merged.md)).
 
 **Tests.** `TestUploadConnectionLimitsRetransmission`, which had required 30 s for one URL too, and `TestPublisherUsesTheConfiguredDefaultClient`.
