@@ -8,6 +8,8 @@
 
 A lower fixed concurrency was rejected, because no value suits both a slow link and thousands of dead members.
 
-**Cost.** In a network of over 32 members, each dead member is dialed twice. That adds one timeout of 10 s to an audit for every 32 dead members.
+**The search for lost rounds** had the same mistake. At 0.25 Mbit/s, `--all-rounds` called 11 intact rounds lost, because the second read of [W74](bug-w74-audit-after-partial-outage.md) ran 32 at a time too. Failed rounds that members claim are now read again one at a time, and undecided rounds are included. If one is readable or the search times out, the audit is repeated with 8 rounds at a time instead of 256, and then with one. Replies to canceled requests filled the link for minutes, so the client first closes its connections.
 
-**Tests.** `TestAuditOnASlowLinkFailsOnlyDeadMembersAndLostRounds` and `TestClientOnASlowLinkListsEveryLiveMember` fail without the repetition. On real processes, the same audits fail no member and take 19 s and 30 s.
+**Cost.** In a network of over 32 members, each dead member is dialed twice. That adds one timeout of 10 s to an audit for every 32 dead members. A repeated audit reads rounds more slowly, and a third failure ends it with an error.
+
+**Tests.** `TestAuditOnASlowLinkFailsOnlyDeadMembersAndLostRounds` and `TestClientOnASlowLinkListsEveryLiveMember` fail without the repetition, and `TestAuditOfAllRoundsOnASlowLinkLosesNoIntactRound` without the lower concurrency or the closed connections. On real processes, the same audits fail no member and take 19 s and 30 s. The false loss showed only on real processes.

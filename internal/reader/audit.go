@@ -30,7 +30,10 @@ const (
 	clockMarginRounds, clockMarginsPerWindow = 4, 256
 )
 
-var errRoundReturned = fmt.Errorf("%w: rounds that seemed lost became readable during the audit; repeat it", ErrUnavailable)
+var (
+	errRoundReturned    = fmt.Errorf("%w: rounds that seemed lost became readable during the audit; repeat it", ErrUnavailable)
+	errIncompleteSearch = errors.New("the search for lost rounds is incomplete")
+)
 
 // AuditOptions configure Reader.Audit.
 type AuditOptions struct {
@@ -69,8 +72,9 @@ type Audit struct {
 // auditRun is the state that the checks of one audit share.
 type auditRun struct {
 	*Reader
-	options   AuditOptions
-	startedAt time.Time
+	options     AuditOptions
+	concurrency searchConcurrency
+	startedAt   time.Time
 	// committed is nil if the network has no checkpoint.
 	committed   *checkpoint.Checkpoint
 	newestRound round.Number
@@ -89,7 +93,7 @@ type auditRun struct {
 	liveMembers []*membership.Record
 	// rowReads maps a round number to its *rowRead.
 	rowReads sync.Map
-	// lostIDs maps the number of a lost round to its round.ID, if a node supplied its header.
+	// lostIDs maps the number of a lost or undecided round to its round.ID, if a node supplied its header.
 	lostIDs sync.Map
 	// earlierWindowEnd is the result of findEarlierWindowEnd.
 	earlierWindowEnd round.Number
@@ -121,14 +125,28 @@ type rowRead struct {
 // Audit reads random cells from every member, from rounds spread over the retention
 // window, and stops at a member's first failure. It finds lost rounds in the members'
 // inventories. Options.Timeout applies to each dial and each cell.
-func (r *Reader) Audit(ctx context.Context, options AuditOptions) (Audit, error) {
+func (r *Reader) Audit(ctx context.Context, options AuditOptions) (result Audit, err error) {
 	defer r.watchLink()()
-	for range maxCheckCount {
-		if result, err := r.runAudit(ctx, options); !errors.Is(err, errRoundReturned) {
-			return result, err
+	for _, concurrency := range searchConcurrencies {
+		if result, err = r.runAudit(ctx, options, concurrency); !errors.Is(err, errIncompleteSearch) {
+			break
 		}
+		r.discardPendingReplies()
 	}
-	return Audit{}, errRoundReturned
+	return result, err
+}
+
+// discardPendingReplies closes a client's connections, because the replies to canceled requests can fill its link for minutes.
+func (r *Reader) discardPendingReplies() {
+	if r.host.Store != nil {
+		return
+	}
+	r.callEngine(func(engine *fetch.Engine) {
+		peers := engine.GetContext().Peers
+		for _, peer := range slices.Clone(peers.List()) {
+			peers.Disconnect(peer.ID, "replies are no longer needed")
+		}
+	})
 }
 
 // confirmLoss reads random rounds of lost again, between two checks of this client's reach, because a
@@ -141,8 +159,22 @@ func (a *auditRun) confirmLoss(ctx context.Context, lost []round.Number) error {
 	if err := a.Sleep(ctx, dialRetryDelay); err != nil {
 		return err
 	}
+	// Concurrent reads can congest this client's link, which explains only the failure of a round that members claim.
+	isDeficient := func(number round.Number) bool { return a.inventory.getClaims(number).isDeficient() }
+	if err := a.readLostRounds(ctx, slices.DeleteFunc(slices.Clone(lost), isDeficient), 1); err != nil {
+		return err
+	}
+	deficient := slices.DeleteFunc(slices.Clone(lost), func(number round.Number) bool { return !isDeficient(number) })
+	if err := a.readLostRounds(ctx, deficient, roundWorkerCount); err != nil {
+		return err
+	}
+	return a.checkReach(ctx)
+}
+
+// readLostRounds returns errRoundReturned if one of roundWorkerCount random rounds of lost is readable.
+func (a *auditRun) readLostRounds(ctx context.Context, lost []round.Number, workerCount int) error {
 	order := a.scheduler.newRandom().Perm(len(lost))
-	err := a.RunConcurrently(ctx, min(len(lost), roundWorkerCount), roundWorkerCount, func(ctx context.Context, index int) error {
+	return a.RunConcurrently(ctx, min(len(lost), roundWorkerCount), workerCount, func(ctx context.Context, index int) error {
 		var isReadable bool
 		err := a.confirmFailure(ctx, func() bool {
 			header, err := a.readLostHeader(ctx, lost[order[index]])
@@ -154,10 +186,6 @@ func (a *auditRun) confirmLoss(ctx context.Context, lost []round.Number) error {
 		}
 		return err
 	})
-	if err != nil {
-		return err
-	}
-	return a.checkReach(ctx)
 }
 
 // readLostHeader prefers the variant that was found lost, because a stale node may supply another.
@@ -172,7 +200,7 @@ func (r *Reader) canReadFirstRow(ctx context.Context, header *round.Header) bool
 	return r.tryRequest(ctx, request) == nil && request.IsComplete()
 }
 
-func (r *Reader) runAudit(ctx context.Context, options AuditOptions) (Audit, error) {
+func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency searchConcurrency) (Audit, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	directory, err := r.mergeDirectories(ctx)
@@ -183,7 +211,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions) (Audit, err
 	if err != nil {
 		return Audit{}, err
 	}
-	a := &auditRun{Reader: r, options: options, startedAt: r.scheduler.getTime(), committed: r.getCheckpoint(), abort: abort}
+	a := &auditRun{Reader: r, options: options, concurrency: concurrency, startedAt: r.scheduler.getTime(), committed: r.getCheckpoint(), abort: abort}
 	if err := a.selectRounds(ctx); err != nil && !errors.Is(err, errNoRound) {
 		return Audit{}, err
 	}
@@ -215,17 +243,21 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions) (Audit, err
 			a.inventory.addAdvertisedClaims(record, check.inventoryIndex)
 		}
 	}
-	if err == nil {
-		result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
-	}
-	if err == nil && len(result.LostRounds) > 0 && r.client != nil {
-		err = a.confirmLoss(ctx, result.LostRounds)
-	}
 	if err != nil {
 		return Audit{}, err
 	}
+	result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
+	unrecoverable := slices.Concat(result.LostRounds, result.UndecidedRounds)
+	if err == nil && len(unrecoverable) > 0 && r.client != nil {
+		err = a.confirmLoss(ctx, unrecoverable)
+	}
+	if errors.Is(err, ErrUnavailable) && !errors.Is(err, errPartialReach) {
+		return Audit{}, fmt.Errorf("%w: %w", errIncompleteSearch, err)
+	} else if err != nil {
+		return Audit{}, err
+	}
 	getFinding := func(id identity.NodeID) coverage.Finding { return findings[id] }
-	result.UnobtainableRounds = a.listUnobtainableRounds(slices.Concat(result.LostRounds, result.UndecidedRounds))
+	result.UnobtainableRounds = a.listUnobtainableRounds(unrecoverable)
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
 	if a.newestRound > 0 && !committees.IsSealing {

@@ -25,9 +25,15 @@ const (
 	maxLostCount = 2048
 	// sealSourceCount live members are asked for the seal of a round that no checkpoint decides.
 	sealSourceCount = 32
-	// pageWorkerCount pages are checked at a time, and roundWorkerCount rounds of each.
+	// At most pageWorkerCount pages are checked at a time, and roundWorkerCount rounds of each.
 	pageWorkerCount, roundWorkerCount = 8, 32
 )
+
+// searchConcurrency is the number of pages that a lossSearch checks at a time, and of rounds of each.
+type searchConcurrency struct{ pageCount, roundCount int }
+
+// searchConcurrencies has one element for each attempt of an audit. One may fail because it congests the client's link.
+var searchConcurrencies = []searchConcurrency{{pageWorkerCount, roundWorkerCount}, {1, roundWorkerCount / 4}, {1, 1}}
 
 // roundState is what a lossSearch has found of a round.
 type roundState uint8
@@ -67,9 +73,15 @@ func (a *auditRun) findLostRounds(
 		}
 	}
 	search.pages = a.inventory.listPages(math.MaxInt64)
-	err := a.RunConcurrently(ctx, len(search.pages), pageWorkerCount, search.checkPage)
+	err := a.RunConcurrently(ctx, len(search.pages), a.concurrency.pageCount, search.checkPage)
 	if err != nil || !slices.Contains(search.states, stateLost) && !slices.Contains(search.states, stateUndecided) {
 		return []round.Number{}, []round.Number{}, err
+	}
+	for index, state := range search.states {
+		if state != stateNotLost && !rounds[index].isDeficient() {
+			a.discardPendingReplies() // The read may have timed out on a congested link.
+			break
+		}
 	}
 	newest, err := a.ReadNewestHeader(ctx)
 	if err != nil {
@@ -106,12 +118,12 @@ func (s *lossSearch) checkPage(ctx context.Context, page int) error {
 	if err != nil {
 		return err
 	}
-	return s.RunConcurrently(ctx, len(numbers), roundWorkerCount, func(ctx context.Context, index int) error {
+	return s.RunConcurrently(ctx, len(numbers), s.concurrency.roundCount, func(ctx context.Context, index int) error {
 		number := numbers[index]
 		var state roundState
 		s.runCheck(ctx, func() bool {
 			header := s.selectHeader(ctx, number, variants)
-			if state = s.checkRound(ctx, header); state == stateLost && header != nil {
+			if state = s.checkRound(ctx, header); state != stateNotLost && header != nil {
 				s.lostIDs.Store(number, header.ID)
 			}
 			return state == stateNotLost

@@ -63,3 +63,14 @@ func TestClientOnASlowLinkListsEveryLiveMember(t *testing.T) {
 		}
 	})
 }
+
+func TestAuditOfAllRoundsOnASlowLinkLosesNoIntactRound(t *testing.T) {
+	t.Parallel()
+	runOnSlowLinks(t, 0, func(ctx context.Context, _ *modelWindow, r *reader.Reader) func(*testing.T) {
+		result, err := r.Audit(ctx, reader.AuditOptions{CellCount: 1, ChecksAllRounds: true})
+		return func(t *testing.T) {
+			require.NoError(t, err)
+			require.Equal(t, []round.Number{200}, result.LostRounds)
+		}
+	})
+}
