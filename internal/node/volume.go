@@ -57,12 +57,10 @@ func (n *Node) checkStoreVolume() error {
 	return nil
 }
 
-// isRootChangeAllowed reports whether a mount whose root was recordedRoot still has its volume.
+// isRootChangeAllowed reports whether a mount whose root differs from recordedRoot still has its volume.
 // A bind mount of /mnt/disk/store has the root /store while a volume is mounted at /mnt/disk, and
-// otherwise /mnt/disk/store. So a suffix of recordedRoot is on a volume that was added.
+// otherwise /mnt/disk/store. Only the root of a file system cannot be the directory below a mount point.
 func isRootChangeAllowed(recordedRoot, currentRoot string, isStoreEmpty bool) bool {
-	if !strings.HasPrefix(recordedRoot, "/") { // Earlier releases recorded no root.
-		return currentRoot == "/" || !isStoreEmpty
-	}
-	return currentRoot == "/" || strings.HasSuffix(recordedRoot, currentRoot)
+	isRootRecorded := strings.HasPrefix(recordedRoot, "/") // Earlier releases recorded no root.
+	return currentRoot == "/" || !isRootRecorded && !isStoreEmpty
 }

@@ -115,6 +115,10 @@ func TestBindMountOfAnUnmountedVolumeIsRefusedOnAnyDevice(t *testing.T) {
 			require.NoError(t, os.RemoveAll(source))
 			require.NoError(t, openWithBindMount(), "a wiped store")
 
+			if subdirectory != "" {
+				require.ErrorContains(t, openWithNewVolume(), "not mounted at "+storePath, "an unmounted volume can also leave a suffix of the root")
+				require.NoError(t, os.Remove(recordPath))
+			}
 			require.NoError(t, openWithNewVolume(), "a disk that is added at the same path")
 			require.ErrorContains(t, openWithBindMount(), "not mounted at "+storePath, "an old store below the mount point")
 		})
