@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 const (
@@ -111,8 +112,9 @@ func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCou
 	for _, stored := range rounds {
 		for _, variant := range stored.Variants {
 			isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
-			if isPromised && variant.RowCount > 0 {
-				promised = append(promised, round.ID{Number: number, Hash: variant.Hash})
+			id := round.ID{Number: number, Hash: variant.Hash}
+			if isPromised && variant.RowCount > 0 && !store.IsRevoked(m.node.Store, m.node.GetNetwork().Parameters, id) {
+				promised = append(promised, id)
 			}
 		}
 	}

@@ -150,6 +150,15 @@ func FindVariant(source Store, id round.ID) (stored Round, variant Variant, isFo
 	return rounds[0], Variant{}, false
 }
 
+// IsRevoked reports whether source has a readable header with this ID that parameters revoke.
+func IsRevoked(source Store, parameters round.Parameters, id round.ID) bool {
+	if !parameters.IsKeyRevoked(0) {
+		return false
+	}
+	header, err := source.ReadHeader(id)
+	return err == nil && parameters.IsHeaderRevoked(header)
+}
+
 // IsMissingOrDamaged reports whether err means that the store has no valid copy, so
 // that repeating the read cannot succeed.
 func IsMissingOrDamaged(err error) bool {

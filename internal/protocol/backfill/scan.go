@@ -12,14 +12,25 @@ import (
 // listJob lists the stored rounds of a range.
 type listJob struct {
 	first, last round.Number
+	parameters  round.Parameters
 	rounds      []store.Round
-	err         error
+	// revoked holds the superseded variants that a key rotation has made invalid.
+	revoked map[round.ID]bool
+	err     error
 }
 
 func (*listJob) GetQueue() core.Queue { return core.QueueBackground }
 
 func (j *listJob) Run(resources core.Resources) {
 	j.rounds, j.err = resources.Store.ListRounds(j.first, j.last)
+	j.revoked = map[round.ID]bool{}
+	for _, stored := range j.rounds {
+		for _, variant := range stored.Variants {
+			if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); variant.IsSuperseded && store.IsRevoked(resources.Store, j.parameters, id) {
+				j.revoked[id] = true
+			}
+		}
+	}
 }
 
 func (b *Backfiller) scanAllRounds() {
@@ -75,7 +86,7 @@ func (b *Backfiller) startScan() {
 			stale = older
 		}
 	}
-	job := &listJob{first: stale.staleFirst, last: stale.staleLast}
+	job := &listJob{first: stale.staleFirst, last: stale.staleLast, parameters: b.context.Config.Parameters}
 	stale.staleFirst, stale.staleLast, v.isScanning = 0, 0, true
 	b.context.StartJob(job, func() {
 		v.isScanning, v.isOldestNext = false, !v.isOldestNext && len(job.rounds) == 0
@@ -91,7 +102,7 @@ func (b *Backfiller) startScan() {
 			if len(job.rounds) > 0 && job.rounds[0].Number == number {
 				stored, job.rounds = job.rounds[0], job.rounds[1:]
 			}
-			b.updateEntry(stored)
+			b.updateEntry(stored, job.revoked)
 		}
 		b.scheduleTasks()
 		b.startScan()
@@ -103,7 +114,7 @@ func isPromised(variant store.Variant) bool {
 }
 
 // compareRound returns what a stored round lacks, as complete, header missing or queued.
-func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
+func (b *Backfiller) compareRound(stored store.Round, revoked map[round.ID]bool) (deficit entry) {
 	if !b.isRetained(stored.Number) || len(stored.Variants) == 0 && b.table.HasLiveVariant(stored.Number) {
 		return deficit
 	}
@@ -112,7 +123,7 @@ func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 		return entry{state: stateHeaderMissing, missingCount: uint16(advertised.Len())}
 	}
 	for _, variant := range stored.Variants {
-		if b.table.IsLive(round.ID{Number: stored.Number, Hash: variant.Hash}) {
+		if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); revoked[id] || b.table.IsLive(id) {
 			continue
 		}
 		if missing := advertised.Subtract(variant.Columns); variant.RowCount > 0 {
@@ -136,9 +147,9 @@ func (b *Backfiller) compareRound(stored store.Round) (deficit entry) {
 	return deficit
 }
 
-func (b *Backfiller) updateEntry(stored store.Round) {
+func (b *Backfiller) updateEntry(stored store.Round, revoked map[round.ID]bool) {
 	number := stored.Number
-	previous, next := b.inventory.getEntry(number), b.compareRound(stored)
+	previous, next := b.inventory.getEntry(number), b.compareRound(stored, revoked)
 	switch {
 	case next.state == stateHeaderMissing && previous.state == stateHeaderRequested,
 		next.state == stateQueued && previous.state == stateStarted,

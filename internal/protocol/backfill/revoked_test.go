@@ -1,0 +1,44 @@
+package backfill_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+)
+
+func TestLostRoundThatARotationRevokedIsNotMissing(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 4)
+	publisher, member := network.NewSigner(network.Publisher), network.Members[0]
+	base, lost := publisher.ReleaseCertified(), publisher.ReleaseCertified()
+	certificate, err := publisher.Store.ReadCertificate(lost.ID)
+	require.NoError(t, err)
+	protocoltest.KillAll(network.Nodes...)
+	for _, node := range network.Nodes[1:] {
+		protocoltest.RestartWithDisk(node, storetest.NewMemory())
+		require.NoError(t, node.Store.Commit(network.GetRound(base).GetBatch(round.AllColumns()), store.Batch{Header: lost, Certificate: certificate}))
+	}
+	network.Run(time.Minute)
+	require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+
+	protocoltest.KillAll(network.Nodes...)
+	require.NoError(t, network.SignUpdate(networkfile.Change{PublisherKey: identity.GetPublicKey(member.Key), HasBase: true, BaseHeader: base.Encode()}))
+	term := round.Term{Configuration: 1, Counter: base.Term.Counter + 1, Committee: base.Term.Committee}
+	successor, err := round.HeaderFields{NetworkID: base.NetworkID, Parent: base.ID, Term: term, ReleasedAt: lost.ReleasedAt.Add(time.Minute)}.Sign(member.Key)
+	require.NoError(t, err)
+	for _, node := range network.Nodes[1:] {
+		require.NoError(t, node.Store.Commit(store.Batch{Header: successor}))
+		protocoltest.RestartWithDisk(node, node.Store)
+	}
+	network.Run(time.Minute)
+	require.Equal(t, successor.ID, member.Machine.NewestHeader.ID)
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+	require.False(t, member.Machine.Backfill.NeedsDownload(lost.Number), "the loss monitor reads the rounds that need a download")
+}
