@@ -53,6 +53,11 @@ func TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline(t *testing.T) {
 	runSeedsWithDelays(t, "P35", 1910052, 1910211)
 }
 
+func TestPartitionDuringARebuildWithoutHubsMissesNoDeadline(t *testing.T) {
+	t.Parallel()
+	runSeedsWithDelays(t, "P5", 920066)
+}
+
 func runSeedsWithDelays(t *testing.T, bugID string, seeds ...uint64) {
 	longtest.SkipUnlessEnabled(t)
 	for _, seed := range seeds {
