@@ -1,4 +1,4 @@
-# W79: restored members confirm each other's old custody (open)
+# W79: restored members confirmed each other's old custody
 
 **Found by** a model's sweep, in the ordinary seed 912112. It also fails at d6ef96c.
 
@@ -6,8 +6,12 @@
 
 **Cause.** [A rise](bug-w25-custody-rise-lost.md) and a record check each need a majority of the same sample, so some member is in both. That member may have been restored too. Here 8 of the first 15 were, and their replies ended the check.
 
-**Why it is open.** It was found too late for an attempt. A summary could say whether its sender has finished its own record check. A majority without such senders would then need the largest sample. That changes a message and every cold start.
+**Fix.** A summary says whether its sender has, since its start, heard most of its own sample and downloaded their newer records. Below the largest sample, only such senders count. A majority of the largest sample counts as before, so any live majority still ends the check.
+The flag cannot mean that the sender's own record check has ended, because in a cold start all members would then wait for each other.
 
-**What limits it.** The node recovers the rise once it reaches a member that has the record.
+**Cost.** Summaries have up to five more bytes during a start, and a connection from that time carries one more summary and record. After a cold start, the check takes one more exchange. Members of earlier releases always count.
 
-**Test.** `TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample` is expected to fail, and requires that recovery.
+**Limit.** A record that is on no reachable disk cannot be recovered. A wrong confirmation now needs the restored and isolated nodes to be most of the largest sample, which in a network of up to 128 is most members, or most of nine small samples at once.
+With 17 of 98 restored, the hypergeometric chance for one sample of 15 is below 0.001.
+
+**Test.** `TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample` failed before the fix, and so did the seed.

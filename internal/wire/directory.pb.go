@@ -56,8 +56,13 @@ type DirectorySummary struct {
 	NewestRound uint64 `protobuf:"varint,13,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
 	// The custody count in the receiver's record on the sender's disk, or 0. Earlier releases omit it.
 	StoredGroupCount *uint32 `protobuf:"varint,14,opt,name=stored_group_count,json=storedGroupCount,proto3,oneof" json:"stored_group_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set until most of the sender's sample have replied since its start, and it has downloaded their
+	// newer records. The first summary without it carries receiver_record again. Earlier releases omit it.
+	IsDirectoryUnchecked bool `protobuf:"varint,15,opt,name=is_directory_unchecked,json=isDirectoryUnchecked,proto3" json:"is_directory_unchecked,omitempty"`
+	// Set while the sender's record check is unfinished. It asks for a summary once is_directory_unchecked ends.
+	IsRecordUnconfirmed bool `protobuf:"varint,16,opt,name=is_record_unconfirmed,json=isRecordUnconfirmed,proto3" json:"is_record_unconfirmed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *DirectorySummary) Reset() {
@@ -186,6 +191,20 @@ func (x *DirectorySummary) GetStoredGroupCount() uint32 {
 		return *x.StoredGroupCount
 	}
 	return 0
+}
+
+func (x *DirectorySummary) GetIsDirectoryUnchecked() bool {
+	if x != nil {
+		return x.IsDirectoryUnchecked
+	}
+	return false
+}
+
+func (x *DirectorySummary) GetIsRecordUnconfirmed() bool {
+	if x != nil {
+		return x.IsRecordUnconfirmed
+	}
+	return false
 }
 
 // RegistryRequest asks for the newest registry. The answer is RegistryPage messages.
@@ -602,7 +621,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xd5\x04\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xbf\x05\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -618,7 +637,9 @@ const file_directory_proto_rawDesc = "" +
 	"\x14changed_fingerprints\x18\v \x03(\x06R\x13changedFingerprints\x12-\n" +
 	"\x12configuration_hash\x18\f \x01(\x06R\x11configurationHash\x12!\n" +
 	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\x121\n" +
-	"\x12stored_group_count\x18\x0e \x01(\rH\x00R\x10storedGroupCount\x88\x01\x01B\x15\n" +
+	"\x12stored_group_count\x18\x0e \x01(\rH\x00R\x10storedGroupCount\x88\x01\x01\x124\n" +
+	"\x16is_directory_unchecked\x18\x0f \x01(\bR\x14isDirectoryUnchecked\x122\n" +
+	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmedB\x15\n" +
 	"\x13_stored_group_count\"M\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +

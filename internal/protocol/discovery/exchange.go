@@ -69,6 +69,10 @@ type peerState struct {
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
 	hasState bool
+	// isDirectoryUnchecked and isRecordUnconfirmed are from the peer's last summary.
+	isDirectoryUnchecked, isRecordUnconfirmed bool
+	// hasSentUnchecked is IsDirectoryUnchecked of the last summary to the peer.
+	hasSentUnchecked bool
 	// storedGroupCount is from the peer's last summary, and sentGroupCount from the last to the peer.
 	storedGroupCount  *uint32
 	sentGroupCount    int
@@ -200,7 +204,8 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	summary := &wire.DirectorySummary{
 		RegistryHead: e.replica.registry.GetHead().Encode(), Digest: e.replica.getDigest(), ExpectsReply: expectsReply,
 		RecordCount: uint32(e.replica.recordCount), ConfigurationVersion: e.context.Config.GetConfigurationVersion(),
-		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(),
+		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(), IsRecordUnconfirmed: e.advertiser.stage != stageConfirmed,
+		IsDirectoryUnchecked: !e.recordCheck.isDirectoryChecked,
 	}
 	if expectsReply {
 		remote.polledUntil = e.context.Now + pollLifetime
@@ -218,9 +223,12 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 		summary.ChangedBuckets, summary.ChangedFingerprints = splitChanges(changes)
 	}
 	remote.listedCount = e.replica.totalCount
+	if !remote.hasSentFirst || remote.hasSentUnchecked && !summary.IsDirectoryUnchecked {
+		summary.ReceiverRecord = e.replica.getRecord(remote.peer).Encode()
+	}
+	remote.hasSentUnchecked = summary.IsDirectoryUnchecked
 	if !remote.hasSentFirst {
 		remote.hasSentFirst, summary.IsFirst = true, true
-		summary.ReceiverRecord = e.replica.getRecord(remote.peer).Encode()
 		summary.NewestRound = e.context.NewestRound
 	}
 	if own := e.advertiser.durable.Record; own != remote.sentRecord {
@@ -244,9 +252,17 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		remote.polledUntil = e.context.Now + pollLifetime
 		remote.subscribedUntil = remote.polledUntil
 	}
+	remote.isRecordUnconfirmed = summary.IsRecordUnconfirmed
 	// The reply goes first, so that it shows the peer's record as it was stored.
-	if summary.ExpectsReply || !remote.hasSentFirst {
+	if summary.ExpectsReply || !remote.hasSentFirst || e.recordCheck.isReportDue(remote) {
 		e.sendSummary(remote, false)
+	}
+	if remote.isDirectoryUnchecked && !summary.IsDirectoryUnchecked {
+		if _, err := e.checkRecord(remote, summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
+			return err
+		}
+		remote.isDirectoryUnchecked = false
+		e.recovery.checkCompletion()
 	}
 	if summary.IsFirst && !remote.isNode {
 		if e.isTrusted(remote.peer) {
@@ -256,6 +272,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 			return err
 		}
 		remote.isNode, remote.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
+		remote.isDirectoryUnchecked = summary.IsDirectoryUnchecked
 		e.recovery.checkCompletion()
 	}
 	if remote.nextRecordCheckAt <= e.context.Now {

@@ -92,6 +92,7 @@ func (p *puller) startPull() time.Duration {
 	}
 	source := p.selectSource()
 	if source == nil {
+		p.recordCheck.checkDirectory()
 		return 0
 	}
 	if p.needsNewSummary(source) {

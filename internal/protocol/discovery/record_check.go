@@ -15,17 +15,24 @@ const sampleGrowthInterval = 8 * time.Second
 // sample of the registry's other members have shown their copy of it. Time
 // only makes the sample larger. A larger sample contains the smaller ones, so an
 // isolated minority cannot succeed by drawing again.
+//
+// By chance, a minority of restored nodes can be most of one small sample. So below maxSampleSize,
+// a member counts only once it has checked its directory against most of its own sample.
 type recordCheck struct {
 	*exchange
 	// registry is that of the last check.
 	registry   *membership.Registry
 	sampleSize int
 	grownAt    time.Duration
-	hasReplied map[identity.NodeID]bool
+	// hasCheckedReply is the subset of hasReplied with a summary without IsDirectoryUnchecked.
+	hasReplied, hasCheckedReply map[identity.NodeID]bool
+	// hasReplyMajority is set once hasReplied has most of a sample, and
+	// isDirectoryChecked once no peer has further records after that.
+	hasReplyMajority, isDirectoryChecked bool
 }
 
 func newRecordCheck(e *exchange) recordCheck {
-	return recordCheck{exchange: e, sampleSize: minSampleSize, hasReplied: map[identity.NodeID]bool{}}
+	return recordCheck{exchange: e, sampleSize: minSampleSize, hasReplied: map[identity.NodeID]bool{}, hasCheckedReply: map[identity.NodeID]bool{}}
 }
 
 // knowsStartedMembers reports whether a member without a record has never started: no peer has
@@ -39,26 +46,49 @@ func (c *recordCheck) knowsStartedMembers() bool {
 		}
 		committee = c.context.Proof.Committee
 	}
-	return c.context.NewestHeader != nil && c.puller.active == nil && !c.puller.isGrowing() && !c.puller.hasLiveSource() &&
+	return c.context.NewestHeader != nil && c.puller.isIdle() && !c.puller.isGrowing() &&
 		committee.GetQuorumStatus(c.context.Directory, func(*membership.Record) bool { return true }).Margin >= 0
 }
 
-func (c *recordCheck) hasMajority(members memberSample) bool {
+func (c *recordCheck) collectReplies(members memberSample) {
 	for _, id := range members {
 		if remote := c.peerStates[id]; remote != nil && remote.isNode {
-			c.hasReplied[id] = true
+			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || !remote.isDirectoryUnchecked
 		}
 	}
+	c.hasReplyMajority = c.hasReplyMajority || c.hasMajority(members, c.hasReplied) || members.hasMajority(maxSampleSize, c.hasReplied)
+}
+
+func (c *recordCheck) hasMajority(members memberSample, isCounted map[identity.NodeID]bool) bool {
 	for size := minSampleSize; size <= c.sampleSize; size = 2*size + 1 {
-		if members.hasMajority(size, c.hasReplied) {
+		if members.hasMajority(size, isCounted) {
 			return true
 		}
 	}
 	return false
 }
 
+// isReportDue reports whether the record check of remote awaits a summary without IsDirectoryUnchecked.
+func (c *recordCheck) isReportDue(remote *peerState) bool {
+	return c.isDirectoryChecked && remote.hasSentUnchecked && remote.isRecordUnconfirmed
+}
+
+// checkDirectory sets isDirectoryChecked when it is due, and tells the peers that await it.
+func (c *recordCheck) checkDirectory() {
+	if c.isDirectoryChecked || !c.hasReplyMajority || !c.puller.isIdle() {
+		return
+	}
+	c.isDirectoryChecked = true
+	for _, remote := range c.orderedPeers {
+		if c.isReportDue(remote) {
+			c.sendSummary(remote, false)
+		}
+	}
+}
+
 // checkCompletion finishes the record check, or else dials the members that it lacks.
 func (c *recordCheck) checkCompletion() {
+	defer c.checkDirectory()
 	if c.advertiser.stage == stageConfirmed || c.replica.registry == nil {
 		return
 	}
@@ -73,13 +103,14 @@ func (c *recordCheck) checkCompletion() {
 	if c.replica.recordCount < len(c.registry.ListMembers()) && c.knowsStartedMembers() {
 		members = c.sampler.getStartedSample()
 	}
-	if c.hasMajority(members) && c.advertiser.stage == stageUnconfirmed {
-		c.hasReplied = nil
+	c.collectReplies(members)
+	if c.advertiser.stage == stageUnconfirmed && (c.hasMajority(members, c.hasCheckedReply) || members.hasMajority(maxSampleSize, c.hasReplied)) {
+		c.hasReplied, c.hasCheckedReply = nil, nil
 		c.advertiser.setStage(stageConfirmed)
 		return
 	}
 	for _, id := range members.getPrefix(c.sampleSize) {
-		if !c.hasReplied[id] {
+		if !c.hasCheckedReply[id] {
 			c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
 		}
 	}

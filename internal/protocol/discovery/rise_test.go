@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -138,9 +137,7 @@ func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
 		node.restartWithDisk(disks[node])
 	}
 	c.runFor(time.Minute)
-	knownbug.ExpectFailure(t, "W79", func(t testing.TB) {
-		require.True(t, n.context.IsCustodyUnconfirmed || n.getPromisedCount() == 24)
-	})
+	require.True(t, n.context.IsCustodyUnconfirmed)
 	startNodes(others[8:]...)
 	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }

@@ -98,6 +98,8 @@ func (p *puller) hasLiveSource() bool {
 	})
 }
 
+func (p *puller) isIdle() bool { return p.active == nil && !p.hasLiveSource() }
+
 // getRank returns how urgent a pull from remote is, or 0 if none is due.
 func (p *puller) getRank(remote *peerState) int {
 	switch {
