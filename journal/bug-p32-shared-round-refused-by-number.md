@@ -1,13 +1,15 @@
-# P32: a stored column is `backfilling` by number after a failover (open)
+# P32: a stored column was `backfilling` by number after a failover
 
-**Found by** a model's sweep at d6ef96c, in the ordinary seeds 910644 and 911510. The slow-link seeds 1910546 and 1910978 have the same violation.
+**Found by** a model's sweep at d6ef96c, in the ordinary seeds 910644 and 911510. The slow-link seeds 1910546, 1910978 and 1911201 had the same violation.
 
-**How it showed.** A partition with a deposed publisher ended. For a few seconds, a node answered `backfilling` to reads by number of a round that it stored, and that was part of the chain. Promise 3 allows that answer only for a missing copy.
+**How it showed.** A partition with a deposed publisher ended. A node answered `backfilling` to reads by number of a round that it stored, and that was part of the chain. Promise 3 allows that answer only for a missing copy.
 
-**Cause.** This is the cost of the fix of [W11](bug-w11-superseded-by-number.md). The node had a header of the new term, but not its parent, and no seal for the round. It could not yet know that both branches share that round. A build that logged `View.UnprovenRounds` confirmed this for both ordinary seeds.
+**Cause.** It came from the fix of [W11](bug-w11-superseded-by-number.md). The node had a header of the new term, but not its parent, and no seal for the round. It could not yet know that both branches share that round. In the traced nodes of both ordinary seeds, that lasted about a second.
 
-**Why it is open.** The node has the same stored headers in W11, where serving is a wrong answer. Holding the request until the parent arrives would turn the refusal into a timeout when it does not arrive; that was not built. The checker was left strict.
+**Fix.** A read by number of such a round waits for the parent, over the peer protocol and over HTTP. Other requests of the same peer go ahead. The checker is unchanged, and all five seeds pass.
 
-**What limits it.** Reads by header hash are served. The refusals end when the parent arrives.
+**Cost.** Such a read takes up to 5 s longer. Nodes and the Go client read columns by hash, so they never wait.
 
-**Test.** `TestSharedRoundBelowAMissingParentIsServedByNumber` is expected to fail, and requires both limits.
+**Limit.** If the node has had unproven rounds for 5 s, it answers `backfilling` at once. It then has the same headers as in W11, where serving is a wrong answer, and a longer wait would become a timeout. Promise 3 prescribes that answer where proof is lacking.
+
+**Tests.** `TestSharedRoundBelowAMissingParentIsServedByNumber` and `TestReadByNumberWaitsForAMissingParent` fail without the fix. `TestReadByNumberIsRefusedIfTheParentDoesNotArrive` checks the limit.

@@ -10,6 +10,6 @@ A model tester found this bug.
 
 A member that has not yet received the chain's header just above its own branch cannot know that the branch is superseded. It still answers with it, but counts the headers in between as missing.
 
-**Cost.** Unsealed rounds that both branches share are `backfilling` by number until the parent arrives.
+**Cost.** Unsealed rounds that both branches share cannot be read by number until the parent arrives, so [such reads wait](bug-p32-shared-round-refused-by-number.md).
 
 **Test.** `TestRoundsBelowAMissingParentAreMissingUntilTheChainReplacesThem` failed before the fix.

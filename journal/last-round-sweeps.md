@@ -20,8 +20,8 @@ Each seed is listed by its first violation. None of those is a loss or a wrong b
 | First violation | Seeds | Cause |
 |---|---|---|
 | A smaller advertised set | 1910042, 1910166 | [W69](bug-w69-disk-from-a-pending-rise.md), from the fix of W25. Fixed. |
-| The same, and then `not_custodied` | 912112 | [W79](bug-w79-restored-sample.md). Open. |
-| `backfilling` for a stored column | 910644, 911510; not traced: 1910546, 1910978, 1911201 | [P32](bug-p32-shared-round-refused-by-number.md), from the fix of W11. Open. |
+| The same, and then `not_custodied` | 912112 | [W79](bug-w79-restored-sample.md). Fixed. |
+| `backfilling` for a stored column | 910644, 911510; not traced: 1910546, 1910978, 1911201 | [P32](bug-p32-shared-round-refused-by-number.md), from the fix of W11. Fixed. |
 | Sampled, but pending for too long | 1910035, 1910052, 1910092, 1910211, 1910421; not traced: 1910438, 1910630, 1910742 | [P35](bug-p35-starved-record-check.md), from the fixes of W26 and W44. Partly fixed. |
 | No accepted round | 1910792 | No bug. The only publisher left reached 55 of 96 voters, and an election needs 58, as at 81e0f60. |
 | Late custody or sampling | 18 at d6ef96c, and 6 afterwards | Not traced. The symptoms are those of [P2](bug-p2-slow-link-deadlines.md) and [P3](bug-p3-links-below-the-floor.md). Many members are late in 1910189, 1910684 and 1911087. |

@@ -17,6 +17,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
+const proofPollInterval = 50 * time.Millisecond
+
 // The refusals of ReadHeader and ReadColumn.
 var (
 	ErrBackfilling  = errors.New("node has no good copy yet and is fetching one")
@@ -161,7 +163,7 @@ func (n *Node) findRound(view serving.View, number round.Number) (store.Round, e
 // ReadHeader returns a stored header or a refusal. A zero id.Hash selects the
 // chain's variant.
 func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, error) {
-	view, err := n.getView(ctx)
+	view, err := n.waitForView(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -186,10 +188,10 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 // ReadColumn returns a whole column from the node's own disk or a refusal, by
 // the rules that apply to peers. id is as in ReadHeader.
 func (n *Node) ReadColumn(ctx context.Context, id round.ID, column int) (round.Chunk, error) {
-	view, err := n.getView(ctx)
+	view, err := n.waitForView(ctx, id)
 	if err == nil && view.IsCustodyUnconfirmed && !custody.GetColumns(view.NodeID, view.Custody.GetCount(id.Number)).Has(column) {
 		if err = n.WaitForCustody(ctx); err == nil {
-			view, err = n.getView(ctx)
+			view, err = n.waitForView(ctx, id)
 		}
 	}
 	if err != nil {
@@ -216,6 +218,21 @@ func (n *Node) ReadColumn(ctx context.Context, id round.ID, column int) (round.C
 func (n *Node) getView(ctx context.Context) (view serving.View, err error) {
 	err = n.Inspect(ctx, func(machine *protocol.Machine) { view = machine.Serving.GetView() })
 	return view, err
+}
+
+// waitForView is getView, but delays a read of id by number while the round's stored headers await their proof.
+func (n *Node) waitForView(ctx context.Context, id round.ID) (view serving.View, err error) {
+	for {
+		isAwaited := false
+		err = n.Inspect(ctx, func(machine *protocol.Machine) {
+			view = machine.Serving.GetView()
+			isAwaited = id.Hash == (round.Hash{}) && machine.Headers.IsProofAwaited(store.Range{First: id.Number, Last: id.Number})
+		})
+		if err != nil || !isAwaited {
+			return view, err
+		}
+		time.Sleep(proofPollInterval)
+	}
 }
 
 // requestRepair ignores the reader's context, because the store reports damage only once.

@@ -43,8 +43,10 @@ type Syncer struct {
 	// parentSearches is keyed by the header whose parent is being searched for.
 	parentSearches map[round.ID]*parentSearch
 	unprovenRounds []store.Range
-	soughtHeaders  []soughtHeader
-	evidenceQueue  []queuedEvidence
+	// proofTimer runs for ProofTimeout from when unprovenRounds stops being empty.
+	proofTimer    *core.Timer
+	soughtHeaders []soughtHeader
+	evidenceQueue []queuedEvidence
 	// unreported holds the conflicts that await EquivocationRecorded.
 	unreported []core.EquivocationDetected
 	// missCounts counts the requests for each header that has not arrived.

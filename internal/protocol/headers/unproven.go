@@ -2,6 +2,7 @@ package headers
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -13,18 +14,39 @@ const (
 	// maxBisectionCount bounds the rounds that one search for changes of the term reads.
 	maxBisectionCount  = 1024
 	unprovenPageRounds = 256
+	// ProofTimeout bounds how long reads by number wait for a missing parent. It is half of a client's timeout.
+	ProofTimeout = 5 * time.Second
 )
+
+// AwaitedProofsChanged is a notice that results of IsProofAwaited may have changed.
+type AwaitedProofsChanged struct{ core.EventMarker }
 
 // ListUnprovenRounds returns the rounds whose stored headers may all be superseded, because the
 // chain names a missing parent above them. The caller must not modify the result.
 func (s *Syncer) ListUnprovenRounds() []store.Range { return s.unprovenRounds }
 
+// IsProofAwaited reports whether a read of rounds by number should wait. It should if some of them are
+// unproven, unless the node has had unproven rounds for ProofTimeout.
+func (s *Syncer) IsProofAwaited(rounds store.Range) bool {
+	return s.proofTimer.IsPending() && slices.ContainsFunc(s.unprovenRounds, func(unproven store.Range) bool {
+		return unproven.First <= rounds.Last && rounds.First <= unproven.Last
+	})
+}
+
 func (s *Syncer) updateUnprovenRounds() {
+	wasProven := len(s.unprovenRounds) == 0
 	s.unprovenRounds = nil
 	for _, search := range s.parentSearches {
 		if search.unproven.Last > 0 {
 			s.unprovenRounds = append(s.unprovenRounds, search.unproven)
 		}
+	}
+	if s.proofTimer.IsPending() {
+		s.context.Notify(AwaitedProofsChanged{})
+	}
+	if wasProven && len(s.unprovenRounds) > 0 {
+		s.proofTimer.Stop()
+		s.proofTimer = s.context.After(ProofTimeout, func() { s.context.Notify(AwaitedProofsChanged{}) })
 	}
 }
 

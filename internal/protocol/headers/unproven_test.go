@@ -6,9 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -60,26 +60,43 @@ func TestRoundsBelowAMissingParentAreMissingUntilTheChainReplacesThem(t *testing
 	require.Zero(t, missingCount)
 }
 
-// Both branches share the unsealed round 1. The member lacks the chain's round 2, which would show that.
-func TestSharedRoundBelowAMissingParentIsServedByNumber(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 2, 0)
+// startBelowMissingParent starts a member with round 1, which both branches share, and the superseded round 2.
+// It lacks the chain's round 2, which would show that. The returned peer has it, and is down.
+func startBelowMissingParent(t *testing.T) (network *protocoltest.Network, client *protocoltest.Client, peer *engine.Node, shared round.ID) {
+	network = protocoltest.NewNetwork(t, 2, 0)
 	network.Run(time.Millisecond)
 	member, peer, config := network.Members[0], network.Members[1], network.Publisher.Machine.Config
 	protocoltest.KillAll(network.Nodes...)
 	superseded := signBranch(t, config, 1, round.ID{}, 2)
-	shared := superseded[0]
-	chain := signBranch(t, config, 2, shared.Header.ID, 2)
-	require.NoError(t, member.Store.Commit(shared, superseded[1], chain[1]))
-	require.NoError(t, peer.Store.Commit(shared, chain[0], chain[1]))
-	requireServed := func(t testing.TB, id round.ID) {
-		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, readOwnColumn(member, id).Status)
-	}
+	shared = superseded[0].Header.ID
+	chain := signBranch(t, config, 2, shared, 2)
+	require.NoError(t, member.Store.Commit(superseded[0], superseded[1], chain[1]))
+	require.NoError(t, peer.Store.Commit(superseded[0], chain[0], chain[1]))
 	member.Start()
-	network.Run(time.Second)
-	requireServed(t, shared.Header.ID)
-	knownbug.ExpectFailure(t, "P32", func(t testing.TB) { requireServed(t, round.ID{Number: 1}) })
+	return network, network.ConnectClients(member, 1)[0], peer, shared
+}
+
+func TestSharedRoundBelowAMissingParentIsServedByNumber(t *testing.T) {
+	network, client, peer, shared := startBelowMissingParent(t)
+	byNumber := client.RequestColumns(1, 1, round.NewColumnSet(0))
+	client.Send(&wire.ColumnsRequest{RequestId: byNumber + 1, FirstRound: 1, RoundCount: 1, HeaderHash: shared.Hash[:], Columns: round.NewColumnSet(0).Encode()})
+	network.Run(500 * time.Millisecond)
+	require.Len(t, client.Results, 1, "only the read by hash is answered at once")
+	require.Equal(t, byNumber+1, client.Results[0].RequestId)
 
 	peer.Start()
-	network.Run(protocoltest.Interval)
-	requireServed(t, round.ID{Number: 1})
+	client.WaitForResults(2, headers.ProofTimeout)
+	for _, result := range client.Results {
+		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, result.Status)
+	}
+}
+
+func TestReadByNumberIsRefusedIfTheParentDoesNotArrive(t *testing.T) {
+	network, client, _, _ := startBelowMissingParent(t)
+	columns := round.NewColumnSet(network.Members[0].Machine.GetCustodyColumns(2).List()[0])
+	for index, timeout := range []time.Duration{headers.ProofTimeout + time.Second, time.Second} {
+		client.RequestColumns(2, 1, columns)
+		client.WaitForResults(index+1, timeout)
+		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING, client.Results[index].Status)
+	}
 }

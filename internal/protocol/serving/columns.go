@@ -8,6 +8,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -82,14 +83,21 @@ func (r *request) rewindCursor() {
 	r.replies, r.unsentBytes = nil, 0
 }
 
-// getNextRequest returns the oldest request with columns left to read, or nil.
-func (r *reader) getNextRequest() *request {
-	for _, request := range r.requests {
-		if !request.cursor.remaining.IsEmpty() {
+// getNextRequest returns the reader's oldest request with columns that can be read now, or nil.
+func (s *Server) getNextRequest(reader *reader) *request {
+	for _, request := range reader.requests {
+		if !request.cursor.remaining.IsEmpty() && !s.isAwaitingProof(request) {
 			return request
 		}
 	}
 	return nil
+}
+
+// isAwaitingProof reports whether request names rounds by number whose headers may be superseded.
+func (s *Server) isAwaitingProof(request *request) bool {
+	message := request.message
+	remaining := store.Range{First: request.cursor.round.Number, Last: message.FirstRound + uint64(message.RoundCount) - 1}
+	return len(message.HeaderHash) == 0 && !request.isThrottled && s.syncer.IsProofAwaited(remaining)
 }
 
 type columnResult struct {

@@ -118,6 +118,12 @@ func (s *Server) HandleEvent(event core.Event) {
 		}
 	case core.PeerDisconnected:
 		s.removeReader(event.Peer)
+	case headers.AwaitedProofsChanged:
+		for _, peer := range s.context.Peers.List() {
+			if reader := s.readers[peer.ID]; reader != nil {
+				s.scheduleReader(reader)
+			}
+		}
 	case RepairNeeded:
 		if event.UnseenHash != (round.Hash{}) {
 			s.syncer.SeekHeader(round.ID{Number: event.Number, Hash: event.UnseenHash})
@@ -152,7 +158,7 @@ func (s *Server) addMetadataRequest(peer identity.NodeID, request wire.Control) 
 }
 
 func (s *Server) scheduleReader(reader *reader) {
-	hasWork := len(reader.metadataRequests) > 0 || reader.getNextRequest() != nil
+	hasWork := len(reader.metadataRequests) > 0 || s.getNextRequest(reader) != nil
 	if hasWork && reader.state == readerIdle && !reader.isSuspended && reader.unsentBytes < readBatchBytes {
 		reader.state = readerReady
 		reader.group.ready = append(reader.group.ready, reader)
@@ -192,7 +198,7 @@ func (s *Server) startRead(reader *reader) {
 	var sendReply func() (delay time.Duration)
 	if len(reader.metadataRequests) > 0 {
 		job, sendReply = s.prepareMetadataRead(reader)
-	} else if request := reader.getNextRequest(); request != nil {
+	} else if request := s.getNextRequest(reader); request != nil {
 		job, sendReply = s.prepareColumnsRead(reader, request)
 	} else {
 		reader.state = readerIdle
