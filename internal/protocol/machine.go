@@ -101,7 +101,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Publishing = publishing.NewPublisher(context, publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers, Membership: m.Discovery})
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler)
-	m.Sealing = sealing.NewService(context, m.Overlay, m.Rounds, m.Discovery)
+	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
 	context.AddComponents(m.Sealing)
 	return m
 }

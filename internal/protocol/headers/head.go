@@ -82,7 +82,8 @@ func (s *Syncer) compareHeads() {
 	s.dialMembers(count)
 	for _, id := range s.chooseMembers(count, nil) {
 		s.comparedAt = now
-		isSupported := s.context.Peers.Get(id).Capabilities.Has(wire.CapabilityChainHead)
+		// Members ignore the head of a node without a record.
+		isSupported := s.context.Peers.Get(id).Capabilities.Has(wire.CapabilityChainHead) && s.context.Directory.GetRecord(s.context.Config.NodeID) != nil
 		_, isClockAhead := s.getExpiryTime()
 		if isOverdue && !isSupported || isClockAhead || !s.HasComparedClocks() || now-s.polledAt >= floorPollIntervals*interval {
 			s.polledAt = now

@@ -19,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/overlay"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -26,9 +27,10 @@ import (
 
 // Service is the sealing component.
 type Service struct {
-	context *core.Context
-	overlay *overlay.Overlay
-	table   *rounds.Table
+	context   *core.Context
+	scheduler *upload.Scheduler
+	overlay   *overlay.Overlay
+	table     *rounds.Table
 
 	// collections is ordered by last use.
 	collections []*collection
@@ -40,15 +42,17 @@ type Service struct {
 	missing    missingSeals
 	// isReadingFor holds the peers, connected or not, whose SealRequest has an unfinished job.
 	isReadingFor map[identity.NodeID]bool
+	// hasUnsentReply holds the connected non-members whose Seals wait for the uplink.
+	hasUnsentReply map[identity.NodeID]bool
 	// sealer is nil unless the node is a publisher.
 	sealer *sealer
 }
 
 // NewService returns the component.
-func NewService(context *core.Context, overlay *overlay.Overlay, table *rounds.Table, membership Membership) *Service {
+func NewService(context *core.Context, scheduler *upload.Scheduler, overlay *overlay.Overlay, table *rounds.Table, membership Membership) *Service {
 	s := &Service{
-		context: context, overlay: overlay, table: table, missing: newMissingSeals(),
-		isReadingFor: map[identity.NodeID]bool{},
+		context: context, scheduler: scheduler, overlay: overlay, table: table, missing: newMissingSeals(),
+		isReadingFor: map[identity.NodeID]bool{}, hasUnsentReply: map[identity.NodeID]bool{},
 	}
 	if context.Config.IsPublisher {
 		s.sealer = &sealer{Service: s, membership: membership, heights: chainHeights{}}
@@ -61,6 +65,8 @@ func (s *Service) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.MessageReceived:
 		s.handleMessage(event)
+	case core.PeerDisconnected:
+		delete(s.hasUnsentReply, event.Peer)
 	case core.Started:
 		s.context.ScanRounds(s.inspectStoredRound)
 	case core.StoreChanged:
@@ -102,7 +108,7 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 		return
 	}
 	peer := s.context.Peers.Get(event.Peer)
-	if peer.Record == nil {
+	if _, isRequest := event.Message.(*wire.SealRequest); peer.Record == nil && !isRequest {
 		return
 	}
 	switch message := event.Message.(type) {

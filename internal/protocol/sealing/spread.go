@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -19,9 +20,17 @@ func readSeal(source store.Store, id round.ID) *seal.Seal {
 	return nil
 }
 
+// sendSeals gives a non-member a client's share of the uplink, and one message at a time. Its next poll repeats a dropped one.
 func (s *Service) sendSeals(peer *core.Peer, encoded []byte) {
-	if len(encoded) > 0 && s.isUsable(peer) {
+	switch {
+	case len(encoded) == 0:
+	case s.isUsable(peer):
 		s.context.Send(peer.ID, &wire.Seals{Seals: encoded})
+	case peer.Record == nil && peer.Capabilities.Has(wire.CapabilitySeals) && s.context.Peers.IsOpen(peer) && !s.hasUnsentReply[peer.ID]:
+		s.hasUnsentReply[peer.ID] = true
+		s.scheduler.Enqueue(&upload.Item{
+			Peer: peer.ID, Class: upload.ClassClient, Message: &wire.Seals{Seals: encoded}, OnSent: func() { delete(s.hasUnsentReply, peer.ID) },
+		})
 	}
 }
 
@@ -101,7 +110,7 @@ func (s *Service) handleSealRequest(peer *core.Peer, request *wire.SealRequest) 
 			known = append(known, c.seal[:]...)
 			continue
 		}
-		if c != nil {
+		if c != nil && peer.Record != nil {
 			s.addRecipient(c, peer)
 		}
 		others = append(others, id)
@@ -112,12 +121,12 @@ func (s *Service) handleSealRequest(peer *core.Peer, request *wire.SealRequest) 
 		return
 	}
 	s.isReadingFor[peer.ID] = true
-	isPublisher := s.sealer != nil
+	maySeal := s.sealer != nil && peer.Record != nil
 	s.context.RunFunction(core.QueueRead, func(resources core.Resources) {
 		for _, id := range others {
 			if found := readSeal(resources.Store, id); found != nil {
 				stored = append(stored, found[:]...)
-			} else if isPublisher && hasSealingHeader(resources.Store, id) {
+			} else if maySeal && hasSealingHeader(resources.Store, id) {
 				unsealed = append(unsealed, id)
 			}
 		}
