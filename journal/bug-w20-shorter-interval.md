@@ -18,6 +18,7 @@ The first header of the new configuration was rejected as the boundary, because 
 
 A model found this by reading the fix. Pruning stops after the last expired header, so the bound can be a round that nobody stored, as in [P31](bug-p31-given-up-round-without-header.md). Its release time was then unknown. A new member answered `backfilling` for the pruned rounds, and a reader `unavailable`.
 
-A later header among the 64 rounds at the bound now proves the expiry too. A reader's request returns up to 64 headers instead of one. After a longer run without headers, those answers remain until the new window has passed the rounds, and `TestRoundsBelowALongRangeWithoutHeadersExpire` is expected to fail.
+A later header now proves the expiry too, however many rounds lie between. A member takes the first one in its store. A reader requests 64 rounds at a time, at doubling distances, and bisects if it has passed the expired ones.
+While the first later header has not expired itself, nothing proves the expiry, so the answers are not definitive until then.
 
-`TestBackfillEndsAtAPrunedBoundWithoutAHeader` and `TestRoundsBelowAPrunedBoundWithoutAHeaderExpire` fail without the fix. The case was not shown on real processes.
+`TestBackfillEndsAtAPrunedBoundWithoutAHeader`, `TestBackfillEndsBelowALongRangeWithoutHeaders`, `TestRoundsBelowAPrunedBoundWithoutAHeaderExpire` and `TestRoundsBelowALongRangeWithoutHeadersExpire` fail without the fix. The case was not shown on real processes.

@@ -70,7 +70,7 @@ func (r *Reader) checkRetained(ctx context.Context, window round.Window, number 
 
 // findEarlierWindowEnd returns the round below which members had pruned when a delayed update
 // lengthened the window, or 0. Most of answers, which hold newest headers, must claim it,
-// and the release time of the first header from that round on must be outside the window.
+// and the release time of a header from that round on must be outside the window.
 func (r *Reader) findEarlierWindowEnd(ctx context.Context, answers headerAnswers) (bound round.Number) {
 	file, newest := r.GetNetwork(), round.SelectNewest(answers.headers)
 	if newest == nil {
@@ -87,16 +87,31 @@ func (r *Reader) findEarlierWindowEnd(ctx context.Context, answers headerAnswers
 	}
 	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node supplied its oldest header")
 	defer cancel()
-	oldest, _ := r.collectHeaders(ctx, bound, wire.MaxRoundsPerRequest, absenceQuorum, func(headers []*round.Header) bool { return len(headers) > 0 })
-	if len(oldest.headers) == 0 {
-		return 0 // Without a header the claims stay unproven.
-	}
-	first := slices.MinFunc(oldest.headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) }).Number
-	cutoff := r.getWindow(newest.Number, newest).Cutoff
-	if slices.ContainsFunc(oldest.headers, func(header *round.Header) bool { return header.Number == first && !header.ReleasedAt.Before(cutoff) }) {
+	if !r.hasExpiredHeader(ctx, bound, newest) {
 		return 0
 	}
 	return bound
+}
+
+// hasExpiredHeader reports whether nodes supply a header from round first on whose release time is outside the
+// window. Many rounds can lack a header, so it doubles the distance while a page is empty, and then bisects.
+func (r *Reader) hasExpiredHeader(ctx context.Context, first round.Number, newest *round.Header) bool {
+	cutoff := r.getWindow(newest.Number, newest).Cutoff
+	for low, high := uint64(0), (newest.Number-first)/wire.MaxRoundsPerRequest+1; low < high && ctx.Err() == nil; {
+		pageIndex := min(2*low, low+(high-low)/2)
+		page, _ := r.collectHeaders(ctx, first+pageIndex*wire.MaxRoundsPerRequest, wire.MaxRoundsPerRequest, absenceQuorum,
+			func(headers []*round.Header) bool { return len(headers) > 0 })
+		if len(page.headers) == 0 {
+			low = pageIndex + 1
+			continue
+		}
+		oldest := slices.MinFunc(page.headers, func(a, b *round.Header) int { return cmp.Compare(a.Number, b.Number) }).Number
+		if !slices.ContainsFunc(page.headers, func(header *round.Header) bool { return header.Number == oldest && !header.ReleasedAt.Before(cutoff) }) {
+			return true
+		}
+		high = pageIndex
+	}
+	return false
 }
 
 // ReadWindow returns the retention window that ends at round last. Its time is the newest

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -44,10 +43,6 @@ func checkExpiryAfterDelayedUpdate(t *testing.T, missingHeaderCount uint64) {
 			require.NoError(t, err)
 			defer r.Close()
 			_, err = r.ReadHeader(t.Context(), first.ID)
-			if missingHeaderCount >= wire.MaxRoundsPerRequest && age > 0 {
-				knownbug.ExpectFailure(t, "W20", func(t testing.TB) { require.ErrorIs(t, err, expected) })
-				return
-			}
 			require.ErrorIs(t, err, expected)
 		})
 	}

@@ -12,6 +12,9 @@ import (
 // floorProbeCount members are asked for the headers below a floor that lies inside the window.
 const floorProbeCount = 8
 
+// floorPageRounds are listed at a time in the search for a header that proves an expiry, which spans at most one window.
+const floorPageRounds = 256
+
 // floorProbe looks for retained rounds below the floor, which a rewind of the chain can create.
 type floorProbe struct {
 	replyCount int
@@ -52,14 +55,20 @@ func (s *Syncer) probeBelowFloor() {
 func (s *Syncer) adoptPrunedBound(claimed round.Number) {
 	window := s.GetWindow()
 	s.RaiseFloorRound(min(claimed, window.FirstRound))
-	claimed = min(claimed, s.context.Config.GetPruningLimit(s.context.GetChainHeight()))
+	height := s.context.GetChainHeight()
+	claimed = min(claimed, s.context.Config.GetPruningLimit(height))
 	if claimed <= s.floorRound {
 		return
 	}
 	var rounds []store.Round
 	s.context.RunFunction(core.QueueBackground, func(resources core.Resources) {
-		// Round claimed can lack a header at every node, so a later one also counts. The next reply repeats a failed listing.
-		rounds, _ = resources.Store.ListRounds(claimed-min(claimed, wire.MaxRoundsPerRequest), claimed+wire.MaxRoundsPerRequest)
+		// The rounds from claimed on can lack a header at every node, so the first later one also counts.
+		for first := claimed - min(claimed, wire.MaxRoundsPerRequest); first <= height; first += floorPageRounds {
+			page, _ := resources.Store.ListRounds(first, first+floorPageRounds-1) // The next reply repeats a failed listing.
+			if rounds = append(rounds, page...); len(page) > 0 && page[len(page)-1].Number >= claimed {
+				break
+			}
+		}
 	}, func() {
 		for _, stored := range rounds {
 			if !slices.ContainsFunc(stored.Variants, func(variant store.Variant) bool { return !variant.ReleasedAt.Before(window.Cutoff) }) {

@@ -57,13 +57,21 @@ func TestBackfillEndsAtPrunedRoundsAfterAShorterInterval(t *testing.T) {
 
 // Pruning stops after the last expired header, so its bound can be a round that nobody stored.
 func TestBackfillEndsAtAPrunedBoundWithoutAHeader(t *testing.T) {
+	checkBoundWithoutHeaders(t, windowRounds, 3)
+}
+
+func TestBackfillEndsBelowALongRangeWithoutHeaders(t *testing.T) {
+	checkBoundWithoutHeaders(t, 150, 200)
+}
+
+func checkBoundWithoutHeaders(t *testing.T, retentionRounds, missingHeaderCount uint64) {
 	const bound = windowRounds
-	network := newNetwork(t)
+	network := protocoltest.NewNetwork(t, 4, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = retentionRounds })
 	network.Run(time.Millisecond)
 	protocoltest.KillAll(network.Nodes...)
 	member, others := network.Members[0], network.Members[1:]
-	for number := 1; number <= 3*windowRounds; number++ {
-		if built := network.AppendRound(1); number < bound || number > bound+2 {
+	for number := uint64(1); number <= bound+missingHeaderCount+retentionRounds+7; number++ {
+		if built := network.AppendRound(1); number < bound || number >= bound+missingHeaderCount {
 			network.StoreColumns(built, round.AllColumns(), others...)
 		}
 		network.Run(protocoltest.Interval)
