@@ -8,12 +8,23 @@
 
 - It dialed only with spare handshake capacity. On an uplink of 0.2 Mbit/s, the other dials left none (seeds 1910035, 1910052 and 1910092).
 - Each new registry restarted the 8 s after which its sample grows and relays are used. Frequent stake changes thus stopped it on any link (seed 1910421).
+- Without a full-custody node, a restarted member also needs about 26 connections for its [witnesses](bug-w44-forged-seal.md). Those dials needed spare capacity too, so it gained one every 4 s (seed 1910052).
 
-**Fix.** While verdicts wait, an overdue check makes one dial every 2 s beyond the budget. Only the first registry restarts its timer.
+**Fix.** An overdue record check and a witness poll from its third attempt on share one dial a second beyond the budget, in bursts of four. Only the first registry restarts the check's timer.
 
-**Cost.** Such a node makes up to one further handshake every 2 s.
+**Cost.** Such a node makes up to one further handshake a second, which is about 50 kbit/s.
 
-**Tests.** `TestRecordIsConfirmedWithoutSpareDialCapacity` and `TestRecordIsConfirmedWhileTheRegistryKeepsChanging` failed before the fix.
+**Tests.** `TestRecordIsConfirmedWithoutSpareDialCapacity`, `TestRecordIsConfirmedWhileTheRegistryKeepsChanging` and `TestOverduePollDialsAtABoundedRateWithoutSpareCapacity` failed before the fix. Seed 1910052 now passes.
 
-**Open.** Without a full-custody node, a restarted member also needs about 26 connections for its [witnesses](bug-w44-forged-seal.md). On 0.3 Mbit/s beside an upload it gains one every 4 s, and accepted after a minute (seed 1910052).
-Letting those dials exceed the budget made that seed pass, but not 1910211, whose remaining delay is not explained. It was dropped, because nothing would bound the dials on a faster congested uplink. `TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline` runs both seeds as a known bug.
+**Open.** Seed 1910211 still accepts a round 41 s after the last start, with a limit of 36 s. A trace of that member, whose uplink estimate is 0.2 Mbit/s, shows why:
+
+| Time | Event |
+|---|---|
+| 52 s | It samples round 5 with 8 columns, while its record check is unfinished. |
+| 61 s, 81 s | It restarts with 32 columns, so round 5 needs 24 more. |
+| 102 s | Its record check ends. Until 118 s it mostly downloads newer rounds. |
+| 121.2 s | It has the 32 columns of round 5. |
+| 121.5 s | It accepts the round. |
+
+The verdict thus waits for downloads, as in [P2](bug-p2-slow-link-deadlines.md), and faster dials did not help. Accepting with the 8 columns would bring back W26, because they were chosen before the member knew its count.
+`TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline` runs the seed as a known bug.

@@ -39,6 +39,9 @@ const (
 	// A node tries essentialFullSourceCount full sources at a time, each for fullSourceDialTime.
 	fullSourceDialTime       = 2 * time.Second
 	essentialFullSourceCount = 2
+	// Dials that a verdict waits for may exceed the budget once per extraDialInterval, in bursts of extraDialBurstCount.
+	extraDialInterval   = time.Second
+	extraDialBurstCount = 4
 	// typicalPeerCount is the number of a member's connections in a large network.
 	typicalPeerCount = 150
 	// redialSpread allows for the redials that a round postpones, which then start together.
@@ -58,6 +61,17 @@ func (t *PeerTable) HasDialCapacity() bool {
 // congested uplink, inbound handshakes use it up for seconds, and the shaper puts this node's own first.
 func (t *PeerTable) HasUrgentDialCapacity() bool {
 	return t.context.Link.IsUplinkCongested() && t.hasDialSlot()
+}
+
+// TrySpendExtraDial reports whether an overdue verdict may dial id without spare capacity. On
+// a slow uplink, the other dials never leave any.
+func (t *PeerTable) TrySpendExtraDial(id identity.NodeID) bool {
+	now := t.context.Now
+	if !t.canDial(id) || !t.hasDialSlot() || t.extraDialsEndAt-now > (extraDialBurstCount-1)*extraDialInterval {
+		return false
+	}
+	t.extraDialsEndAt = max(t.extraDialsEndAt, now) + extraDialInterval
+	return true
 }
 
 // IsFirstFullSource reports whether a dial to record would give a node on a slow uplink its first sources of every

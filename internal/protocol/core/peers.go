@@ -84,6 +84,8 @@ type PeerTable struct {
 	firstHandshakeAt time.Duration
 	// nextClientChargeAt is the earliest time at which the handshake of a non-member is charged.
 	nextClientChargeAt time.Duration
+	// extraDialsEndAt is when the dials of TrySpendExtraDial are repaid.
+	extraDialsEndAt time.Duration
 }
 
 func newPeerTable(context *Context) *PeerTable {

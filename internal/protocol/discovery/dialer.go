@@ -51,8 +51,6 @@ type dialer struct {
 	// nextJoinAt is the earliest time of the next dial to a bootstrap node.
 	nextJoinAt       time.Duration
 	joinAttemptCount int
-	// nextExtraDialAt is the earliest time of the next dial beyond the handshake budget.
-	nextExtraDialAt time.Duration
 }
 
 func newDialer(e *exchange) dialer {
@@ -228,26 +226,16 @@ func (d *dialer) dialRecord(record *membership.Record) {
 }
 
 // dialSampleMember dials a member of the record check's sample, if it has a record.
-// With isOverdue, the dial may use a relay or trySpendExtraDial.
+// With isOverdue, the dial may use a relay, and exceed the handshake budget while verdicts wait.
 func (d *dialer) dialSampleMember(id identity.NodeID, isOverdue bool) {
 	switch record, peers := d.replica.getRecord(id), d.context.Peers; {
 	case record == nil:
-	case !peers.HasSpareDialCapacity() && (!isOverdue || !d.trySpendExtraDial(id)):
+	case !peers.HasSpareDialCapacity() && (!isOverdue || !d.context.IsAcceptanceDeferred || !peers.TrySpendExtraDial(id)):
 	case isOverdue && peers.NeedsRelay(id):
 		peers.Connect(record)
 	default:
 		d.dialRecord(record)
 	}
-}
-
-// trySpendExtraDial allows one dial per pollInterval beyond the handshake budget while verdicts
-// wait for the record check. On a slow uplink, the other dials never leave spare capacity.
-func (d *dialer) trySpendExtraDial(id identity.NodeID) bool {
-	if !d.context.IsAcceptanceDeferred || d.context.Now < d.nextExtraDialAt || d.isConnectedOrDialing(id) || !d.context.Peers.IsReachable(id) {
-		return false
-	}
-	d.nextExtraDialAt = d.context.Now + pollInterval
-	return true
 }
 
 // listNeighborCandidates spares a congested uplink the handshakes. The other members keep the graph random.

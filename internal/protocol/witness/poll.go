@@ -21,6 +21,9 @@ const spareColumnCount = 16
 // maxUnansweredCount bounds the requests at one peer, far below the number at which it bans their sender.
 const maxUnansweredCount = 2 * maxAttemptCount
 
+// After timelyAttemptCount attempts, a poll may dial beyond the handshake budget.
+const timelyAttemptCount = 2
+
 // missingCounts holds the number of further witnesses that each column needs.
 type missingCounts [round.ColumnCount]int8
 
@@ -56,7 +59,8 @@ type poll struct {
 	missing       missingCounts
 	// isHubLate is set once a hub has replied without enough columns. A seal does not wait for the
 	// hubs, so all of them may lack the round, while most ordinary custodians store it.
-	isHubLate bool
+	isHubLate           bool
+	startedAttemptCount int
 	// timer ends the attempt in progress, which has this timeout.
 	timer   *core.Timer
 	timeout time.Duration
@@ -153,11 +157,18 @@ func (p *poll) askCustodians(unansweredCounts map[identity.NodeID]int) {
 		})
 	}
 	peers, records := p.context.Peers, p.context.Directory.ListRecords()
+	isOverdue := p.startedAttemptCount >= timelyAttemptCount
 	start := p.context.Random.IntN(max(1, len(records)))
-	for offset := 0; offset < len(records) && !expectedOfNew.isSatisfied() && peers.HasSpareDialCapacity(); offset++ {
+	for offset := 0; offset < len(records) && !expectedOfNew.isSatisfied(); offset++ {
 		record := records[(start+offset)%len(records)]
-		isUnconnected := peers.Get(record.NodeID) == nil && peers.IsReachable(record.NodeID)
-		if isUnconnected && expectedOfNew.addWitness(p.getUnreportedColumns(record)) && peers.TrySpendDial() {
+		id := record.NodeID
+		if peers.Get(id) != nil || !peers.IsReachable(id) || !expectedOfNew.addWitness(p.getUnreportedColumns(record)) || peers.IsDialing(id) {
+			continue
+		}
+		if !peers.HasSpareDialCapacity() && (!isOverdue || !peers.TrySpendExtraDial(id)) {
+			return
+		}
+		if peers.TrySpendDial() {
 			peers.Connect(record)
 		}
 	}

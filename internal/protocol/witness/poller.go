@@ -140,6 +140,7 @@ func (p *Poller) startAttempt(current *poll) {
 	current.askCustodians(p.unansweredCounts)
 	current.timeout = max(minTimeout, min(2*current.timeout, context.Config.Interval/4))
 	p.attemptCount++
+	current.startedAttemptCount++
 	current.timer = context.After(current.timeout+context.Peers.GetQueueingDelay()+context.GetRequestDelay(), func() {
 		p.attemptCount--
 		if p.isAwaited(current.id) {
