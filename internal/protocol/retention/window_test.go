@@ -155,3 +155,25 @@ func TestMostlyFastClocksPruneNothing(t *testing.T) {
 	member := restartWithFastClocks(t, 3)
 	knownbug.ExpectFailure(t, "L18", func(t testing.TB) { require.EqualValues(t, 1, getOldestRound(member)) })
 }
+
+// After a real outage the member has the same disk, clock and replies as with fast clocks, and must prune to store new rounds.
+func TestRealOutageLooksLikeMostlyFastClocks(t *testing.T) {
+	const offset = 1000 * time.Hour
+	var oldestRounds []round.Number
+	for _, downtime := range []time.Duration{offset, 0} {
+		network := newNetwork(t)
+		network.Run(5 * time.Second)
+		network.RunRounds(3, 1)
+		pushHeader(network, signEmptyRound(t, network, 300, engine.StartTime.Add(network.Now())))
+		protocoltest.KillAll(network.Nodes...)
+		network.Run(downtime)
+		for _, node := range network.Members {
+			node.ClockOffset = offset - downtime
+			node.Start()
+		}
+		network.Run(3 * protocoltest.Interval)
+		oldestRounds = append(oldestRounds, getOldestRound(network.Members[0]))
+	}
+	require.Greater(t, oldestRounds[0], round.Number(3))
+	require.Equal(t, oldestRounds[0], oldestRounds[1])
+}
