@@ -17,4 +17,20 @@ After it, 188 ordinary seeds had no violation. One of 32 slow-link seeds (164002
 **Check by another model.** The argument against waiting at every start holds only for a wait without an alternative: a network can go on while most of one member's sample is gone for good. Every start of an ordinary member now waits until the record check succeeds or two consecutive rounds arrive live. That covers a snapshot that starts among stale nodes, and `TestMemberFromASnapshotAcceptsOnlyWithItsAdvertisedColumns` now passes.
 It costs a restarted member's first verdicts the time of the check. While no rounds are released and most members are down, its sampled rounds stay `pending`, and `members_down` says why. `TestRestartedMemberAcceptsLiveRoundsWhileMostMembersAreDown` shows that it accepts again with the next rounds.
 
-**What remains.** A node from a snapshot older than its last rise still accepts with the old count if live rounds reach it while no node that has the newer record does. It then sees what an intact node sees after those nodes have died, and that one must accept. `TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns` is expected to fail.
+## Live rounds without the record
+
+A member from a snapshot still accepted with the old count if live rounds reached it while no node with the newer record did. That needs a quorum of voters outside the nodes that stored the rise, so a committee that is smaller than the registry.
+
+**Fix.** A rise now also waits until the voters without its record, and the member itself, are no quorum, in the registry's committee and in the acting one. Every sealed round then has a running voter with the record, which spreads it.
+
+**Cost.** A rise dials up to 255 more members, and replies `not_ready` while most voters are out of reach.
+
+**Test.** `TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns` now uses an elected publisher and a committee of three, and fails without the fix.
+
+## What remains
+
+If those voters return from snapshots too, no running node has the record. `TestMemberAndVotersFromSnapshotsKeepARise` restarts the same nodes from snapshots taken at the same point, once with a rise after it and once without.
+Without the rise, promise 1 requires the member to accept with 8 columns, since the network seals rounds and the other members may never return. With it, the member must not. No input differs, so no rule satisfies both, and the test is expected to fail.
+
+The record also reaches the member by reconciliation, and not with the seal. A seal that overtakes it, as a partition ends, can still be accepted with the old count. That race was not reproduced.
+Waiting for a quorum of voters would close it. That was not built, because it takes up to 128 more connections on the links of [P35](bug-p35-starved-record-check.md).

@@ -13,4 +13,10 @@ The record now carries an offer through the API, and the configured count that i
 
 **Tests.** `TestOnlyANewOrCopiedDiskMakesTheCustodyUnknown`, `TestOfferSurvivesADiskLossUnlessTheConfigurationChanges` and `TestGuardsOfIsolatedNode`.
 
-**Check by another model.** What remains cannot be fixed. An isolated node has the same disk and the same input after a snapshot's restore as after a restart, and promise 3 requires the restarted one to show its set from the first reply. The set is marked as provisional, and no refusal is definitive meanwhile. `TestIsolatedMemberFromASnapshotShowsNoSmallerSet` is expected to fail.
+**Why the rest cannot be fixed.** Take a snapshot of a member with 8 columns, and start the member from it without peers, in two histories:
+
+1. Nothing happened after the snapshot, so the disk is intact. Promise 3 requires the 8 columns from the first reply.
+2. The member rose to 24 after the snapshot. Showing 8 understates its set.
+
+The disk has the same bytes and inodes, and no message arrives, so the member gives the same answer in both. It shows 8 as provisional and refuses nothing definitively, as promise 3 prescribes for an old disk.
+`TestIsolatedMemberFromASnapshotShowsNoSmallerSet` runs both histories from one snapshot. It requires the first result, and is expected to fail on the second.

@@ -154,7 +154,7 @@ func (n *Node) getRole() Role {
 const offerTimeout = 10 * time.Second
 
 // ErrOfferPending reports a custody offer that is still queued after offerTimeout.
-var ErrOfferPending = errors.New("the offer is queued until this node's disk and most of a sample of the members have stored it")
+var ErrOfferPending = errors.New("the offer is queued until this node's disk, most of a sample of the members and half of the voters have stored it")
 
 // OfferGroupCount sets the custody count that the operator offers, and returns
 // once that is durable. A rise that the disk cannot hold gives

@@ -1,11 +1,15 @@
 package discovery
 
 import (
+	"slices"
+
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 )
 
 // riseCheck decides when a rise of the custody count survives the loss of this node's disk:
 // once most members of every sample have stored its record. Each later record check asks one of them.
+// Every quorum of voters must include one that has, too, because live rounds end the wait for that check.
 type riseCheck struct {
 	*exchange
 	// hasStored holds the members whose disks have a record with groupCount.
@@ -23,7 +27,7 @@ func (c *riseCheck) checkCompletion() {
 		c.groupCount, c.hasStored = count, map[identity.NodeID]bool{}
 	}
 	members := c.sampler.getStartedSample()
-	for _, id := range members {
+	for _, id := range slices.Concat(members, c.listAwaitedVoters()) {
 		remote := c.peerStates[id]
 		c.hasStored[id] = c.hasStored[id] || remote != nil && c.hasStoredRecord(remote)
 		switch {
@@ -39,8 +43,28 @@ func (c *riseCheck) checkCompletion() {
 			return
 		}
 	}
-	c.advertiser.finishRise(c.groupCount)
-	c.groupCount, c.hasStored = 0, nil
+	if len(c.listAwaitedVoters()) == 0 {
+		c.advertiser.finishRise(c.groupCount)
+		c.groupCount, c.hasStored = 0, nil
+	}
+}
+
+// listAwaitedVoters returns the other voters that lack the record, in the registry's committee and in the acting
+// one, if they have a quorum there. This node counts toward that quorum, since it may lose the record.
+func (c *riseCheck) listAwaitedVoters() (awaited []identity.NodeID) {
+	committees, directory := []*membership.Committee{c.replica.registry.GetCommittee()}, c.context.Directory
+	if proof := c.context.Proof; proof != nil {
+		committees = append(committees, proof.Committee)
+	}
+	lacksRecord := func(record *membership.Record) bool { return !c.hasStored[record.NodeID] }
+	for _, committee := range committees {
+		if committee.GetQuorumStatus(directory, lacksRecord).Margin >= 0 {
+			awaited = append(awaited, committee.ListVoters(directory)...)
+		}
+	}
+	return slices.DeleteFunc(awaited, func(id identity.NodeID) bool {
+		return id == c.context.Config.NodeID || c.hasStored[id] || directory.GetRecord(id) == nil
+	})
 }
 
 // hasStoredRecord must accept an equal directory from a peer of an earlier release, which reports nothing else.

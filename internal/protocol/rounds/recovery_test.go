@@ -1,14 +1,17 @@
 package rounds_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -28,53 +31,118 @@ func TestMemberFromASnapshotAcceptsOnlyWithItsAdvertisedColumns(t *testing.T) {
 	checkLostRise(t, (*storetest.Memory).Clone, health.MembersDown)
 }
 
-// restartAmongFewMembers restarts a member from a snapshot that precedes its rise to groupCount, if that is positive.
-// The publisher goes on with three voters, and the members that could confirm the member's record are cut off.
-func restartAmongFewMembers(t *testing.T, groupCount int) *[]core.RoundAccepted {
+// startWithHubsAsVoters returns a network in which three hubs have certified a round without the eight ordinary members.
+func startWithHubsAsVoters(t *testing.T) (*protocoltest.Network, *protocoltest.Signer) {
 	network := protocoltest.NewNetwork(t, 8, 3, func(options *engine.Options) { options.HasDirectoryExchange = true })
-	member := network.Members[0]
+	publisher := network.NewSigner(network.Publisher)
+	publisher.ReleaseCommitted()
+	protocoltest.KillAll(network.Nodes...)
+	seats := []identity.NodeID{network.FullNodes[0].ID, network.FullNodes[1].ID, network.FullNodes[2].ID}
+	registry, err := membership.SignSeatedRegistry(network.GetRegistryKey(), network.GetParameters().NetworkID,
+		network.Registry.GetHead().Version+1, network.Registry.ListMembers(), seats, network.Registry)
+	require.NoError(t, err)
+	for _, node := range network.Nodes {
+		require.NoError(t, node.Store.WriteState("registry", registry.EncodeUpdate(nil)))
+	}
+	publisher.Restart(publisher.Store)
+	for _, node := range network.Nodes[1:] {
+		node.Start()
+	}
+	network.Run(3 * protocoltest.Interval)
+	publisher.ReleaseCommitted()
 	network.Run(protocoltest.Interval)
-	network.RunRounds(1, 1)
-	disk := member.Store.Clone()
-	protocoltest.SetPartition(1, network.Members...)
-	if groupCount > 0 {
-		member.Inject(discovery.CustodyOffered{GroupCount: groupCount})
+	require.Len(t, network.Publisher.Machine.Proof.Committee.Seats, len(seats))
+	return network, publisher
+}
+
+// lostRise describes a member that restarts from a snapshot, and then reaches only the publisher and its three voters.
+type lostRise struct {
+	// groupCount, if positive, is offered after the snapshot, in a partition with the other ordinary members.
+	groupCount int
+	// informedVoterCount voters are in that partition too. With areVotersRestored, they also return from snapshots.
+	informedVoterCount int
+	areVotersRestored  bool
+}
+
+// runRounds returns whether the offer succeeded, and the custody counts with which the member then accepts five rounds.
+func (l lostRise) runRounds(t *testing.T) (isPromised bool, acceptedCounts []int) {
+	network, publisher := startWithHubsAsVoters(t)
+	member, informed := network.Members[0], network.FullNodes[:l.informedVoterCount]
+	restored, disks := []*engine.Node{member}, map[*engine.Node]*storetest.Memory{}
+	if l.areVotersRestored {
+		restored = append(restored, informed...)
+	}
+	for _, node := range restored {
+		disks[node] = node.Store.Clone()
+	}
+	protocoltest.SetPartition(1, slices.Concat(network.Members, informed)...)
+	if l.groupCount > 0 {
+		member.Inject(discovery.CustodyOffered{GroupCount: l.groupCount, OnFinished: func(err error) { isPromised = err == nil }})
 	}
 	network.Run(protocoltest.Interval)
-	member.Kill()
-	protocoltest.SetPartition(0, member)
+	protocoltest.KillAll(restored...)
+	protocoltest.SetPartition(0, append(slices.Clone(informed), member)...)
 	accepted := protocoltest.CollectNotices[core.RoundAccepted](member)
-	protocoltest.RestartWithDisk(member, disk)
-	network.RunRounds(5, 1)
+	for _, node := range restored {
+		protocoltest.RestartWithDisk(node, disks[node])
+	}
+	for range 5 {
+		publisher.WaitForTerm()
+		publisher.Release(1)
+		network.Run(protocoltest.Interval)
+	}
 	require.True(t, member.Machine.IsCustodyUnconfirmed)
-	return accepted
+	for _, event := range *accepted {
+		acceptedCounts = append(acceptedCounts, event.Verdict.CustodyColumns.Len())
+	}
+	require.Len(t, acceptedCounts, 5)
+	return isPromised, acceptedCounts
 }
 
 func TestRestartedMemberAcceptsLiveRoundsWhileMostMembersAreDown(t *testing.T) {
-	require.Len(t, *restartAmongFewMembers(t, 0), 5)
+	_, acceptedCounts := lostRise{}.runRounds(t)
+	require.Equal(t, 8, slices.Min(acceptedCounts))
 }
 
 func TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns(t *testing.T) {
-	accepted := restartAmongFewMembers(t, 24)
-	knownbug.ExpectFailure(t, "W26", func(t testing.TB) {
-		for _, event := range *accepted {
-			require.Equal(t, 24, event.Verdict.CustodyColumns.Len())
+	for informedVoterCount := range 4 {
+		isPromised, acceptedCounts := lostRise{groupCount: 24, informedVoterCount: informedVoterCount}.runRounds(t)
+		if isPromised {
+			require.Equal(t, 24, slices.Min(acceptedCounts), "%d voters had the record", informedVoterCount)
 		}
-	})
+		require.Equal(t, informedVoterCount >= 2, isPromised, "%d voters had the record", informedVoterCount)
+	}
 }
 
+// No reachable disk is newer than the rise, so the member's input is the same without it.
+func TestMemberAndVotersFromSnapshotsKeepARise(t *testing.T) {
+	_, countsWithoutRise := lostRise{informedVoterCount: 2, areVotersRestored: true}.runRounds(t)
+	isPromised, acceptedCounts := lostRise{groupCount: 24, informedVoterCount: 2, areVotersRestored: true}.runRounds(t)
+	require.True(t, isPromised)
+	require.Equal(t, 8, slices.Min(countsWithoutRise))
+	knownbug.ExpectFailure(t, "W26", func(t testing.TB) { require.Equal(t, 24, slices.Min(acceptedCounts)) })
+}
+
+// The member starts from one snapshot twice: as an intact disk, and after a rise. It gets no message either time.
 func TestIsolatedMemberFromASnapshotShowsNoSmallerSet(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 4, 1, func(options *engine.Options) { options.HasDirectoryExchange = true })
 	member := network.Members[0]
 	network.Run(protocoltest.Interval)
 	disk := member.Store.Clone()
+	restartIsolated := func() {
+		protocoltest.SetPartition(1, member)
+		protocoltest.RestartWithDisk(member, disk.Clone())
+		network.Run(protocoltest.Interval)
+		require.Empty(t, member.Machine.Peers.List())
+		require.True(t, member.Machine.IsCustodyUnconfirmed)
+	}
+	restartIsolated()
+	require.False(t, member.Machine.IsCustodyUnknown, "promise 3 requires the set from the first reply after a restart")
+
+	protocoltest.SetPartition(0, member)
 	member.Inject(discovery.CustodyOffered{GroupCount: 24})
-	network.Run(protocoltest.Interval)
-	require.Equal(t, 24, member.Machine.Custody.GetCurrentCount())
-	protocoltest.SetPartition(1, member)
-	protocoltest.RestartWithDisk(member, disk)
-	network.Run(protocoltest.Interval)
-	require.True(t, member.Machine.IsCustodyUnconfirmed)
+	require.True(t, network.RunUntil(time.Minute, func() bool { return member.Machine.Discovery.GetStatus().PromisedHistory.GetCurrentCount() == 24 }))
+	restartIsolated()
 	knownbug.ExpectFailure(t, "W27", func(t testing.TB) {
 		require.True(t, member.Machine.IsCustodyUnknown || member.Machine.Custody.GetCurrentCount() == 24)
 	})
