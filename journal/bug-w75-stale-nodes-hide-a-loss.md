@@ -6,6 +6,8 @@
 
 **Fix.** The audit asks 32 random nodes for their newest headers, and reads each page first from those of the highest term.
 
+**Stale nodes of the same term.** Another model tester cut off 9 of 20 members without a failover. 7 of 48 audits omitted the lost round, because only a header of a later term replaced the newest one. Others ended with a false "became readable", because six stale replies ended a page. The audit now takes any newer header, reads the checkpoint for that header, and asks first the nodes that have reached the page's end (`TestStaleNodesOfTheSameTermHideNoLostRoundFromAnAudit`).
+
 **Cost.** An audit sends 32 more requests, and waits 2 s if one of those nodes is silent. If all 32 are stale, their chain is audited.
 
 **Test.** `TestStaleNodesHideNoLostRoundFromAnAudit`.

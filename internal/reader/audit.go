@@ -80,7 +80,7 @@ type auditRun struct {
 	newestRound round.Number
 	newestTerm  round.Term
 	// currentNodes reported a header of newestTerm. areCurrentNodesSilent is set once none of them has answered a request.
-	currentNodes          []*membership.Record
+	currentNodes          []currentNode
 	areCurrentNodesSilent atomic.Bool
 	// clockLag is how far the local clock was behind the newest release time.
 	clockLag time.Duration
@@ -207,12 +207,19 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if err != nil {
 		return Audit{}, err
 	}
-	committees, err := r.ReadCommittees(ctx)
-	if err != nil {
+	newest, err := r.ReadNewestHeader(ctx)
+	if err != nil && !errors.Is(err, errNoRound) {
 		return Audit{}, err
 	}
-	a := &auditRun{Reader: r, options: options, concurrency: concurrency, startedAt: r.scheduler.getTime(), committed: r.getCheckpoint(), abort: abort}
-	if err := a.selectRounds(ctx); err != nil && !errors.Is(err, errNoRound) {
+	a := &auditRun{Reader: r, options: options, concurrency: concurrency, startedAt: r.scheduler.getTime(), abort: abort}
+	if newest, a.currentNodes = r.findCurrentNodes(ctx, newest); newest != nil {
+		a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, newest.ReleasedAt.Sub(r.scheduler.getTime()))
+	}
+	committees, err := r.readCommitteesAt(ctx, newest)
+	if a.committed = r.getCheckpoint(); err == nil && newest != nil {
+		err = a.selectRounds(ctx, newest)
+	}
+	if err != nil {
 		return Audit{}, err
 	}
 	result := Audit{
@@ -295,15 +302,9 @@ func (a *auditRun) isGivenUp(number round.Number) bool {
 	return a.committed != nil && a.committed.IsGivenUp(number)
 }
 
-// selectRounds sets newestRound, headers and the range of the inventory.
-func (a *auditRun) selectRounds(ctx context.Context) error {
-	newest, err := a.ReadNewestHeader(ctx)
-	if err != nil {
-		return err
-	}
-	newest, a.currentNodes = a.findCurrentNodes(ctx, newest)
+// selectRounds sets headers and the range of the inventory.
+func (a *auditRun) selectRounds(ctx context.Context, newest *round.Header) error {
 	newestAge := a.scheduler.getTime().Sub(newest.ReleasedAt)
-	a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, -newestAge)
 	if file := a.GetNetwork(); file.GetPruningLimit(newest.Number) > file.GetFirstRetainedRound(newest.Number) {
 		answers, err := a.collectNewestHeaders(ctx, absenceQuorum)
 		if err != nil {
@@ -367,7 +368,8 @@ func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) erro
 
 // readHeaderPage returns the variants of each round. It asks further nodes until it has every
 // round, so that a node cannot keep a round out of the audit by omitting its header. It starts
-// with currentNodes, because any number of nodes behind a partition can share a superseded variant.
+// with the currentNodes that have reached the page's end, because any number of nodes behind a
+// partition can share a superseded variant, or lack the later rounds.
 func (a *auditRun) readHeaderPage(ctx context.Context, numbers []round.Number) (map[round.Number][]*round.Header, error) {
 	first, count := numbers[0], int(numbers[len(numbers)-1]-numbers[0])+1
 	var known []*round.Header
@@ -387,7 +389,13 @@ func (a *auditRun) readHeaderPage(ctx context.Context, numbers []round.Number) (
 		})
 		return err
 	}
-	if len(a.currentNodes) > 0 && !a.areCurrentNodesSilent.Load() && askNodes(func() []*membership.Record { return slices.Clone(a.currentNodes) }) != nil {
+	var current []*membership.Record
+	for _, node := range a.currentNodes {
+		if node.newestRound >= min(numbers[len(numbers)-1], a.newestRound) {
+			current = append(current, node.record)
+		}
+	}
+	if len(current) > 0 && !a.areCurrentNodesSilent.Load() && askNodes(func() []*membership.Record { return slices.Clone(current) }) != nil {
 		a.areCurrentNodesSilent.Store(true)
 	}
 	var err error

@@ -56,10 +56,16 @@ func (r *Reader) getCheckpoint() *checkpoint.Checkpoint {
 // ReadCheckpoint returns the newest committed checkpoint. It is at least that of the last
 // acknowledgement, if a node that stored its proof answers and one that is asked has its header.
 func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
-	search, err := r.startCheckpointSearch(ctx)
+	newest, err := r.ReadNewestHeader(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return r.readCheckpointAt(ctx, newest)
+}
+
+// readCheckpointAt is ReadCheckpoint for a caller that has read the newest header.
+func (r *Reader) readCheckpointAt(ctx context.Context, newest *round.Header) (_ *checkpoint.Checkpoint, err error) {
+	search := r.newCheckpointSearch(newest)
 	search.askSources(ctx, search.drawSample(search.directory.ListFullCustody()), search.directory.ListPublishers())
 	known := r.getCheckpoint()
 	isCurrent := known != nil && known.Term == search.newest.Term && known.Round.Number+1 >= search.newest.Number
@@ -91,10 +97,11 @@ func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, er
 
 // PollCheckpoint is ReadCheckpoint for a caller that repeats it. It asks only a few random nodes.
 func (r *Reader) PollCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
-	search, err := r.startCheckpointSearch(ctx)
+	newest, err := r.ReadNewestHeader(ctx)
 	if err != nil {
 		return nil, err
 	}
+	search := r.newCheckpointSearch(newest)
 	if holders := search.listHoldersByRound(); len(holders) > 0 {
 		pollContext, cancel := r.withTimeoutCause(ctx, pollTimeout, errNoReply)
 		defer cancel()
@@ -119,9 +126,8 @@ type checkpointSearch struct {
 	hasLeaderAnswered atomic.Bool
 }
 
-func (r *Reader) startCheckpointSearch(ctx context.Context) (*checkpointSearch, error) {
-	newest, err := r.ReadNewestHeader(ctx)
-	return &checkpointSearch{reader: r, directory: r.getCachedDirectory(), newest: newest, isAsked: map[identity.NodeID]bool{}}, err
+func (r *Reader) newCheckpointSearch(newest *round.Header) *checkpointSearch {
+	return &checkpointSearch{reader: r, directory: r.getCachedDirectory(), newest: newest, isAsked: map[identity.NodeID]bool{}}
 }
 
 func (s *checkpointSearch) isComplete() bool {

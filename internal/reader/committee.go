@@ -12,11 +12,18 @@ import (
 // ReadCommittees returns the registry's committee, and the one that is acting.
 func (r *Reader) ReadCommittees(ctx context.Context) (coverage.Committees, error) {
 	newest, err := r.ReadNewestHeader(ctx)
-	if err == nil {
-		_, err = r.ReadCheckpoint(ctx)
-	}
-	if err != nil && !errors.Is(err, errNoRound) && !errors.Is(err, errNoCheckpoint) {
+	if err != nil && !errors.Is(err, errNoRound) {
 		return coverage.Committees{}, err
+	}
+	return r.readCommitteesAt(ctx, newest)
+}
+
+// readCommitteesAt is ReadCommittees for a caller that has read the newest header, which is nil without a round.
+func (r *Reader) readCommitteesAt(ctx context.Context, newest *round.Header) (coverage.Committees, error) {
+	if newest != nil {
+		if _, err := r.readCheckpointAt(ctx, newest); err != nil && !errors.Is(err, errNoCheckpoint) {
+			return coverage.Committees{}, err
+		}
 	}
 	committees := coverage.FindCommittees(r.GetNetwork(), r.getRegistry(), newest, r.getProof(), nil)
 	// Without a checkpoint, only a certificate has the committee. The newest rounds may have none.

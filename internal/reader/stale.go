@@ -70,9 +70,15 @@ func (r *Reader) searchBeyondPeers(ctx context.Context, newest *round.Header, an
 	return cmp.Or(newer.Load(), newest)
 }
 
-// findCurrentNodes asks random nodes for their newest headers. It returns newest, or the newest
-// header of a later term, and the nodes that reported a header of the returned one's term.
-func (r *Reader) findCurrentNodes(ctx context.Context, newest *round.Header) (_ *round.Header, current []*membership.Record) {
+// currentNode is a node whose newest header is of the newest term.
+type currentNode struct {
+	record      *membership.Record
+	newestRound round.Number
+}
+
+// findCurrentNodes asks random nodes for their newest headers. It returns the newest of those and
+// newest, which may be nil, and the nodes that reported a header of the returned one's term.
+func (r *Reader) findCurrentNodes(ctx context.Context, newest *round.Header) (_ *round.Header, current []currentNode) {
 	nodes := r.listKnownNodes()
 	order := r.scheduler.newRandom().Perm(len(nodes))
 	headers := make([]*round.Header, min(len(nodes), currentSampleCount))
@@ -84,12 +90,12 @@ func (r *Reader) findCurrentNodes(ctx context.Context, newest *round.Header) (_ 
 		headers[index] = round.SelectNewest(reply.Headers)
 		return nil
 	})
-	if reported := round.SelectNewest(headers); reported != nil && reported.Term.Compare(newest.Term) > 0 {
+	if reported := round.SelectNewest(headers); reported.IsNewerThan(newest) {
 		newest = reported
 	}
 	for index, header := range headers {
 		if header != nil && header.Term == newest.Term {
-			current = append(current, nodes[order[index]])
+			current = append(current, currentNode{nodes[order[index]], header.Number})
 		}
 	}
 	return newest, current

@@ -119,3 +119,29 @@ func TestStaleNodesHideNoLostRoundFromAnAudit(t *testing.T) {
 		}
 	})
 }
+
+// Only the last two nodes have the empty round 2, the lost round 3 and the checkpoint that counts them.
+func TestStaleNodesOfTheSameTermHideNoLostRoundFromAnAudit(t *testing.T) {
+	runInVirtualTime(t, 24, func(t *testing.T, n *virtualNetwork) {
+		releasedAt := time.Now().Add(-time.Minute)
+		releaseEmptyRound := func() *round.Header {
+			header := n.ReleaseFields(round.HeaderFields{Parent: n.GetNewestRound(), Term: n.GetFirstTerm(), ReleasedAt: releasedAt}, nil)
+			n.counted = append(n.counted, header.ID)
+			return header
+		}
+		staleProof := n.SignProof(releaseEmptyRound().ID)
+		empty := releaseEmptyRound()
+		lost := n.commitEntry(empty.ID, releasedAt)
+		for index, node := range n.Mocks[:22] {
+			n.hideRound(empty, index)
+			n.hideRound(lost, index)
+			node.Proof.Store(staleProof)
+		}
+		n.Withhold(round.AllColumns())
+		for range 4 {
+			result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 1, ChecksAllRounds: true})
+			require.NoError(t, err)
+			require.Equal(t, []round.Number{3}, result.LostRounds)
+		}
+	})
+}
