@@ -8,11 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -149,8 +151,10 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
 	defer cancel(nil)
-	watcher.Go(func() { cancel(p.waitForSilence(ctx, url, body)) })
-	request, err := p.newRequest(ctx, http.MethodPost, url, "/v1/data", body)
+	var socket atomic.Pointer[net.TCPConn]
+	watcher.Go(func() { cancel(p.waitForSilence(ctx, url, body, &socket)) })
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
+	request, err := p.newRequest(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, "/v1/data", body)
 	if err == nil {
 		request.ContentLength, err = body.fixLength()
 	}

@@ -31,14 +31,29 @@ func (p Publisher) getConnectionTimeout() time.Duration {
 	return max(connectionTimeout, timeout+timeout/probeCount)
 }
 
-// setConnectionTimeout makes the kernel end a dead connection, whichever transport has dialed it.
-func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
-	conn := info.Conn
+// getSocket returns the TCP socket of conn, or nil.
+func getSocket(conn net.Conn) *net.TCPConn {
 	if encrypted, ok := conn.(*tls.Conn); ok {
 		conn = encrypted.NetConn()
 	}
-	socket, ok := conn.(*net.TCPConn)
-	if !ok {
+	socket, _ := conn.(*net.TCPConn)
+	return socket
+}
+
+// countQueuedBytes returns the length of the send queue of socket, which may be nil.
+func countQueuedBytes(socket *net.TCPConn) int {
+	if socket != nil {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return tcp.CountQueuedBytes(raw)
+		}
+	}
+	return 0
+}
+
+// setConnectionTimeout makes the kernel end a dead connection, whichever transport has dialed it.
+func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
+	socket := getSocket(info.Conn)
+	if socket == nil {
 		return
 	}
 	timeout := p.getConnectionTimeout()
@@ -52,10 +67,13 @@ func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
 
 // waitForSilence returns ErrNoActivePublisher once url has neither taken bytes of body nor answered
 // for FailoverTimeout, or the error of ctx. The kernel keeps a paused publisher's connections open.
-func (p Publisher) waitForSilence(ctx context.Context, url string, body *hashingReader) error {
+// On a slow link, the send queue of socket can take longer than that to drain.
+func (p Publisher) waitForSilence(ctx context.Context, url string, body *hashingReader, socket *atomic.Pointer[net.TCPConn]) error {
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
-	for progressAt, sentBytes := time.Now(), int64(0); waitFor(ctx, timeout/probeCount); {
-		if length := body.length.Load(); length != sentBytes || !p.isSilent(ctx, url) {
+	for progressAt, sentBytes, queuedBytes := time.Now(), int64(0), 0; waitFor(ctx, timeout/probeCount); {
+		earlierQueuedBytes := queuedBytes
+		queuedBytes = countQueuedBytes(socket.Load())
+		if length := body.length.Load(); length != sentBytes || queuedBytes < earlierQueuedBytes || !p.isSilent(ctx, url) {
 			progressAt, sentBytes = time.Now(), length
 		} else if time.Since(progressAt) >= timeout {
 			return fmt.Errorf("%w: the one that took the submission has not answered for %s", ErrNoActivePublisher, timeout)

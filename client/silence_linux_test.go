@@ -1,7 +1,11 @@
 package client_test
 
 import (
+	"bytes"
+	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
@@ -36,4 +40,34 @@ func TestUploadConnectionLimitsRetransmission(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected.Milliseconds(), milliseconds.Load())
 	}
+}
+
+// The client's send queue takes the whole body at once. The server reads it for twice the timeout, and answers no probe.
+func TestDrainingSendQueueIsNotTakenForAPause(t *testing.T) {
+	t.Parallel()
+	const timeout, chunkCount, chunkBytes = 3 * time.Second, 60, 2 << 10
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			panic(http.ErrAbortHandler)
+		}
+		var received bytes.Buffer
+		for err := error(nil); err == nil; time.Sleep(2 * timeout / chunkCount) {
+			_, err = io.CopyN(&received, request.Body, chunkBytes)
+		}
+		_, reply, _ := answerAsActive(&http.Request{Body: io.NopCloser(&received)}, 1)
+		_, _ = io.WriteString(writer, reply)
+	}))
+	defer server.Close()
+	raw, err := server.Listener.(*net.TCPListener).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, raw.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVBUF, 2*chunkBytes))
+	}))
+	server.Start()
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		_ = info.Conn.(*net.TCPConn).SetWriteBuffer(2 * chunkCount * chunkBytes) // A probe's connection may be closed.
+	}})
+	publisher := client.Publisher{URL: server.URL, FailoverTimeout: timeout}
+	_, err = publisher.Publish(ctx, bytes.NewReader(make([]byte, chunkCount*chunkBytes)))
+	require.NoError(t, err)
 }

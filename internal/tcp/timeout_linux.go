@@ -25,3 +25,10 @@ func GetSilenceDuration(conn syscall.RawConn) (duration time.Duration) {
 	})
 	return duration
 }
+
+// CountQueuedBytes returns the bytes that conn has taken and its peer has not acknowledged, or 0 if that is unknown.
+func CountQueuedBytes(conn syscall.RawConn) (count int) {
+	// This fails on a closed socket.
+	_ = conn.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
+	return count
+}

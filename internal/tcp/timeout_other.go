@@ -12,3 +12,6 @@ func SetUserTimeout(syscall.RawConn, time.Duration) {}
 
 // GetSilenceDuration returns 0, because the time of the last acknowledgement is not read on this system.
 func GetSilenceDuration(syscall.RawConn) time.Duration { return 0 }
+
+// CountQueuedBytes returns 0, because the send queue is not read on this system.
+func CountQueuedBytes(syscall.RawConn) int { return 0 }
