@@ -21,9 +21,15 @@ Such a retry waits for a round trip per missing seal, and 5 s if no member has o
 A second model checked the conceded limit: a warning that came only from the certificate or the checkpoint is not in the seal, so a publisher without its ledger never repeated it.
 Such a warning is now an `InheritedKey`. It goes to the other publishers within a second, and into the next round, which gets a row for it if it has none. A network whose seals warn anyway pays nothing.
 
-The warning is still lost if the publisher's disk is lost before either has happened. The bytes are then safe, since their seals are full, and the successor distributes the checkpoint again. Only the certificate may have too few copies, until its holders have fetched it.
-Two designs could close that interval, and neither was built. Distributing the certificates of all rounds again at each retry would warn of outages that began after a full acknowledgement. Not counting a round whose certificate is weaker than its seal would stop all acknowledgements while members can attest but cannot store certificates.
+That left the interval before either has happened, which two changes close.
+
+- A certificate's warning is known before the round is proposed. It now travels in the proposal's [snapshot](bug-w32-unreadable-round.md#tokens), so it is stored with the votes that commit the round, even if the publisher dies before its reply.
+- A proof's warning arises after the votes, but a successor distributes a proof again. Until one of its proofs has full durability, it waits for the custodians' majority also in empty rounds, and its answers from the chain warn. In nine simulated restarts with 24 to 400 members, up to an eighth of them killed, or uplinks down to 2 Mbit/s, the first proof always had it.
+
+A certificate's warning is still lost in that interval if the voters run 81e0f60, or if the publisher key is rotated within it, since no snapshot then counts. The bytes are safe, because their seals are full.
 
 ## Test
 
-`TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the later change, and `TestWarningSurvivesAWipeBeforeTheNextRound` is expected to fail.
+`TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the inherited key, and `TestCertificateWarningSurvivesAWipeBeforeTheReply` and `TestWarningSurvivesAWipeBeforeTheNextRound` the last two changes.
+
+The latter used to expect a warning although the members had returned and stored the successor's proof. It now keeps them from storing that too, and also requires that the warning ends.

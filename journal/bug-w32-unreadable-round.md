@@ -10,24 +10,35 @@ A round that was given up was treated as empty, and never read again.
 
 Until that round's retry window has passed, the publisher refuses every submission that repeats no known one, and answers unknown tokens with 503. It reports the stall, so a standby that has the keys takes over. It repeats the failed read every second, and reads the chain again if that succeeds.
 
-A token cannot be recovered once every copy of its round and every publisher's disk are gone. Voters could store the table and report it at elections, but that adds up to 8,192 entries to the vote and to each election, and a second source of truth. It was not built, so this part stays open: create such tokens again. `TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk` is marked as expected to fail.
+## Tokens
 
-## Review
+The token table was lost with its rounds and the publishers' disks. Each proposal that counts a round with rows now carries a **snapshot**: the table as of that round, signed by the publisher key. A voter stores it in the write of its vote, and returns it with its grant. A new publisher merges the snapshot that names the newest counted round with rows, by number and hash.
 
-A second model left the lost token open, and built nothing either. The loss needs a round that is unrecoverable, before the table is written again within 256 rounds, and the loss of every publisher's disk.
+- It needs no count of replies. A snapshot of that round has every change, including the revocations in lost rounds. Any other is ignored, so a restored or lying voter can only withhold it.
+- The electors share voters with the quorum that committed the round, so no timeout is involved.
+- The checkpoint and the vote's signature are unchanged. Nodes of 81e0f60 ignore the new fields.
 
-- A further copy of the token is not enough, and neither is a token that carries its own signature. The lost rounds may also have revoked it, and admitting it would break promise 6.
-- So the copy would have to be committed by the voters with each change, and read at each election. That changes the checkpoint and the vote, which voters of 81e0f60 could not sign during a rolling upgrade.
-- Confirming a creation only with full durability would leave small networks without tokens.
+A further copy of a token, or a token with its own signature, would not show that no lost round revoked it. Confirming changes only with full durability would leave small networks without tokens.
 
-The second design is possible, with a capability and a migration. The present behavior refuses a valid token, and loses no data.
+On real processes, with the publisher and the only full-custody node wiped after a creation and a revocation, the valid token was still refused after the loss timeout before this change. It is now admitted, and the revoked one gets 401.
+
+## What remains
+
+Without a usable snapshot, the token must be created again. That needs the same losses, and one of these:
+
+- The last publisher, or all electors that voted for it, ran 81e0f60.
+- The publisher key is rotated before a successor has read the snapshot. The old key's thief could sign one with tokens of his own, and nothing tells it from the real one.
+- The newest header with rows is lost too, so nothing names the round.
+- The table exceeds 1 KB, and the voters that got it are down. It goes to 256 KiB worth of voters, and at least to 3. Sending the largest table to 255 voters would add 140 MB to each round.
+
+`TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot` is expected to fail.
 
 ## Cost and limits
 
-After such a loss, new data is refused for up to an hour.
+After such a loss, new data is refused for up to an hour. A round with rows costs the publisher one snapshot for each voter, which is about 300 bytes with one publisher and no customers.
 
 ## Test
 
-`TestLostRoundHoldsBackSubmissionsUntilItReturns` fails without the fix.
+`TestLostRoundHoldsBackSubmissionsUntilItReturns`, `TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk` and `TestLargestTokenTableGoesToFewVotersAndSurvivesALoss` fail without the fixes. `TestStaleOrForgedSnapshotRevivesNoToken` fails without the check of the round or of the signature.
 
 The tester's script expected an acknowledgement within 400 s of a permanent loss. It now checks for those 400 s that no reply is a second reference or a 401, then returns the round, and requires the first reference and a working token. The old program fails that version too.

@@ -19,7 +19,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
-		m.AddComponents(certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers))
+		m.AddComponents(certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing))
 		return
 	}
 	m.AddComponents(voter, certification.NewSigner(m.Context, voter, m.Discovery))

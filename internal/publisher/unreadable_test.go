@@ -197,7 +197,8 @@ func TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld(t *testing.T) {
 	})
 }
 
-func TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk(t *testing.T) {
+// No voter of this network reports a snapshot, like those of 81e0f60, and none counts after a key rotation.
+func TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot(t *testing.T) {
 	var err error
 	runOnHost(t, func(_ *testing.T, h *host) {
 		h.startPublisher()

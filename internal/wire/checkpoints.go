@@ -5,6 +5,9 @@ import "github.com/cobalt-relay/colonnade/internal/round"
 // CapabilityCheckpoints is set by a node that answers a CheckpointRequest.
 const CapabilityCheckpoints Capabilities = 8
 
+// MaxSnapshotBytes bounds a signed PublisherSnapshot. It leaves room in a frame for the rest of a VoterState.
+const MaxSnapshotBytes = 640 << 10
+
 func init() {
 	register[CheckpointProposal](73)
 	register[CheckpointVote](74)
@@ -22,7 +25,9 @@ func (*CheckpointRequest) isControl()  {}
 func (*CheckpointReply) isControl()    {}
 
 // Validate implements Message.
-func (*CheckpointProposal) Validate() error { return nil }
+func (m *CheckpointProposal) Validate() error {
+	return checkRange("snapshot length", len(m.Snapshot), 0, MaxSnapshotBytes)
+}
 
 // Validate implements Message.
 func (m *CheckpointVote) Validate() error {

@@ -48,6 +48,11 @@ func (m *UnwrittenRecords) Validate() error {
 }
 
 // Validate implements Message.
+func (m *PublisherSnapshot) Validate() error {
+	return errors.Join(checkRoundID(m.Round, m.HeaderHash), checkTokens(m.Tokens))
+}
+
+// Validate implements Message.
 func (m *TokenList) Validate() error { return checkTokens(m.Entries) }
 
 // Validate implements Message.

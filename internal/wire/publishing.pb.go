@@ -194,6 +194,79 @@ func (x *InheritedKey) GetHasUnsealedWarning() bool {
 	return false
 }
 
+// PublisherSnapshot is what a successor needs if the newest round with rows is lost, or has no later one.
+// Voters store it without reading it, followed by the publisher key's signature as "snapshot".
+type PublisherSnapshot struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest round with rows that the proposed checkpoint counts.
+	Round      uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	HeaderHash []byte `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	// The whole token table as of that round, or nothing.
+	Tokens []*TokenEntry `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	// The warnings that no counted round has. Only round and offset are set.
+	Warnings      []*InheritedKey `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PublisherSnapshot) Reset() {
+	*x = PublisherSnapshot{}
+	mi := &file_publishing_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PublisherSnapshot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PublisherSnapshot) ProtoMessage() {}
+
+func (x *PublisherSnapshot) ProtoReflect() protoreflect.Message {
+	mi := &file_publishing_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PublisherSnapshot.ProtoReflect.Descriptor instead.
+func (*PublisherSnapshot) Descriptor() ([]byte, []int) {
+	return file_publishing_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PublisherSnapshot) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *PublisherSnapshot) GetHeaderHash() []byte {
+	if x != nil {
+		return x.HeaderHash
+	}
+	return nil
+}
+
+func (x *PublisherSnapshot) GetTokens() []*TokenEntry {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *PublisherSnapshot) GetWarnings() []*InheritedKey {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 // UnwrittenRecords gives another publisher what the sender has and the chain lacks.
 type UnwrittenRecords struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -207,7 +280,7 @@ type UnwrittenRecords struct {
 
 func (x *UnwrittenRecords) Reset() {
 	*x = UnwrittenRecords{}
-	mi := &file_publishing_proto_msgTypes[2]
+	mi := &file_publishing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -219,7 +292,7 @@ func (x *UnwrittenRecords) String() string {
 func (*UnwrittenRecords) ProtoMessage() {}
 
 func (x *UnwrittenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[2]
+	mi := &file_publishing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -232,7 +305,7 @@ func (x *UnwrittenRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnwrittenRecords.ProtoReflect.Descriptor instead.
 func (*UnwrittenRecords) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{2}
+	return file_publishing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UnwrittenRecords) GetTokens() []*TokenEntry {
@@ -269,7 +342,7 @@ type RetryKey struct {
 
 func (x *RetryKey) Reset() {
 	*x = RetryKey{}
-	mi := &file_publishing_proto_msgTypes[3]
+	mi := &file_publishing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -281,7 +354,7 @@ func (x *RetryKey) String() string {
 func (*RetryKey) ProtoMessage() {}
 
 func (x *RetryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[3]
+	mi := &file_publishing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -294,7 +367,7 @@ func (x *RetryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryKey.ProtoReflect.Descriptor instead.
 func (*RetryKey) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{3}
+	return file_publishing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetryKey) GetEntryIndex() uint32 {
@@ -323,7 +396,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +408,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +421,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{4}
+	return file_publishing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TokenList) GetEntries() []*TokenEntry {
@@ -380,7 +453,7 @@ type TokenEntry struct {
 
 func (x *TokenEntry) Reset() {
 	*x = TokenEntry{}
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +465,7 @@ func (x *TokenEntry) String() string {
 func (*TokenEntry) ProtoMessage() {}
 
 func (x *TokenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +478,7 @@ func (x *TokenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenEntry.ProtoReflect.Descriptor instead.
 func (*TokenEntry) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{5}
+	return file_publishing_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TokenEntry) GetName() string {
@@ -458,7 +531,7 @@ type OperatorToken struct {
 
 func (x *OperatorToken) Reset() {
 	*x = OperatorToken{}
-	mi := &file_publishing_proto_msgTypes[6]
+	mi := &file_publishing_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -470,7 +543,7 @@ func (x *OperatorToken) String() string {
 func (*OperatorToken) ProtoMessage() {}
 
 func (x *OperatorToken) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[6]
+	mi := &file_publishing_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -483,7 +556,7 @@ func (x *OperatorToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorToken.ProtoReflect.Descriptor instead.
 func (*OperatorToken) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{6}
+	return file_publishing_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperatorToken) GetHash() []byte {
@@ -520,7 +593,7 @@ type SamplingReport struct {
 
 func (x *SamplingReport) Reset() {
 	*x = SamplingReport{}
-	mi := &file_publishing_proto_msgTypes[7]
+	mi := &file_publishing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +605,7 @@ func (x *SamplingReport) String() string {
 func (*SamplingReport) ProtoMessage() {}
 
 func (x *SamplingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[7]
+	mi := &file_publishing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +618,7 @@ func (x *SamplingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplingReport.ProtoReflect.Descriptor instead.
 func (*SamplingReport) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{7}
+	return file_publishing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SamplingReport) GetRowCount() uint32 {
@@ -580,7 +653,13 @@ const file_publishing_proto_rawDesc = "" +
 	"\fis_delivered\x18\x04 \x01(\bR\visDelivered\x12\x1f\n" +
 	"\vheader_hash\x18\x05 \x01(\fR\n" +
 	"headerHash\x120\n" +
-	"\x14has_unsealed_warning\x18\x06 \x01(\bR\x12hasUnsealedWarning\"\x99\x01\n" +
+	"\x14has_unsealed_warning\x18\x06 \x01(\bR\x12hasUnsealedWarning\"\xb4\x01\n" +
+	"\x11PublisherSnapshot\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
+	"\vheader_hash\x18\x02 \x01(\fR\n" +
+	"headerHash\x120\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x126\n" +
+	"\bwarnings\x18\x04 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\bwarnings\"\x99\x01\n" +
 	"\x10UnwrittenRecords\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12.\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12#\n" +
@@ -622,29 +701,32 @@ func file_publishing_proto_rawDescGZIP() []byte {
 	return file_publishing_proto_rawDescData
 }
 
-var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_publishing_proto_goTypes = []any{
-	(*ReservedRecord)(nil),   // 0: colonnade.v1.ReservedRecord
-	(*InheritedKey)(nil),     // 1: colonnade.v1.InheritedKey
-	(*UnwrittenRecords)(nil), // 2: colonnade.v1.UnwrittenRecords
-	(*RetryKey)(nil),         // 3: colonnade.v1.RetryKey
-	(*TokenList)(nil),        // 4: colonnade.v1.TokenList
-	(*TokenEntry)(nil),       // 5: colonnade.v1.TokenEntry
-	(*OperatorToken)(nil),    // 6: colonnade.v1.OperatorToken
-	(*SamplingReport)(nil),   // 7: colonnade.v1.SamplingReport
+	(*ReservedRecord)(nil),    // 0: colonnade.v1.ReservedRecord
+	(*InheritedKey)(nil),      // 1: colonnade.v1.InheritedKey
+	(*PublisherSnapshot)(nil), // 2: colonnade.v1.PublisherSnapshot
+	(*UnwrittenRecords)(nil),  // 3: colonnade.v1.UnwrittenRecords
+	(*RetryKey)(nil),          // 4: colonnade.v1.RetryKey
+	(*TokenList)(nil),         // 5: colonnade.v1.TokenList
+	(*TokenEntry)(nil),        // 6: colonnade.v1.TokenEntry
+	(*OperatorToken)(nil),     // 7: colonnade.v1.OperatorToken
+	(*SamplingReport)(nil),    // 8: colonnade.v1.SamplingReport
 }
 var file_publishing_proto_depIdxs = []int32{
-	3, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
-	5, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
+	4, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
+	6, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
 	1, // 2: colonnade.v1.ReservedRecord.inherited_keys:type_name -> colonnade.v1.InheritedKey
-	5, // 3: colonnade.v1.UnwrittenRecords.tokens:type_name -> colonnade.v1.TokenEntry
-	1, // 4: colonnade.v1.UnwrittenRecords.keys:type_name -> colonnade.v1.InheritedKey
-	5, // 5: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 3: colonnade.v1.PublisherSnapshot.tokens:type_name -> colonnade.v1.TokenEntry
+	1, // 4: colonnade.v1.PublisherSnapshot.warnings:type_name -> colonnade.v1.InheritedKey
+	6, // 5: colonnade.v1.UnwrittenRecords.tokens:type_name -> colonnade.v1.TokenEntry
+	1, // 6: colonnade.v1.UnwrittenRecords.keys:type_name -> colonnade.v1.InheritedKey
+	6, // 7: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_publishing_proto_init() }
@@ -658,7 +740,7 @@ func file_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_publishing_proto_rawDesc), len(file_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,8 +33,10 @@ type KnownState struct {
 	// The term and round of the sender's newest checkpoint.
 	CheckpointTerm  []byte `protobuf:"bytes,4,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
 	CheckpointRound uint64 `protobuf:"varint,5,opt,name=checkpoint_round,json=checkpointRound,proto3" json:"checkpoint_round,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Asks for VoterState.snapshot.
+	NeedsSnapshot bool `protobuf:"varint,6,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *KnownState) Reset() {
@@ -100,6 +102,13 @@ func (x *KnownState) GetCheckpointRound() uint64 {
 		return x.CheckpointRound
 	}
 	return 0
+}
+
+func (x *KnownState) GetNeedsSnapshot() bool {
+	if x != nil {
+		return x.NeedsSnapshot
+	}
+	return false
 }
 
 // TermPoll asks a member for its VoterState, and changes nothing.
@@ -345,8 +354,10 @@ type VoterState struct {
 	NewestCheckpoint []byte `protobuf:"bytes,8,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
 	// Set if the write of TermPoll.tests_store failed.
 	IsStoreFailing bool `protobuf:"varint,9,opt,name=is_store_failing,json=isStoreFailing,proto3" json:"is_store_failing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last CheckpointProposal.snapshot that the member has stored.
+	Snapshot      []byte `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -440,6 +451,13 @@ func (x *VoterState) GetIsStoreFailing() bool {
 		return x.IsStoreFailing
 	}
 	return false
+}
+
+func (x *VoterState) GetSnapshot() []byte {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
 }
 
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
@@ -802,7 +820,7 @@ var File_terms_proto protoreflect.FileDescriptor
 
 const file_terms_proto_rawDesc = "" +
 	"\n" +
-	"\vterms.proto\x12\fcolonnade.v1\"\xcf\x01\n" +
+	"\vterms.proto\x12\fcolonnade.v1\"\xf6\x01\n" +
 	"\n" +
 	"KnownState\x12\x1f\n" +
 	"\vnewest_term\x18\x01 \x01(\fR\n" +
@@ -810,7 +828,8 @@ const file_terms_proto_rawDesc = "" +
 	"\fnewest_round\x18\x02 \x01(\x04R\vnewestRound\x12)\n" +
 	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\x12'\n" +
 	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
-	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\"\x8f\x01\n" +
+	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\x12%\n" +
+	"\x0eneeds_snapshot\x18\x06 \x01(\bR\rneedsSnapshot\"\x8f\x01\n" +
 	"\bTermPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x19\n" +
 	"\bown_term\x18\x02 \x01(\fR\aownTerm\x12.\n" +
@@ -827,7 +846,7 @@ const file_terms_proto_rawDesc = "" +
 	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xde\x02\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xfa\x02\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -838,7 +857,9 @@ const file_terms_proto_rawDesc = "" +
 	"\x0fneeds_committee\x18\x06 \x01(\bR\x0eneedsCommittee\x12!\n" +
 	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
 	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\x12(\n" +
-	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\"(\n" +
+	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\x12\x1a\n" +
+	"\bsnapshot\x18\n" +
+	" \x01(\fR\bsnapshot\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +
 	"\aReceipt\x12\x14\n" +

@@ -19,6 +19,16 @@ import (
 // adds to the load that delays it. Safety does not depend on the value.
 const GiveUpDelay = 30 * time.Second
 
+// A proposal carries the token table to as many voters as snapshotBudgetBytes
+// allow, and at least to minSnapshotVoterCount. Up to 1 KB reach all of 255 voters.
+const snapshotBudgetBytes, minSnapshotVoterCount = 256 << 10, 3
+
+// SnapshotSource supplies wire.CheckpointProposal.Snapshot.
+type SnapshotSource interface {
+	// SignSnapshots describes dataRound, the last round with rows in proposed, with and without the tokens. Either may be nil.
+	SignSnapshots(proposed checkpoint.Contents, dataRound round.ID) (full, short []byte)
+}
+
 // undecidedRound is a released round that no proposal covers yet.
 type undecidedRound struct {
 	id                                         round.ID
@@ -38,6 +48,8 @@ type proposal struct {
 	isDurabilityReduced bool
 	// mayCountData is set if an acknowledgement may depend on the proof.
 	mayCountData bool
+	// fullSnapshot and shortSnapshot are the results of SnapshotSource.SignSnapshots.
+	fullSnapshot, shortSnapshot []byte
 	// distribution is nil until a quorum has voted.
 	distribution *distribution
 	// writeTime is the duration of this publisher's write of the proof, without its wait in core.QueueCommit.
@@ -54,6 +66,8 @@ type proposerTerm struct {
 	// Voters rely on there being one proposal at a time: the next one tells them
 	// that the last is committed.
 	proposal *proposal
+	// lacksMajority is set while no proof of this term has had full durability for the earlier terms' data.
+	lacksMajority bool
 	// undecided is ordered by round number.
 	undecided []*undecidedRound
 }
@@ -64,6 +78,7 @@ type Proposer struct {
 	candidate *election.Candidate
 	proofs    *ProofKeeper
 	headers   HeaderSource
+	snapshots SnapshotSource
 	disks     diskComparison
 	// proposerTerm is zero between terms.
 	proposerTerm
@@ -71,9 +86,9 @@ type Proposer struct {
 
 // NewProposer returns a proposer for the terms of candidate.
 func NewProposer(
-	context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource,
+	context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource, snapshots SnapshotSource,
 ) *Proposer {
-	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers}
+	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers, snapshots: snapshots}
 }
 
 // HandleEvent implements core.Component.
@@ -181,8 +196,8 @@ func (p *Proposer) proposeRounds() {
 	if p.proposal != nil || p.committed == nil {
 		return
 	}
-	contents, next, decidedCount := p.committed.Contents, &proposal{}, 0
-	overdueIndex := p.findLastOverdueRound()
+	contents, next, decidedCount := p.committed.Contents, &proposal{mayCountData: p.lacksMajority}, 0
+	overdueIndex, dataRound := p.findLastOverdueRound(), round.ID{}
 	for index, current := range p.undecided {
 		if current.completedAt == 0 || !contents.CanAddRound(p.context.Config.Parameters, current.id.Number) {
 			continue
@@ -193,6 +208,12 @@ func (p *Proposer) proposeRounds() {
 		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
 		next.releasedAt, next.mayCountData = current.releasedAt, next.mayCountData || current.hasRows
 		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
+		if current.hasRows {
+			dataRound = current.id
+		}
+	}
+	if dataRound.Number > 0 {
+		next.fullSnapshot, next.shortSnapshot = p.snapshots.SignSnapshots(contents, dataRound)
 	}
 	if decidedCount > 0 {
 		p.undecided = slices.Delete(p.undecided, 0, decidedCount)
@@ -220,12 +241,19 @@ func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal)
 }
 
 func (p *Proposer) sendProposal() {
-	message := &wire.CheckpointProposal{Checkpoint: p.proposal.Checkpoint.Encode()}
-	p.proposal.sentAt = p.context.Now
+	current := p.proposal
+	message := &wire.CheckpointProposal{Checkpoint: current.Checkpoint.Encode(), Snapshot: current.fullSnapshot}
+	remainingCount := max(minSnapshotVoterCount, snapshotBudgetBytes/max(1, len(current.fullSnapshot)))
+	current.sentAt = p.context.Now
 	for _, id := range p.Committee.ListVoters(p.context.Directory) {
-		peer := p.context.Peers.Get(id)
-		if peer != nil && peer.Capabilities.Has(wire.CapabilityCheckpoints) && !p.proposal.hasVoted[id] {
+		if peer := p.context.Peers.Get(id); peer == nil || !peer.Capabilities.Has(wire.CapabilityCheckpoints) {
+			continue
+		}
+		if !current.hasVoted[id] {
 			p.context.Send(id, message)
+		}
+		if remainingCount--; remainingCount == 0 {
+			message = &wire.CheckpointProposal{Checkpoint: message.Checkpoint, Snapshot: current.shortSnapshot}
 		}
 	}
 }
@@ -296,11 +324,13 @@ func (p *Proposer) finishIfDistributed() bool {
 	if !current.distribution.isFinished() {
 		return false
 	}
+	isReduced := current.distribution.isDurabilityReduced()
+	p.lacksMajority = isReduced && current.mayCountData && (p.committed == nil || p.lacksMajority)
 	if p.committed == nil {
-		p.candidate.StartTerm(p.Parent, current.Checkpoint)
+		p.candidate.StartTerm(p.Parent, current.Checkpoint, isReduced)
 	} else {
 		p.context.Notify(core.CheckpointCommitted{
-			Checkpoint: current.Checkpoint, IsDurabilityReduced: current.distribution.isDurabilityReduced(),
+			Checkpoint: current.Checkpoint, IsDurabilityReduced: isReduced,
 			IsDiskSlow: p.disks.compareDisks(p.context, current),
 		})
 	}

@@ -21,6 +21,8 @@ type TermStarted struct {
 	// Checkpoint is already committed in Term. Its round is Parent or an ancestor,
 	// and the rounds after it, up to Parent, will never count.
 	Checkpoint *checkpoint.Checkpoint
+	// IsDurabilityReduced is that of CheckpointCommitted, for Checkpoint.
+	IsDurabilityReduced bool
 }
 
 // TermEnded reports that this publisher must sign no more headers of Term. It

@@ -44,7 +44,7 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	}
 	committed := v.getCommittedContents(proposed.Term)
 	if committed == nil {
-		v.signCheckpoint(proposed, nil)
+		v.signCheckpoint(proposed, nil, message.Snapshot)
 		return
 	}
 	if !proposed.Extends(v.context.Config.Parameters, *committed) {
@@ -57,7 +57,7 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	}, func() {
 		v.isChecking = false
 		if isValid {
-			v.signCheckpoint(proposed, &committed.Round)
+			v.signCheckpoint(proposed, &committed.Round, message.Snapshot)
 		}
 	})
 }
@@ -99,9 +99,12 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 	return id == ancestor
 }
 
-func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committedRound *round.ID) {
+func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committedRound *round.ID, snapshot []byte) {
 	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
 		v.promised.signed, v.promised.CommittedRound = proposed, committedRound
+		if len(snapshot) > 0 {
+			v.promised.Snapshot = snapshot
+		}
 		v.voteIfDurable()
 	}
 }

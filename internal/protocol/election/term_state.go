@@ -28,6 +28,13 @@ type TermWon struct {
 	Checkpoint *checkpoint.Checkpoint
 }
 
+// SnapshotReported is the notice of an unverified wire.VoterState.Snapshot. Those of the electors precede TermWon.
+type SnapshotReported struct {
+	core.EventMarker
+	Voter    identity.NodeID
+	Snapshot []byte
+}
+
 // TermLost is the notice that the term of the last TermWon is over, started or not.
 type TermLost struct{ core.EventMarker }
 
@@ -154,6 +161,7 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 	// Known makes the voter answer.
 	if _, hasGranted := c.grants[peer]; !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
 		message.Known = c.known.describe()
+		message.Known.NeedsSnapshot = !hasGranted && !c.isStarted
 		if c.replyRequestedAt[peer] <= c.getHeardAt(peer) {
 			c.replyRequestedAt[peer] = c.context.Now
 		}
@@ -173,6 +181,9 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 
 func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterState) {
 	hasGranted := slices.ContainsFunc(state.Grants, func(granted *wire.Grant) bool { return slices.Equal(granted.GetClaim(), c.claim[:]) })
+	if len(state.Snapshot) > 0 {
+		c.context.Notify(SnapshotReported{Voter: peer, Snapshot: state.Snapshot})
+	}
 	switch {
 	case hasGranted && state.RecoveryNonce == 0:
 		c.grants[peer] = reply{}
@@ -196,10 +207,10 @@ func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterStat
 
 // StartTerm raises core.TermStarted for the term that was won with parent, and has
 // now committed its first checkpoint.
-func (c *Candidate) StartTerm(parent *round.Header, committed *checkpoint.Checkpoint) {
+func (c *Candidate) StartTerm(parent *round.Header, committed *checkpoint.Checkpoint, isDurabilityReduced bool) {
 	c.isStarted, c.progressAt = true, c.context.Now
 	c.context.Notify(core.TermStarted{
-		Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: committed,
+		Term: c.claim.getTerm(), Parent: parent, Committee: c.committee.Committee, Checkpoint: committed, IsDurabilityReduced: isDurabilityReduced,
 	})
 }
 

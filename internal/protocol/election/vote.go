@@ -22,6 +22,8 @@ type vote struct {
 	// voted for or adopted. signed is known to be committed up to CommittedRound.
 	Checkpoint     []byte    `json:",omitempty"`
 	CommittedRound *round.ID `json:",omitempty"`
+	// Snapshot is the last wire.CheckpointProposal.Snapshot that was not empty.
+	Snapshot []byte `json:",omitempty"`
 	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
 	StateID string `json:",omitempty"`
 

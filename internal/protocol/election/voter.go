@@ -290,6 +290,9 @@ func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	if newest.IsAfter(round.DecodeTerm(known.GetCheckpointTerm()), known.GetCheckpointRound()) {
 		state.NewestCheckpoint = newest.Encode()
 	}
+	if known.GetNeedsSnapshot() {
+		state.Snapshot = v.promised.Snapshot
+	}
 	for _, granted := range v.durable.Grants {
 		term := claim(granted.Claim).getTerm()
 		if term.Compare(knownHeader.Term) < 0 {

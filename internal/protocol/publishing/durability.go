@@ -24,6 +24,8 @@ type sealReader struct {
 	source  Source
 	cached  map[round.ID]*seal.Seal
 	reads   map[round.ID]*sealRead
+	// isProofReduced returns Publisher.isProofReduced.
+	isProofReduced func() bool
 }
 
 // sealRead is the search for one seal.
@@ -38,13 +40,16 @@ func newSealReader(context *core.Context, source Source) *sealReader {
 }
 
 // checkDurability sets entry.IsDurabilityReduced and calls onFinished. If a seal is
-// unobtainable, the durability counts as reduced, and the next call tries again.
+// unobtainable, or the proof has too few copies, the durability counts as reduced, and the next call tries again.
 func (r *sealReader) checkDurability(entry *retryEntry, onFinished func()) {
 	if entry.UncheckedRound == (round.ID{}) {
 		onFinished()
 		return
 	}
 	r.checkRounds(entry.UncheckedRound, entry.Reference.Round.Number, nil, func(isReduced, isFinal bool) {
+		if !isReduced && r.isProofReduced() {
+			isReduced, isFinal = true, false
+		}
 		if entry.UncheckedRound != (round.ID{}) {
 			entry.IsDurabilityReduced = isReduced
 		}

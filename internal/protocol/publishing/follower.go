@@ -32,6 +32,9 @@ type follower struct {
 	isReconciled bool
 	lostRounds   []lostRound
 	isProbing    bool
+	// dataRound is the newest counted round with rows that a scan has reached, or zero. No later round is unread.
+	dataRound round.ID
+	snapshots reportedSnapshots
 }
 
 // isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
@@ -88,6 +91,11 @@ func (f *follower) applyScan() {
 		f.lostRounds = nil
 	}
 	f.lostRounds = append(f.lostRounds, scan.timedOutRounds...)
+	if index := slices.IndexFunc(scan.rounds, func(counted *countedRound) bool { return counted.hasRows }); index >= 0 {
+		f.dataRound = scan.rounds[index].id
+	} else if scan.base == (round.ID{}) || max(scan.lostRound, scan.getUnscannedRound()) > 0 {
+		f.dataRound = round.ID{}
+	}
 	f.applyTokens(scan)
 	f.applySubmissions(scan)
 	f.scan, f.applied, f.isReconciled = nil, scan.target, false
@@ -104,7 +112,10 @@ func (f *follower) reconcileTables() {
 		return
 	}
 	f.isReconciled = true
-	f.tokens.RevokeUnconfirmed()
+	snapshot := f.snapshots.findSnapshot(f.context.Config.Parameters, f.dataRound)
+	clear(f.snapshots)
+	f.tokens.RevokeUnconfirmed(tokens.DecodeEntries(snapshot.GetTokens()))
+	f.queue.retries.mergeWarnings(snapshot.GetWarnings())
 	f.queue.dropRevoked(f.tokens)
 	f.queue.retries.deleteUncounted()
 	f.queue.answerRetries(true)

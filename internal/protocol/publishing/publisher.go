@@ -24,6 +24,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -52,15 +53,19 @@ type Publisher struct {
 	failure  localFailure
 	// isDiskSlow is core.CheckpointCommitted.IsDiskSlow of the current term's last commit.
 	isDiskSlow bool
+	// isProofReduced is set while every checkpoint of the current term has had too few copies of its proof.
+	isProofReduced bool
 	// exclusiveUntil is a time before which no other publisher can have replaced this one.
 	exclusiveUntil time.Duration
 	// stalledAt is the last time at which the publisher was stalled, and so did not renew its lease, or 0.
 	stalledAt time.Duration
+	// snapshots is shared with follower, and may be filled before QueueOpened.
+	snapshots reportedSnapshots
 }
 
 // NewPublisher returns a component that does nothing until QueueOpened.
 func NewPublisher(context *core.Context, source Source) *Publisher {
-	return &Publisher{context: context, source: source}
+	return &Publisher{context: context, source: source, snapshots: reportedSnapshots{}}
 }
 
 // HandleEvent implements core.Component.
@@ -88,9 +93,14 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.recordFailure(StallEncoderFailure, event.Err)
 	case SubmissionDropped:
 		p.recordDrop(event)
+	case election.SnapshotReported:
+		if !p.isReady() {
+			p.snapshots[event.Voter] = event.Snapshot
+		}
 	case core.TermStarted:
 		// The voters have just committed the checkpoint. Half of their lease allows for its delay.
 		p.grant, p.exclusiveUntil = &event, p.context.Now+p.getRemainingLease()/2
+		p.isProofReduced = event.IsDurabilityReduced
 		p.followCheckpoint(event.Checkpoint, false)
 		p.startProducer()
 	case core.TermEnded:
@@ -98,7 +108,7 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.stopProducer()
 		p.reportStall()
 	case core.CheckpointCommitted:
-		p.isDiskSlow = event.IsDiskSlow
+		p.isDiskSlow, p.isProofReduced = event.IsDiskSlow, p.isProofReduced && event.IsDurabilityReduced
 		p.confirmTerm(event.Checkpoint.Round)
 		if p.isReady() {
 			p.follower.markApplied(event.Checkpoint)
@@ -145,11 +155,12 @@ func (p *Publisher) getNewestRound() round.Number {
 func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = p.context.Now+max(0, opened.NotBefore.Sub(p.context.Wall)), opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
+	p.queue.seals.isProofReduced = func() bool { return p.isProofReduced }
 	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash}
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, operator, p.source.GetRegistry)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
-		stored: newStoredRounds(p.context.Config.NodeID, opened),
+		stored: newStoredRounds(p.context.Config.NodeID, opened), snapshots: p.snapshots,
 	}
 	p.observeHeader(p.context.NewestHeader)
 	p.followCheckpoint(p.committed, false)

@@ -78,10 +78,10 @@ func (h *host) waitForTerm() {
 }
 
 // startSubmission returns a reference that is zero until the acknowledgement.
-func (h *host) startSubmission(content string, key byte) *round.Reference {
+func (h *host) startSubmission(key byte) *round.Reference {
 	reference := new(round.Reference)
 	h.Inject(publishing.Submitted{
-		Submission: h.spool.AddContent(round.DefaultNamespace, []byte(content), round.Hash{key}),
+		Submission: h.spool.AddContent(round.DefaultNamespace, []byte("content"), round.Hash{key}),
 		OnFinished: func(result publishing.Acknowledgement, err error) {
 			if err == nil {
 				*reference = result.Reference
@@ -94,7 +94,7 @@ func (h *host) startSubmission(content string, key byte) *round.Reference {
 
 func (h *host) requirePublished(key byte) round.Reference {
 	h.t.Helper()
-	reference := h.startSubmission("content", key)
+	reference := h.startSubmission(key)
 	require.True(h.t, h.network.RunUntil(3*protocoltest.Interval, func() bool { return reference.Length > 0 }))
 	return *reference
 }
@@ -109,7 +109,7 @@ func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
 			if hasFailover {
 				second = first.startStandby()
 			}
-			original := first.startSubmission("content", 1)
+			original := first.startSubmission(1)
 			require.True(t, network.RunUntil(time.Minute, func() bool { return len(first.released) > 0 }))
 			network.Run(delay)
 			protocoltest.KillAll(first.Node, network.Members[0])

@@ -32,7 +32,8 @@ type countedRound struct {
 	// record is nil if the round has none.
 	record *wire.ReservedRecord
 	// isRead is set once entries and record are those of the round's index.
-	isRead bool
+	isRead  bool
+	hasRows bool
 }
 
 // chainScan reads a committed chain backward: down to the round that an earlier scan
@@ -164,7 +165,7 @@ func (s *chainScan) addRound(header *round.Header) {
 	if s.child != nil && s.child.CertifiedAncestors != 0 {
 		s.age += min(max(0, s.child.ReleasedAt.Sub(header.ReleasedAt)), s.context.Config.Interval)
 	}
-	counted := &countedRound{id: header.ID, releasedAt: header.ReleasedAt, age: s.age}
+	counted := &countedRound{id: header.ID, releasedAt: header.ReleasedAt, age: s.age, hasRows: header.RowCount() > 0}
 	s.rounds, s.child, s.next = append(s.rounds, counted), header, header.GetParentID()
 	s.hasReachedUnsealed = header.Number < s.target.FirstSealedRound
 	if header.IndexBytes > 0 {

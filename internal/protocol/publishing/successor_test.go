@@ -1,12 +1,12 @@
 package publishing_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -53,7 +53,7 @@ func acknowledgeWithUnsealedWarning(t *testing.T) (*host, publishing.Acknowledge
 	h.waitForTerm()
 	network.Run(protocoltest.Interval / 2)
 	protocoltest.OnFirstSend[*wire.CheckpointPush](h.Node, network.Interrupt)
-	h.startSubmission("content", 1)
+	h.startSubmission(1)
 	network.Run(2 * protocoltest.Interval)
 	protocoltest.SetPartition(1, network.Members...)
 	result := h.waitForAcknowledgement(1)
@@ -82,10 +82,24 @@ func TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas(t *testing.T) {
 
 func TestWarningSurvivesAWipeBeforeTheNextRound(t *testing.T) {
 	h, expected := acknowledgeWithUnsealedWarning(t)
+	// The members vote for the new term's first checkpoint, and again fail to store its proof.
+	protocoltest.OnFirstSend[*wire.CheckpointPush](h.Node, func() { h.setMemberWriteError(errDiskFull) })
 	h.restartWithEmptyDisk()
 	retry := h.waitForAcknowledgement(1)
 	require.Equal(t, expected.Reference, retry.Reference)
-	knownbug.ExpectFailure(t, "L7", func(t testing.TB) { require.True(t, retry.IsDurabilityReduced) })
+	require.True(t, retry.IsDurabilityReduced)
+
+	h.setMemberWriteError(nil)
+	h.network.Run(3 * protocoltest.Interval)
+	require.False(t, h.waitForAcknowledgement(1).IsDurabilityReduced, "a later proof has enough copies")
+}
+
+var errDiskFull = errors.New("no space left on device")
+
+func (h *host) setMemberWriteError(err error) {
+	for _, member := range h.network.Members {
+		member.Store.SetWriteError(err)
+	}
 }
 
 func TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas(t *testing.T) {

@@ -50,14 +50,36 @@ func (k *Keeper) listUnconfirmed() Table {
 	})
 }
 
+// GetProposedTable returns the table that DecideRounds would leave, or nil if that may lack a revocation.
+func (k *Keeper) GetProposedTable(countsRound func(round.Number) bool) Table {
+	if k.unreadRound > 0 {
+		return nil
+	}
+	proposed := k.table
+	for _, undecided := range k.packed {
+		if countsRound(undecided.number) {
+			proposed = proposed.mergeTable(undecided.tokens)
+		}
+	}
+	return proposed
+}
+
 // RevokeUnconfirmed revokes each token that the unread rounds may have revoked. The chain must
 // have been read up to a checkpoint of the own term, since any later round can confirm a token.
-func (k *Keeper) RevokeUnconfirmed() {
-	lostRound, unconfirmed := k.unreadRound, k.listUnconfirmed()
-	if lostRound == 0 {
+// snapshot, which is merged first, is nil or a result of GetProposedTable that covers all unread rounds.
+func (k *Keeper) RevokeUnconfirmed(snapshot Table) {
+	k.MergeUnwritten(snapshot)
+	if k.unreadRound == 0 {
 		return
 	}
-	k.unreadRound = 0
+	isConfirmed := map[round.Hash]bool{}
+	for _, token := range snapshot {
+		isConfirmed[token.Hash] = true
+	}
+	lostRound, unconfirmed := k.unreadRound, k.listUnconfirmed().selectTokens(func(token Token) bool { return !isConfirmed[token.Hash] })
+	if k.unreadRound = 0; len(unconfirmed) == 0 {
+		return
+	}
 	for _, token := range unconfirmed {
 		// Until the next rounds hold the revocations, a reader must still reach lostRound.
 		k.writtenRounds[token.Hash] = cmp.Or(k.writtenRounds[token.Hash], lostRound)

@@ -1,0 +1,90 @@
+package publishing
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/signature"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const snapshotDomain = "colonnade/snapshot/v1"
+
+func getSnapshotMessage(networkID round.Hash, body []byte) []byte {
+	return slices.Concat([]byte(snapshotDomain), networkID[:], body)
+}
+
+// SignSnapshots implements certification.SnapshotSource. A voter stores the result with its vote,
+// so it is as durable as the commit itself, whereas a round may be on the full-custody nodes alone.
+func (p *Publisher) SignSnapshots(proposed checkpoint.Contents, dataRound round.ID) (full, short []byte) {
+	if !p.isReady() {
+		return nil, nil
+	}
+	config := p.context.Config
+	snapshot := &wire.PublisherSnapshot{Round: dataRound.Number, HeaderHash: dataRound.Hash[:], Warnings: p.queue.listWarnings(proposed)}
+	signSnapshot := func(fallback []byte) []byte {
+		body, _ := proto.Marshal(snapshot) // Only a name that is not UTF-8 could fail.
+		if len(snapshot.Tokens)+len(snapshot.Warnings) == 0 || len(body)+ed25519.SignatureSize > wire.MaxSnapshotBytes {
+			return fallback
+		}
+		return append(body, ed25519.Sign(config.PublisherPrivateKey, getSnapshotMessage(config.NetworkID, body))...)
+	}
+	short = signSnapshot(nil)
+	snapshot.Tokens = p.tokens.GetProposedTable(proposed.CountsRound).EncodeEntries()
+	return signSnapshot(short), short
+}
+
+// listWarnings returns the submissions that proposed counts, and whose warnings are in no seal or counted round.
+func (q *queue) listWarnings(proposed checkpoint.Contents) (listed []*wire.InheritedKey) {
+	addWarning := func(start position) {
+		listed = append(listed, &wire.InheritedKey{Round: start.number, Offset: uint32(start.offset)})
+	}
+	for _, key := range q.retries.inherited.keys {
+		if key.isWarning {
+			addWarning(getPosition(key.entry.Reference))
+		}
+	}
+	for _, queued := range q.listSubmissions() {
+		if queued.isCertificateReduced && !queued.isSealReduced && queued.signedBytes == queued.Length &&
+			proposed.CountsRange(queued.firstRound.Number, queued.lastRound) {
+			addWarning(position{queued.firstRound.Number, queued.firstOffset})
+		}
+	}
+	return listed
+}
+
+// mergeWarnings merges the result of an earlier publisher's listWarnings.
+func (t *retryTable) mergeWarnings(listed []*wire.InheritedKey) {
+	for _, warning := range listed {
+		if entry := t.byPosition[position{warning.Round, int(warning.Offset)}]; entry != nil {
+			entry.setUnsealedWarning()
+			t.inherited.addWarning(entry)
+		}
+	}
+}
+
+// reportedSnapshots holds each voter's unverified snapshot, from an election until the chain is read.
+type reportedSnapshots map[identity.NodeID][]byte
+
+// findSnapshot returns the longest snapshot of dataRound that the current publisher key has signed, or nil.
+// A revoked key does not count, because its thief could add tokens.
+func (r reportedSnapshots) findSnapshot(parameters round.Parameters, dataRound round.ID) *wire.PublisherSnapshot {
+	sorted := slices.SortedFunc(maps.Values(r), func(a, b []byte) int { return cmp.Or(len(b)-len(a), bytes.Compare(a, b)) })
+	for _, signed := range slices.CompactFunc(sorted, bytes.Equal) {
+		bodyBytes, snapshot := len(signed)-ed25519.SignatureSize, &wire.PublisherSnapshot{}
+		if bodyBytes > 0 && signature.Verify(parameters.PublisherKey, getSnapshotMessage(parameters.NetworkID, signed[:bodyBytes]), signed[bodyBytes:]) &&
+			proto.Unmarshal(signed[:bodyBytes], snapshot) == nil && snapshot.Validate() == nil &&
+			dataRound == (round.ID{Number: snapshot.Round, Hash: round.Hash(snapshot.HeaderHash)}) {
+			return snapshot
+		}
+	}
+	return nil
+}
