@@ -37,6 +37,8 @@ type flood struct {
 	networkID round.Hash
 	target    core.Dial
 	columns   round.ColumnSet
+	// areBurstsEnabled is false while the clients only connect.
+	areBurstsEnabled atomic.Bool
 
 	connectionCount, refusalCount, messageCount atomic.Int64
 }
@@ -111,6 +113,9 @@ func (f *flood) runClient(ctx context.Context, kind floodKind) {
 				return
 			}
 		case <-bursts:
+			if !f.areBurstsEnabled.Load() {
+				continue
+			}
 			for range floodBurstCount {
 				requestID++
 				for _, message := range kind.listMessages(requestID, record.Encode()) {
@@ -170,7 +175,11 @@ func TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact(t *testing.T) {
 	}
 	clientLimit := transport.GetMemberLimits().ClientConnections
 	stop := attack.start(clientLimit * 3 / 2)
-	devnettest.WaitUntil(t, "the node refuses connections", func() bool { return attack.refusalCount.Load() > 0 })
+	// Requests would lower the node's limit to GetClientLimit(true) before clientLimit clients have connected.
+	devnettest.WaitUntil(t, "the node admits clientLimit connections and refuses others", func() bool {
+		return attack.connectionCount.Load() >= int64(clientLimit) && attack.refusalCount.Load() > 0
+	})
+	attack.areBurstsEnabled.Store(true)
 
 	first := waitForStatus(t, manifest.Nodes[0]).LatestRound + 1
 	for number := first; number < first+floodedRoundCount; number++ {
@@ -180,7 +189,7 @@ func TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact(t *testing.T) {
 	stop()
 	t.Logf("%d connections, %d refused, %d messages; peak resident memory rose from %d to %d MiB",
 		attack.connectionCount.Load(), attack.refusalCount.Load(), attack.messageCount.Load(), beforeMiB, peakMiB)
-	require.GreaterOrEqual(t, attack.connectionCount.Load(), int64(clientLimit))
+	require.Positive(t, attack.messageCount.Load())
 	require.LessOrEqual(t, during.PeerCount, clientLimit+len(manifest.Nodes))
 	require.Equal(t, before.DirectoryRecordCount, during.DirectoryRecordCount)
 	require.Less(t, peakMiB, beforeMiB+maxGrowthMiB)
