@@ -196,8 +196,12 @@ func (n *operatedNetwork) updateNetwork(arguments ...string) {
 	requireSuccess(n.t, append([]string{"network", "update", "--network", n.operatorFile}, arguments...)...)
 	n.t.Logf("network update %.40s took %s", arguments, time.Since(startedAt).Round(time.Millisecond))
 	if slices.Contains(arguments, "--rotate-publisher-key") {
-		copyFile(n.t, getSiblingPath(n.operatorFile, network.PublisherKeyFileName), getSiblingPath(n.NetworkFile, network.PublisherKeyFileName))
+		n.installPublisherKey()
 	}
+}
+
+func (n *operatedNetwork) installPublisherKey() {
+	copyFile(n.t, getSiblingPath(n.operatorFile, network.PublisherKeyFileName), getSiblingPath(n.NetworkFile, network.PublisherKeyFileName))
 }
 
 func requireFailure(t *testing.T, expectedMessage string, arguments ...string) {

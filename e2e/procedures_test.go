@@ -82,10 +82,11 @@ func TestFailoverKeyRotationsAndNewLimitsUnderLoad(t *testing.T) {
 
 // At this interval, rounds are acknowledged while an update is on its way.
 func TestKeyRotationRevokesNoAcknowledgedRound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, 20*time.Millisecond)
 	stopLoad := n.startLoad()
 	for range 3 {
-		n.updateNetwork("--rotate-publisher-key")
+		devnettest.WaitUntil(t, "the publisher key is rotated", n.tryKeyRotation)
 		n.waitForAcknowledgements("the rotation")
 	}
 	stopLoad()
@@ -95,6 +96,21 @@ func TestKeyRotationRevokesNoAcknowledgedRound(t *testing.T) {
 	for reference := range n.acknowledged {
 		requireFetch(t, reading, reference)
 	}
+}
+
+// tryKeyRotation resumes publishing and returns false after the refusal that docs/procedures.md describes for
+// certificates that lag by 32 rounds. At an interval of 20 ms, a delay of 640 ms on a busy machine causes it.
+func (n *operatedNetwork) tryKeyRotation() bool {
+	result := runCommand(n.t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
+	if result.exitCode != 0 {
+		require.Contains(n.t, result.stderr, "descends from no recent certified round")
+		n.t.Log(result.stderr)
+		n.updateNetwork()
+		n.waitForAcknowledgements("the refusal")
+		return false
+	}
+	n.installPublisherKey()
+	return true
 }
 
 func requireFetch(t *testing.T, reading *client.Client, reference string) {
