@@ -15,6 +15,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 )
@@ -36,6 +37,7 @@ func describeFailures(report coverage.Report) map[identity.NodeID]string {
 }
 
 func TestMemberWithoutOldRoundsIsToldApartFromOneThatIsDown(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	manifest, _ := startDevnet(t, t.TempDir(), "--members", "3", "--full", "1", "--scheme", "sha256", "--round-interval", "1s", "--blobs", "16")
 	observer, dropping, killed := manifest.Nodes[2], manifest.Nodes[3], manifest.Nodes[4]

@@ -4,11 +4,13 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
 )
 
 func TestMemberBehindAnAddressDependentFirewallServesNewClients(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := createHomeNetwork(t)
 	member := network.addNode(netnstest.NoNAT, nil, "--group-count=128")
 	member.host.EnableAddressFilter()

@@ -135,6 +135,7 @@ func (n *operatedNetwork) sendHeader(key ed25519.PrivateKey, number round.Number
 }
 
 func TestRecoveryFromAMisusedPublisherKey(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	member := n.Nodes[3]

@@ -25,6 +25,7 @@ func TestReplacementOfALiveCommitteeSupersedesNoAcknowledgedRound(t *testing.T) 
 
 // The registry's committee has no quorum, so the previous one still certifies.
 func TestReplacementSupersedesNoRoundThatAnOutgoingCommitteeCertifies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, 500*time.Millisecond)
 	n.requirePublication(1000)
 	for index := range byte(8) {

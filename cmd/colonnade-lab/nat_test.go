@@ -8,9 +8,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 func TestHomeLinksBehindNAT(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	result, recorded := runScenario(t, "links")
 	isServing := map[access.NAT]bool{}
 	for _, read := range recorded.Reads {

@@ -121,6 +121,7 @@ func TestWithholding(t *testing.T) {
 }
 
 func TestCrashes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	result, _ := runScenario(t, "crashes")
 	require.Positive(t, result.Backfills.Count)
 }
@@ -226,6 +227,7 @@ func (c *testCluster) waitAndMerge() (*report.Report, *history.History) {
 }
 
 func TestStandbyOnAnotherHostTakesOverAtAnAcknowledgement(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := newTestCluster(t, `
 publisher = { standbys = 1 }
 event = [
@@ -263,6 +265,7 @@ func TestDiscoveryCompletesAcrossHosts(t *testing.T) {
 }
 
 func TestHostsRunResumeAndMerge(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	cluster := newTestCluster(t, "")
 	cluster.startHosts("0", "1")
 	interrupted := cluster.newHost("2")

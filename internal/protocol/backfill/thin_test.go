@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -28,6 +29,7 @@ func (m passiveMachine) Step(clock core.Clock, event core.Event) []core.Action {
 }
 
 func TestRetriesReachATemporaryCustodianThatIsNotConnected(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 256, 0)
 	network.PreloadAll(1, 1)
 	built := network.AppendRound(1)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -536,6 +537,7 @@ func TestSimultaneousJoinersSpreadTheirDialsToBootstrapNodes(t *testing.T) {
 }
 
 func TestBootstrapNodeDoesNotGetTheListsOfAllItsJoiners(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	c := newCluster(t, 300, 1)
 	bootstrap, listedCount := c.nodes[0], 0
 	for _, n := range c.nodes {

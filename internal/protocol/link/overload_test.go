@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
@@ -61,6 +62,7 @@ func runFallBesideTCPUpload(t *testing.T, seed uint64) []*engine.Node {
 }
 
 func TestFallBesideATCPUploadIsFollowedWithinThreeRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	memberCount, wrongUplinks := 0, []int64{}
 	for seed := range uint64(8) {
 		for _, member := range runFallBesideTCPUpload(t, 1+seed) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -80,6 +81,7 @@ func TestHubThatClaimsAFastLinkLosesItsChildren(t *testing.T) {
 // A member tries a late hub once more, in round 3 or, with seed 3, in round 4. The few
 // members that the hub serves in time stay until then, so the first bound is on the sum of all seeds.
 func TestSlowHubStaysWithoutChildrenAfterOneRetry(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	totalClaimedCount, remainingCount := 0, 0
 	for seed := uint64(2); seed <= 4; seed++ {
 		network, liar, claimedCount := startNetworkWithSlowHub(t, seed)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -118,6 +119,7 @@ func TestPullSubscribesToAnnouncementsAndToNoTree(t *testing.T) {
 }
 
 func TestSamplesKeepNoSurplusConnectionOpen(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 200, 2, func(options *engine.Options) {
 		options.Parameters.MaxRows, options.Parameters.StripeRows = stripeCount, 1
 	})

@@ -9,11 +9,13 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
 
 func TestDialsToTemporaryCustodiansFitTheirLinks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Run("delay follows the uplink rate", func(t *testing.T) { checkTemporaryCustodianDials(t, 1e6, 0.25) })
 	// The limit of the period reduces the delay by a factor of up to 1.6 at this rate.
 	t.Run("delay is at its limit", func(t *testing.T) { checkTemporaryCustodianDials(t, 500e3, 1.6*0.25) })

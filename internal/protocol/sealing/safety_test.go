@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -99,6 +100,7 @@ func TestRoundThatAKeyRotationRevokesIsNeverAccepted(t *testing.T) {
 }
 
 func TestCertifiedRoundOfAMinorityIsAcceptedOnlyAfterTheMajorityReturns(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 600, 4)
 	first := n.publisher.WaitForCertificate(n.Publisher.Machine.NewestHeader)
 	require.False(t, first.IsDurabilityReduced, "most holders are no voters, so the publisher must dial them")
