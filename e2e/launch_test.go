@@ -112,9 +112,7 @@ func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
 	n.requirePublication(1000)
 	voters := n.Nodes[1:8]
 	// A publisher without a record would count as a silent voter.
-	for _, described := range voters {
-		devnettest.WaitUntil(t, described.Name+" has every record", func() bool { return waitForStatus(t, described).DirectoryRecordCount == len(n.Nodes) })
-	}
+	n.waitForAllRecords(voters)
 	n.requirePublication(1000)
 	n.requirePublication(1000)
 	for _, described := range n.Nodes {

@@ -111,6 +111,12 @@ func (n *operatedNetwork) waitForActivePublisher() (active devnet.Node) {
 	return active
 }
 
+func (n *operatedNetwork) waitForAllRecords(nodes []devnet.Node) {
+	for _, described := range nodes {
+		devnettest.WaitUntil(n.t, described.Name+" has every record", func() bool { return waitForStatus(n.t, described).DirectoryRecordCount == len(n.Nodes) })
+	}
+}
+
 // waitUntilReady waits until a node has confirmed its record and stores all that it advertises.
 func (n *operatedNetwork) waitUntilReady(described devnet.Node) (status node.Status) {
 	defer func() {

@@ -70,7 +70,11 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
-	n.updateNetwork("--replace-committee", "--yes")
+	// A member whose record is missing gets no seat, and the wiped network would then need a launch confirmation.
+	n.waitForAllRecords(n.Nodes)
+	replacement := runCommand(t, "network", "update", "--network", n.operatorFile, "--replace-committee", "--yes")
+	require.Zero(t, replacement.exitCode, replacement.stderr)
+	require.Contains(t, replacement.stderr, "replaced by 7 members")
 	n.restartNodes(n.Nodes[1:8], n.Nodes)
 	n.updateNetwork()
 	n.startNode(n.Nodes[0], executable)

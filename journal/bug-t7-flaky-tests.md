@@ -1,0 +1,12 @@
+# T7: intermittent failures, and the suite on 2 cores
+
+**Found by** models that ran the suite on 2 cores of a busy machine. One more such failure was the product bug [W84](bug-w84-first-proof-ends-search.md).
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact` reached 123 of 128 connections. | The first clients' requests lower the node's client limit to 48, as `docs/transport.md` says. A logging build showed that limit in one of four runs under load. The failure itself did not recur. | The clients send requests only once 128 have connected and one was refused. |
+| `TestKeyRotationRevokesNoAcknowledgedRound` had a rotation refused. | The command refuses if certificates lag by 32 rounds, which is 640 ms at the test's interval. | After that refusal alone, the test resumes publishing and repeats the command. It still needs three rotations and every acknowledged reference. |
+| `TestEmptyBaseResumesPublishingAfterAllStoresAreWiped` waited for a launch confirmation, once in about 30 runs. | Not proven. A member without a seat gives the same wait, by design, and a member gets no seat if its record has not spread before the replacement. 28 runs that varied the publishers' start did not fail. | It waits for all records, and requires seven seats. |
+
+**On 2 cores**, `e2e` exceeded Go's timeout of 10 minutes, and later `go test ./...` took 25 minutes. More slow tests now need `COLONNADE_LONG_TESTS`, and so does the race step of `.ci/run`.
+That script sets the variable from 4 cores on, where it runs everything as before. A plain `go test ./...` covers less.
