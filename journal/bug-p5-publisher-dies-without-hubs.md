@@ -7,4 +7,4 @@ Seed 152197 passes. I also simulated 48 members without a full-custody node, a f
 `TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode` runs such a case, and allows only delays.
 
 Seed 920066 later showed a related case. A publisher starved some columns, no full-custody node was up, and a partition began 1.8 s after the first acceptance. Two members on the smaller side stored their last column 0.14 s late. The times match the rule, unchanged since 81e0f60, that a member rebuilds alone only after an interval.
-An earlier start would make every waiting member download 64 columns while its rebuilders are merely slow, which is a cause of [P2](bug-p2-slow-link-deadlines.md), so I did not try it. `TestPartitionDuringARebuildWithoutHubsMissesNoDeadline` runs that seed.
+An earlier start would make every waiting member download 64 columns while its rebuilders are merely slow, which slow links cannot carry, so I did not try it. `TestPartitionDuringARebuildWithoutHubsMissesNoDeadline` runs that seed.
