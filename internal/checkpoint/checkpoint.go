@@ -124,7 +124,7 @@ func (c Contents) GetMinRoundAfterGap(parameters round.Parameters) round.Number 
 	if count < unrestrictedGapCount || c.isExpired(parameters, c.Gaps[count-unrestrictedGapCount].Last) {
 		return 0
 	}
-	distance := 2*parameters.GetWindowRounds(c.Round.Number)/(MaxGapCount-unrestrictedGapCount) + 1
+	distance := 2*parameters.GetMaxWindowRounds(c.Round.Number)/(MaxGapCount-unrestrictedGapCount) + 1
 	return c.Gaps[count-1].Last + distance + 1
 }
 
@@ -160,13 +160,13 @@ func (c Contents) canDeleteOldestGap(parameters round.Parameters) bool {
 	for _, gap := range c.Gaps[1:] {
 		countedCount -= gap.Last - gap.Previous.Number
 	}
-	return countedCount >= parameters.GetWindowRounds(c.Round.Number)
+	return countedCount >= parameters.GetMaxWindowRounds(c.Round.Number)
 }
 
 // isExpired allows a second retention window, because nodes prune late and a
 // retained submission may start in a pruned round.
 func (c Contents) isExpired(parameters round.Parameters, number round.Number) bool {
-	return number+2*parameters.GetWindowRounds(c.Round.Number) <= c.Round.Number
+	return number+2*parameters.GetMaxWindowRounds(c.Round.Number) <= c.Round.Number
 }
 
 // Truncate returns c without the rounds after id, which is Round or its ancestor.

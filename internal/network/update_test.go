@@ -121,8 +121,13 @@ func TestInvalidChangeIsRefused(t *testing.T) {
 func TestWindowKeepsItsDurationAcrossIntervals(t *testing.T) {
 	_, slower := newUpdatedFile(t, Change{NewestRound: 200_000, Interval: 2 * DefaultInterval})
 	require.Equal(t, DefaultRetention, slower.GetRetention())
-	require.EqualValues(t, 129_600, slower.GetWindowRounds(200_000+129_599))
-	require.EqualValues(t, 64_800, slower.GetWindowRounds(200_000+129_600))
+	for laterCount, expected := range map[uint64]uint64{0: 129_600, 32_400: 97_200, 64_799: 64_801, 64_800: 64_800, 129_600: 64_800} {
+		require.Equal(t, expected, slower.GetWindowRounds(200_000+laterCount), "after %d rounds", laterCount)
+	}
+	require.EqualValues(t, 129_600, slower.GetMaxWindowRounds(200_000+129_599))
+	require.EqualValues(t, 64_800, slower.GetMaxWindowRounds(200_000+129_600))
+	_, reverted := newUpdatedFile(t, Change{NewestRound: 200_000, Interval: DefaultInterval / 12}, Change{NewestRound: 200_012, Interval: DefaultInterval})
+	require.EqualValues(t, 129_611, reverted.GetWindowRounds(200_100), "12 short rounds take the time of one")
 	_, faster := newUpdatedFile(t, Change{NewestRound: 200_000, Interval: DefaultInterval / 2})
 	require.EqualValues(t, 259_200, faster.GetWindowRounds(200_000))
 }

@@ -231,7 +231,7 @@ func isLinkedTo(base *round.Header, contents checkpoint.Contents, readHeader fun
 
 // getFirstDescribedRound returns the first round whose decision has not expired when newest is the newest.
 func getFirstDescribedRound(file *network.File, newest round.Number) round.Number {
-	return newest - min(newest, 2*file.GetWindowRounds(newest)) + 1
+	return newest - min(newest, 2*file.GetMaxWindowRounds(newest)) + 1
 }
 
 // findAncestor returns the ancestor of base with the number of id, or base if id is higher.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/signature"
 )
@@ -66,10 +68,27 @@ func (p Parameters) IsHeaderRevoked(header *Header) bool {
 	return last == nil || header.ID != last.ID && (header.Number >= last.Number && !p.IsAnchor[header.ID] || header.IsNewerThan(last))
 }
 
-// GetWindowRounds returns the length of the retention window that ends at newest.
-// After a change of the interval, the higher of both lengths applies until the
-// rounds from before the change have left it.
+// GetWindowRounds returns the length of the retention window that ends at newest, which is at least
+// RetentionRounds. Each round takes the share of the window that its configuration's interval had.
 func (p Parameters) GetWindowRounds(newest Number) uint64 {
+	// remainingCount is the part of the window before end, in rounds of a window of windowCount.
+	end, remainingCount, windowCount := newest, p.RetentionRounds, p.RetentionRounds
+	for _, earlier := range slices.Backward(p.EarlierConfigurations) {
+		laterCount := end - min(end, earlier.EndRound)
+		if laterCount >= remainingCount {
+			break
+		}
+		end -= laterCount
+		high, low := bits.Mul64(remainingCount-laterCount, earlier.RetentionRounds)
+		quotient, remainder := bits.Div64(high, low, windowCount)
+		remainingCount, windowCount = quotient+min(remainder, 1), earlier.RetentionRounds
+	}
+	return max(p.RetentionRounds, newest-end+remainingCount)
+}
+
+// GetMaxWindowRounds is the upper bound of GetWindowRounds by which every release deletes a checkpoint's gaps.
+// After a change of the interval, the higher of both lengths applies until the rounds from before the change have left it.
+func (p Parameters) GetMaxWindowRounds(newest Number) uint64 {
 	roundCount := p.RetentionRounds
 	for _, earlier := range p.EarlierConfigurations {
 		if newest-min(newest, earlier.EndRound) < earlier.RetentionRounds {

@@ -16,6 +16,6 @@ func (g Gap) Contains(number round.Number) bool { return g.First <= number && nu
 // GetGap returns the current gap, which is normally empty.
 func (s *Syncer) GetGap() Gap {
 	newest := s.context.NewestRound
-	roundCount := 2*s.context.Config.GetWindowRounds(newest) + wire.MaxRoundsPerRequest
+	roundCount := 2*s.context.Config.GetMaxWindowRounds(newest) + wire.MaxRoundsPerRequest
 	return Gap{First: s.floorRound + roundCount, End: newest - min(newest, roundCount)}
 }

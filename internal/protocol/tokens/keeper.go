@@ -142,14 +142,14 @@ func (k *Keeper) FindToken(credential Credential) (Token, error) {
 // IsEmpty reports whether there is no token, not even in an undecided round.
 func (k *Keeper) IsEmpty() bool { return len(k.table) == 0 && len(k.packed) == 0 }
 
-func (k *Keeper) getQuarterWindow(number round.Number) uint64 {
-	return max(1, k.context.Config.GetWindowRounds(number)/4)
+func (k *Keeper) getQuarterWindow() uint64 {
+	return max(1, k.context.Config.RetentionRounds/4)
 }
 
 // listDue returns what round number should hold: the changes, and then the tokens that
 // its epoch lacks, the least recently written first.
 func (k *Keeper) listDue(number round.Number) Table {
-	epochStart := max(1, number-number%min(MaxEpochRounds, k.getQuarterWindow(number)))
+	epochStart := max(1, number-number%min(MaxEpochRounds, k.getQuarterWindow()))
 	unwritten := k.table.selectTokens(func(token Token) bool {
 		return k.writtenRounds[token.Hash] < epochStart || k.outdated[token.Hash]
 	})
@@ -202,7 +202,7 @@ func (k *Keeper) removePacked(tokens Table) Table {
 
 // GetReservedBytes returns how much of round number must be left to PackTokens.
 func (k *Keeper) GetReservedBytes(number round.Number) int {
-	limit := max(ReservedBytes, k.table.GetEncodedBytes()/int(k.getQuarterWindow(number)))
+	limit := max(ReservedBytes, k.table.GetEncodedBytes()/int(k.getQuarterWindow()))
 	return min(limit, k.listDue(number).GetEncodedBytes())
 }
 
