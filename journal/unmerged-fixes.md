@@ -1,7 +1,6 @@
-# Open bugs with unmerged fixes
+# Findings that were left unmerged
 
-[`unmerged-fixes.patch`](unmerged-fixes.patch) has a fix, a test and a journal file for W70 to W77 and H53, and `git am` applies it. These fixes have had neither the full CI nor a tester, so they are not merged, and the bugs are open. They have no expected-failure tests.
-The fix of W71 lets a lying member avoid some bans, which needs a review.
+The fixes of W70 to W77 and H53 are merged, and each has its own file.
 
 Two more findings have no fix and no test yet:
 

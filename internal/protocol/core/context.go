@@ -95,6 +95,8 @@ type Context struct {
 	Equivocated map[round.Number]bool
 	// OnControlSent, if not nil, is called by Send. The first upload scheduler sets it.
 	OnControlSent func(wire.Control)
+	// DeferBan, if not nil, reports whether it takes over the decision on a ban by RejectInput. Discovery sets it.
+	DeferBan func(peer identity.NodeID, reason string) bool
 
 	phase                   roundPhase
 	highestTerm             round.Term

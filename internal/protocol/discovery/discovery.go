@@ -88,8 +88,9 @@ type Status struct {
 type Service struct {
 	context    *core.Context
 	advertiser *advertiser
-	// exchange is nil if the driver supplies the directory.
+	// exchange and banCheck are nil if the driver supplies the directory.
 	exchange *exchange
+	banCheck *banCheck
 }
 
 // NewService returns the component for the state that LoadInitialState returned.
@@ -97,6 +98,7 @@ func NewService(context *core.Context, scheduler *upload.Scheduler, initial core
 	s := &Service{context: context, advertiser: newAdvertiser(context, initial)}
 	if !context.Config.IsDirectorySupplied {
 		s.exchange = newExchange(context, scheduler, s.advertiser, initial)
+		s.banCheck = newBanCheck(s.exchange)
 	}
 	return s
 }
@@ -109,6 +111,7 @@ func (s *Service) HandleEvent(event core.Event) {
 	s.advertiser.handleEvent(event)
 	if s.exchange != nil {
 		s.exchange.handleEvent(event)
+		s.banCheck.handleEvent(event)
 	}
 }
 

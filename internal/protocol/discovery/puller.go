@@ -311,7 +311,7 @@ func (p *puller) verifyRecords(isShortened bool) {
 			p.addRecord(record, active.source)
 		}
 		if job.err != nil {
-			p.context.Peers.Ban(active.source.peer, job.err.Error())
+			p.context.RejectInput(active.source.peer, job.err)
 		}
 		if job.err != nil || p.peerStates[active.source.peer] != active.source {
 			p.abortPull()
