@@ -149,12 +149,9 @@ func (r *Reader) discardPendingReplies() {
 	})
 }
 
-// confirmLoss reads random rounds of lost again, between two checks of this client's reach, because a
-// partial outage may have ended before the audit did. It returns errRoundReturned if one is readable.
+// confirmLoss reads random rounds of lost again, because a partial outage may have ended
+// before the audit did. It returns errRoundReturned if one is readable.
 func (a *auditRun) confirmLoss(ctx context.Context, lost []round.Number) error {
-	if err := a.checkReach(ctx); err != nil {
-		return err
-	}
 	// The reads must be able to dial the members that have failed.
 	if err := a.Sleep(ctx, dialRetryDelay); err != nil {
 		return err
@@ -165,10 +162,7 @@ func (a *auditRun) confirmLoss(ctx context.Context, lost []round.Number) error {
 		return err
 	}
 	deficient := slices.DeleteFunc(slices.Clone(lost), func(number round.Number) bool { return !isDeficient(number) })
-	if err := a.readLostRounds(ctx, deficient, roundWorkerCount); err != nil {
-		return err
-	}
-	return a.checkReach(ctx)
+	return a.readLostRounds(ctx, deficient, roundWorkerCount)
 }
 
 // readLostRounds returns errRoundReturned if one of roundWorkerCount random rounds of lost is readable.
@@ -256,7 +250,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	result.LostRounds, result.UndecidedRounds, err = a.findLostRounds(ctx, a.listUnobtainableRounds(nil))
 	unrecoverable := slices.Concat(result.LostRounds, result.UndecidedRounds)
 	if err == nil && len(unrecoverable) > 0 && r.client != nil {
-		err = a.confirmLoss(ctx, unrecoverable)
+		err = a.runWithReach(ctx, func(ctx context.Context) error { return a.confirmLoss(ctx, unrecoverable) })
 	}
 	if errors.Is(err, ErrUnavailable) && !errors.Is(err, errPartialReach) {
 		return Audit{}, fmt.Errorf("%w: %w", errIncompleteSearch, err)

@@ -43,6 +43,27 @@ func (r *Reader) checkReach(ctx context.Context) (err error) {
 	return err
 }
 
+// runWithReach fails unless checkReach passes before, throughout and after run, because a partial outage can recur.
+func (r *Reader) runWithReach(ctx context.Context, run func(context.Context) error) error {
+	if err := r.checkReach(ctx); err != nil {
+		return err
+	}
+	var isFinished atomic.Bool
+	return r.RunConcurrently(ctx, 2, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			defer isFinished.Store(true)
+			return run(ctx)
+		}
+		for isLast := false; !isLast && err == nil; {
+			if err = r.Sleep(ctx, time.Second); err == nil {
+				isLast = isFinished.Load()
+				err = r.checkReach(ctx)
+			}
+		}
+		return err
+	})
+}
+
 // reachesQuarterOfVoters is true if the voters are not known. A quorum is over half of them, so a sample almost never misses it.
 func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
 	proof, directory := r.getProof(), r.getCachedDirectory()

@@ -145,3 +145,27 @@ func TestStaleNodesOfTheSameTermHideNoLostRoundFromAnAudit(t *testing.T) {
 		}
 	})
 }
+
+// The search takes the timeout, and the confirmation the next 10 s. The columns are out of reach
+// throughout, but the voters only in the middle of the confirmation.
+func TestPartialOutageDuringTheConfirmationOfALossLosesNoRound(t *testing.T) {
+	runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
+		first := n.commitEntry(round.ID{}, time.Now())
+		// The release time keeps this round recent throughout the audit.
+		n.StoreCertificate(n.commitEntry(first.ID, time.Now().Add(time.Hour)))
+		n.Withhold(round.AllColumns())
+		defer time.AfterFunc(18*time.Second, func() { n.Withhold(round.ColumnSet{}) }).Stop()
+		for _, node := range n.Mocks[1:] {
+			defer time.AfterFunc(6*time.Second, func() { node.SetFault(readertest.FaultSilent) }).Stop()
+			defer time.AfterFunc(12*time.Second, func() { node.SetFault(readertest.FaultNone) }).Stop()
+		}
+		r, err := reader.Open(reader.Options{Network: n.File, Timeout: 4 * time.Second, PacketConn: n.sockets.openSocket()})
+		require.NoError(t, err)
+		defer r.Close()
+		result, err := r.Audit(t.Context(), reader.AuditOptions{CellCount: 1, ChecksAllRounds: true})
+		require.Empty(t, result.LostRounds)
+		if err != nil {
+			require.ErrorContains(t, err, "reaches few of its voters")
+		}
+	})
+}
