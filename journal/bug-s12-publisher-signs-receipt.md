@@ -8,7 +8,10 @@
 
 **Still open.** The holder of a standby's identity can sign in the same way, and so can one voter that colludes. Either matters only if some quorum covers under 64 columns, so in committees of up to about 30 voters.
 An offline verifier cannot tell a standby from a full-custody voter, because the registry key signs neither roles nor custody counts, and members raise their counts themselves.
-Requiring 64 columns without any one signer would invalidate the honest certificates of small networks with one full-custody node. That was rejected by reasoning.
+A receipt is a signature on the header and a column set, so a false one has the same bytes as that of an honest voter which stores those columns. Any rule that refuses the one certificate refuses the other.
+
+**Failed attempt.** `checkReceipts` was changed to require 64 columns without any one receipt. On devnets of 81e0f60 with one full-custody node, `verify` then refused 10 of 10 genuine documents at 6 members, 3 of 10 at 12, and none at 24. So the rule breaks stored certificates in exactly the networks that it would protect, and two colluding signers defeat it.
+Making voters sample before they sign was rejected on paper: the publisher answers each sample itself, and nobody stores samples.
 
 **Check.** A second model agrees with that argument, but the bound had been given as about 20 voters. The publisher chooses the quorum, so a search chose the honest signers with the fewest columns, for one false signer and ten committees of each size.
 With random columns it stayed under 64 in nine committees of 28 honest voters, three of 30 and none of 34. With columns chosen for even coverage, it did so in eight of 20, one of 22 and none of 24.

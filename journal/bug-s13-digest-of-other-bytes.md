@@ -14,7 +14,9 @@ Nothing binds the index's SHA-256 to the commitments. Only the data can connect 
 
 `certificate` reads the data and checks its digest before it writes a document. `sample` does so for up to 1 MiB, which covers every alt-DA frame. `verify` says that the digest is the publisher's claim.
 
-The rest stays open. `publish` has no network file, `verify` is offline and has no data, and the purpose of `sample` and of a range read is not to download everything. They need a reference that holds commitments which the customer computed. Those depend on how the publisher packs rows, so that is a new format for references and for packing. A customer who distrusts the publisher runs `certificate` or `fetch` after publishing.
+The rest stays open. `publish` has no network file, `verify` must work offline and has no data, and the purpose of `sample` and of a range read is not to download everything. They need a reference that holds commitments which the customer computed. Those depend on how the publisher packs rows, so that is a new format for references and for packing. A customer who distrusts the publisher runs `certificate` or `fetch` after publishing.
+
+A reader that skips part of the data cannot decide. Let the publisher store D', and list it under the digest of D, which differs from D' only in that part. Every cell that the reader gets verifies against the signed header, as it would under the digest of D'. To tell the two cases apart, it must evaluate SHA-256 on an input that it has not read. Reading everything is what `fetch` and `certificate` do.
 
 ## Cost
 

@@ -16,6 +16,12 @@ Every round whose recovery depends on a single member's claim is spot-checked. S
 
 One part stays open. Damage that no member has noticed is in no inventory, and can only be found by reading. Certainty takes 64 columns of every round, about 800 GB for a full window. A plain audit therefore usually misses such damage until the members' scrub finds it, and `--all-rounds` finds it with a probability.
 
+## Failed attempt
+
+Making `--all-rounds` the default does not close it. In the simulator, `newModelWindow(t, 200, 2, 129_600)` had 65 random columns of each of 100 rounds damaged. A plain audit on 25 Mbit/s named none in 10 s, and `--all-rounds` named 47 in 292 s.
+
+That is near the bound for its reads. A lost round has as few as 65 damaged columns, so k cells of it miss them with a probability of about 2^-k, and nothing but a read shows which round it is. A miss rate of 1% takes 7 cells of every round, about 2 GB for each audit.
+
 ## Cost
 
 In a network where fewer than 64 columns have a second copy, a plain audit reads as much as `--all-rounds`.
