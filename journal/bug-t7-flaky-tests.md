@@ -10,3 +10,7 @@
 
 **On 2 cores**, `e2e` exceeded Go's timeout of 10 minutes, and later `go test ./...` took 25 minutes. More slow tests now need `COLONNADE_LONG_TESTS`, and so does the race step of `.ci/run`.
 That script sets the variable from 4 cores on, where it runs everything as before. A plain `go test ./...` covers less.
+With these changes, `.ci/run` passed in 1,344 s on 2 cores of a machine with a load average of about 200.
+
+**What remains.** With two copies of the flood test and four busy loops on 2 cores, the flooded member accepted rounds up to 85 s late before the change. After it, one of four runs exceeded the timeout of 2 minutes.
+The member is presumably short of CPU time, as in [P4](bug-p4-cpu-starvation.md); this was not profiled.
