@@ -10,4 +10,4 @@
 
 **Cost.** Such a node is in no tree, so it accepts later than a member, and it needs peers with this fix.
 
-**Tests.** `TestRemovedNodeAcceptsRounds` fails without either part of the fix. `TestBurstOfSealRequestsQueuesOneReplyForANonMember` checks the bound.
+**Tests.** `TestRemovedNodeAcceptsRounds` fails without either part of the fix. The tester's script passes on real processes. `TestBurstOfSealRequestsQueuesOneReplyForANonMember` checks the bound.

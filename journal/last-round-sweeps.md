@@ -40,3 +40,14 @@ Each row is one run of `colonnade-lab simulate scenarios/reference.toml --member
 | With the fix of [P33](bug-p33-witnesses-wait-for-hubs.md) | 0.768 s | 0.865 s | 0.898 s | 0.806 to 0.828 s |
 
 The remaining 0.07 s of the later rounds matches the witnesses' round trip after the seal; no run isolated it. The slowest member of round 1 waits 3.2 s, for a custody chunk. Members receive 1.12 bytes per useful byte.
+
+## After the fixes of W79, P32, H55, W26 and P35
+
+| Code | Seeds | Result |
+|---|---|---|
+| With the fix of W79 | 913,000 to 913,099 | No violation. |
+| With all five, before a rebase | 913,100 to 913,199 | No violation. |
+| 2735fd5, slow links | 1,912,000 to 1,912,099 | 1912071 and 1912080 store or sample late. Both also fail without the fixes of W79, H55, W26 and P35. |
+
+Of the eight seeds of P35, six pass. 1910211 is [explained](bug-p35-starved-record-check.md). In 1910630 a client now cannot connect to a member on 1.5 Mbit/s beside an upload, as in [P1](bug-p1-reads-on-slow-links.md); that member made no dial beyond its budget.
+One run each of `restart-churn` with 256 members gave a p99 of acceptance of 0.823 s before those four fixes, and 0.820 s after.
