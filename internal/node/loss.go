@@ -113,7 +113,8 @@ func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCou
 		for _, variant := range stored.Variants {
 			isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
 			id := round.ID{Number: number, Hash: variant.Hash}
-			if isPromised && variant.RowCount > 0 && !store.IsRevoked(m.node.Store, m.node.GetNetwork().Parameters, id) {
+			if isPromised && variant.RowCount > 0 && !store.IsRevoked(m.node.Store, m.node.GetNetwork().Parameters, id) &&
+				!store.IsGivenUpAtLaunch(m.node.Store, stored, variant) {
 				promised = append(promised, id)
 			}
 		}

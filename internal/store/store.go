@@ -2,6 +2,7 @@ package store
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -157,6 +158,20 @@ func IsRevoked(source Store, parameters round.Parameters, id round.ID) bool {
 	}
 	header, err := source.ReadHeader(id)
 	return err == nil && parameters.IsHeaderRevoked(header)
+}
+
+// IsGivenUpAtLaunch reports whether a variant of stored is superseded, and a confirmed launch separates its
+// term from that of the chain's header with its number. Above the chain, the newest header stands in for that.
+func IsGivenUpAtLaunch(source Store, stored Round, variant Variant) bool {
+	if !variant.IsSuperseded {
+		return false
+	}
+	header, err := source.ReadHeader(round.ID{Number: stored.Number, Hash: variant.Hash})
+	successor := source.GetNewestHeader()
+	if index := slices.IndexFunc(stored.Variants, func(other Variant) bool { return !other.IsSuperseded }); index >= 0 && err == nil {
+		successor, err = source.ReadHeader(round.ID{Number: stored.Number, Hash: stored.Variants[index].Hash})
+	}
+	return err == nil && successor != nil && successor.Term.HasLaunchSince(header.Term)
 }
 
 // IsMissingOrDamaged reports whether err means that the store has no valid copy, so

@@ -16,6 +16,8 @@ type listJob struct {
 	rounds      []store.Round
 	// revoked holds the superseded variants that a key rotation has made invalid.
 	revoked map[round.ID]bool
+	// givenUp holds the promised variants that the operator has given up at a launch.
+	givenUp map[round.ID]bool
 	err     error
 }
 
@@ -23,11 +25,13 @@ func (*listJob) GetQueue() core.Queue { return core.QueueBackground }
 
 func (j *listJob) Run(resources core.Resources) {
 	j.rounds, j.err = resources.Store.ListRounds(j.first, j.last)
-	j.revoked = map[round.ID]bool{}
+	j.revoked, j.givenUp = map[round.ID]bool{}, map[round.ID]bool{}
 	for _, stored := range j.rounds {
 		for _, variant := range stored.Variants {
 			if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); variant.IsSuperseded && store.IsRevoked(resources.Store, j.parameters, id) {
 				j.revoked[id] = true
+			} else if isPromised(variant) && store.IsGivenUpAtLaunch(resources.Store, stored, variant) {
+				j.givenUp[id] = true
 			}
 		}
 	}
@@ -102,7 +106,7 @@ func (b *Backfiller) startScan() {
 			if len(job.rounds) > 0 && job.rounds[0].Number == number {
 				stored, job.rounds = job.rounds[0], job.rounds[1:]
 			}
-			b.updateEntry(stored, job.revoked)
+			b.updateEntry(stored, job)
 		}
 		b.scheduleTasks()
 		b.startScan()
@@ -114,7 +118,7 @@ func isPromised(variant store.Variant) bool {
 }
 
 // compareRound returns what a stored round lacks, as complete, header missing or queued.
-func (b *Backfiller) compareRound(stored store.Round, revoked map[round.ID]bool) (deficit entry) {
+func (b *Backfiller) compareRound(stored store.Round, listed *listJob) (deficit entry) {
 	if !b.isRetained(stored.Number) || len(stored.Variants) == 0 && b.table.HasLiveVariant(stored.Number) {
 		return deficit
 	}
@@ -123,7 +127,8 @@ func (b *Backfiller) compareRound(stored store.Round, revoked map[round.ID]bool)
 		return entry{state: stateHeaderMissing, missingCount: uint16(advertised.Len())}
 	}
 	for _, variant := range stored.Variants {
-		if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); revoked[id] || b.table.IsLive(id) {
+		id := round.ID{Number: stored.Number, Hash: variant.Hash}
+		if listed.revoked[id] || b.table.IsLive(id) {
 			continue
 		}
 		if missing := advertised.Subtract(variant.Columns); variant.RowCount > 0 {
@@ -131,7 +136,7 @@ func (b *Backfiller) compareRound(stored store.Round, revoked map[round.ID]bool)
 			deficit.canRebuild = deficit.canRebuild || variant.Columns.Len() >= round.DataColumnCount
 			deficit.rowCount = max(deficit.rowCount, uint16(variant.RowCount))
 			if !missing.IsEmpty() {
-				deficit.isPromised = deficit.isPromised || isPromised(variant)
+				deficit.isPromised = deficit.isPromised || isPromised(variant) && !listed.givenUp[id]
 				deficit.isInChain = deficit.isInChain || !variant.IsSuperseded
 			}
 		}
@@ -147,9 +152,9 @@ func (b *Backfiller) compareRound(stored store.Round, revoked map[round.ID]bool)
 	return deficit
 }
 
-func (b *Backfiller) updateEntry(stored store.Round, revoked map[round.ID]bool) {
+func (b *Backfiller) updateEntry(stored store.Round, listed *listJob) {
 	number := stored.Number
-	previous, next := b.inventory.getEntry(number), b.compareRound(stored, revoked)
+	previous, next := b.inventory.getEntry(number), b.compareRound(stored, listed)
 	switch {
 	case next.state == stateHeaderMissing && previous.state == stateHeaderRequested,
 		next.state == stateQueued && previous.state == stateStarted,

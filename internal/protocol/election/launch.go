@@ -11,9 +11,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// maxForgottenTermCount bounds the elections since a backup, for a launch with a clock that is behind.
-const maxForgottenTermCount = 1 << 20
-
 // ErrLaunchRefused is wrapped by the errors that LaunchConfirmed.OnFinished receives.
 var ErrLaunchRefused = errors.New("the publisher refuses the launch")
 
@@ -75,7 +72,7 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 // getLaunchCounter returns a term counter above those that absent nodes may have, which would otherwise
 // supersede the rounds after the launch. Only the clock orders two launches from the same backup.
 func getLaunchCounter(nextCounter uint64, wall time.Time) uint64 {
-	return max(nextCounter+maxForgottenTermCount, uint64(max(0, wall.UnixMicro())))
+	return max(nextCounter+round.MinLaunchStep, uint64(max(0, wall.UnixMicro())))
 }
 
 func (c *Candidate) checkLaunch(event LaunchConfirmed) error {
