@@ -10,6 +10,9 @@
 
 **Review.** A second model agrees. The small side receives the same messages whether the others are dead or cut off, so any rule either refuses both or accepts both. The review found one way to lose rounds after a correct replacement, which is [L23](bug-l23-election-without-incumbent.md).
 
+**Attempts.** A third model built the refusal: it deleted `|| slices.Contains(lost, id)` in `checkSilentVoters`. `TestReplacementOfALostCommittee` then fails, because a network with four dead voters of seven can never publish again.
+It rejected a repair after the partition on paper. Once both sides have listed an entry after the base, readers have seen two orders, and keeping either side retracts the other's. The rounds of both stay fetchable by reference unless the publisher key was rotated too.
+
 **Cost.** The procedure for a lost majority needs the lost members' node IDs. The refusal prints those of all silent members.
 
 **Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix. `TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide` is expected to fail.

@@ -18,4 +18,6 @@ Letting nodes converge on the higher hash was rejected on paper: a replaced regi
 **Review.** A second model agrees with the limit. A command that signs an update asks for confirmation unless an election quorum answers, so two sides of a partition both proceed only after a confirmation, or when one sends an update that an interrupted command has signed. Refusing without a quorum would also refuse the updates that restore one, such as new bootstrap nodes and `--replace-committee`.
 A model tester then found that no node reported a conflict if one side had more updates, as after a key rotation. The side that is ahead now compares the hash of the other's version; `TestConflictingUpdateOfAnEarlierVersionIsReported` fails without that.
 
+**Attempt.** Requiring most bootstrap nodes to accept makes the expected failure pass, and blocks `--replace-committee` after a lost majority. [L19](bug-l19-registry-version-signed-twice.md) has the patch and the argument.
+
 **Tests.** `TestConcurrentUpdatesNeverShareAVersion` and `TestNodeWithAConflictingUpdateReportsItAndIsNotBanned` fail without the fix. `TestOnlyOneSideOfAPartitionAcceptsAnUpdate` is expected to fail.

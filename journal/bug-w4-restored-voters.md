@@ -20,6 +20,8 @@ These count against the overlap of the quorums, as before: 26 of 255.
 | Every voter must answer. | `TestIntactElectionQuorumIsEnoughAfterAllRestart` and `TestNewCommitteeNeedsTheConsentOfTheOld` elect nobody: a power cut and one dead voter stop the network. |
 | Four fifths must answer, which tolerates 76 of 255 snapshots. | The second test elects nobody: below five voters one dead voter still suffices, and otherwise any absence of more than a fifth. |
 
+To repeat the first, replace `c.hasAwaitedSilentVoters(votes)` by `voters.isLaunchConfirmed` in `hasInformedConsent`, and run `go test ./internal/protocol/election -run 'Snapshots|IntactElectionQuorum|NewCommitteeNeeds'`. A third model did so, with the same result.
+
 No rule can do better. Take a network in which all voters lose power at the time of the snapshots, and the informed ones never return. The nodes that are up have the same disks and receive the same messages as after the rollback, and that network must continue.
 
 **Cost in availability.** A moved or restored voter does not vote until a publisher readmits it. If those and the absent voters exceed half, every voter must answer, and before an election the operator must run `network launch`; see [L2](bug-l2-wiped-quorum-second-chain.md). Each vote costs two more `statx` calls.
