@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -103,14 +104,25 @@ func TestKeyRotationRevokesNoAcknowledgedRound(t *testing.T) {
 func (n *operatedNetwork) tryKeyRotation() bool {
 	result := runCommand(n.t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
 	if result.exitCode != 0 {
-		require.Contains(n.t, result.stderr, "descends from no recent certified round")
 		n.t.Log(result.stderr)
+		requireCommitLag(n.t, result.stderr)
 		n.updateNetwork()
 		n.waitForAcknowledgements("the refusal")
 		return false
 	}
 	n.installPublisherKey()
 	return true
+}
+
+// requireCommitLag fails unless refusal names a newest round that is over 32 rounds after the last commit.
+func requireCommitLag(t testing.TB, refusal string) {
+	const maxUncertifiedRounds = 32
+	match := regexp.MustCompile(`round (\d+), the newest, descends from no recent certified round, and the last reported commit is round (\d+)`).FindStringSubmatch(refusal)
+	require.NotNil(t, match, refusal)
+	var newestRound, committedRound int
+	_, err := fmt.Sscan(match[1]+" "+match[2], &newestRound, &committedRound)
+	require.NoError(t, err)
+	require.Greater(t, newestRound-committedRound, maxUncertifiedRounds, refusal)
 }
 
 func requireFetch(t *testing.T, reading *client.Client, reference string) {

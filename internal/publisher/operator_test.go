@@ -79,6 +79,7 @@ func TestChosenOperatorTokenKeepsItsStateOnceItsPublisherReturnsAfterAKeyRotatio
 		h.startWithStandby("standby")
 		for _, seed := range []byte{7, 8} {
 			h = h.rotateKey(seed)
+			h.startWithStandby("")
 			h.startWithStandby("standby")
 			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("standby")))
 		}

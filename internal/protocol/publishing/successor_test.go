@@ -2,12 +2,15 @@ package publishing_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing/publishingtest"
@@ -92,6 +95,28 @@ func TestWarningSurvivesAWipeBeforeTheNextRound(t *testing.T) {
 	h.setMemberWriteError(nil)
 	h.network.Run(3 * protocoltest.Interval)
 	require.False(t, h.waitForAcknowledgement(1).IsDurabilityReduced, "a later proof has enough copies")
+}
+
+// With such a majority, the proof survives the loss of any half of each column's custodians.
+func TestWarningEndsAfterAWipeOnlyOnceMostCustodiansOfAColumnStoreAProof(t *testing.T) {
+	h, expected := acknowledgeWithUnsealedWarning(t)
+	h.restartWithEmptyDisk()
+	retry := h.waitForAcknowledgement(1)
+	require.Equal(t, expected.Reference, retry.Reference)
+
+	var surplusCounts [round.ColumnCount]int
+	for _, member := range h.network.Members {
+		encoded, _ := member.Store.ReadState(certification.ProofKey) // VerifyProof refuses a missing state.
+		proof, err := checkpoint.VerifyProof(h.network.GetNetworkFile(), encoded)
+		for column := range member.Record.Columns.All() {
+			if err == nil && proof.Checkpoint.CountsRound(expected.Reference.Round.Number) {
+				surplusCounts[column]++
+			} else {
+				surplusCounts[column]--
+			}
+		}
+	}
+	require.True(t, retry.IsDurabilityReduced || slices.Max(surplusCounts[:]) > 0)
 }
 
 var errDiskFull = errors.New("no space left on device")

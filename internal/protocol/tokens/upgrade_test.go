@@ -174,6 +174,17 @@ func TestSharedOperatorTokenIsReplacedAfterARollback(t *testing.T) {
 	}
 }
 
+func TestSharedOperatorTokenIsReplacedAtBothPublishersInTheRestartOfARollback(t *testing.T) {
+	n := newMixedNetwork(t)
+	n.secrets[1] = generatedSecret
+	n.runUpgradedTerm(true)
+	n.secrets[0] = generatedSecret
+	n.runUpgradedTerm(true)
+	n.secrets = [2]string{"replacement", "replacement"}
+	n.runUpgradedTerm(false)
+	require.Equal(t, admittedByNone, n.checkSecret(generatedSecret))
+}
+
 func TestRollbackRevivesNoRevokedOperatorToken(t *testing.T) {
 	n := newMixedNetwork(t)
 	n.runUpgradedTerm(true)
