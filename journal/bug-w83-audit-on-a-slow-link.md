@@ -12,4 +12,4 @@ A lower fixed concurrency was rejected, because no value suits both a slow link 
 
 **Cost.** In a network of over 32 members, each dead member is dialed twice. That adds one timeout of 10 s to an audit for every 32 dead members. A repeated audit reads rounds more slowly, and a third failure ends it with an error.
 
-**Tests.** `TestAuditOnASlowLinkFailsOnlyDeadMembersAndLostRounds` and `TestClientOnASlowLinkListsEveryLiveMember` fail without the repetition, and `TestAuditOfAllRoundsOnASlowLinkLosesNoIntactRound` without the lower concurrency or the closed connections. On real processes, the same audits fail no member and take 19 s and 30 s. The false loss showed only on real processes.
+**Tests.** `TestAuditOnASlowLinkFailsOnlyDeadMembersAndLostRounds` and `TestClientOnASlowLinkListsEveryLiveMember` fail without the repetition, and `TestAuditOfAllRoundsOnASlowLinkLosesNoIntactRound` without the lower concurrency or the closed connections. On real processes, the same audits fail no member and take 19 s and 30 s. The false loss showed only on real processes, where that audit of 24 members now loses no round, but takes 24 minutes and all three attempts.
