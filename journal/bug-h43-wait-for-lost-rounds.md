@@ -13,6 +13,7 @@ Only a new base makes the rounds invalid. That remedy was itself delayed by up t
 **A wiped network.** A second model tester deleted every store after a rotation. Sending the updates again restored a base whose rounds no node had, and `--base-round` had no readable round to name.
 `--rotate-publisher-key --base-round none` now signs an empty base, which nodes already understood. The value is not 0, because 0 meant "the newest round" in 81e0f60, and a script that passes it must not revoke the chain.
 It also ran on real processes after a replacement, together with a registry key rotation, and with a pruned window, a stopped member and tokens.
+Without that remedy, one run on real processes acknowledged data again 62 minutes after `--replace-committee`, and reported the wiped rounds as lost.
 
 **Cost.** A configuration update during a scan starts its two minutes again.
 
