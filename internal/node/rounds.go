@@ -89,6 +89,8 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 	stored, err := n.findRound(view, number)
 	variant, isStored := view.SelectVariant(stored, round.Hash{})
 	if !isStored {
+		unproven, _ := serving.SelectVariant(stored, round.Hash{})
+		mayHaveVerdict = mayHaveVerdict || unproven.IsAccepted
 		if number < view.FloorRound { // The store's bound follows the floor only at the next pruning.
 			err = fmt.Errorf("round %d: %w", number, ErrExpired)
 		} else if err == nil && (mayHaveVerdict || n.disk.MayHaveVerdict(number)) {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -60,10 +61,15 @@ func TestReadByNumberWaitsForAMissingParent(t *testing.T) {
 		return isUnproven
 	})
 
+	// A confirmed launch may have given up a round with a verdict, but that round is not pending.
+	require.NoError(t, member.Store.Commit(store.Batch{Header: superseded, Verdict: &store.Verdict{AcceptedAt: time.Now()}}))
+	_, err := member.GetRound(t.Context(), superseded.Number)
+	require.ErrorIs(t, err, node.ErrBackfilling)
+
 	byNumber := round.ID{Number: shared.Number}
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	_, err := member.ReadHeader(ctx, byNumber)
+	_, err = member.ReadHeader(ctx, byNumber)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 
 	time.AfterFunc(100*time.Millisecond, func() { _ = member.Inject(t.Context(), headerReceived{header: parent}) })

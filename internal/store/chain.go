@@ -53,7 +53,7 @@ func (c Chain) MarkSuperseded(rounds []Round) {
 			if parent.Number != listed.Number && !hasTerm(listed.Variants, term) {
 				parent.Hash = c.findHash(listed.Number)
 			}
-			selected := c.selectVariant(listed.Variants, parent.Hash)
+			selected := c.selectVariant(listed, parent.Hash)
 			term, parent = selected.Term, round.ID{Number: listed.Number - 1, Hash: selected.ParentHash}
 		}
 		for index := range listed.Variants {
@@ -92,7 +92,7 @@ func hasSeveralTerms(variants []Variant) bool {
 // findHash returns the chain's hash for number, or zero if a descendant is
 // missing. It follows parent hashes from the first unambiguous round above.
 func (c Chain) findHash(number round.Number) (hash round.Hash) {
-	var descendants [][]Variant
+	var descendants []Round
 	for next := number + 1; next <= c.Newest.Number; next++ {
 		variants := c.ListVariants(next)
 		if len(variants) == 1 {
@@ -100,24 +100,78 @@ func (c Chain) findHash(number round.Number) (hash round.Hash) {
 				hash = header.ParentHash
 			}
 		} else if len(variants) > 1 {
-			descendants = append(descendants, variants)
+			descendants = append(descendants, Round{Number: next, Variants: variants})
 		}
 		if !hasSeveralTerms(variants) || hasTerm(variants, c.Newest.Term) {
 			break
 		}
 	}
-	for _, variants := range slices.Backward(descendants) {
-		hash = c.selectVariant(variants, hash).ParentHash
+	for _, descendant := range slices.Backward(descendants) {
+		hash = c.selectVariant(descendant, hash).ParentHash
 	}
 	return hash
 }
 
-// selectVariant returns the variant of the newest term, or else the one with
-// hash, or else that of the highest term.
-func (c Chain) selectVariant(variants []Variant, hash round.Hash) Variant {
-	highest := slices.MaxFunc(variants, func(a, b Variant) int { return a.Term.Compare(b.Term) })
-	if index := slices.IndexFunc(variants, func(variant Variant) bool { return variant.Hash == hash }); index >= 0 && highest.Term != c.Newest.Term {
-		return variants[index]
+// selectVariant returns the variant of the newest term, or else the one with hash, or else that of the
+// highest term. hash may come from a deposed publisher's branch, so a settled variant can overrule it.
+func (c Chain) selectVariant(listed Round, hash round.Hash) Variant {
+	highest := slices.MaxFunc(listed.Variants, func(a, b Variant) int { return a.Term.Compare(b.Term) })
+	index := slices.IndexFunc(listed.Variants, func(variant Variant) bool { return variant.Hash == hash })
+	if index < 0 || highest.Term == c.Newest.Term {
+		return highest
 	}
-	return highest
+	named := listed.Variants[index]
+	settled := named
+	for _, variant := range listed.Variants {
+		if variant.IsSettled() && variant.Term.Compare(settled.Term) > 0 {
+			settled = variant
+		}
+	}
+	if settled.Hash == named.Hash {
+		return named
+	}
+	// If the next round has a settled variant of that term too, its selection has checked the branch.
+	children := c.ListVariants(listed.Number + 1)
+	isChecked := len(children) > 1 && slices.ContainsFunc(children, func(child Variant) bool {
+		return child.IsSettled() && child.Term == settled.Term
+	})
+	if isChecked || c.isContinuedAfter(round.ID{Number: listed.Number, Hash: hash}, settled.Term) {
+		return named
+	}
+	return settled
+}
+
+// isContinuedAfter reports whether id has a stored descendant of a higher term than term.
+func (c Chain) isContinuedAfter(id round.ID, term round.Term) bool {
+	for number, parents := id.Number+1, []round.Hash{id.Hash}; len(parents) > 0; number++ {
+		var children []round.Hash
+		for _, variant := range c.ListVariants(number) {
+			header, err := c.ReadHeader(round.ID{Number: number, Hash: variant.Hash})
+			if err != nil || !slices.Contains(parents, header.ParentHash) {
+				continue
+			}
+			if header.Term.Compare(term) > 0 {
+				return true
+			}
+			children = append(children, header.Hash)
+		}
+		parents = children
+	}
+	return false
+}
+
+// IsOverruled reports whether the round before child has a settled variant of a higher term, and no
+// stored header shows that a still higher term continued child. child is then a deposed publisher's.
+func IsOverruled(source Store, child *round.Header) bool {
+	chain := Chain{ReadHeader: source.ReadHeader, ListVariants: func(number round.Number) []Variant {
+		stored, _, _ := FindVariant(source, round.ID{Number: number})
+		return stored.Variants
+	}}
+	return slices.ContainsFunc(chain.ListVariants(child.Number-1), func(variant Variant) bool {
+		if !variant.IsSettled() {
+			return false
+		}
+		header, err := source.ReadHeader(round.ID{Number: child.Number - 1, Hash: variant.Hash})
+		return err == nil && header.Term.Compare(child.Term) > 0 && !chain.isContinuedAfter(child.ID, header.Term)
+	})
 }

@@ -65,6 +65,36 @@ func TestChainIsTheNewestHeadersAncestors(t *testing.T) {
 	})
 }
 
+// commitUnsettled stores a child of parent without a verdict.
+func commitUnsettled(t *testing.T, subject store.Store, counter uint64, parent round.ID) *round.Header {
+	t.Helper()
+	header, err := round.HeaderFields{NetworkID: testOptions.NetworkID, Parent: parent, Term: round.Term{Counter: counter}}.Sign(testKey)
+	require.NoError(t, err)
+	require.NoError(t, subject.Commit(store.Batch{Header: header}))
+	return header
+}
+
+// The store has the second term's rounds 1 and 2, and of rounds 3 and 4 only the deposed publisher's.
+func TestAcceptedRoundIsSupersededOnlyByAContinuedBranch(t *testing.T) {
+	runContract(t, func(t *testing.T, subject store.Store, reopen func() store.Store) {
+		deposed := []*round.Header{commitUnsettled(t, subject, 1, round.ID{})}
+		for index := range 3 {
+			deposed = append(deposed, commitUnsettled(t, subject, 1, deposed[index].ID))
+		}
+		accepted := commitChain(t, subject, round.Term{Counter: 2}, round.ID{}, 2)
+		commitUnsettled(t, subject, 3, round.ID{Number: 4, Hash: round.Hash{1}})
+		subject = reopen()
+		requireSuperseded(t, subject, deposed[:2]...)
+		require.True(t, store.IsOverruled(subject, deposed[2]))
+
+		// After a confirmed launch or an update with a base, a later term can continue the first one.
+		orphan := subject.GetNewestHeader()
+		commitUnsettled(t, subject, 4, deposed[3].ID)
+		requireSuperseded(t, subject, append(accepted, orphan)...)
+		require.False(t, store.IsOverruled(subject, deposed[2]))
+	})
+}
+
 func TestNewestHeaderSurvivesALaterSupersededRound(t *testing.T) {
 	runContract(t, func(t *testing.T, subject store.Store, reopen func() store.Store) {
 		newest := commitChain(t, subject, round.Term{Counter: 2}, round.ID{}, 1)[0]

@@ -136,6 +136,9 @@ type Variant struct {
 	ParentHash round.Hash
 }
 
+// IsSettled reports whether the variant has a seal, a verdict or a certificate. No failover supersedes it then.
+func (v Variant) IsSettled() bool { return v.IsSealed || v.IsAccepted || v.IsCertified }
+
 // FindVariant returns what source stores for the round and for the variant with this ID.
 // isFound is false if its header is not stored or the round cannot be listed.
 func FindVariant(source Store, id round.ID) (stored Round, variant Variant, isFound bool) {

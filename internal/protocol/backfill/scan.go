@@ -30,7 +30,7 @@ func (j *listJob) Run(resources core.Resources) {
 		for _, variant := range stored.Variants {
 			if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); variant.IsSuperseded && store.IsRevoked(resources.Store, j.parameters, id) {
 				j.revoked[id] = true
-			} else if isPromised(variant) && store.IsGivenUpAtLaunch(resources.Store, stored, variant) {
+			} else if variant.IsSettled() && store.IsGivenUpAtLaunch(resources.Store, stored, variant) {
 				j.givenUp[id] = true
 			}
 		}
@@ -113,10 +113,6 @@ func (b *Backfiller) startScan() {
 	})
 }
 
-func isPromised(variant store.Variant) bool {
-	return variant.IsSealed || variant.IsAccepted || variant.IsCertified
-}
-
 // compareRound returns what a stored round lacks, as complete, header missing or queued.
 func (b *Backfiller) compareRound(stored store.Round, listed *listJob) (deficit entry) {
 	if !b.isRetained(stored.Number) || len(stored.Variants) == 0 && b.table.HasLiveVariant(stored.Number) {
@@ -136,7 +132,7 @@ func (b *Backfiller) compareRound(stored store.Round, listed *listJob) (deficit 
 			deficit.canRebuild = deficit.canRebuild || variant.Columns.Len() >= round.DataColumnCount
 			deficit.rowCount = max(deficit.rowCount, uint16(variant.RowCount))
 			if !missing.IsEmpty() {
-				deficit.isPromised = deficit.isPromised || isPromised(variant) && !listed.givenUp[id]
+				deficit.isPromised = deficit.isPromised || variant.IsSettled() && !listed.givenUp[id]
 				deficit.isInChain = deficit.isInChain || !variant.IsSuperseded
 			}
 		}

@@ -86,7 +86,7 @@ func (b *Backfiller) startTasks(loaded *load) {
 		} else if !b.table.IsLive(header.ID) {
 			variant := loaded.stored.Variants[index]
 			started = append(started, &task{
-				isDoubtful: (variant.IsSuperseded || loaded.stored.IsEquivocated()) && !isPromised(variant) && !b.isRecent(loaded.number),
+				isDoubtful: (variant.IsSuperseded || loaded.stored.IsEquivocated()) && !variant.IsSettled() && !b.isRecent(loaded.number),
 				round:      b.table.Load(header, loaded.stored, variant),
 				priority:   loaded.priority, startedAt: b.context.Now, supplier: loaded.supplier,
 				isSearching: loaded.supplier == nil, asksHolders: loaded.supplier == nil, mayRebuild: true,

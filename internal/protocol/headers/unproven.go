@@ -55,7 +55,8 @@ func (s *Syncer) updateUnprovenRounds() {
 func findUnprovenRounds(source store.Store, base network.Base, child *round.Header, parents []*round.Header) store.Range {
 	_, variant, isStored := store.FindVariant(source, child.ID)
 	if variant.IsSuperseded || !isStored && !child.IsNewerThan(source.GetNewestHeader()) ||
-		slices.ContainsFunc(parents, func(parent *round.Header) bool { return parent.Term == child.Term }) {
+		slices.ContainsFunc(parents, func(parent *round.Header) bool { return parent.Term == child.Term }) ||
+		store.IsOverruled(source, child) {
 		return store.Range{}
 	}
 	shared := findSettledRound(source, child.Number-2)
@@ -78,7 +79,7 @@ func findSettledRound(source store.Store, last round.Number) round.Number {
 			break
 		}
 		for _, stored := range slices.Backward(rounds) {
-			if slices.ContainsFunc(stored.Variants, func(v store.Variant) bool { return v.IsSealed || v.IsAccepted || v.IsCertified }) {
+			if slices.ContainsFunc(stored.Variants, store.Variant.IsSettled) {
 				return stored.Number
 			}
 		}

@@ -60,6 +60,21 @@ func TestRoundsBelowAMissingParentAreMissingUntilTheChainReplacesThem(t *testing
 	require.Zero(t, missingCount)
 }
 
+// The member's only header of round 2 is a deposed publisher's, and names a missing parent.
+func TestAcceptedRoundBelowADeposedPublishersHeaderIsServedByNumber(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 0)
+	network.Run(time.Millisecond)
+	member, config := network.Members[0], network.Publisher.Machine.Config
+	protocoltest.KillAll(network.Nodes...)
+	deposed, second := signBranch(t, config, 1, round.ID{}, 2), signBranch(t, config, 2, round.ID{}, 2)
+	second[0].Verdict = &store.Verdict{AcceptedAt: engine.StartTime}
+	require.NoError(t, member.Store.Commit(second[0], deposed[1], signBranch(t, config, 3, second[1].Header.ID, 1)[0]))
+	member.Start()
+	network.Run(protocoltest.Interval)
+	require.Equal(t, second[0].Header.ID, readOwnColumn(member, round.ID{Number: 1}).Round)
+	require.Equal(t, []store.Range{{First: 2, Last: 2}}, member.Machine.Headers.ListUnprovenRounds())
+}
+
 // startBelowMissingParent starts a member with round 1, which both branches share, and the superseded round 2.
 // It lacks the chain's round 2, which would show that. The returned peer has it, and is down.
 func startBelowMissingParent(t *testing.T) (network *protocoltest.Network, client *protocoltest.Client, peer *engine.Node, shared round.ID) {
