@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -20,6 +22,9 @@ const (
 	// The headers of searchedMemberCount members are searched, since each may lack some, for up to searchTimeout.
 	searchedMemberCount = 8
 	searchTimeout       = 5 * time.Minute
+	// maxGapRequestCount bounds the requests to one member between rounds that it lacks, because a publisher
+	// can skip any count of numbers. It covers at least 16,000 missing headers.
+	maxGapRequestCount = 1024
 )
 
 // listGenuineCommittees returns the hashes of the committees of the retained rounds, and of
@@ -46,7 +51,10 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round
 	}
 	unproven := [][2]round.Number{{1, s.getNewestRound()}}
 	if descendant != nil {
-		unproven = [][2]round.Number{{1, s.addAncestorCommittees(ctx, descendant, isGenuine)}}
+		unproven = nil
+		if unread := s.addAncestorCommittees(ctx, descendant, isGenuine); unread > 0 {
+			unproven = [][2]round.Number{{1, unread + 1}} // The bisection converges on an end that is readable.
+		}
 		if base == nil {
 			unproven = append(unproven, [2]round.Number{descendant.Number, s.getNewestRound()})
 		}
@@ -79,11 +87,11 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round
 func (s *memberScan) searchCommittees(
 	ctx context.Context, member identity.NodeID, first, last round.Number, base *round.Header, isGenuine map[round.Hash]bool,
 ) (err error) {
-	// readTerm returns the configuration and the committee of a round, or zeros if the member lacks it.
-	readTerm := func(number round.Number) round.Term {
+	// readTerm returns the configuration and the committee of the newest of count rounds, or nil if the member lacks them.
+	readTerm := func(number round.Number, count int) *round.Term {
 		requestContext, cancel := context.WithTimeout(ctx, slowMemberTimeout)
 		defer cancel()
-		reply, readError := s.source.ReadHeadersFrom(requestContext, s.directory.GetRecord(member), number, 1)
+		reply, readError := s.source.ReadHeadersFrom(requestContext, s.directory.GetRecord(member), number, count)
 		err = errors.Join(err, readError)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -92,21 +100,47 @@ func (s *memberScan) searchCommittees(
 			isGenuine[header.Term.Committee] = true
 		}
 		if newest := round.SelectNewest(headers); newest != nil {
-			return round.Term{Configuration: newest.Term.Configuration, Committee: newest.Term.Committee}
+			return &round.Term{Configuration: newest.Term.Configuration, Committee: newest.Term.Committee}
 		}
-		return round.Term{}
+		return nil
 	}
-	var bisectRounds func(first, last round.Number, firstTerm, lastTerm round.Term)
-	bisectRounds = func(first, last round.Number, firstTerm, lastTerm round.Term) {
-		if err == nil && firstTerm != lastTerm && last-first > 1 {
-			middle := first + (last-first)/2
-			middleTerm := readTerm(middle)
-			bisectRounds(first, middle, firstTerm, middleTerm)
-			bisectRounds(middle, last, middleTerm, lastTerm)
+	// The member lacks both ends of each of unsearched, which says nothing about the rounds between them.
+	var unsearched [][2]round.Number
+	var bisectRounds func(first, last round.Number, firstTerm, lastTerm *round.Term)
+	splitRounds := func(first, last round.Number, firstTerm, lastTerm *round.Term) {
+		middle := first + (last-first)/2
+		middleTerm := readTerm(middle, 1)
+		bisectRounds(first, middle, firstTerm, middleTerm)
+		bisectRounds(middle, last, middleTerm, lastTerm)
+	}
+	bisectRounds = func(first, last round.Number, firstTerm, lastTerm *round.Term) {
+		switch {
+		case err != nil || last-first <= 1:
+		case firstTerm == nil && lastTerm == nil:
+			unsearched = append(unsearched, [2]round.Number{first, last})
+		case firstTerm == nil || lastTerm == nil || *firstTerm != *lastTerm:
+			splitRounds(first, last, firstTerm, lastTerm)
 		}
 	}
-	if first = max(first, s.oldestRounds[member]); first <= last {
-		bisectRounds(first, last, readTerm(first), readTerm(last))
+	if first = max(first, s.oldestRounds[member]); first > last {
+		return nil
+	}
+	// The member may have pruned further rounds since the poll.
+	firstTerm := readTerm(first, 1)
+	for step := uint64(1); err == nil && firstTerm == nil && step < last-first; first, step = first+step, 2*step {
+		firstTerm = readTerm(first+step, 1)
+		bisectRounds(first, first+step, nil, firstTerm)
+	}
+	bisectRounds(first, last, firstTerm, readTerm(last, 1))
+	for count := 0; err == nil && len(unsearched) > 0 && count < maxGapRequestCount; count++ {
+		// The shortest range is next, so that a skip of numbers cannot use up the requests before the others.
+		slices.SortStableFunc(unsearched, func(a, b [2]round.Number) int { return cmp.Compare(a[1]-a[0], b[1]-b[0]) })
+		first, last, unsearched = unsearched[0][0], unsearched[0][1], unsearched[1:]
+		if innerCount := last - first - 1; innerCount <= wire.MaxRoundsPerRequest {
+			readTerm(first+1, int(innerCount))
+		} else {
+			splitRounds(first, last, nil, nil)
+		}
 	}
 	return err
 }

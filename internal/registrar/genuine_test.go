@@ -132,3 +132,32 @@ func TestAncestryEndsAtTheRetentionWindow(t *testing.T) {
 	}
 	require.Zero(t, scanMocks(t, n).addAncestorCommittees(t.Context(), newest, map[round.Hash]bool{}))
 }
+
+// Each round has its own committee. The ancestry ends at the last missing header, and the bisection covers the rest.
+func TestMissingHeadersHideNoGenuineCommittee(t *testing.T) {
+	for name, runLengths := range map[string][]int64{ // A negative length is a run of missing headers.
+		"pruned start":         {-1, 5, -3, 2},
+		"short run in a gap":   {2, -300, 1, -500, 2},
+		"huge skip of numbers": {-1, 3, -1 << 60, 70, -100, 1, -200, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+			var parent round.ID
+			var expected []round.Hash
+			for _, length := range runLengths {
+				if length < 0 {
+					parent = round.ID{Number: parent.Number + uint64(-length), Hash: round.Hash{1}}
+				}
+				for range length {
+					expected = append(expected, round.Hash{byte(1 + len(expected))})
+					term := round.Term{Counter: uint64(len(expected)), Committee: expected[len(expected)-1]}
+					parent = n.ReleaseFields(round.HeaderFields{Parent: parent, Term: term, ReleasedAt: time.Now()}, nil).ID
+				}
+			}
+			committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), parent)
+			require.NoError(t, err)
+			require.Subset(t, committees, expected)
+		})
+	}
+}
