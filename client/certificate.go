@@ -3,10 +3,12 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Errors about certificates wrap these values.
@@ -72,10 +74,13 @@ func VerifyCertificates(networkPath string, document []byte) (Certification, err
 // VerifyCertificates is the function of that name, but first asks members for configuration updates,
 // so that it trusts no key that they know to be revoked. The error wraps ErrUnavailable if none answers.
 func (c *Client) VerifyCertificates(ctx context.Context, document []byte) (Certification, error) {
-	if err := c.reader.ConfirmConfiguration(ctx); err != nil {
-		return Certification{}, err
+	failure := c.reader.RequireConfiguration(ctx)
+	result, err := verifyDocument(c.reader.GetNetwork(), document)
+	// A node may have supplied a revocation before the failure.
+	if failure != nil && !errors.Is(err, round.ErrRevokedKey) {
+		return Certification{}, failure
 	}
-	return verifyDocument(c.reader.GetNetwork(), document)
+	return result, err
 }
 
 func verifyDocument(file *network.File, document []byte) (Certification, error) {

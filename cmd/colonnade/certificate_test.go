@@ -148,6 +148,8 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 	require.NoError(t, err)
 	n.Updated.Store(rotated)
 	requireVerdict(1, round.ErrRevokedKey.Error())
+	n.Mocks[0].SetFault(readertest.FaultNoRegistry)
+	requireVerdict(1, round.ErrRevokedKey.Error())
 	requireVerdict(0, "", "--offline")
 	n.Mocks[0].Stop()
 	requireVerdict(0, "no member could be asked")

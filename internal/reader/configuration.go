@@ -2,6 +2,8 @@ package reader
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -21,12 +23,46 @@ const (
 // random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
 // It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
-	if last := r.confirmedAt.Load(); last != nil && r.scheduler.getTime().Sub(*last) < confirmationLifetime {
+	if r.isConfigurationConfirmed() {
 		return nil
 	}
 	if _, err := r.GetDirectory(ctx); err != nil {
 		return err
 	}
+	isAnswered := r.pollUpdates(ctx)
+	if ctx.Err() == nil && isAnswered {
+		r.confirmedAt.Store(new(r.scheduler.getTime()))
+	}
+	return context.Cause(ctx)
+}
+
+// RequireConfiguration is ConfirmConfiguration for a caller that reads nothing else, and so needs no directory. It
+// first asks the hinted members, because the directory can take longer than the timeout. It fails unless a node answers.
+func (r *Reader) RequireConfiguration(ctx context.Context) error {
+	isAnswered := false
+	if r.getCachedDirectory() == nil {
+		if err := r.downloadFromAny(ctx, nil, r.downloadHints); err != nil {
+			return err
+		}
+		isAnswered = r.pollUpdates(ctx)
+	}
+	err := r.ConfirmConfiguration(ctx)
+	switch {
+	case isAnswered && (err == nil || errors.Is(err, ErrUnavailable)):
+		return nil
+	case err == nil && !r.isConfigurationConfirmed():
+		return fmt.Errorf("%w: no node answered the request for configuration updates", ErrUnavailable)
+	}
+	return err
+}
+
+func (r *Reader) isConfigurationConfirmed() bool {
+	last := r.confirmedAt.Load()
+	return last != nil && r.scheduler.getTime().Sub(*last) < confirmationLifetime
+}
+
+// pollUpdates adopts the updates of a random sample of the known nodes, and reports whether any answered.
+func (r *Reader) pollUpdates(ctx context.Context) bool {
 	nodes := r.listKnownNodes()
 	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
@@ -51,10 +87,7 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 		}
 		return nil
 	})
-	if ctx.Err() == nil && answerCount.Load() > 0 {
-		r.confirmedAt.Store(new(r.scheduler.getTime()))
-	}
-	return context.Cause(ctx)
+	return answerCount.Load() > 0
 }
 
 // readUpdatesFrom returns once GetNetwork has every update of node.

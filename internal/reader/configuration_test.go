@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -51,5 +52,17 @@ func TestRangeTrustsNoCertificateOfARevokedKey(t *testing.T) {
 		}
 		reference := round.Reference{Round: first.ID, Length: 8, Digest: sha256.Sum256([]byte("somedata"))}
 		require.ErrorIs(t, n.openReader(3).FetchRange(t.Context(), reference, 4, 4, io.Discard), reader.ErrUnavailable)
+	})
+}
+
+func TestHintedMembersRevealARevocationWithoutTheDirectory(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		n.rotateKey(releaseInFirstTerm(n.Network), 3)
+		for _, mock := range n.Mocks {
+			mock.SetFault(readertest.FaultNoRegistry)
+		}
+		r := n.openReader(3)
+		require.NoError(t, r.RequireConfiguration(t.Context()))
+		require.EqualValues(t, 1, r.GetNetwork().GetConfigurationVersion())
 	})
 }

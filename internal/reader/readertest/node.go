@@ -42,6 +42,8 @@ const (
 	FaultOwnRecordOnly
 	// FaultAllPruned is FaultOwnRecordOnly, and also claims to have pruned every round but the newest.
 	FaultAllPruned
+	// FaultNoRegistry answers no request for the registry, so that the download of the directory times out.
+	FaultNoRegistry
 )
 
 // Node is one mock node.
@@ -117,7 +119,9 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	switch request := message.(type) {
 	case *wire.RegistryRequest:
 		n.network.RegistryRequestCount.Add(1)
-		replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
+		if !n.hasFault(FaultNoRegistry) {
+			replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
+		}
 	case *wire.UpdatesRequest:
 		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request))
 	case *wire.RecordsRequest:
