@@ -29,6 +29,15 @@ type SnapshotSource interface {
 	SignSnapshots(proposed checkpoint.Contents, dataRound round.ID) (full, short []byte)
 }
 
+// sentSnapshots describes the snapshots that a voter was sent on its present connection.
+type sentSnapshots struct {
+	// checkpointHash is that of the last proposal with one, and isFull is set if that had the full one.
+	checkpointHash round.Hash
+	isFull         bool
+	// unansweredBytes is their size since the voter's last vote for that proposal or the current one.
+	unansweredBytes int
+}
+
 // undecidedRound is a released round that no proposal covers yet.
 type undecidedRound struct {
 	id                                         round.ID
@@ -69,7 +78,8 @@ type proposerTerm struct {
 	// lacksMajority is set while no proof of this term has had full durability for the earlier terms' data.
 	lacksMajority bool
 	// undecided is ordered by round number.
-	undecided []*undecidedRound
+	undecided     []*undecidedRound
+	sentSnapshots map[identity.NodeID]sentSnapshots
 }
 
 // Proposer is the component with which a publisher commits checkpoints.
@@ -114,9 +124,12 @@ func (p *Proposer) HandleEvent(event core.Event) {
 		if p.proposal != nil {
 			p.proposal.distribution.handleConnection(event.Peer)
 		}
+	case core.PeerDisconnected:
+		delete(p.sentSnapshots, event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointVote:
+			p.markSnapshotsAnswered(event.Peer, message.CheckpointHash)
 			if p.isProposed(message.CheckpointHash) && p.proposal.distribution == nil {
 				p.addVote(event.Peer, message.Vote)
 			}
@@ -135,7 +148,7 @@ func (p *Proposer) HandleEvent(event core.Event) {
 // is signed before that is committed, so a header also proves that its term's
 // committee has taken over every earlier decision.
 func (p *Proposer) startTerm(won election.TermWon) {
-	p.TermWon = won
+	p.TermWon, p.sentSnapshots = won, map[identity.NodeID]sentSnapshots{}
 	propose := func(contents checkpoint.Contents) {
 		contents.Term = won.Term
 		// Dead members that still seem connected must not delay a failover for an interval.
@@ -240,21 +253,41 @@ func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal)
 	p.sendProposal()
 }
 
+// sendProposal sends a snapshot once on each connection, because a repetition would queue behind the first copy.
+// For the same reason, a voter with snapshotBudgetBytes unanswered leaves the full snapshot to another.
 func (p *Proposer) sendProposal() {
 	current := p.proposal
-	message := &wire.CheckpointProposal{Checkpoint: current.Checkpoint.Encode(), Snapshot: current.fullSnapshot}
+	encoded := current.Checkpoint.Encode()
 	remainingCount := max(minSnapshotVoterCount, snapshotBudgetBytes/max(1, len(current.fullSnapshot)))
 	current.sentAt = p.context.Now
 	for _, id := range p.Committee.ListVoters(p.context.Directory) {
 		if peer := p.context.Peers.Get(id); peer == nil || !peer.Capabilities.Has(wire.CapabilityCheckpoints) {
 			continue
 		}
+		message, sent := &wire.CheckpointProposal{Checkpoint: encoded}, p.sentSnapshots[id]
+		if !current.hasVoted[id] && sent.checkpointHash != current.Checkpoint.Hash {
+			isFull := remainingCount > 0 && sent.unansweredBytes < snapshotBudgetBytes
+			if message.Snapshot = current.shortSnapshot; isFull {
+				message.Snapshot = current.fullSnapshot
+			}
+			if len(message.Snapshot) > 0 {
+				sent = sentSnapshots{current.Checkpoint.Hash, isFull, sent.unansweredBytes + len(message.Snapshot)}
+				p.sentSnapshots[id] = sent
+			}
+		}
+		if sent.checkpointHash == current.Checkpoint.Hash && sent.isFull {
+			remainingCount--
+		}
 		if !current.hasVoted[id] {
 			p.context.Send(id, message)
 		}
-		if remainingCount--; remainingCount == 0 {
-			message = &wire.CheckpointProposal{Checkpoint: message.Checkpoint, Snapshot: current.shortSnapshot}
-		}
+	}
+}
+
+func (p *Proposer) markSnapshotsAnswered(voter identity.NodeID, votedHash []byte) {
+	if sent, isSent := p.sentSnapshots[voter]; isSent && (sent.checkpointHash == round.Hash(votedHash) || p.isProposed(votedHash)) {
+		sent.unansweredBytes = 0
+		p.sentSnapshots[voter] = sent
 	}
 }
 

@@ -28,8 +28,13 @@ func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *che
 }
 
 // handleProposal votes for a checkpoint of the granted term. The publisher repeats a
-// proposal that this node cannot check yet.
+// proposal that this node cannot check yet, but not its snapshot.
 func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
+	if first := v.snapshotProposals[peer]; first != nil && bytes.Equal(first.Checkpoint, message.Checkpoint) && len(message.Snapshot) == 0 {
+		message = first
+	} else if len(message.Snapshot) > 0 && (peer == v.promised.getClaim().getNodeID() || v.isPublisher(peer)) {
+		v.snapshotProposals[peer] = message
+	}
 	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp {
 		return
 	}
@@ -104,6 +109,7 @@ func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committedRound *
 		v.promised.signed, v.promised.CommittedRound = proposed, committedRound
 		if len(snapshot) > 0 {
 			v.promised.Snapshot = snapshot
+			clear(v.snapshotClaims)
 		}
 		v.voteIfDurable()
 	}

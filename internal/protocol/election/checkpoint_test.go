@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -125,4 +126,24 @@ func TestVoterAcceptsABaseBelowItsCommittedRound(t *testing.T) {
 	s.sendMessage(0, &wire.TermClaim{Claim: signed[:]})
 	require.False(t, s.proposeRounds(term), "a retraction of the base")
 	require.True(t, s.proposeRounds(term, ids[0]))
+}
+
+func TestSnapshotOfAnUncheckedProposalIsStoredAndReportedOncePerClaim(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	ids, snapshot := s.storeChain(term, round.ID{}, 1), []byte("snapshot")
+	s.voter.SetCatchingUp(true)
+	s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(term, ids...), Snapshot: snapshot})
+	require.Zero(t, s.voteCount)
+	s.voter.SetCatchingUp(false)
+	require.True(t, s.proposeRounds(term, ids...))
+	s.startVoter()
+	for _, counter := range []uint64{6, 7} {
+		message := s.newClaim(1, counter, s.Registry.GetCommittee())
+		message.Known.NeedsSnapshot = true
+		require.Equal(t, snapshot, s.sendMessage(1, message).Snapshot)
+		require.Empty(t, s.sendMessage(1, message).Snapshot)
+		s.runEvents(core.PeerDisconnected{Peer: s.Nodes[1].NodeID}, core.PeerConnected{Peer: s.Nodes[1].NodeID})
+		require.Equal(t, snapshot, s.sendMessage(1, message).Snapshot)
+	}
 }

@@ -47,11 +47,18 @@ type Voter struct {
 	hasSeenLiveRound bool
 	// leaseEndsAt is the end of the lease of the promised claim.
 	leaseEndsAt time.Duration
+	// snapshotProposals holds each connected publisher's last proposal with a snapshot.
+	snapshotProposals map[identity.NodeID]*wire.CheckpointProposal
+	// snapshotClaims holds each connected publisher's last claim whose reply had promised.Snapshot.
+	snapshotClaims map[identity.NodeID]claim
 }
 
 // NewVoter returns a voter that reads its vote at core.Started.
 func NewVoter(context *core.Context, membership Membership) *Voter {
-	return &Voter{context: context, membership: membership}
+	return &Voter{
+		context: context, membership: membership,
+		snapshotProposals: map[identity.NodeID]*wire.CheckpointProposal{}, snapshotClaims: map[identity.NodeID]claim{},
+	}
 }
 
 // HasSeat reports whether this node is in the committee of the last term that it granted.
@@ -77,6 +84,9 @@ func (v *Voter) HandleEvent(event core.Event) {
 		v.context.LoadNewestHeader(v.loadVote)
 	case core.RoundActivated:
 		v.hasSeenLiveRound = v.hasSeenLiveRound || v.context.Now < v.leaseEndsAt && event.Header.Term == v.promised.getClaim().getTerm()
+	case core.PeerDisconnected:
+		delete(v.snapshotProposals, event.Peer)
+		delete(v.snapshotClaims, event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.TermPoll:
@@ -98,8 +108,12 @@ func (v *Voter) HandleEvent(event core.Event) {
 // canAnswer is false until a publisher's record has arrived, without which its
 // rounds would be ignored too. Publishers repeat their messages.
 func (v *Voter) canAnswer(peer identity.NodeID) bool {
+	return v.isLoaded && !v.isCatchingUp && v.isPublisher(peer)
+}
+
+func (v *Voter) isPublisher(peer identity.NodeID) bool {
 	record := v.context.Directory.GetRecord(peer)
-	return v.isLoaded && !v.isCatchingUp && record != nil && record.IsPublisher
+	return record != nil && record.IsPublisher
 }
 
 // loadVote starts a recovery if the vote stays unreadable, and keeps reading it until that promises a term.
@@ -189,7 +203,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	if claimed.getNodeID() != peer || !v.isCurrent(term) || v.context.Config.Network.IsSuspended ||
 		!term.IsSealing() && v.needsSealingTerm() ||
 		term.Compare(v.promised.getClaim().getTerm()) < 0 || v.recoveryNonce != 0 && v.recoveryNonce != message.RecoveryNonce {
-		v.context.Send(peer, v.describeState(message.Known))
+		v.answerClaim(peer, claimed, message.Known)
 		return
 	}
 	if claimed != v.promised.getClaim() && !v.promiseTerm(claimed, message) {
@@ -205,8 +219,18 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	if claimed != v.durable.getClaim() || v.recoveryNonce != 0 {
 		v.storeVote(message.Known)
 	} else if message.Known != nil {
-		v.context.Send(peer, v.describeState(message.Known))
+		v.answerClaim(peer, claimed, message.Known)
 	}
+}
+
+// answerClaim sends the snapshot once for each claim and connection, because the claim
+// is repeated while the first reply is in transit. known may be nil.
+func (v *Voter) answerClaim(peer identity.NodeID, claimed claim, known *wire.KnownState) {
+	state := v.describeState(known)
+	if (known == nil || known.NeedsSnapshot) && v.snapshotClaims[peer] != claimed && len(v.promised.Snapshot) > 0 && v.context.Peers.Get(peer) != nil {
+		state.Snapshot, v.snapshotClaims[peer] = v.promised.Snapshot, claimed
+	}
+	v.context.Send(peer, state)
 }
 
 // promiseTerm adds a higher claim to the promised vote, or refuses it and returns false.
@@ -272,7 +296,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 		if granted != v.promised.getClaim() {
 			v.storeVote(nil)
 		} else if isNewGrant {
-			v.context.Send(granted.getNodeID(), v.describeState(known))
+			v.answerClaim(granted.getNodeID(), granted, known)
 		}
 		v.voteIfDurable()
 	})
@@ -289,9 +313,6 @@ func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 	newest := v.GetNewestCheckpoint()
 	if newest.IsAfter(round.DecodeTerm(known.GetCheckpointTerm()), known.GetCheckpointRound()) {
 		state.NewestCheckpoint = newest.Encode()
-	}
-	if known.GetNeedsSnapshot() {
-		state.Snapshot = v.promised.Snapshot
 	}
 	for _, granted := range v.durable.Grants {
 		term := claim(granted.Claim).getTerm()

@@ -3,12 +3,14 @@ package publishing_test
 import (
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -155,15 +157,65 @@ func (h *host) collectProposals() *[]*wire.CheckpointProposal {
 	return proposals
 }
 
+func newLargestTable() (table tokens.Table) {
+	for index := range tokens.MaxTokenCount {
+		table = append(table, newToken(fmt.Sprintf("%064d", index)))
+	}
+	return table
+}
+
+// countSnapshots counts the snapshots that h sends to each voter from now on.
+func (h *host) countSnapshots() map[identity.NodeID]int {
+	observe, counts := h.Observe, map[identity.NodeID]int{}
+	h.Observe = func(step engine.Step) {
+		observe(step)
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if proposal, _ := send.Message.(*wire.CheckpointProposal); len(proposal.GetSnapshot()) > 0 {
+				counts[send.Peer]++
+			}
+		}
+	}
+	return counts
+}
+
+func TestRepeatedProposalHasItsSnapshotOncePerConnection(t *testing.T) {
+	h := startPublisher(t)
+	h.changeToken("rollup", false)
+	counts, member := h.countSnapshots(), h.network.Members[0]
+	h.startSubmission(1)
+	protocoltest.OnFirstSend[*wire.CheckpointProposal](h.Node, func() { h.setMemberWriteError(errDiskFull) })
+	h.network.Run(4 * protocoltest.Interval)
+	require.Equal(t, 1, counts[member.ID])
+	member.Shutdown()
+	h.network.Run(time.Second)
+	member.Start()
+	h.network.Run(protocoltest.Interval)
+	require.Equal(t, 2, counts[member.ID])
+}
+
+func TestVoterWithAnUnansweredLargeSnapshotLeavesTheNextToAnother(t *testing.T) {
+	h := startPublisher(t)
+	counts := h.countSnapshots()
+	h.loseRounds(nil, newLargestTable())
+	require.True(t, h.network.RunUntil(time.Minute, func() bool { return len(counts) > 0 }))
+	silent := h.network.Members[slices.IndexFunc(h.network.Members, func(node *engine.Node) bool { return counts[node.ID] > 0 })]
+	silent.Store.SetWriteError(errDiskFull)
+	require.True(t, h.network.RunUntil(3*protocoltest.Interval, func() bool { return len(counts) == 4 }))
+	h.requirePublished(1)
+	require.Equal(t, 1, counts[silent.ID])
+	silent.Store.SetWriteError(nil)
+	h.requirePublished(2)
+	h.requirePublished(3)
+	require.Greater(t, counts[silent.ID], 1)
+}
+
 func TestLargestTokenTableGoesToFewVotersAndSurvivesALoss(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 12, 1)
 	network.Run(time.Millisecond)
 	h := newHost(t, network, network.Publisher)
 	h.waitForTerm()
-	var table tokens.Table
-	for index := range tokens.MaxTokenCount {
-		table = append(table, newToken(fmt.Sprintf("%064d", index)))
-	}
+	table := newLargestTable()
 	proposals := h.collectProposals()
 	h.loseRounds(nil, table)
 	require.True(t, network.RunUntil(time.Minute, func() bool {
