@@ -108,12 +108,12 @@ func Open(options Options) (*Publisher, error) {
 		waiterCounts: map[string]int{}, lastUploads: map[string]chan struct{}{},
 	}
 	p.SetParameters(options.Parameters)
-	stored, storedRound, err := tokens.LoadTable(options.Store)
+	stored, position, err := tokens.LoadTable(options.Store)
 	if err != nil {
 		return nil, err
 	}
 	p.SetTokens(stored)
-	p.recovered = &publishing.QueueOpened{Spool: p, Tokens: stored, TokensRound: storedRound}
+	p.recovered = &publishing.QueueOpened{Spool: p, Tokens: stored, TokensPosition: position}
 	if err := p.recoverQueue(p.recovered); err != nil {
 		return nil, fmt.Errorf("open publisher queue: %w", err)
 	}

@@ -272,8 +272,8 @@ type UnwrittenRecords struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tokens []*TokenEntry          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Keys   []*InheritedKey        `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	// The sender has read the chain up to this round.
-	AppliedRound  uint64 `protobuf:"varint,3,opt,name=applied_round,json=appliedRound,proto3" json:"applied_round,omitempty"`
+	// The sender has read the chain up to a checkpoint of this term.
+	AppliedTerm   []byte `protobuf:"bytes,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,11 +322,11 @@ func (x *UnwrittenRecords) GetKeys() []*InheritedKey {
 	return nil
 }
 
-func (x *UnwrittenRecords) GetAppliedRound() uint64 {
+func (x *UnwrittenRecords) GetAppliedTerm() []byte {
 	if x != nil {
-		return x.AppliedRound
+		return x.AppliedTerm
 	}
-	return 0
+	return nil
 }
 
 // RetryKey is the idempotency key of a submission that ends in the record's round.
@@ -389,9 +389,13 @@ type TokenList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*TokenEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The entries include every change of the chain up to this round.
-	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// The term and the round of the newest checkpoint whose changes the entries may include.
+	CheckpointTerm       []byte `protobuf:"bytes,4,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
+	CheckpointRound      uint64 `protobuf:"varint,5,opt,name=checkpoint_round,json=checkpointRound,proto3" json:"checkpoint_round,omitempty"`
+	CheckpointHeaderHash []byte `protobuf:"bytes,6,opt,name=checkpoint_header_hash,json=checkpointHeaderHash,proto3" json:"checkpoint_header_hash,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *TokenList) Reset() {
@@ -436,6 +440,27 @@ func (x *TokenList) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *TokenList) GetCheckpointTerm() []byte {
+	if x != nil {
+		return x.CheckpointTerm
+	}
+	return nil
+}
+
+func (x *TokenList) GetCheckpointRound() uint64 {
+	if x != nil {
+		return x.CheckpointRound
+	}
+	return 0
+}
+
+func (x *TokenList) GetCheckpointHeaderHash() []byte {
+	if x != nil {
+		return x.CheckpointHeaderHash
+	}
+	return nil
 }
 
 type TokenEntry struct {
@@ -659,18 +684,21 @@ const file_publishing_proto_rawDesc = "" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x120\n" +
 	"\x06tokens\x18\x03 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x126\n" +
-	"\bwarnings\x18\x04 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\bwarnings\"\x99\x01\n" +
+	"\bwarnings\x18\x04 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\bwarnings\"\x9d\x01\n" +
 	"\x10UnwrittenRecords\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12.\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12#\n" +
-	"\rapplied_round\x18\x03 \x01(\x04R\fappliedRound\"?\n" +
+	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12!\n" +
+	"\fapplied_term\x18\x04 \x01(\fR\vappliedTermJ\x04\b\x03\x10\x04\"?\n" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"[\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe5\x01\n" +
 	"\tTokenList\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\aentries\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05roundJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12'\n" +
+	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
+	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\x124\n" +
+	"\x16checkpoint_header_hash\x18\x06 \x01(\fR\x14checkpointHeaderHashJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
 	"TokenEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

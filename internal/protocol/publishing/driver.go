@@ -128,9 +128,9 @@ type QueueOpened struct {
 	Spool Spool
 	// Encoder is nil for the zero CodecEncoder.
 	Encoder Encoder
-	// Tokens is the stored table. It has every change up to TokensRound.
-	Tokens      tokens.Table
-	TokensRound round.Number
+	// Tokens is the stored table.
+	Tokens         tokens.Table
+	TokensPosition tokens.Position
 	// OperatorToken, if not empty, is a secret that the other publishers should admit too.
 	OperatorToken string
 	// OperatorHash is its tokens.HashOperatorSecret.

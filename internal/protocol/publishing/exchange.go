@@ -5,6 +5,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -19,7 +20,7 @@ func (p *Publisher) sendUnwritten() {
 			continue
 		}
 		if message == nil {
-			message = &wire.UnwrittenRecords{Keys: p.queue.retries.inherited.listUnwritten(), AppliedRound: p.follower.applied.Round.Number}
+			message = &wire.UnwrittenRecords{Keys: p.queue.retries.inherited.listUnwritten(), AppliedTerm: p.follower.applied.Term.Encode()}
 			if p.grant == nil {
 				unwritten := p.tokens.ListUnwritten()
 				message.Tokens = unwritten[:min(len(unwritten), wire.MaxUnwrittenCount)].EncodeEntries()
@@ -36,8 +37,8 @@ func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.Unwrit
 		return
 	}
 	p.queue.retries.mergeUnwritten(message.Keys, p.getNewestRound())
-	// A sender that has not read the earlier terms may lack a revocation that has expired since.
-	if p.isReady() && message.AppliedRound >= p.grant.Checkpoint.Round.Number {
+	// A sender that has not read the earlier terms may lack a revocation that has expired since, or have tokens of given-up rounds.
+	if p.isReady() && round.DecodeTerm(message.AppliedTerm) == p.grant.Term {
 		p.tokens.MergeUnwritten(tokens.DecodeEntries(message.Tokens))
 		p.queue.dropRevoked(p.tokens)
 		p.queue.answerRetries(true)

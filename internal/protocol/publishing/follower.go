@@ -134,14 +134,20 @@ func (f *follower) applyTokens(scan *chainScan) {
 			newest = counted
 		}
 	}
+	// The operator checks only the table of the publisher that continues the chain, and a revocation covers only that.
+	stored := f.tokens.GetPosition()
+	isGivenUp := scan.hasGivenUp(stored) && scan.hasOtherPublisherAfter(stored.Term)
+	if isGivenUp {
+		f.tokens.DeleteUnwritten()
+	}
 	unreadRound := max(scan.lostRound, scan.getUnscannedRound())
 	if unreadRound < scan.target.FirstSealedRound {
 		unreadRound = 0 // Those rounds have no records.
 	}
 	f.tokens.MarkUnread(unreadRound)
 	f.tokens.CheckRecord(newest.id.Number, newest.record)
-	if !f.tokens.IsEmpty() {
-		f.tokens.StoreTable(scan.target.Round.Number)
+	if isGivenUp || !f.tokens.IsEmpty() {
+		f.tokens.StoreTable(scan.target)
 	}
 }
 

@@ -34,7 +34,7 @@ type storedRounds struct {
 
 func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds {
 	stored := storedRounds{
-		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{}, tokensRound: opened.TokensRound,
+		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{}, tokensRound: opened.TokensPosition.CompleteRound,
 	}
 	for _, record := range opened.Acknowledgements {
 		if record.EndsSubmission() && !record.IsRetry {

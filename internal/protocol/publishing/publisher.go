@@ -157,7 +157,7 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
 	p.queue.seals.isProofReduced = func() bool { return p.isProofReduced }
 	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash}
-	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensRound, operator, p.source.GetRegistry)
+	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensPosition, operator, p.source.GetRegistry)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
 		stored: newStoredRounds(p.context.Config.NodeID, opened), snapshots: p.snapshots,

@@ -172,7 +172,7 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	}
 	previousRound := p.queue.committedRound
 	if p.queue.acknowledgeCommitted(event); p.queue.lastAcknowledgedRound > previousRound || !p.follower.tokens.IsEmpty() {
-		p.follower.tokens.StoreTable(committed.Round.Number)
+		p.follower.tokens.StoreTable(committed)
 	}
 	p.advance()
 }

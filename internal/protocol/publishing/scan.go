@@ -25,6 +25,7 @@ const (
 // countedRound is what a scan has read of a round that counts.
 type countedRound struct {
 	id         round.ID
+	term       round.Term
 	releasedAt time.Time
 	// age is a lower bound on the time since the round's acknowledgements.
 	age     time.Duration
@@ -102,6 +103,36 @@ func (s *chainScan) getUnscannedRound() round.Number {
 	return s.next.Number
 }
 
+// hasGivenUp reports whether this finished scan shows that a launch or a configuration update has given up
+// the round of a stored token table. If that is older than all scanned rounds, tokens.Keeper.MarkUnread applies instead.
+func (s *chainScan) hasGivenUp(stored tokens.Position) bool {
+	if stored.Term.IsZero() {
+		// 81e0f60 stored no round ID, but its tokens that count are in a chain whose table is readable.
+		hasTable := s.lostRound == 0 &&
+			slices.ContainsFunc(s.rounds, func(counted *countedRound) bool { return counted.record.GetFirstTokenRound() > s.next.Number })
+		return stored.CompleteRound > 0 && hasTable && (s.target.Term.Counter >= round.MinLaunchStep ||
+			slices.ContainsFunc(s.context.Config.EarlierConfigurations, func(earlier round.Configuration) bool { return earlier.IsRevoked }))
+	}
+	if s.target.Term.Compare(stored.Term) <= 0 {
+		return false
+	}
+	if index := slices.IndexFunc(s.rounds, func(counted *countedRound) bool { return counted.id.Number == stored.Round.Number }); index >= 0 {
+		return s.rounds[index].id != stored.Round
+	}
+	if s.next.Number == stored.Round.Number {
+		return s.next != stored.Round
+	}
+	return stored.Round.Number > max(s.next.Number, s.lostRound)
+}
+
+// hasOtherPublisherAfter reports whether another publisher has held the target's term, or a scanned round's that is after term.
+func (s *chainScan) hasOtherPublisherAfter(term round.Term) bool {
+	isOther := func(held round.Term) bool {
+		return held.Compare(term) > 0 && held.Publisher != round.Hash(s.context.Config.NodeID)
+	}
+	return isOther(s.target.Term) || slices.ContainsFunc(s.rounds, func(counted *countedRound) bool { return isOther(counted.term) })
+}
+
 // advanceScan starts every read that is due, and ends the scan when none is left.
 func (s *chainScan) advanceScan() {
 	for !s.isCanceled && !s.isLoadingHeaders && s.readingCount < maxConcurrentReads {
@@ -165,7 +196,7 @@ func (s *chainScan) addRound(header *round.Header) {
 	if s.child != nil && s.child.CertifiedAncestors != 0 {
 		s.age += min(max(0, s.child.ReleasedAt.Sub(header.ReleasedAt)), s.context.Config.Interval)
 	}
-	counted := &countedRound{id: header.ID, releasedAt: header.ReleasedAt, age: s.age, hasRows: header.RowCount() > 0}
+	counted := &countedRound{id: header.ID, term: header.Term, releasedAt: header.ReleasedAt, age: s.age, hasRows: header.RowCount() > 0}
 	s.rounds, s.child, s.next = append(s.rounds, counted), header, header.GetParentID()
 	s.hasReachedUnsealed = header.Number < s.target.FirstSealedRound
 	if header.IndexBytes > 0 {

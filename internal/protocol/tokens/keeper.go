@@ -6,6 +6,7 @@
 //
 // A publisher also stores a copy. Whatever that has beyond the chain, as after an
 // upgrade or the loss of a round, it writes into the chain, or sends to the active publisher.
+// If rounds are given up, only the publisher that continues the chain keeps their valid tokens.
 package tokens
 
 import (
@@ -16,6 +17,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -61,8 +63,8 @@ type Keeper struct {
 	table   Table
 	// revoked holds the tokens that table revokes.
 	revoked map[ID]bool
-	// storedRound is a round up to which the stored table has every change.
-	storedRound round.Number
+	// stored describes the stored table.
+	stored Position
 	// unreadRound is 0, or else the rounds up to it may hold a revocation that table lacks.
 	unreadRound round.Number
 	// writtenRounds has the newest counted round that holds each token as table has it.
@@ -80,9 +82,9 @@ type Keeper struct {
 }
 
 // NewKeeper returns a keeper that starts from the results of LoadTable. operator may be zero.
-func NewKeeper(context *core.Context, stored Table, storedRound round.Number, operator Credential, getRegistry func() *membership.Registry) *Keeper {
+func NewKeeper(context *core.Context, stored Table, position Position, operator Credential, getRegistry func() *membership.Registry) *Keeper {
 	k := &Keeper{
-		context: context, storedRound: storedRound, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
+		context: context, stored: position, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
 		getRegistry: getRegistry, operator: operator, operatorHashes: map[identity.NodeID]operatorHashes{},
 		outdated: map[round.Hash]bool{},
 	}
@@ -248,7 +250,7 @@ func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) 
 func (k *Keeper) AddRound(number round.Number, added Table) {
 	merged := k.table.mergeTable(added)
 	if len(merged) > len(k.table) {
-		k.storedRound = min(k.storedRound, number-1) // The table may have been stored while the round was lost.
+		k.stored.CompleteRound = min(k.stored.CompleteRound, number-1) // The table may have been stored while the round was lost.
 	}
 	for _, token := range added {
 		if current, isKept := merged.findToken(token.Hash); isKept && current.IsRevoked == token.IsRevoked {
@@ -265,13 +267,28 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 // and so is written again.
 func (k *Keeper) ForgetRounds() { clear(k.writtenRounds) }
 
-// StoreTable stores the table, after the chain has been applied up to round number.
+// DeleteUnwritten deletes the valid tokens that no counted round holds. It revokes none,
+// because the active publisher may have them too, and then writes them again.
+func (k *Keeper) DeleteUnwritten() {
+	k.updateTable(k.table.selectTokens(func(token Token) bool { return token.IsRevoked || k.writtenRounds[token.Hash] > 0 }))
+}
+
+// GetPosition returns the result of LoadTable, as updated by StoreTable.
+func (k *Keeper) GetPosition() Position { return k.stored }
+
+// StoreTable stores the table, after the chain has been applied up to committed.
 // After a failure the older copy remains, and the chain has the rest.
-func (k *Keeper) StoreTable(number round.Number) {
+func (k *Keeper) StoreTable(committed *checkpoint.Checkpoint) {
 	if k.unreadRound == 0 {
-		k.storedRound = number
+		k.stored.CompleteRound = committed.Round.Number
 	}
-	list := &wire.TokenList{Entries: k.table.EncodeEntries(), Round: k.storedRound}
+	if committed.IsAfter(k.stored.Term, k.stored.Round.Number) {
+		k.stored.Term, k.stored.Round = committed.Term, committed.Round
+	}
+	list := &wire.TokenList{
+		Entries: k.table.EncodeEntries(), Round: k.stored.CompleteRound, CheckpointTerm: k.stored.Term.Encode(),
+		CheckpointRound: k.stored.Round.Number, CheckpointHeaderHash: slices.Clone(k.stored.Round.Hash[:]),
+	}
 	encodeList := func() ([]byte, error) { return proto.Marshal(list) }
 	k.context.WriteState(core.QueueCommit, stateKey, encodeList, func(err error) {
 		if err != nil {

@@ -26,7 +26,7 @@ func (k *Keeper) CountRevoked() int {
 
 // MarkUnread records that some counted rounds up to number were not read, because they are lost, expired or old.
 func (k *Keeper) MarkUnread(number round.Number) {
-	if number > k.storedRound {
+	if number > k.stored.CompleteRound {
 		k.unreadRound = max(k.unreadRound, number)
 	}
 	if len(k.listUnconfirmed()) == 0 {

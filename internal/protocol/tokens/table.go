@@ -77,21 +77,31 @@ func (t Token) getEncodedBytes() int {
 // Table is an immutable list of tokens, revoked ones included.
 type Table []Token
 
-// LoadTable returns the stored table, and a round up to which it has every change of
-// the chain. A damaged one is empty, and the chain replaces it.
-func LoadTable(states store.Store) (Table, round.Number, error) {
+// Position relates a stored table to the chain.
+type Position struct {
+	// CompleteRound is a round up to which the table has every change.
+	CompleteRound round.Number
+	// Term and Round are those of the newest checkpoint whose changes the table may have. Earlier releases stored neither.
+	Term  round.Term
+	Round round.ID
+}
+
+// LoadTable returns the stored table. A damaged one is empty, and the chain replaces it.
+func LoadTable(states store.Store) (Table, Position, error) {
 	var list wire.TokenList
 	encoded, err := states.ReadState(stateKey)
 	if store.IsMissingOrDamaged(err) {
-		return nil, 0, nil
+		return nil, Position{}, nil
 	}
 	if err == nil {
 		err = errors.Join(proto.Unmarshal(encoded, &list), list.Validate())
 	}
 	if err != nil {
-		return nil, 0, fmt.Errorf("read %s: %w", stateKey, err)
+		return nil, Position{}, fmt.Errorf("read %s: %w", stateKey, err)
 	}
-	return DecodeEntries(list.Entries), list.Round, nil
+	position := Position{CompleteRound: list.Round, Term: round.DecodeTerm(list.CheckpointTerm), Round: round.ID{Number: list.CheckpointRound}}
+	copy(position.Round.Hash[:], list.CheckpointHeaderHash)
+	return DecodeEntries(list.Entries), position, nil
 }
 
 // GetCustomerNames returns the names of the customers' tokens that are not revoked.

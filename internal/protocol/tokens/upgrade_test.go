@@ -49,7 +49,7 @@ func newHashedCredential(secret string) Credential {
 
 func (n *mixedNetwork) newKeeper(index int) *Keeper {
 	context := core.NewContext(n.configs[index], core.InitialState{Directory: n.directory})
-	return NewKeeper(context, DecodeEntries(n.entries), 0, newHashedCredential(n.secrets[index]), func() *membership.Registry { return nil })
+	return NewKeeper(context, DecodeEntries(n.entries), Position{}, newHashedCredential(n.secrets[index]), func() *membership.Registry { return nil })
 }
 
 func (n *mixedNetwork) getKeyedHash(secret string) []byte {

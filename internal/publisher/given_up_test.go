@@ -1,0 +1,119 @@
+package publisher_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// giveUpRounds cuts the chain back to base, as a launch does.
+func (n *network) giveUpRounds(base round.ID) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.headers, n.payloads, n.committed.Round = n.headers[:base.Number:base.Number], n.payloads[:base.Number:base.Number], base
+	n.term.Counter += round.MinLaunchStep
+}
+
+func (h *host) startOwnTerm() {
+	require.NoError(h.network.t, h.openPublisher())
+	h.network.mutex.Lock()
+	h.network.term.Publisher = round.Hash(h.config.NodeID)
+	h.network.mutex.Unlock()
+	h.startTerm()
+	time.Sleep(time.Second)
+}
+
+// giveUpTokenChanges stops h, and gives up the rounds that created "given-up" and revoked "revoked", but not that of "kept".
+func (h *host) giveUpTokenChanges() {
+	h.startOwnTerm()
+	h.createToken("kept")
+	h.createToken("revoked")
+	base := h.network.getCheckpoint().Round
+	h.createToken("given-up")
+	require.NoError(h.network.t, h.changeToken(tokens.Change{Name: "revoked"}))
+	time.Sleep(5 * interval)
+	h.stop()
+	h.network.giveUpRounds(base)
+}
+
+// removeStoredCheckpoint rewrites the table of a stopped h as 81e0f60 stores it.
+func (h *host) removeStoredCheckpoint() {
+	require.NoError(h.network.t, h.openPublisher())
+	table, position, err := tokens.LoadTable(h.disk)
+	require.NoError(h.network.t, err)
+	encoded, err := proto.Marshal(&wire.TokenList{Entries: table.EncodeEntries(), Round: position.CompleteRound})
+	require.NoError(h.network.t, err)
+	require.NoError(h.network.t, h.disk.WriteState("publisher-tokens", encoded))
+	h.stop()
+}
+
+func TestReturningPublisherRevivesNoTokenOfGivenUpRounds(t *testing.T) {
+	// The new chain is shorter than the old, longer, or so long that no scan reaches the old rounds.
+	for _, absence := range []time.Duration{interval, 20 * interval, 600 * interval} {
+		for _, isOldFormat := range []bool{false, true} {
+			t.Run(fmt.Sprint(absence, isOldFormat), func(t *testing.T) {
+				runOnHost(t, func(t *testing.T, h *host) {
+					h.giveUpTokenChanges()
+					if isOldFormat {
+						h.removeStoredCheckpoint()
+					}
+					successor := h.newSuccessor()
+					successor.config.NodeID = identity.NodeID{1}
+					successor.startOwnTerm()
+					time.Sleep(absence)
+					successor.startOwnTerm()
+					require.ErrorIs(t, successor.checkToken("given-up"), tokens.ErrUnknown)
+					successor.stop()
+					for range 2 {
+						h.startOwnTerm()
+						err := h.checkToken("given-up")
+						require.True(t, errors.Is(err, tokens.ErrUnknown) || errors.Is(err, tokens.ErrRevoked), "checkToken returned %v", err)
+						require.ErrorIs(t, h.checkToken("revoked"), tokens.ErrRevoked)
+						require.NoError(t, h.checkToken("kept"))
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestPublisherThatContinuesTheChainKeepsTheTokensOfGivenUpRounds(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.giveUpTokenChanges()
+		h.startOwnTerm()
+		time.Sleep(2 * interval)
+		require.NoError(t, h.checkToken("given-up"))
+		successor := h.failOver()
+		time.Sleep(time.Second)
+		require.NoError(t, successor.checkToken("given-up"))
+	})
+}
+
+func TestTokensOfASenderThatHasNotReadTheCurrentTermAreIgnored(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		standby := signRecord(t, 2, testKey)
+		h.initial.Directory = membership.NewDirectory([]*membership.Record{standby})
+		h.startOwnTerm()
+		earlierTerm := h.network.getCheckpoint().Term
+		h.startOwnTerm()
+		entries := tokens.Table{{Name: "rollup", Hash: tokens.HashSecret("rollup")}}.EncodeEntries()
+		h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
+		sendTokens := func(term round.Term) error {
+			h.injectEvent(core.MessageReceived{Peer: standby.NodeID, Message: &wire.UnwrittenRecords{Tokens: entries, AppliedTerm: term.Encode()}})
+			return h.checkToken("rollup")
+		}
+		require.Error(t, sendTokens(earlierTerm))
+		require.NoError(t, sendTokens(h.network.getCheckpoint().Term))
+	})
+}
