@@ -7,6 +7,9 @@
 | `TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact` reached 123 of 128 connections. | The first clients' requests lower the node's client limit to 48, as `docs/transport.md` says. A logging build showed that limit in one of four runs under load. The failure itself did not recur. | The clients send requests only once 128 have connected and one was refused. |
 | `TestKeyRotationRevokesNoAcknowledgedRound` had a rotation refused. | The command refuses if certificates lag by 32 rounds, which is 640 ms at the test's interval. | After that refusal alone, the test resumes publishing and repeats the command. It still needs three rotations and every acknowledged reference. |
 | `TestEmptyBaseResumesPublishingAfterAllStoresAreWiped` waited for a launch confirmation, once in about 30 runs. | Not proven. A member without a seat gives the same wait, by design, and a member gets no seat if its record has not spread before the replacement. 28 runs that varied the publishers' start did not fail. | It waits for all records, and requires seven seats. |
+| `TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards` counted 1 missing column instead of 88, once. | By its duration it failed at its first check. The count is 1 until backfill has scanned the segment, which can end after `store_failure` appears. | It waits for the full count, and then requires it for as long as before. |
+| `TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable` saw round 1 as the latest, once. | Not proven, and 496 further runs passed. After a change of the term, the store can have the newest header outside its log, so a latest round shows no reuse. | It requires that the newest header was released before the restart. |
+| Two tests of `colonnade-lab host` missed their start, in the same run. | Writing two preloaded rounds took 53 s in both, while other programs used the disk. | None. |
 
 **On 2 cores**, `e2e` exceeded Go's timeout of 10 minutes, and later `go test ./...` took 25 minutes. More slow tests now need `COLONNADE_LONG_TESTS`, and so does the race step of `.ci/run`.
 That script sets the variable from 4 cores on, where it runs everything as before. A plain `go test ./...` covers less.

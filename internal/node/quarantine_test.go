@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,6 +15,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
@@ -45,6 +48,7 @@ func TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable
 	for _, stop := range stops {
 		stop()
 	}
+	stoppedAt := time.Now()
 	var fileSystems []*faultfs.FS
 	var daemons []*daemon.Daemon
 	for index := range network.Nodes {
@@ -65,7 +69,10 @@ func TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable
 	devnettest.WaitUntil(t, "the publisher reports the missing header", func() bool {
 		status, err := daemons[0].GetStatus(t.Context())
 		require.NoError(t, err)
-		require.Zero(t, status.LatestRound, "a round number was reused")
+		// After a change of the term, the store can have a copy of an earlier header outside the log.
+		var newest *round.Header
+		require.NoError(t, daemons[0].Inspect(t.Context(), func(machine *protocol.Machine) { newest = machine.NewestHeader }))
+		require.True(t, newest == nil || newest.ReleasedAt.Before(stoppedAt), "a round number was reused: %+v", newest)
 		return slices.ContainsFunc(status.Problems, func(problem health.Problem) bool {
 			return strings.Contains(problem.Message, "can read the header of round")
 		})

@@ -147,11 +147,14 @@ func TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards(t *testing.T) 
 	devnettest.WaitUntil(t, "the second segment has begun", func() bool { return member.getStatus().LatestRound > max(sampled, 12) })
 	member.setFirstLogReadHook(func() error { return syscall.EIO })
 	member.waitForStoreFailure(true)
+	// The count is only a lower bound until backfill has scanned the failed segment.
+	expectedCount := 11 * len(member.getStatus().AdvertisedColumns)
+	devnettest.WaitUntil(t, "the scan has ended", func() bool { return member.getStatus().MissingColumnCount >= expectedCount })
 	// The search for a seal drops an unlisted round after a verdict timeout.
 	for deadline := time.Now().Add(new(core.Config).GetVerdictTimeout() + 4*time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		_, err := member.GetRound(t.Context(), 1)
 		require.ErrorIs(t, err, node.ErrBackfilling)
-		require.GreaterOrEqual(t, member.getStatus().MissingColumnCount, 11*len(member.getStatus().AdvertisedColumns))
+		require.GreaterOrEqual(t, member.getStatus().MissingColumnCount, expectedCount)
 	}
 	member.fileSystem.SetHook(nil)
 	member.isDroppingSeals.Store(false)
