@@ -4,12 +4,11 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 // checkpointKey is the state in which format version 1 kept the newest signed round.
-const checkpointKey = election.TermZeroStateKey
+const checkpointKey = "publisher-checkpoint"
 
 // checkpoint is the range of the queue that this round covered. The submissions
 // before Start were answered. The others are published from their first byte.

@@ -21,7 +21,7 @@ const (
 	parentIsTheCheckpoint     deviation = "a term continues from the checkpoint's round"
 	releaseBeforeCommit       deviation = "a term releases before its first commit"
 	anyCommitteeStartsAChain  deviation = "any committee starts a chain"
-	anyPublisherEndsTermZero  deviation = "a publisher with an empty disk continues from a round of term 0"
+	anyPublisherEndsTermZero  deviation = "a publisher continues from a round of term 0 without a confirmation"
 	lastRoundSuffices         deviation = "a submission counts if its last round does"
 	baseNeedsProof            deviation = "a base names only a checkpoint with a proof"
 	baseIgnoresGrants         deviation = "a base asks only the newest header's committee"

@@ -131,7 +131,7 @@ func (s *search) visitReports(current state, e election, visit func(state)) {
 func (s *search) hasConsent(e election) bool {
 	parent := s.headers[e.reported.header]
 	ignoresGrants := s.deviation == baseIgnoresGrants && int(e.term) == s.rotationTerm
-	// Only term 1 has the disk that signed the rounds of term 0. The others need a committee that has granted a term.
+	// The operator confirms the launch of term 1 only. The others need a committee that has granted a term.
 	if s.startsAtTermZero && e.term > 1 && e.reported.grants == [2]uint8{} && s.deviation != anyPublisherEndsTermZero {
 		return false
 	}

@@ -51,8 +51,6 @@ type Candidate struct {
 	isLaunchConfirmed bool
 	// isNetworkNew is set if that confirmation came from the driver that created the network.
 	isNetworkNew bool
-	// hasTermZeroDisk is set once the store is known to have TermZeroStateKey.
-	hasTermZeroDisk bool
 	termState
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -18,8 +17,6 @@ const (
 	// A new committee takes over once it can lose as many voters as the incumbent or, if
 	// all of them have started, one in marginRatio.
 	marginRatio = 8
-	// TermZeroStateKey names the state that a publisher wrote with each round of term 0. No later version writes it.
-	TermZeroStateKey = "publisher-checkpoint"
 )
 
 // poll is one round of TermPoll messages.
@@ -50,17 +47,6 @@ func (c *Candidate) startPoll() {
 		knownNonces: maps.Clone(c.reportedNonces), all: replies{}, valid: replies{}, testsStores: c.phase == phaseLeading && successor != nil,
 	}
 	c.sendPolls()
-	if parent := c.known.getParent(); parent != nil && parent.Term.IsZero() && !c.hasTermZeroDisk {
-		c.readTermZeroState()
-	}
-}
-
-// readTermZeroState sets hasTermZeroDisk. The next poll repeats a failed read.
-func (c *Candidate) readTermZeroState() {
-	c.context.StartTask(core.QueueRead, func(resources core.Resources) error {
-		_, err := resources.Store.ReadState(TermZeroStateKey)
-		return err
-	}, func(err error) { c.hasTermZeroDisk = c.hasTermZeroDisk || err == nil })
 }
 
 // sendPolls asks the voters that have not been asked recently, and have not replied or were leased.
@@ -196,9 +182,9 @@ func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replie
 
 // canStartWithoutIncumbent reports whether a committee with these votes may continue from a round of
 // term 0. Voters that have no vote yet cannot be told from those that have lost theirs, or whose
-// committee followed another. Only the disk that signed those rounds would show a later term.
+// committee followed another, so only the operator knows that no later term exists.
 func (c *Candidate) canStartWithoutIncumbent(votes tally, voters electorate) bool {
-	return (votes.hasAllHistory() && c.hasTermZeroDisk || voters.isLaunchConfirmed) && c.hasAwaitedSilentVoters(votes)
+	return voters.isLaunchConfirmed && c.hasAwaitedSilentVoters(votes)
 }
 
 // hasAwaitedSilentVoters starts silentVoterTimeout, and reports whether it has passed or is needless.

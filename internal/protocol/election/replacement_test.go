@@ -12,7 +12,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
@@ -101,11 +100,10 @@ func newTermZeroNetwork(t *testing.T) (*protocoltest.Network, *protocoltest.Sign
 	network.PreloadAll(3, 1)
 	network.Run(time.Millisecond) // The engine confirms the launch of the first process.
 	protocoltest.KillAll(network.Nodes...)
-	require.NoError(t, publisher.Store.WriteState(election.TermZeroStateKey, []byte("{}")))
 	return network, publisher
 }
 
-func TestUpgradeFromTermZeroNeedsAConfirmationOnlyWithoutThePublishersDisk(t *testing.T) {
+func TestUpgradeFromTermZeroNeedsAConfirmation(t *testing.T) {
 	for _, isWiped := range []bool{false, true} {
 		network, publisher := newTermZeroNetwork(t)
 		if isWiped {
@@ -114,10 +112,8 @@ func TestUpgradeFromTermZeroNeedsAConfirmationOnlyWithoutThePublishersDisk(t *te
 			publisher.Restart(publisher.Store)
 		}
 		startAll(network.FullNodes...)
-		if isWiped {
-			requireNoTerm(t, network, publisher)
-			require.NoError(t, confirmLaunch(t, network, publisher, 1))
-		}
+		requireNoTerm(t, network, publisher)
+		require.NoError(t, confirmLaunch(t, network, publisher, 1))
 		require.Equal(t, network.GetNewestID(), publisher.WaitForTerm().Parent.ID)
 	}
 }
@@ -132,6 +128,8 @@ func seatMembersOfTermZero(t *testing.T) (*protocoltest.Network, *protocoltest.S
 	}
 	startAll(first...)
 	publisher.Restart(publisher.Store)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 1))
 	publisher.ReleaseCommitted()
 	protocoltest.KillAll(network.Nodes...)
 	for _, node := range first {
@@ -156,5 +154,5 @@ func TestLaterCommitteeDoesNotContinueFromARoundOfTermZero(t *testing.T) {
 func TestPublisherWithABackupOfTermZeroDoesNotContinueWithALaterCommittee(t *testing.T) {
 	network, publisher, backup := seatMembersOfTermZero(t)
 	publisher.Restart(backup)
-	knownbug.ExpectFailure(t, "L23", func(t testing.TB) { requireNoTerm(t, network, publisher) })
+	requireNoTerm(t, network, publisher)
 }
