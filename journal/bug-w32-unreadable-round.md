@@ -12,7 +12,7 @@ Until that round's retry window has passed, the publisher refuses every submissi
 
 ## Tokens
 
-The token table was lost with its rounds and the publishers' disks. Each proposal that counts a round with rows now carries a **snapshot**: the table as of that round, signed by the publisher key. A voter stores it in the write of its vote, and returns it with its grant. A new publisher merges the snapshot that names the newest counted round with rows, by number and hash.
+The token table was lost with its rounds and the publishers' disks. Each proposal that counts a round with rows now carries a **snapshot**: the table as of that round, signed by the publisher key. A voter stores it beside its vote, and returns it with its grant. A new publisher merges the snapshot that names the newest counted round with rows, by number and hash.
 
 - It needs no count of replies. A snapshot of that round has every change, including the revocations in lost rounds. Any other is ignored, so a restored or lying voter can only withhold it.
 - The electors share voters with the quorum that committed the round, so no timeout is involved.

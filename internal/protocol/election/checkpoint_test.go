@@ -147,3 +147,17 @@ func TestSnapshotOfAnUncheckedProposalIsStoredAndReportedOncePerClaim(t *testing
 		require.Equal(t, snapshot, s.sendMessage(1, message).Snapshot)
 	}
 }
+
+func TestSnapshotThatDoesNotFitOnTheDiskPreventsNoVoteOrGrant(t *testing.T) {
+	s := newScript(t)
+	s.maxStateBytes = 32 << 10
+	term, _ := s.grantTerm(5)
+	ids, snapshot := s.storeChain(term, round.ID{}, 1), make([]byte, 2*s.maxStateBytes)
+	s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(term, ids...), Snapshot: snapshot})
+	require.Equal(t, 1, s.voteCount)
+	message := s.newClaim(1, 6, s.Registry.GetCommittee())
+	message.Known.NeedsSnapshot = true
+	state := s.sendMessage(1, message)
+	s.requireGranted(6, state)
+	require.Equal(t, snapshot, state.Snapshot)
+}

@@ -7,10 +7,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const voteKey, writeTestKey = "vote", "write-test"
+const voteKey, snapshotKey, writeTestKey = "vote", "snapshot", "write-test"
 
 // vote is a voter's durable state, stored as JSON under voteKey.
 type vote struct {
@@ -22,8 +23,9 @@ type vote struct {
 	// voted for or adopted. signed is known to be committed up to CommittedRound.
 	Checkpoint     []byte    `json:",omitempty"`
 	CommittedRound *round.ID `json:",omitempty"`
-	// Snapshot is the last wire.CheckpointProposal.Snapshot that was not empty.
-	Snapshot []byte `json:",omitempty"`
+	// Snapshot is the last wire.CheckpointProposal.Snapshot that was not empty. It is
+	// stored under snapshotKey, because it could outgrow the vote's reserve on a full disk.
+	Snapshot []byte `json:"-"`
 	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
 	StateID string `json:",omitempty"`
 
@@ -72,6 +74,7 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
+	stored.Snapshot, _ = source.ReadState(snapshotKey) // The next proposal with rows replaces an unreadable one.
 	stateID, err := source.GetStateID(voteKey)
 	if err == nil && stored.StateID == "" && stateID != "" {
 		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
@@ -85,4 +88,12 @@ func writeVote(target store.Store, written vote) error {
 		written.StateID = stateID
 		return json.Marshal(written)
 	})
+}
+
+// writeSnapshot ignores a full disk, on which a node must still vote so that rounds can be pruned.
+func writeSnapshot(target store.Store, snapshot []byte) error {
+	if err := target.WriteState(snapshotKey, snapshot); !vfs.IsDiskFull(err) {
+		return err
+	}
+	return nil
 }

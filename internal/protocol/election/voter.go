@@ -276,10 +276,14 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 	if v.isWriting {
 		return
 	}
-	written := v.promised
+	written, durableSnapshot := v.promised, v.durable.Snapshot
 	v.isWriting = true
 	var err error
-	v.context.RunFunction(core.QueueCommit, func(resources core.Resources) { err = writeVote(resources.Store, written) }, func() {
+	v.context.RunFunction(core.QueueCommit, func(resources core.Resources) {
+		if err = writeVote(resources.Store, written); err == nil && !bytes.Equal(written.Snapshot, durableSnapshot) {
+			err = writeSnapshot(resources.Store, written.Snapshot)
+		}
+	}, func() {
 		v.isWriting = false
 		if err != nil {
 			v.context.Notify(core.CommitFailed{Err: err})
