@@ -149,7 +149,13 @@ func TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards(t *testing.T) 
 	member.waitForStoreFailure(true)
 	// The count is only a lower bound until backfill has scanned the failed segment.
 	expectedCount := 11 * len(member.getStatus().AdvertisedColumns)
-	devnettest.WaitUntil(t, "the scan has ended", func() bool { return member.getStatus().MissingColumnCount >= expectedCount })
+	devnettest.WaitUntil(t, "the scan has ended", func() bool {
+		_, err := member.GetRound(t.Context(), 1)
+		require.ErrorIs(t, err, node.ErrBackfilling)
+		missingCount := member.getStatus().MissingColumnCount
+		require.Positive(t, missingCount)
+		return missingCount >= expectedCount
+	})
 	// The search for a seal drops an unlisted round after a verdict timeout.
 	for deadline := time.Now().Add(new(core.Config).GetVerdictTimeout() + 4*time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		_, err := member.GetRound(t.Context(), 1)
