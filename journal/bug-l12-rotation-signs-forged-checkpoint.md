@@ -22,5 +22,7 @@ Preferring the checkpoint that counts more rounds would let the thief make aband
 
 **Limits.** More lying voters than an election tolerates can hide a checkpoint from a rotation too; see `TestFaultsBeyondTheOverlapAreUnsafe`. Gaps that a thief's committed checkpoint has deleted cannot be restored, so their rounds count again.
 
+A further model checked the limit on lying voters, and found that it holds.
+
 **Tests.** `TestForgedCheckpointRetractsNoDecision`, `TestForgedGapCannotLinkToAnotherHistory`, `TestBaseBelowAThiefsCommittedCheckpointCountsTheEarlierRounds`, `TestOneLyingVoterCannotOutweighTwoThatReportDifferentCheckpoints`, `TestMembersWithoutASeatCannotOutweighVoters` and `TestAsManyLyingVotersAsInformedOnesRetractNoDecision` fail without the fixes.
 So does `TestToleratedLyingVotersRetractNoDecision`, which tries three forgeries with every tolerated number of lying and silent voters in committees of 4 to 30. The reproducer now also asserts the retry and the token, which it only logged.

@@ -15,4 +15,6 @@ It rejected a repair after the partition on paper. Once both sides have listed a
 
 **Cost.** The procedure for a lost majority needs the lost members' node IDs. The refusal prints those of all silent members.
 
+A further model checked these arguments, and found that they hold.
+
 **Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix. `TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide` is expected to fail.

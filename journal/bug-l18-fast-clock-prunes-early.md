@@ -30,3 +30,5 @@ Its disk, its clocks and its messages are the same in both, because the monotoni
 | Prune nothing until the process has run for a window. | Built, as an early return in `pruneRounds`. The test of this bug passed, but `TestLongDowntimePrunesEverythingOldAndBackfillsOnlyTheWindow` and three others failed: after an outage the store needs up to two windows. |
 | Count the stored later rounds instead of comparing numbers. | Not built. The same key can sign a window of empty rounds. |
 | Without a restart, let the expiry time follow only the monotonic clock. | Not built. That clock stops while a machine is suspended, which gives the same two histories. |
+
+A second model checked this argument and found that it holds, though pruning only as new rounds need the space, which was not built, would make a single header insufficient.

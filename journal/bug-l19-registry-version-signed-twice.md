@@ -54,4 +54,6 @@ No threshold does better. A command cannot tell whether the nodes that it does n
  func (c *bootstrapConnection) visitNodes(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
 ```
 
+A further model checked the attempt and its argument, and found that they hold.
+
 **Test.** `TestRegistriesOfTwoOfflineCopiesLoseNoChange` fails without the fix. `TestOnlyOneSideOfAPartitionAcceptsARegistryVersion` is expected to fail.

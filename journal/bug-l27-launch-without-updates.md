@@ -17,4 +17,6 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 2. The nodes cannot refuse the rotation. They see committed rounds of the old key after its base, which is also what they see after `--base-round` against a thief. Whoever has the old key could otherwise prevent every rotation.
 3. A flag that marks a base as automatic would tell those two cases apart at the nodes, but would not keep the rounds. A client with the newer `updates.bin` rejects them offline, and must, because after the restore a thief of the old key can produce the same rounds and certificates.
 
+**Left to try.** A second model found a rule that this list omits. If the launch signed an update of its own, the lost rotation would conflict with it instead of spreading, and only the registry key could cause that. In one run on real processes with `network update --max-blobs` after the launch, only the returning node had the rotation, it reported `configuration_conflict`, and 9 of 10 fetches of a later round succeeded. The launch would then need the registry key. That is not built.
+
 **Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` is expected to fail.

@@ -28,6 +28,8 @@ That left the interval before either has happened, which two changes close.
 
 A certificate's warning is still lost in that interval if the voters run 81e0f60, or if the publisher key is rotated within it, since no snapshot then counts. The bytes are safe, because their seals are full.
 
+A second model checked this limit, and found that it holds for voters of 81e0f60. After a rotation, a snapshot of the old key could count if more voters report it than may lie; that is left to try.
+
 ## Test
 
 `TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the inherited key, and `TestCertificateWarningSurvivesAWipeBeforeTheReply` and `TestWarningSurvivesAWipeBeforeTheNextRound` the last two changes.

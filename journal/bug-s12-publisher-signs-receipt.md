@@ -16,5 +16,7 @@ Making voters sample before they sign was rejected on paper: the publisher answe
 **Check.** A second model agrees with that argument, but the bound had been given as about 20 voters. The publisher chooses the quorum, so a search chose the honest signers with the fewest columns, for one false signer and ten committees of each size.
 With random columns it stayed under 64 in nine committees of 28 honest voters, three of 30 and none of 34. With columns chosen for even coverage, it did so in eight of 20, one of 22 and none of 24.
 
+A second model also checked the argument about equal receipts and the failed attempt, and found that they hold.
+
 **Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
 The reproducer's mock sent its certificate only if that verified. It now sends it in any case, and the script also hands it to `verify`, which must refuse it for this reason.

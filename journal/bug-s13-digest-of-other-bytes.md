@@ -31,3 +31,5 @@ A reader that skips part of the data cannot decide. Let the publisher store D', 
 The argument holds for `sample`, `verify` and ranges: a SHA-256 says nothing about a part of its input, so a reader without all bytes cannot check it. `TestRangeDetectsOtherBytes` is expected to fail too.
 
 It overstates the case of `publish`, which needs no new format. With the network file, it could recompute the commitments of its own rows and download the two rows that it shares. That is a new option with the publisher's whole encoding cost, and proves no more than `certificate` does, so it was not built.
+
+A second model also checked the argument about skipped parts, and found that it holds.

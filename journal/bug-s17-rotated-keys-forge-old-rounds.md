@@ -21,5 +21,7 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 - Those before a header that no node supplies, unless a certificate skips it, or all that remain after five minutes. A forged variant of such a round and the genuine one are both signed by the same keys, and no readable header names either. Listing neither would invalidate the certificates of acknowledged data for good, after an ordinary fault and without any thief.
 - Without `--base-round`, the whole window if that newest round has two headers. The operator then has to say which is genuine.
 
+**Left to try.** A second model found that the argument omits what the operator knows. The operator's directory could record each committee that it signs, and the command could ask before it lists an unproven one that is not there. That is not built.
+
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` is expected to fail.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

@@ -30,6 +30,8 @@ The token file is put on a node that the upgraded network has never seen as a pu
 
 The chain then has only the secret's HMAC under the old key, which the rotation overwrites and which may have been lost before it. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
+**Left to try.** A second model found that the argument holds only if the old key is lost. Otherwise the rotation could keep that key, encrypted under the new one, so that publishers still compute its HMACs. That is not built.
+
 ## Test
 
 `TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So does `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements, and is expected to fail.

@@ -42,6 +42,8 @@ No fix is possible without a caller's key. In each row, the publisher has the sa
 
 Promise 6 decides for one entry, and the bytes are stored in both runs. Recording the delivery before the reply moves the second row's instant, and then publishes real retries twice. A row for each delivery on an idle network would only shorten the interval, and would double the storage of sparse traffic. Requiring a key would break the programs that follow the docs of 81e0f60.
 
+A second model checked this argument, and found that it holds.
+
 ## Test
 
 `TestConcurrentEqualSubmissionsAreEachPublished`, `TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys` and `TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound` fail without the fix. `TestEqualBytesAreANewSubmissionAfterTheLossOfADelivery` is expected to fail.

@@ -20,4 +20,6 @@ A model tester then found that no node reported a conflict if one side had more 
 
 **Attempt.** Requiring most bootstrap nodes to accept makes the expected failure pass, and blocks `--replace-committee` after a lost majority. [L19](bug-l19-registry-version-signed-twice.md) has the patch and the argument.
 
+A further model checked the attempt and its argument, and found that they hold.
+
 **Tests.** `TestConcurrentUpdatesNeverShareAVersion` and `TestNodeWithAConflictingUpdateReportsItAndIsNotBanned` fail without the fix. `TestOnlyOneSideOfAPartitionAcceptsAnUpdate` is expected to fail.

@@ -20,3 +20,5 @@ The record now carries an offer through the API, and the configured count that i
 
 The disk has the same bytes and inodes, and no message arrives, so the member gives the same answer in both. It shows 8 as provisional and refuses nothing definitively, as promise 3 prescribes for an old disk.
 `TestIsolatedMemberFromASnapshotShowsNoSmallerSet` runs both histories from one snapshot. It requires the first result, and is expected to fail on the second.
+
+A second model checked this argument, and found that it holds.

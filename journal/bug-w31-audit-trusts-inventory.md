@@ -37,3 +37,5 @@ The reproducer now also requires each audit to name the lost round.
 The argument holds. A node with unnoticed damage answers every request as an intact one does, except a read of the damaged cells. The plain audit says only that the members claim enough columns, and names `--all-rounds`. The scrub reaches each round within about a third of a window. A loss needs 65 columns of one round to be damaged at all of their custodians within that time.
 
 The test of the open part is deterministic. It failed under the race detector only because a test that ran in parallel had a data race.
+
+A second model also checked the bound of the failed attempt, and found that it holds.

@@ -33,6 +33,8 @@ Without a usable snapshot, the token must be created again. That needs the same 
 
 `TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot` is expected to fail.
 
+**Left to try.** A second model found that only the first case has no fix. A snapshot of the old key could count if more voters report it than may lie. The table could be sent only when it changes, with a signed hash in each proposal that names the checkpoint. Neither is built.
+
 ## Cost and limits
 
 After such a loss, new data is refused for up to an hour. A round with rows costs the publisher one snapshot for each voter, which is about 300 bytes with one publisher and no customers.

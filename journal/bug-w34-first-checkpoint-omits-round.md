@@ -20,5 +20,7 @@ That state is indistinguishable from a round that was never certified, and both 
 
 **Cost.** Such an upgrade publishes nothing for a minute if some round is uncertified and one of its holders is down. If that is the round's publisher, the operator must start or remove it.
 
+A further model checked the argument again after the wait for the round's publisher was added, and found that it holds.
+
 **Tests.** `TestFirstCheckpointWaitsForARestartingHolder` and `TestFirstCheckpointWaitsForThePublisherOfARoundUntilItLeavesTheRegistry` failed without the fix, as did `TestFirstCheckpointWaitsWhileMostHoldersAreDown`, which now waits ten minutes instead of one.
 `TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown` is expected to fail.

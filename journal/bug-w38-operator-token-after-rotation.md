@@ -31,6 +31,8 @@ X runs the same program with the same key in both, the registry has no roles, an
 
 Only a further statement of the operator separates the runs, and two exist: starting X with the new key, and putting X's token into the token file of a publisher that has the new key. Each gave 200 on real processes.
 
+A second model checked this argument and found that it holds, and that 81e0f60 refuses the token too, with 401.
+
 ## Test
 
 `TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestTokenOfAStoppedPublisherIsNotRefusedForGoodAfterARotation` fail without the fixes. `TestTokenOfAStoppedPublisherIsAdmittedAfterARotation` applies both requirements to one answer, and that of W38 is expected to fail.

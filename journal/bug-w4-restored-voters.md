@@ -26,5 +26,7 @@ No rule can do better. Take a network in which all voters lose power at the time
 
 **Cost in availability.** A moved or restored voter does not vote until a publisher readmits it. If those and the absent voters exceed half, every voter must answer, and before an election the operator must run `network launch`; see [L2](bug-l2-wiped-quorum-second-chain.md). Each vote costs two more `statx` calls.
 
+A further model checked the argument that no rule can do better, and found that it holds.
+
 **Tests.** `TestVotersWithCopiedFilesCannotHideACertifiedRound`, `TestVoteFileIsIntactAfterARenameAndNotAfterACopy`, `TestVoteOfAnEarlierReleaseIsIntactAndItsLaterCopyIsNot` and `TestNodesThatMoveInTurnNeedNoConfirmation`.
 `TestVotersWithSnapshotsBeyondTheOverlapCannotHideACertifiedRound` is expected to fail, and shows what remains.

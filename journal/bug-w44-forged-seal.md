@@ -27,6 +27,8 @@ The request is the `InventoryRequest` that 81e0f60 already answers, with a new f
 **Cost.** A member sends three more requests per round, or some dozens without hubs. One simulated run each of `reference`, with 1,000 members, scale 8 and 3 rounds, gave, for an earlier order of the requests, a p50 of 0.741 s before and 0.755 s after, and a p99 of 0.820 s and 0.824 s.
 A member that has the seal now stays `pending` while it reaches too few custodians.
 
+**Left to try.** A further model found that the argument holds for small networks, but not for three identities. A member could also require that 4 of 16 secretly drawn ordinary members store their columns. That is not built.
+
 **Tests.** `TestFalseSealOfThePublisherDoesNotMakeAMemberAccept` and `TestTermWithoutSealsDoesNotAvoidTheWitnesses` failed without the fix. `TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses` covers liveness.
 The earlier test, with 24 members of 8 columns, is now `TestFalseSealDoesNotMakeAMemberOfASmallNetworkAccept`, and is still expected to fail. No hostile publisher was run on real processes.
 Devnets of 81e0f60 and 0c6ec55 with 14 members kept accepting during a rolling upgrade to that earlier version (one run each).

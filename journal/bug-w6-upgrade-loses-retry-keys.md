@@ -26,6 +26,8 @@ Until the former leader is upgraded, the new one admits a token that was revoked
 
 0c6ec55 wrote a revocation only to its disk and to standbys of its own version. Take two runs in which it is stopped after the standby's upgrade, and has revoked a token in one. The standby has the same inputs in both. So it admits the revoked token, or refuses every valid one until the former leader returns, which is never if that machine is destroyed. A revocation has no expiry that could end the wait, and no change to this release can make 0c6ec55 wait before it confirms.
 
+**Left to try.** A second model found that the wait can end. The new leader could answer earlier tokens with 503 until the former one has sent its records or has left the registry, as in [W34](bug-w34-first-checkpoint-omits-round.md). That is not built.
+
 ## Test
 
 `TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas` and `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded` fail without the fixes. `TestRevocationIsKnownBeforeTheFormerLeaderIsUpgraded` is expected to fail.
