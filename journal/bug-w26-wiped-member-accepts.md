@@ -23,9 +23,19 @@ A member from a snapshot still accepted with the old count if live rounds reache
 
 **Fix.** A rise now also waits until the voters without its record, and the member itself, are no quorum, in the registry's committee and in the acting one. Every sealed round then has a running voter with the record, which spreads it.
 
-**Cost.** A rise dials up to 255 more members, and replies `not_ready` while most voters are out of reach.
+**Cost.** A rise dials up to 255 more members, and replies `not_ready` while half of the voters are out of reach. A voter counts itself among them, so its rise fails with 2 of 5 voters down.
 
 **Test.** `TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns` now uses an elected publisher and a committee of three, and fails without the fix.
+
+## Unsealed live rounds
+
+A model tester restored only the member, and let it reach a publisher without a quorum. That publisher's rounds arrived live, which ended the wait, and the member accepted earlier sealed rounds with 16 of its 48 columns.
+
+**Fix.** The wait ends only once a live round, or a later one of its term, is sealed. Terms from before seals keep the old rule.
+
+**Cost.** A restarted member whose sample is mostly down accepts nothing, old rounds included, until the network seals a round.
+
+**Test.** `TestUnsealedLiveRoundsLetNoMemberFromASnapshotAccept` fails without the fix.
 
 ## What remains
 

@@ -62,7 +62,7 @@ type Context struct {
 	// or a copy and Custody lacks some column.
 	IsCustodyUnknown bool
 	// IsAcceptanceDeferred is set while IsCustodyUnknown is. Any other disk may be an old snapshot, so with one it
-	// is set while IsCustodyUnconfirmed is, unless Custody has every column or live rounds have arrived.
+	// is set while IsCustodyUnconfirmed is, unless Custody has every column or a live round is sealed.
 	// CustodyRecovered reports its end.
 	IsAcceptanceDeferred bool
 	// RecoveredGroupCount is Custody's highest count at the last CustodyRecovered, also after a restart.

@@ -81,7 +81,9 @@ type advertiser struct {
 	lastActivatedAt time.Duration
 	isLastRoundLive bool
 	isAdvanceDue    bool
-	// hasSeenLiveRound is set once isLastRoundLive has been.
+	// firstLive is the first round that arrived live in the term of the last one that did.
+	firstLive *round.Header
+	// hasSeenLiveRound is set once that round or a later one of its term is sealed, if the term has seals.
 	hasSeenLiveRound bool
 
 	isWriting bool
@@ -123,8 +125,8 @@ func (a *advertiser) exposeStage(exposed stage) {
 	a.updateDeferral()
 }
 
-// updateDeferral lets a node with an apparently intact disk accept rounds once live ones arrive, because the
-// network can go on while most of its sample is down for good. It is then among peers that have current records.
+// updateDeferral lets a node with an apparently intact disk accept rounds once a live one is sealed, because the
+// network can go on while most of its sample is down for good. A quorum of voters, and so a current record, is then in reach.
 func (a *advertiser) updateDeferral() {
 	wasDeferred := a.context.IsAcceptanceDeferred
 	mayLackColumns := a.context.IsCustodyUnconfirmed && a.context.Custody.GetCurrentCount() < round.ColumnCount
@@ -157,7 +159,9 @@ func (a *advertiser) handleEvent(event core.Event) {
 	case CustodyOffered:
 		a.queueOffer(offer{CustodyOffered: event})
 	case core.RoundActivated:
-		a.observeRound(event.Header.Number)
+		a.observeRound(event.Header)
+	case core.RoundSealed:
+		a.observeEvidence(event.Header)
 	}
 }
 
@@ -184,12 +188,15 @@ func (a *advertiser) queueOffer(o offer) {
 // observeRound lets holds advance only when two consecutive rounds arrived at
 // about the network's pace. A node that is catching up would otherwise start a
 // hold, or place a fall, at a round that is long past.
-func (a *advertiser) observeRound(number round.Number) {
+func (a *advertiser) observeRound(header *round.Header) {
+	number := header.Number
 	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2 && a.hasRecentRound(2)
 	a.lastActivated, a.lastActivatedAt, a.isLastRoundLive = number, a.context.Now, isLive
-	if isLive && !a.hasSeenLiveRound {
-		a.hasSeenLiveRound = true
-		a.updateDeferral()
+	if isLive && (a.firstLive == nil || a.firstLive.Term != header.Term) {
+		a.firstLive = header
+	}
+	if !header.Term.IsSealing() {
+		a.observeEvidence(header)
 	}
 	if isLive && len(a.durable.Schedule.Holds) > 0 {
 		// The delay keeps the write out of the round's confirmation.
@@ -197,6 +204,15 @@ func (a *advertiser) observeRound(number round.Number) {
 			a.isAdvanceDue = true
 			a.updateAdvertisement()
 		})
+	}
+}
+
+// observeEvidence takes a sealed round, or any round of a term without seals. A publisher
+// without a quorum releases rounds too, so their arrival alone proves nothing.
+func (a *advertiser) observeEvidence(header *round.Header) {
+	if live := a.firstLive; !a.hasSeenLiveRound && live != nil && header.Term == live.Term && header.Number >= live.Number {
+		a.hasSeenLiveRound = true
+		a.updateDeferral()
 	}
 }
 

@@ -114,6 +114,33 @@ func TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns(t *tes
 	}
 }
 
+// The publisher is on the minority's side with the member, and releases rounds that are never sealed.
+func TestUnsealedLiveRoundsLetNoMemberFromASnapshotAccept(t *testing.T) {
+	network, publisher := startWithHubsAsVoters(t)
+	member := network.Members[0]
+	disk, sealed := member.Store.Clone(), publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	protocoltest.SetPartition(1, slices.Concat(network.Members, network.FullNodes[1:])...)
+	isPromised := false
+	member.Inject(discovery.CustodyOffered{GroupCount: 24, OnFinished: func(err error) { isPromised = err == nil }})
+	require.True(t, network.RunUntil(protocoltest.Interval, func() bool { return isPromised }))
+	member.Kill()
+	protocoltest.SetPartition(0, member)
+	accepted := protocoltest.CollectNotices[core.RoundAccepted](member)
+	protocoltest.RestartWithDisk(member, disk)
+	for range 5 {
+		publisher.Release(1)
+		network.Run(protocoltest.Interval)
+	}
+	require.Equal(t, sealed.Number+5, member.Machine.NewestRound)
+	require.False(t, protocoltest.ListStoredColumns(member, sealed.ID).IsEmpty())
+	require.Empty(t, *accepted)
+
+	protocoltest.SetPartition(0, network.Nodes...)
+	require.True(t, network.RunUntil(2*time.Minute, func() bool { return len(*accepted) > 0 }))
+	require.Equal(t, 24, (*accepted)[0].Verdict.CustodyColumns.Len())
+}
+
 // No reachable disk is newer than the rise, so the member's input is the same without it.
 func TestMemberAndVotersFromSnapshotsKeepARise(t *testing.T) {
 	_, countsWithoutRise := lostRise{informedVoterCount: 2, areVotersRestored: true}.runRounds(t)
