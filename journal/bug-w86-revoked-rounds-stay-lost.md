@@ -7,3 +7,7 @@
 **Fix.** Both skip a revoked variant (`store.IsRevoked`). A scan reads the headers of superseded variants only, and only after a rotation.
 
 **Test.** `TestLostRoundThatARotationRevokedIsNotMissing` fails without the fix.
+
+**Without a rotation.** Another model tester gave the rounds up with `--replace-committee --base-round`, which supersedes them but revokes nothing, and the alarm stayed. A superseded variant is now given up if an update with a base lies between its term and that of the chain's header, unless it is an anchor. It is still fetched if a peer has it (`TestLostRoundThatABaseSupersededIsNotMissing`).
+
+**A stale alarm.** One member still reported `data_lost` 45 s after a rotation. By reading, the monitor kept a read's result for 5 minutes while any variant of that number lacked columns. It now remembers which variant was absent, and drops the loss at its next check once that variant is no longer promised (`TestLossEndsWithoutAReadOnceItsRoundIsGivenUp`). Both tests fail without their fixes.

@@ -14,5 +14,13 @@ func (n *Node) ReadRoundState(newestRound, number round.Number) (RoundState, err
 
 // IsRoundLost is the loss monitor's read of a round that a checkpoint counts.
 func (n *Node) IsRoundLost(ctx context.Context, number round.Number) (bool, error) {
-	return lossMonitor{node: n}.isRoundLost(ctx, number, true)
+	lost, err := lossMonitor{node: n}.findLostVariant(ctx, number, true)
+	return lost.Number > 0, err
+}
+
+// IsLossKept reports whether the loss monitor's next check still reports lost, which a read has found absent.
+func (n *Node) IsLossKept(lost round.ID) bool {
+	m := lossMonitor{node: n, suspects: map[round.Number]*suspect{lost.Number: {isCounted: true, isRead: true, lost: lost}}}
+	m.dropGivenUpSuspects()
+	return len(m.getLoss().Rounds) > 0
 }

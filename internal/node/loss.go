@@ -29,7 +29,9 @@ const (
 // withheld the round, or 64 other columns may exist. So a read of one row decides.
 type suspect struct {
 	// isCounted is set if a committed checkpoint counts the round.
-	isCounted, isRead, isLost bool
+	isCounted, isRead bool
+	// lost is the variant that the last read found absent, or zero.
+	lost round.ID
 	// readAt is the uptime of the next read.
 	readAt time.Duration
 }
@@ -48,13 +50,17 @@ func (n *Node) monitorLoss(ctx context.Context) {
 		if n.Inspect(ctx, func(machine *protocol.Machine) { due = m.updateSuspects(machine) }) != nil {
 			return // The node is stopping.
 		}
+		m.dropGivenUpSuspects()
 		n.observed.loss.Store(m.getLoss())
 		var reads sync.WaitGroup
 		for _, number := range due {
 			s := m.suspects[number]
+			if s == nil {
+				continue
+			}
 			reads.Go(func() {
-				if isLost, err := m.isRoundLost(ctx, number, s.isCounted); err == nil {
-					s.isRead, s.isLost = true, isLost
+				if lost, err := m.findLostVariant(ctx, number, s.isCounted); err == nil {
+					s.isRead, s.lost = true, lost
 				}
 			})
 		}
@@ -102,10 +108,22 @@ func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Numb
 	return due
 }
 
-// isRoundLost returns an error if the read proves nothing, as during an outage of this node's link.
-func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCounted bool) (bool, error) {
-	var promised []round.ID
-	rounds, _ := m.node.Store.ListRounds(number, number) // Peers supply the header of an unreadable round.
+// dropGivenUpSuspects forgets each loss whose variant is no longer promised, as after a key rotation.
+func (m lossMonitor) dropGivenUpSuspects() {
+	maps.DeleteFunc(m.suspects, func(number round.Number, s *suspect) bool {
+		if s.lost.Number == 0 {
+			return false
+		}
+		promised, err := m.listPromisedVariants(number, s.isCounted)
+		return err == nil && !slices.Contains(promised, s.lost)
+	})
+}
+
+// listPromisedVariants returns the variants that the network must supply. An ID without a hash stands
+// for a counted round whose header is not stored, and is returned with an error of the store too.
+func (m lossMonitor) listPromisedVariants(number round.Number, isCounted bool) (promised []round.ID, err error) {
+	source, file := m.node.Store, m.node.GetNetwork()
+	rounds, err := source.ListRounds(number, number)
 	if len(rounds) == 0 && isCounted {
 		promised = append(promised, round.ID{Number: number})
 	}
@@ -113,21 +131,28 @@ func (m lossMonitor) isRoundLost(ctx context.Context, number round.Number, isCou
 		for _, variant := range stored.Variants {
 			isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
 			id := round.ID{Number: number, Hash: variant.Hash}
-			if isPromised && variant.RowCount > 0 && !store.IsRevoked(m.node.Store, m.node.GetNetwork().Parameters, id) &&
-				!store.IsGivenUpAtLaunch(m.node.Store, stored, variant) {
+			if isPromised && variant.RowCount > 0 && !store.IsRevoked(source, file.Parameters, id) &&
+				!store.IsGivenUpByOperator(source, file.Parameters, file.Base.Version, stored, variant) {
 				promised = append(promised, id)
 			}
 		}
 	}
+	return promised, err
+}
+
+// findLostVariant returns a promised variant that is absent, or zero. It returns an error if the read
+// proves nothing, as during an outage of this node's link.
+func (m lossMonitor) findLostVariant(ctx context.Context, number round.Number, isCounted bool) (round.ID, error) {
+	promised, _ := m.listPromisedVariants(number, isCounted) // Peers supply the header of an unreadable round.
 	for _, id := range promised {
 		switch err := m.node.Reader.ConfirmAbsence(ctx, func() error { return m.readFirstRow(ctx, id) }); {
 		case errors.Is(err, reader.ErrAbsent):
-			return true, nil
+			return id, nil
 		case errors.Is(err, reader.ErrUnavailable):
-			return false, err
+			return round.ID{}, err
 		}
 	}
-	return false, nil
+	return round.ID{}, nil
 }
 
 func (m lossMonitor) readFirstRow(ctx context.Context, id round.ID) error {
@@ -141,7 +166,7 @@ func (m lossMonitor) readFirstRow(ctx context.Context, id round.ID) error {
 func (m lossMonitor) getLoss() *health.Loss {
 	var loss health.Loss
 	for number, s := range m.suspects {
-		if s.isLost {
+		if s.lost.Number > 0 {
 			loss.Rounds = append(loss.Rounds, number)
 		} else if s.isCounted && !s.isRead {
 			loss.UnreadCount++

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 	"net"
 	"os"
@@ -17,7 +18,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 func waitForStatus(
@@ -97,6 +100,30 @@ func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
 	for _, observer := range observers {
 		waitForStatus(t, observer, "the loss ends", func(status node.Status) bool { return status.Health.IsReady() })
 	}
+}
+
+func TestLossEndsWithoutAReadOnceItsRoundIsGivenUp(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 1)
+	publisher, stopPublisher := network.StartNode(network.GetOptions(0))
+	network.StartNode(network.GetOptions(1))
+	member, _ := network.StartNode(network.GetOptions(2))
+	_, publication := network.Publish(1000)
+	devnettest.WaitForAcceptance(t, network.Nodes[2], publication.Round)
+	var key ed25519.PrivateKey
+	require.NoError(t, publisher.Inspect(t.Context(), func(machine *protocol.Machine) { key = machine.Config.PublisherPrivateKey }))
+	stopPublisher()
+	lost, err := member.ReadHeader(t.Context(), round.ID{Number: publication.Round})
+	require.NoError(t, err)
+	require.True(t, member.IsLossKept(lost.ID))
+
+	term := lost.Term
+	term.Counter += 2 * round.MinLaunchStep
+	parent := round.ID{Number: lost.Number - 1, Hash: lost.ParentHash}
+	successor, err := round.HeaderFields{NetworkID: lost.NetworkID, Parent: parent, ReleasedAt: lost.ReleasedAt, Term: term}.Sign(key)
+	require.NoError(t, err)
+	require.NoError(t, member.Store.Commit(store.Batch{Header: successor}))
+	require.False(t, member.IsLossKept(lost.ID))
 }
 
 func TestRestartKeepsTheForecastAndThePublishersOutage(t *testing.T) {

@@ -163,9 +163,10 @@ func IsRevoked(source Store, parameters round.Parameters, id round.ID) bool {
 	return err == nil && parameters.IsHeaderRevoked(header)
 }
 
-// IsGivenUpAtLaunch reports whether a variant of stored is superseded, and a confirmed launch separates its
-// term from that of the chain's header with its number. Above the chain, the newest header stands in for that.
-func IsGivenUpAtLaunch(source Store, stored Round, variant Variant) bool {
+// IsGivenUpByOperator reports whether a variant of stored is superseded, and a confirmed launch or an update with a
+// base separates its term from that of the chain's header with its number. Above the chain, the newest header stands
+// in for that. baseVersion is the last update with a base.
+func IsGivenUpByOperator(source Store, parameters round.Parameters, baseVersion uint64, stored Round, variant Variant) bool {
 	if !variant.IsSuperseded {
 		return false
 	}
@@ -174,7 +175,11 @@ func IsGivenUpAtLaunch(source Store, stored Round, variant Variant) bool {
 	if index := slices.IndexFunc(stored.Variants, func(other Variant) bool { return !other.IsSuperseded }); index >= 0 && err == nil {
 		successor, err = source.ReadHeader(round.ID{Number: stored.Number, Hash: stored.Variants[index].Hash})
 	}
-	return err == nil && successor != nil && successor.Term.HasLaunchSince(header.Term)
+	if err != nil || successor == nil {
+		return false
+	}
+	hasBaseSince := header.Term.Configuration < min(baseVersion, successor.Term.Configuration)
+	return successor.Term.HasLaunchSince(header.Term) || hasBaseSince && !parameters.IsAnchor[header.ID]
 }
 
 // IsMissingOrDamaged reports whether err means that the store has no valid copy, so

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -15,9 +16,22 @@ import (
 )
 
 func TestLostRoundThatARotationRevokedIsNotMissing(t *testing.T) {
+	member, lost := giveUpLostRound(t, true)
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+	require.False(t, member.Machine.Backfill.NeedsDownload(lost), "the loss monitor reads the rounds that need a download")
+}
+
+func TestLostRoundThatABaseSupersededIsNotMissing(t *testing.T) {
+	member, _ := giveUpLostRound(t, false)
+	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+}
+
+// giveUpLostRound returns a member that has the header of a lost round, after an update whose base precedes that round.
+func giveUpLostRound(t *testing.T, isKeyRotated bool) (*engine.Node, round.Number) {
 	network := protocoltest.NewNetwork(t, 1, 4)
 	publisher, member := network.NewSigner(network.Publisher), network.Members[0]
 	base, lost := publisher.ReleaseCertified(), publisher.ReleaseCertified()
+	key := publisher.Machine.Config.PublisherPrivateKey
 	certificate, err := publisher.Store.ReadCertificate(lost.ID)
 	require.NoError(t, err)
 	protocoltest.KillAll(network.Nodes...)
@@ -29,9 +43,13 @@ func TestLostRoundThatARotationRevokedIsNotMissing(t *testing.T) {
 	require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
 
 	protocoltest.KillAll(network.Nodes...)
-	require.NoError(t, network.SignUpdate(networkfile.Change{PublisherKey: identity.GetPublicKey(member.Key), HasBase: true, BaseHeader: base.Encode()}))
+	change := networkfile.Change{HasBase: true, BaseHeader: base.Encode()}
+	if isKeyRotated {
+		key, change.PublisherKey = member.Key, identity.GetPublicKey(member.Key)
+	}
+	require.NoError(t, network.SignUpdate(change))
 	term := round.Term{Configuration: 1, Counter: base.Term.Counter + 1, Committee: base.Term.Committee}
-	successor, err := round.HeaderFields{NetworkID: base.NetworkID, Parent: base.ID, Term: term, ReleasedAt: lost.ReleasedAt.Add(time.Minute)}.Sign(member.Key)
+	successor, err := round.HeaderFields{NetworkID: base.NetworkID, Parent: base.ID, Term: term, ReleasedAt: lost.ReleasedAt.Add(time.Minute)}.Sign(key)
 	require.NoError(t, err)
 	for _, node := range network.Nodes[1:] {
 		require.NoError(t, node.Store.Commit(store.Batch{Header: successor}))
@@ -39,6 +57,5 @@ func TestLostRoundThatARotationRevokedIsNotMissing(t *testing.T) {
 	}
 	network.Run(time.Minute)
 	require.Equal(t, successor.ID, member.Machine.NewestHeader.ID)
-	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
-	require.False(t, member.Machine.Backfill.NeedsDownload(lost.Number), "the loss monitor reads the rounds that need a download")
+	return member, lost.Number
 }

@@ -13,10 +13,11 @@ import (
 type listJob struct {
 	first, last round.Number
 	parameters  round.Parameters
+	baseVersion uint64
 	rounds      []store.Round
 	// revoked holds the superseded variants that a key rotation has made invalid.
 	revoked map[round.ID]bool
-	// givenUp holds the promised variants that the operator has given up at a launch.
+	// givenUp holds the promised variants that the operator has given up at a launch or by an update.
 	givenUp map[round.ID]bool
 	err     error
 }
@@ -30,7 +31,7 @@ func (j *listJob) Run(resources core.Resources) {
 		for _, variant := range stored.Variants {
 			if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); variant.IsSuperseded && store.IsRevoked(resources.Store, j.parameters, id) {
 				j.revoked[id] = true
-			} else if variant.IsSettled() && store.IsGivenUpAtLaunch(resources.Store, stored, variant) {
+			} else if variant.IsSettled() && store.IsGivenUpByOperator(resources.Store, j.parameters, j.baseVersion, stored, variant) {
 				j.givenUp[id] = true
 			}
 		}
@@ -90,7 +91,8 @@ func (b *Backfiller) startScan() {
 			stale = older
 		}
 	}
-	job := &listJob{first: stale.staleFirst, last: stale.staleLast, parameters: b.context.Config.Parameters}
+	job := &listJob{first: stale.staleFirst, last: stale.staleLast, parameters: b.context.Config.Parameters,
+		baseVersion: b.context.Config.Network.Base.Version}
 	stale.staleFirst, stale.staleLast, v.isScanning = 0, 0, true
 	b.context.StartJob(job, func() {
 		v.isScanning, v.isOldestNext = false, !v.isOldestNext && len(job.rounds) == 0
