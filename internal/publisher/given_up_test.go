@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -115,5 +116,64 @@ func TestTokensOfASenderThatHasNotReadTheCurrentTermAreIgnored(t *testing.T) {
 		}
 		require.Error(t, sendTokens(earlierTerm))
 		require.NoError(t, sendTokens(h.network.getCheckpoint().Term))
+	})
+}
+
+func TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName(t *testing.T) {
+	for _, source := range []string{"round", "message", "disk", "round at a wiped publisher"} {
+		t.Run(source, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, former *host) {
+				standby := signRecord(t, 2, testKey)
+				former.initial.Directory = membership.NewDirectory([]*membership.Record{standby})
+				former.startPublisher()
+				createdAt := time.Now()
+				former.createToken("revoked")
+				former.createToken("kept")
+				for _, header := range former.network.listHeaders() {
+					former.network.unreadable.Store(header.Number, true)
+				}
+				time.Sleep(time.Second)
+				h := former.failOver()
+				time.Sleep(publishing.LossTimeout + 2*interval)
+				require.NoError(t, h.changeToken(tokens.Change{Name: "revoked", Hash: tokens.HashSecret("second")}))
+				require.NoError(t, h.changeToken(tokens.Change{Name: "revoked"}))
+				switch source {
+				case "round":
+					h.network.unreadable.Clear()
+				case "message":
+					table := tokens.Table{{Name: "revoked", Hash: tokens.HashSecret("revoked"), CreatedAt: createdAt}, {Name: "kept", Hash: tokens.HashSecret("kept")}}
+					h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
+					h.injectEvent(core.MessageReceived{Peer: standby.NodeID, Message: &wire.UnwrittenRecords{
+						Tokens: table.EncodeEntries(), AppliedTerm: h.network.getCheckpoint().Term.Encode(),
+					}})
+				case "disk":
+					h.stop()
+					h = former
+					h.startPublisher()
+				default:
+					h.network.unreadable.Clear()
+					h = h.failOver()
+				}
+				time.Sleep(publishing.LossTimeout + 2*interval)
+				require.NoError(t, h.checkToken("kept"))
+				require.ErrorIs(t, h.checkToken("revoked"), tokens.ErrRevoked)
+			})
+		})
+	}
+}
+
+func TestReplacementFromAPublisherWithAnEarlierClockStaysValid(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.storeToken(tokens.Token{Name: "rollup", Hash: tokens.HashSecret("first"), CreatedAt: time.Now().Add(time.Hour)})
+		h.startOwnTerm()
+		require.NoError(t, h.changeToken(tokens.Change{Name: "rollup"}))
+		h.createToken("rollup")
+		time.Sleep(time.Second)
+		for _, header := range h.network.listHeaders() {
+			h.network.unreadable.Store(header.Number, true)
+		}
+		h.startOwnTerm()
+		time.Sleep(publishing.LossTimeout + 2*interval)
+		require.NoError(t, h.checkToken("rollup"))
 	})
 }

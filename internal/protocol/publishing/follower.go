@@ -127,9 +127,11 @@ func (f *follower) reconcileTables() {
 }
 
 func (f *follower) applyTokens(scan *chainScan) {
-	newest := &countedRound{}
+	newest, scanned := &countedRound{}, tokens.Table{}
 	for _, counted := range slices.Backward(scan.rounds) {
-		f.tokens.AddRound(counted.id.Number, tokens.DecodeEntries(counted.record.GetTokens()))
+		added := tokens.DecodeEntries(counted.record.GetTokens())
+		scanned = append(scanned, added...)
+		f.tokens.AddRound(counted.id.Number, added)
 		if counted.isRead {
 			newest = counted
 		}
@@ -140,6 +142,7 @@ func (f *follower) applyTokens(scan *chainScan) {
 	if isGivenUp {
 		f.tokens.DeleteUnwritten()
 	}
+	f.tokens.RevokeSuperseded(scanned)
 	unreadRound := max(scan.lostRound, scan.getUnscannedRound())
 	if unreadRound < scan.target.FirstSealedRound {
 		unreadRound = 0 // Those rounds have no records.

@@ -85,7 +85,11 @@ func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
 	case len(t)-len(t.selectTokens(Token.IsOperator)) >= MaxTokenCount:
 		return nil, fmt.Errorf("%w: the limit is %d, revoked ones included", ErrTooMany, MaxTokenCount)
 	}
-	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(now.Unix(), 0)}}, nil
+	createdAt := now.Unix()
+	for _, earlier := range t.selectTokens(hasName) {
+		createdAt = max(createdAt, earlier.CreatedAt.Unix()) // Keeper.RevokeSuperseded orders a name's tokens by CreatedAt.
+	}
+	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(createdAt, 0)}}, nil
 }
 
 // CancelRequests fails every waiting request with err. It must be called at the end of a term.
