@@ -41,6 +41,7 @@ A model tester restored only the member, and let it reach a publisher without a 
 
 If those voters return from snapshots too, no running node has the record. `TestMemberAndVotersFromSnapshotsKeepARise` restarts the same nodes from snapshots taken at the same point, once with a rise after it and once without.
 Without the rise, promise 1 requires the member to accept with 8 columns, since the network seals rounds and the other members may never return. With it, the member must not. No input differs, so no rule satisfies both, and the test is expected to fail.
+A second model checked this argument, and found that it holds.
 
 The record also reaches the member by reconciliation, and not with the seal. A seal that overtakes it, as a partition ends, can still be accepted with the old count. That race was not reproduced.
 Waiting for a quorum of voters would close it. That was not built, because it takes up to 128 more connections on the links of [P35](bug-p35-starved-record-check.md).
