@@ -121,13 +121,14 @@ func (l *eventLoop) drainInbox(previous core.Event, source eventSource) {
 }
 
 // handleRun handles event and the network events that already wait, and then flushes,
-// so that messages and acknowledgments to one peer share a packet.
+// so that messages and acknowledgments to one peer share a packet. A finished job never
+// ends the run, because a chain of jobs with long steps would then starve the network.
 func (l *eventLoop) handleRun(event core.Event, source eventSource) {
 	defer source.Flush()
 	now := time.Since(l.origin)
 	for endsAt := now + maxRunDuration; event != nil; event = source.NextEvent() {
 		now = l.handleEvent(now, event, source)
-		if now >= endsAt {
+		if _, isJob := event.(core.JobFinished); now >= endsAt && !isJob {
 			return
 		}
 	}

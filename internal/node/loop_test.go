@@ -129,3 +129,34 @@ func TestWaitingEventsOvertakeVeryLateTimers(t *testing.T) {
 		require.InDelta(t, 10, timerCount, 2)
 	})
 }
+
+// Each job has finished by the end of the step that started it, as on a busy machine.
+func TestChainOfJobsDoesNotStarveTheNetwork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const jobCount = 100
+		ctx, cancel := context.WithCancel(t.Context())
+		finishedCount, networkEventCount := 0, 0
+		var startJob func(*core.Context)
+		startJob = func(machine *core.Context) {
+			machine.StartJob(&core.VerifyJob{}, func() {
+				time.Sleep(maxRunDuration)
+				if finishedCount++; finishedCount == jobCount {
+					cancel()
+				}
+				startJob(machine)
+			})
+		}
+		var loop *eventLoop
+		loop = newTestLoop(func(machine *core.Context, event core.Event) {
+			switch event.(type) {
+			case core.Started:
+				startJob(machine)
+			case core.ChunkSent:
+				networkEventCount += min(finishedCount, 1)
+				time.Sleep(maxRunDuration)
+			}
+		}, func(action core.Action) { loop.reportJobFinished(action.(core.RunJob).ID) })
+		loop.run(ctx, newFloodedSource())
+		require.Equal(t, jobCount, networkEventCount)
+	})
+}

@@ -176,30 +176,37 @@ func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) 
 }
 
 // readVariants returns the headers of a round at the members that have answered, most of which
-// must answer again. Any one of them may have only a superseded header.
+// must answer again within quorumTimeout. Any one of them may have only a superseded header.
 func (s *memberScan) readVariants(ctx context.Context, number round.Number) ([]*round.Header, error) {
-	variants, replyCount := map[round.ID]*round.Header{}, 0
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPolls)
-	for id := range s.newestHeaders {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-			defer cancel()
-			reply, err := s.source.ReadHeadersFrom(ctx, s.directory.GetRecord(id), number, 1)
-			if err != nil {
-				return err
-			}
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			replyCount++
-			for _, header := range reply.Headers {
-				variants[header.ID] = header
-			}
-			return nil
-		})
-	}
-	if err := group.Wait(); 2*replyCount <= len(s.newestHeaders) {
-		return nil, fmt.Errorf("%d of %d members answered the request for round %d, expected more than half: %w", replyCount, len(s.newestHeaders), number, err)
+	variants, silent := map[round.ID]*round.Header{}, maps.Clone(s.newestHeaders)
+	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentPolls)
+		for _, id := range slices.Collect(maps.Keys(silent)) {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+				defer cancel()
+				reply, err := s.source.ReadHeadersFrom(ctx, s.directory.GetRecord(id), number, 1)
+				if err != nil {
+					return err
+				}
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				delete(silent, id)
+				for _, header := range reply.Headers {
+					variants[header.ID] = header
+				}
+				return nil
+			})
+		}
+		err := group.Wait()
+		replyCount := len(s.newestHeaders) - len(silent)
+		if 2*replyCount > len(s.newestHeaders) {
+			break
+		}
+		if len(silent) == 0 || ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("%d of %d members answered the request for round %d, expected more than half: %w", replyCount, len(s.newestHeaders), number, err)
+		}
 	}
 	if len(variants) == 0 { // A member without a seat may have the round.
 		return s.source.ReadHeaders(ctx, number, 1)

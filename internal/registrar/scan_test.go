@@ -101,3 +101,17 @@ func TestBaseRoundIsTheCertifiedHeaderWhicheverMemberAnswersFirst(t *testing.T) 
 		require.Equal(t, certified.ID, base.ID)
 	}
 }
+
+func TestBaseRoundIsRequestedAgainFromMembersThatMissedOnePoll(t *testing.T) {
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+	released := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm(), 1)
+	s := scanMocks(t, n)
+	for _, mock := range n.Mocks[1:] {
+		mock.SetFault(readertest.FaultSilent)
+	}
+	time.AfterFunc(pollTimeout, func() { n.Mocks[1].SetFault(readertest.FaultNone) })
+	base, err := s.readChosenHeader(t.Context(), round.ID{Number: 1})
+	require.NoError(t, err)
+	require.Equal(t, released.ID, base.ID)
+}
