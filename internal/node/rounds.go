@@ -179,6 +179,9 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 		if err != nil {
 			return nil, n.refuseUnreadRound(id.Number, err)
 		}
+		if n.GetNetwork().IsHeaderRevoked(header) { // It was stored before the key rotation arrived.
+			return nil, fmt.Errorf("round %d: %w", id.Number, refusal)
+		}
 		return header, nil
 	}
 	if err := n.Inject(ctx, serving.RepairNeeded{Number: id.Number, UnseenHash: id.Hash}); err != nil {

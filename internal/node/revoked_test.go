@@ -1,0 +1,55 @@
+package node_test
+
+import (
+	"crypto/ed25519"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// The member stores a forged header before it learns of the rotation.
+func TestStoredHeaderIsRefusedOnceARotationRevokesIt(t *testing.T) {
+	t.Parallel()
+	n := devnettest.Create(t, 1, 1)
+	_, stopPublisher := n.StartNode(n.GetOptions(0))
+	_, stopHub := n.StartNode(n.GetOptions(1))
+	options := n.GetOptions(2)
+	member, stopMember := n.StartNode(options)
+	devnettest.WaitForAcceptance(t, n.Nodes[2], 2)
+	stopPublisher()
+	stopHub()
+	base, err := member.ReadHeader(t.Context(), round.ID{Number: 2})
+	require.NoError(t, err)
+	file := member.GetNetwork()
+	leakedKey, err := identity.ReadKeyFile(file.GetSiblingPath(network.PublisherKeyFileName))
+	require.NoError(t, err)
+	registryKey, err := identity.ReadKeyFile(file.GetSiblingPath(network.RegistryKeyFileName))
+	require.NoError(t, err)
+	forged, err := round.HeaderFields{NetworkID: file.NetworkID, ReleasedAt: time.Now(), Term: round.Term{Counter: math.MaxUint64}}.Sign(leakedKey)
+	require.NoError(t, err)
+	require.NoError(t, member.Store.Commit(store.Batch{Header: forged}))
+	_, err = member.ReadHeader(t.Context(), forged.ID)
+	require.NoError(t, err)
+	stopMember()
+
+	newKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	rotated, err := file.SignUpdate(registryKey, network.Change{PublisherKey: identity.GetPublicKey(newKey), HasBase: true, BaseHeader: base.Encode()})
+	require.NoError(t, err)
+	require.NoError(t, rotated.SaveUpdates())
+	member, _ = n.StartNode(options)
+	for _, id := range []round.ID{base.ID, base.GetParentID()} {
+		_, err = member.ReadHeader(t.Context(), id)
+		require.NoError(t, err)
+	}
+	_, err = member.ReadHeader(t.Context(), forged.ID)
+	require.ErrorIs(t, err, node.ErrBackfilling)
+}
