@@ -8,4 +8,6 @@
 
 **Limit.** If the round's header is lost too, nothing shows whose round it was, and the hour still applies.
 
+The hour also applies if the publisher crashes before it applies a committed round with only a record, and that round is then lost on every node. The note that a reply was delivered makes such a round about a second after each acknowledgement, so 3 of 10 runs of W31's set-up under CPU load ended this way. Skipping the round would be wrong for a restored disk: the record can hold a retry key which that disk lacks, and nothing stored tells the two cases apart. `TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission` is expected to fail.
+
 **Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix.

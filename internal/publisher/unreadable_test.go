@@ -197,6 +197,31 @@ func TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld(t *testing.T) {
 	})
 }
 
+// The publisher crashes before it applies a committed round that has only a record.
+func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
+	var err error
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		time.Sleep(time.Second)
+		oldTable, readError := h.disk.ReadState("publisher-tokens")
+		require.NoError(t, readError)
+		h.createToken("other")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		time.Sleep(time.Second)
+		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
+		h.startPublisher()
+		time.Sleep(2 * publishing.LossTimeout)
+		err = (<-h.startKeyedSubmission("key", []byte{1})).err
+		if err != nil {
+			require.ErrorIs(t, err, publishing.ErrNotReady)
+			time.Sleep(publishing.RetryWindow)
+			h.publishKeyed("key", 1)
+		}
+	})
+	knownbug.ExpectFailure(t, "H38", func(t testing.TB) { require.NoError(t, err) })
+}
+
 // No voter of this network reports a snapshot, like those of 81e0f60, and none counts after a key rotation.
 func TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot(t *testing.T) {
 	var err error
