@@ -183,6 +183,11 @@ func checkFixture(t *testing.T, directory string) {
 		publisherOptions.Now = func() time.Time { return time.Now().Add(clockOffset) }
 	}
 	active, _ := devnettest.StartNode(t, publisherOptions)
+	storedHeader, err := member.ReadHeader(t.Context(), expected.Reference.Round)
+	require.NoError(t, err)
+	if storedHeader.Term.IsZero() {
+		confirmPendingLaunch(t, active)
+	}
 	if expected.IdempotencyKey != "" {
 		retried, err := active.Publish(t.Context(), publisher.Request{IdempotencyKey: expected.IdempotencyKey}, bytes.NewReader([]byte(publishedText)))
 		require.NoError(t, err)
@@ -220,6 +225,18 @@ func checkFixture(t *testing.T, directory string) {
 	require.NoError(t, err)
 	_, err = client.ReadBundle(t.Context(), published.Reference)
 	require.NoError(t, err)
+}
+
+// confirmPendingLaunch takes the operator's step in an upgrade from a version without terms.
+func confirmPendingLaunch(t *testing.T, active *daemon.Daemon) {
+	devnettest.WaitUntil(t, "a launch is pending", func() bool {
+		status, err := active.GetStatus(t.Context())
+		require.NoError(t, err)
+		return status.Publisher.PendingLaunch != nil
+	})
+	var registryVersion uint64
+	require.NoError(t, active.Inspect(t.Context(), func(machine *protocol.Machine) { registryVersion = machine.Discovery.GetRegistry().GetHead().Version }))
+	require.NoError(t, active.ConfirmLaunch(t.Context(), registryVersion, active.GetNetwork().GetConfigurationVersion()))
 }
 
 // checkIsolatedMember checks a member that has no peer to learn anything from.
