@@ -20,14 +20,14 @@ There is one new message type, 101. Until the former leader runs the new version
 
 The old rounds' indexes have each submission's digest. A submission with a caller's key now gets a retryable 503 if an old round has the same bytes, and no key or delivery of that entry is known. That ends when the former leader sends its records, or with the entry's 75 minutes. On real processes, such a retry got a second reference before this change. It now gets 503, and then the first reference.
 
+## Revocations before the former leader is upgraded
+
+0c6ec55 wrote a revocation only to its disk and to standbys of its own version, so the new leader cannot tell whether one is missing. A publisher with a table of 0c6ec55 now answers customers' tokens with 503 until the publisher of that release's last round reports that the chain has its revocations, or leaves the registry. The wait is stored with the table, and `status` shows it as `former_leader_awaited`. Operators' tokens keep working. The documented order, former leader first, has no wait.
+
 ## What remains
 
-Until the former leader is upgraded, the new one admits a token that was revoked after its own upgrade. That needs an order that the changelog advises against.
-
-0c6ec55 wrote a revocation only to its disk and to standbys of its own version. Take two runs in which it is stopped after the standby's upgrade, and has revoked a token in one. The standby has the same inputs in both. So it admits the revoked token, or refuses every valid one until the former leader returns, which is never if that machine is destroyed. A revocation has no expiry that could end the wait, and no change to this release can make 0c6ec55 wait before it confirms.
-
-**Left to try.** A second model found that the wait can end. The new leader could answer earlier tokens with 503 until the former one has sent its records or has left the registry, as in [W34](bug-w34-first-checkpoint-omits-round.md). That is not built.
+If the former leader's disk is gone, so are its last revocations, and the operator must repeat them. A publisher that had no table of 0c6ec55, or first starts more than an hour of rounds after the upgrade, does not wait. It has only the tokens of the chain, which an earlier leader wrote there while it waited. `TestWipedPublisherWaitsForTheFormerLeader` is expected to fail.
 
 ## Test
 
-`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas` and `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded` fail without the fixes. `TestRevocationIsKnownBeforeTheFormerLeaderIsUpgraded` is expected to fail.
+`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas`, `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded` and `TestCustomersTokensWaitForTheFormerLeader` fail without the fixes. The last replaces an expected failure that required 401, which the new leader cannot know.

@@ -64,6 +64,8 @@ var (
 		"Tell the cooperative: the publisher key may be in use twice."}
 	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,
 		"Run 'colonnade audit'. Start, repair or upgrade the members that do not sign, and 'colonnade registry remove' those that have left."}
+	FormerLeaderAwaited = Kind{"former_leader_awaited", SeverityWarning,
+		"Upgrade and start that publisher. If it is gone for good, remove it from the registry and repeat its last revocations."}
 	PublisherKeyRevoked = Kind{"publisher_key_revoked", SeverityCritical,
 		"Copy the new publisher.key over that file. The node loads it without a restart."}
 	TooFewMembers = Kind{"too_few_members", SeverityCritical,

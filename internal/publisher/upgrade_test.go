@@ -5,12 +5,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -40,17 +42,60 @@ func TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded(t *testing.T) {
 	}
 }
 
-// The new leader has the same inputs whether or not the former one has revoked the token.
-func TestRevocationIsKnownBeforeTheFormerLeaderIsUpgraded(t *testing.T) {
+// prepareUpgradedStandby has h publish a round as 0c6ec55, stops it, and returns a standby that has stored token.
+func (h *host) prepareUpgradedStandby(token tokens.Token) *host {
+	h.config.NodeID = signRecord(h.network.t, 2, testKey).NodeID
+	h.startOwnTerm()
+	number := h.publishKeyed("", 1).Round.Number
+	h.stop()
+	h.network.committed.FirstSealedRound, h.network.term.Publisher = number+1, round.Hash{}
+	standby := h.newSuccessor()
+	standby.storeToken(token)
+	return standby
+}
+
+func TestWipedPublisherWaitsForTheFormerLeader(t *testing.T) {
 	var err error
 	runOnHost(t, func(_ *testing.T, former *host) {
-		standby := former.newSuccessor()
-		for h, isRevoked := range map[*host]bool{former: true, standby: false} {
-			h.storeToken(tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup"), IsRevoked: isRevoked})
-			h.stop()
-		}
-		standby.startWithStandby("")
-		err = standby.checkToken("rollup")
+		h := former.prepareUpgradedStandby(tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")})
+		h.startWithStandby("")
+		h.stop()
+		h = h.newSuccessor()
+		h.startWithStandby("")
+		err = h.checkToken("rollup")
 	})
-	knownbug.ExpectFailure(t, "W6", func(t testing.TB) { require.ErrorIs(t, err, tokens.ErrRevoked) })
+	knownbug.ExpectFailure(t, "W6", func(t testing.TB) { require.ErrorIs(t, err, publishing.ErrNotReady) })
+}
+
+// The new leader has the same inputs whether or not the former one has revoked the token.
+func TestCustomersTokensWaitForTheFormerLeader(t *testing.T) {
+	for _, isUpgraded := range []bool{true, false} {
+		runOnHost(t, func(t *testing.T, former *host) {
+			rollup := tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")}
+			h := former.prepareUpgradedStandby(rollup)
+			formerID := former.config.NodeID
+			for range 2 {
+				h.startWithStandby(generatedSecret)
+				require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
+				require.ErrorIs(t, h.checkToken("unknown"), publishing.ErrNotReady)
+				require.NoError(t, h.checkToken(generatedSecret))
+				h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) { assert.Len(t, component.ListProblems(), 1) })
+				time.Sleep(2 * publishing.RetryWindow)
+			}
+			if !isUpgraded {
+				h.startWithRecords(signRecord(t, 1, testKey), signRecord(t, 2, nil))
+				time.Sleep(time.Second)
+				require.NoError(t, h.checkToken("rollup"))
+				return
+			}
+			h.createToken("other")
+			rollup.IsRevoked = true
+			term := h.network.getCheckpoint().Term.Encode()
+			h.injectEvent(core.MessageReceived{Peer: formerID, Message: &wire.UnwrittenRecords{Tokens: tokens.Table{rollup}.EncodeEntries(), AppliedTerm: term}})
+			require.ErrorIs(t, h.checkToken("other"), publishing.ErrNotReady)
+			h.injectEvent(core.MessageReceived{Peer: formerID, Message: &wire.UnwrittenRecords{HasWrittenRevocations: true, AppliedTerm: term}})
+			require.NoError(t, h.checkToken("other"))
+			require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
+		})
+	}
 }

@@ -273,9 +273,11 @@ type UnwrittenRecords struct {
 	Tokens []*TokenEntry          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	Keys   []*InheritedKey        `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The sender has read the chain up to a checkpoint of this term.
-	AppliedTerm   []byte `protobuf:"bytes,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppliedTerm []byte `protobuf:"bytes,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	// Set if the chain has every revocation that the sender has.
+	HasWrittenRevocations bool `protobuf:"varint,5,opt,name=has_written_revocations,json=hasWrittenRevocations,proto3" json:"has_written_revocations,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *UnwrittenRecords) Reset() {
@@ -327,6 +329,13 @@ func (x *UnwrittenRecords) GetAppliedTerm() []byte {
 		return x.AppliedTerm
 	}
 	return nil
+}
+
+func (x *UnwrittenRecords) GetHasWrittenRevocations() bool {
+	if x != nil {
+		return x.HasWrittenRevocations
+	}
+	return false
 }
 
 // RetryKey is the idempotency key of a submission that ends in the record's round.
@@ -394,8 +403,10 @@ type TokenList struct {
 	CheckpointTerm       []byte `protobuf:"bytes,4,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
 	CheckpointRound      uint64 `protobuf:"varint,5,opt,name=checkpoint_round,json=checkpointRound,proto3" json:"checkpoint_round,omitempty"`
 	CheckpointHeaderHash []byte `protobuf:"bytes,6,opt,name=checkpoint_header_hash,json=checkpointHeaderHash,proto3" json:"checkpoint_header_hash,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last leader from before checkpoints, while the entries may lack its revocations.
+	AwaitedPublisher []byte `protobuf:"bytes,7,opt,name=awaited_publisher,json=awaitedPublisher,proto3" json:"awaited_publisher,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TokenList) Reset() {
@@ -459,6 +470,13 @@ func (x *TokenList) GetCheckpointRound() uint64 {
 func (x *TokenList) GetCheckpointHeaderHash() []byte {
 	if x != nil {
 		return x.CheckpointHeaderHash
+	}
+	return nil
+}
+
+func (x *TokenList) GetAwaitedPublisher() []byte {
+	if x != nil {
+		return x.AwaitedPublisher
 	}
 	return nil
 }
@@ -684,21 +702,23 @@ const file_publishing_proto_rawDesc = "" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x120\n" +
 	"\x06tokens\x18\x03 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x126\n" +
-	"\bwarnings\x18\x04 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\bwarnings\"\x9d\x01\n" +
+	"\bwarnings\x18\x04 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\bwarnings\"\xd5\x01\n" +
 	"\x10UnwrittenRecords\x120\n" +
 	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12.\n" +
 	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\fR\vappliedTermJ\x04\b\x03\x10\x04\"?\n" +
+	"\fapplied_term\x18\x04 \x01(\fR\vappliedTerm\x126\n" +
+	"\x17has_written_revocations\x18\x05 \x01(\bR\x15hasWrittenRevocationsJ\x04\b\x03\x10\x04\"?\n" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xe5\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x92\x02\n" +
 	"\tTokenList\x122\n" +
 	"\aentries\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\aentries\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12'\n" +
 	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
 	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\x124\n" +
-	"\x16checkpoint_header_hash\x18\x06 \x01(\fR\x14checkpointHeaderHashJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
+	"\x16checkpoint_header_hash\x18\x06 \x01(\fR\x14checkpointHeaderHash\x12+\n" +
+	"\x11awaited_publisher\x18\a \x01(\fR\x10awaitedPublisherJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
 	"\n" +
 	"TokenEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +

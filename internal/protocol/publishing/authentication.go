@@ -43,6 +43,8 @@ func (p *Publisher) FindToken(query *TokenQuery) (token tokens.Token, err error)
 		err = fmt.Errorf("%w: %w", ErrNotReady, err)
 	case !p.isReady():
 		err = ErrNotReady
+	case !token.IsOperator() && p.checkFormerLeader() != nil:
+		token, err = tokens.Token{}, p.checkFormerLeader()
 	case err != nil && query.startedAt >= p.exclusiveUntil:
 		err = ErrTermUnconfirmed // A successor may have created the token.
 	case err != nil:

@@ -1,8 +1,10 @@
 package publishing
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -21,14 +23,13 @@ func (p *Publisher) sendUnwritten() {
 		}
 		if message == nil {
 			message = &wire.UnwrittenRecords{Keys: p.queue.retries.inherited.listUnwritten(), AppliedTerm: p.follower.applied.Term.Encode()}
+			unwritten := p.tokens.ListUnwritten()
+			message.HasWrittenRevocations = len(unwritten) == 0 || !unwritten[0].IsRevoked
 			if p.grant == nil {
-				unwritten := p.tokens.ListUnwritten()
 				message.Tokens = unwritten[:min(len(unwritten), wire.MaxUnwrittenCount)].EncodeEntries()
 			}
 		}
-		if len(message.Keys)+len(message.Tokens) > 0 {
-			p.context.Send(record.NodeID, message)
-		}
+		p.context.Send(record.NodeID, message)
 	}
 }
 
@@ -44,4 +45,29 @@ func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.Unwrit
 		p.queue.dropRevoked(p.tokens)
 		p.queue.answerRetries(true)
 	}
+	if awaited, _ := p.tokens.GetAwaitedPublisher(); awaited == sender && message.HasWrittenRevocations &&
+		p.follower.isCurrent(round.DecodeTerm(message.AppliedTerm)) {
+		p.tokens.SetAwaitedPublisher(identity.NodeID{})
+	}
+}
+
+// checkFormerLeader returns ErrNotReady while a customer's token may have a change that only another publisher's disk has.
+func (p *Publisher) checkFormerLeader() error {
+	if awaited, isAwaited := p.tokens.GetAwaitedPublisher(); isAwaited {
+		return fmt.Errorf("%w: publisher %s led before the upgrade and may have revoked tokens; upgrade and start it, or remove it from the registry",
+			ErrNotReady, awaited)
+	}
+	return nil
+}
+
+// ListProblems implements health.Reporter.
+func (p *Publisher) ListProblems() []health.Problem {
+	if p.tokens == nil {
+		return nil
+	}
+	if awaited, isAwaited := p.tokens.GetAwaitedPublisher(); isAwaited {
+		return []health.Problem{health.FormerLeaderAwaited.NewProblem(
+			"Customers' tokens are refused, because publisher %s led before the upgrade and may have revoked some.", awaited)}
+	}
+	return nil
 }

@@ -128,6 +128,9 @@ func (f *follower) reconcileTables() {
 
 func (f *follower) applyTokens(scan *chainScan) {
 	newest, scanned := &countedRound{}, tokens.Table{}
+	if f.tokens.IsFromBeforeRecords() {
+		f.tokens.SetAwaitedPublisher(scan.findFormerLeader())
+	}
 	for _, counted := range slices.Backward(scan.rounds) {
 		added := tokens.DecodeEntries(counted.record.GetTokens())
 		scanned = append(scanned, added...)

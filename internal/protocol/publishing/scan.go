@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -101,6 +102,16 @@ func (s *chainScan) getUnscannedRound() round.Number {
 		return 0
 	}
 	return s.next.Number
+}
+
+// findFormerLeader returns the publisher of the last round from before checkpoints, or zero if that was not scanned.
+func (s *chainScan) findFormerLeader() identity.NodeID {
+	for _, counted := range s.rounds {
+		if counted.id.Number < s.target.FirstSealedRound {
+			return identity.NodeID(counted.term.Publisher)
+		}
+	}
+	return identity.NodeID{}
 }
 
 // hasGivenUp reports whether this finished scan shows that a launch or a configuration update has given up

@@ -285,9 +285,11 @@ func (k *Keeper) StoreTable(committed *checkpoint.Checkpoint) {
 	if committed.IsAfter(k.stored.Term, k.stored.Round.Number) {
 		k.stored.Term, k.stored.Round = committed.Term, committed.Round
 	}
+	k.stored.AwaitedPublisher, _ = k.GetAwaitedPublisher()
 	list := &wire.TokenList{
 		Entries: k.table.EncodeEntries(), Round: k.stored.CompleteRound, CheckpointTerm: k.stored.Term.Encode(),
 		CheckpointRound: k.stored.Round.Number, CheckpointHeaderHash: slices.Clone(k.stored.Round.Hash[:]),
+		AwaitedPublisher: slices.Clone(k.stored.AwaitedPublisher[:]),
 	}
 	encodeList := func() ([]byte, error) { return proto.Marshal(list) }
 	k.context.WriteState(core.QueueCommit, stateKey, encodeList, func(err error) {

@@ -84,6 +84,8 @@ type Position struct {
 	// Term and Round are those of the newest checkpoint whose changes the table may have. Earlier releases stored neither.
 	Term  round.Term
 	Round round.ID
+	// AwaitedPublisher is the argument of Keeper.SetAwaitedPublisher.
+	AwaitedPublisher identity.NodeID
 }
 
 // LoadTable returns the stored table. A damaged one is empty, and the chain replaces it.
@@ -101,6 +103,7 @@ func LoadTable(states store.Store) (Table, Position, error) {
 	}
 	position := Position{CompleteRound: list.Round, Term: round.DecodeTerm(list.CheckpointTerm), Round: round.ID{Number: list.CheckpointRound}}
 	copy(position.Round.Hash[:], list.CheckpointHeaderHash)
+	copy(position.AwaitedPublisher[:], list.AwaitedPublisher)
 	return DecodeEntries(list.Entries), position, nil
 }
 
