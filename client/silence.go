@@ -70,12 +70,15 @@ func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
 // On a slow link, the send queue of socket can take longer than that to drain.
 func (p Publisher) waitForSilence(ctx context.Context, url string, body *hashingReader, socket *atomic.Pointer[net.TCPConn]) error {
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
-	for progressAt, sentBytes, queuedBytes := time.Now(), int64(0), 0; waitFor(ctx, timeout/probeCount); {
+	// silentSince is the start of the first unanswered probe, because an outage may have begun only then.
+	var silentSince time.Time
+	for sentBytes, queuedBytes := int64(0), 0; waitFor(ctx, timeout/probeCount); {
 		earlierQueuedBytes := queuedBytes
+		silentSince = cmp.Or(silentSince, time.Now())
 		queuedBytes = countQueuedBytes(socket.Load())
 		if length := body.length.Load(); length != sentBytes || queuedBytes < earlierQueuedBytes || !p.isSilent(ctx, url) {
-			progressAt, sentBytes = time.Now(), length
-		} else if time.Since(progressAt) >= timeout {
+			silentSince, sentBytes = time.Time{}, length
+		} else if time.Since(silentSince) >= timeout {
 			return fmt.Errorf("%w: the one that took the submission has not answered for %s", ErrNoActivePublisher, timeout)
 		}
 	}

@@ -95,6 +95,26 @@ func TestSubmitEndsAMinuteAfterThePublisherPauses(t *testing.T) {
 	}
 }
 
+func TestOutageShorterThanTheTimeoutLosesNoReply(t *testing.T) {
+	for _, failureDelay := range []time.Duration{0, time.Hour} { // A probe is refused, or times out.
+		for offset := range 20 {
+			synctest.Test(t, func(t *testing.T) {
+				outageAt := time.Now().Add(time.Duration(offset) * time.Second)
+				require.NoError(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+					if elapsed := time.Since(outageAt); request.Method == http.MethodGet && elapsed >= 0 && elapsed < client.DefaultFailoverTimeout-time.Second {
+						return failAfter(request, failureDelay)
+					}
+					statusCode, reply, _ := answerAsActive(request, 1)
+					if request.Method == http.MethodPost {
+						time.Sleep(2 * client.DefaultFailoverTimeout)
+					}
+					return statusCode, reply, request.Context().Err()
+				}))
+			})
+		}
+	}
+}
+
 func TestUploadThatSaturatesTheLinkIsNotTakenForAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		require.NoError(t, submitInMemory(t, nil, strings.NewReader("sixteen bytes..."), func(request *http.Request) (int, string, error) {

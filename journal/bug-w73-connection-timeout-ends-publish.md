@@ -8,6 +8,8 @@
 
 **A second cause.** Another model tester still lost the reply after outages of 55 to 57 s. The publisher had closed the idle socket, and its kernel dropped it before the next retransmission. After a reset, seekable data is now sent once more with the same key (`TestResetConnectionToTheOnlyURLIsRepeatedOnceWithItsKey`). A pipe to one URL still gets the error.
 
+**A third cause.** The minute counted from the last answered probe, up to 10 s before the outage, so one of 59 s ended the call. It now counts from the first unanswered probe (`TestOutageShorterThanTheTimeoutLosesNoReply`). A paused publisher therefore ends a call after 65 to 75 s.
+
 **Cost.** With one URL, a dropped TCP flow fails a call after about 70 s instead of 30 s. Pooled connections to the publisher keep the options. An outage of over a minute can still lose a reply ([W16](bug-w16-equal-submissions-merged.md)).
 
 **Tests.** `TestUploadConnectionLimitsRetransmission`, which had required 30 s for one URL too, and `TestPublisherUsesTheConfiguredDefaultClient`.
