@@ -146,15 +146,15 @@ func TestStaleNodesOfTheSameTermHideNoLostRoundFromAnAudit(t *testing.T) {
 	})
 }
 
-// The search takes the timeout, and the confirmation the next 10 s. The columns are out of reach
-// throughout, but the voters only in the middle of the confirmation.
+// The voters are out of reach only in the middle of the confirmation, whose last read ends about 10 s after their return.
+// The columns return after that read, and before that of a repeated audit, which starts over a second later.
 func TestPartialOutageDuringTheConfirmationOfALossLosesNoRound(t *testing.T) {
 	runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
 		first := n.commitEntry(round.ID{}, time.Now())
 		// The release time keeps this round recent throughout the audit.
 		n.StoreCertificate(n.commitEntry(first.ID, time.Now().Add(time.Hour)))
 		n.Withhold(round.AllColumns())
-		defer time.AfterFunc(18*time.Second, func() { n.Withhold(round.ColumnSet{}) }).Stop()
+		defer time.AfterFunc(23*time.Second, func() { n.Withhold(round.ColumnSet{}) }).Stop()
 		for _, node := range n.Mocks[1:] {
 			defer time.AfterFunc(6*time.Second, func() { node.SetFault(readertest.FaultSilent) }).Stop()
 			defer time.AfterFunc(12*time.Second, func() { node.SetFault(readertest.FaultNone) }).Stop()
