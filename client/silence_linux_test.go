@@ -16,6 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cobalt-relay/colonnade/client"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 func TestUploadConnectionLimitsRetransmission(t *testing.T) {
@@ -70,4 +72,27 @@ func TestDrainingSendQueueIsNotTakenForAPause(t *testing.T) {
 	publisher := client.Publisher{URL: server.URL, FailoverTimeout: timeout}
 	_, err = publisher.Publish(ctx, bytes.NewReader(make([]byte, chunkCount*chunkBytes)))
 	require.NoError(t, err)
+}
+
+// A server that reads 2 kB/s reopens a large receive window only after the connection's user timeout.
+// That depends on the kernel, so the failure is allowed and not required.
+func TestSlowProxyDoesNotEndAnUploadWithSeveralURLs(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	slowUntil := time.Now().Add(45 * time.Second)
+	var uploadCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var received bytes.Buffer
+		if request.Method == http.MethodPost && uploadCount.Add(1) == 1 {
+			for err := error(nil); err == nil && time.Now().Before(slowUntil); time.Sleep(time.Second) {
+				_, err = io.CopyN(&received, request.Body, 2000)
+			}
+		}
+		_, reply, _ := answerAsActive(&http.Request{Method: request.Method, Body: io.NopCloser(io.MultiReader(&received, request.Body))}, 1)
+		_, _ = io.WriteString(writer, reply)
+	}))
+	defer server.Close()
+	_, err := client.Publisher{URL: server.URL, StandbyURLs: []string{server.URL}}.Publish(t.Context(), bytes.NewReader(make([]byte, 8<<20)))
+	require.NoError(t, err)
+	knownbug.AllowFailure(t, "P36", func(t testing.TB) { require.EqualValues(t, 1, uploadCount.Load()) })
 }

@@ -6,6 +6,6 @@
 
 **Fix.** On Linux, a send queue that shrinks counts as progress too.
 
-**What remains.** The connection's user timeout also ends a receive window that stays closed for 30 s, or 70 s with one URL. A proxy that read 2 kB/s caused that with two URLs, and one that read 8 kB/s did not. To the client this is a stall of 30 s, and the call fails with a retryable error.
+**What remains.** The connection's user timeout also ends a receive window that stays closed for 30 s, or 70 s with one URL. A proxy that read 2 kB/s caused that with two URLs, and one that read 8 kB/s did not. To the client this is a stall of 30 s, and the call fails with a retryable error. `TestSlowProxyDoesNotEndAnUploadWithSeveralURLs` shows it, and is allowed to fail because it depends on the kernel. Without the user timeout, a dropped flow would hang the call again.
 
 **Test.** `TestDrainingSendQueueIsNotTakenForAPause` failed before the fix.
