@@ -6,10 +6,12 @@
 
 **Fix.** Between two such checks, and once failed members may be dialed again, the audit reads up to 32 random lost rounds again. If one is readable, the whole audit is repeated, because its findings on members are wrong too. The third such audit ends with an error.
 
-**A recurring outage.** Another model tester's link was down for 20 to 25 s and up for 5 to 8 s, so both checks passed and the reads fell between them: 16 of 120 audits reported intact rounds. The reach is now checked every second in between too, and 0 of 72 did. `TestPartialOutageDuringTheConfirmationOfALossLosesNoRound` failed in 7 of 10 runs before the fix, and in none of 200 after it.
+**A recurring outage.** Another model tester's link was down for 20 to 25 s and up for 5 to 8 s, so both checks passed and the reads fell between them: 16 of 120 audits reported intact rounds. The reach is now checked every second in between too, and 0 of 72 did. `TestPartialOutageDuringTheConfirmationOfALossLosesNoRound` runs four audits. Before the fix 199 of 200 such audits fail, and after it none of 200.
 
-**Cost.** An audit that finds a loss takes 10 s and one read longer.
+**Too few members.** An outage that cost no round still gave "too few members are up". If the members that answered cannot seal or commit, the audit now looks whether the network has done so since it began. It is then repeated, and the third such audit ends with an error. With an outage of 25 s on real processes, 6 of 8 audits gave that answer before, and 1 of 16 after, for electing only. `TestPartialOutageOfTheAuditorIsNoLackOfMembers` failed before the fix.
 
-**What remains.** Among far more than 32 rounds that are really lost, the sample can miss a few intact ones. A partial outage that costs no round still makes members count as unreachable.
+**Cost.** An audit that finds a loss takes 10 s and one read longer. One that finds too few members takes at least two intervals, up to a minute.
+
+**What remains.** Among far more than 32 rounds that are really lost, the sample can miss a few intact ones. An auditor that reaches enough voters to commit still counts the others as unreachable, which can be too few to elect. `TestPartialOutageOfTheAuditorIsNoLackOfElectors` is expected to fail.
 
 **Test.** `TestRoundThatIsReadableAtTheEndOfAnAuditIsNotLost`.

@@ -33,6 +33,7 @@ const (
 var (
 	errRoundReturned    = fmt.Errorf("%w: rounds that seemed lost became readable during the audit; repeat it", ErrUnavailable)
 	errIncompleteSearch = errors.New("the search for lost rounds is incomplete")
+	errMembersMissed    = fmt.Errorf("%w: the network completed a round during the audit, but too few members answered this client", ErrUnavailable)
 )
 
 // AuditOptions configure Reader.Audit.
@@ -128,10 +129,16 @@ type rowRead struct {
 func (r *Reader) Audit(ctx context.Context, options AuditOptions) (result Audit, err error) {
 	defer r.watchLink()()
 	for _, concurrency := range searchConcurrencies {
-		if result, err = r.runAudit(ctx, options, concurrency); !errors.Is(err, errIncompleteSearch) {
+		if errors.Is(err, errMembersMissed) { // The next attempt must be able to dial the members that have failed.
+			if err := r.Sleep(ctx, dialRetryDelay); err != nil {
+				return Audit{}, err
+			}
+		}
+		if result, err = r.runAudit(ctx, options, concurrency); errors.Is(err, errIncompleteSearch) {
+			r.discardPendingReplies()
+		} else if !errors.Is(err, errMembersMissed) {
 			break
 		}
-		r.discardPendingReplies()
 	}
 	return result, err
 }
@@ -264,7 +271,34 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if a.newestRound > 0 && !committees.IsSealing {
 		result.Upgraded = new(coverage.AssessUpgrade(directory, committees, getFinding))
 	}
-	return result, nil
+	// Only members that did not answer can be this client's fault.
+	getLiveness := func(id identity.NodeID) coverage.Finding {
+		return coverage.Finding{IsLive: findings[id].IsLive, Outcome: findings[id].Outcome}
+	}
+	if r.client != nil && committees.IsSealing && a.refutesMargins(ctx, coverage.AssessMargins(directory, committees, getLiveness)) {
+		return Audit{}, errMembersMissed
+	}
+	return result, context.Cause(ctx)
+}
+
+// refutesMargins reports whether the network seals or commits a round after newestRound, although margins
+// say that it cannot. It first waits until there has been time for that since the start of the audit.
+func (a *auditRun) refutesMargins(ctx context.Context, margins coverage.Margins) bool {
+	isSealingLost, isCommittingLost := margins.Sealing.State == coverage.QuorumLost, margins.Quorum.State == coverage.QuorumLost
+	dueAt := a.startedAt.Add(min(2*a.GetNetwork().Interval, maxReleaseWait))
+	if !isSealingLost && !isCommittingLost || a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))) != nil {
+		return false
+	}
+	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
+	if isSealingLost {
+		return a.isNewestSealed(ctx, answers, a.newestRound+1)
+	}
+	newest := round.SelectNewest(answers.headers)
+	if newest == nil || newest.Number <= a.newestRound {
+		return false
+	}
+	committed, err := a.readCheckpointAt(ctx, newest)
+	return err == nil && committed.Round.Number > a.newestRound
 }
 
 // getAuditableWindow returns the window that every custodian must still have. Its

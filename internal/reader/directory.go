@@ -77,6 +77,9 @@ func (r *Reader) RefreshDirectory(ctx context.Context) (*membership.Directory, e
 // missing, because a node may withhold records or the newest registry.
 func (r *Reader) mergeDirectories(ctx context.Context) (*membership.Directory, error) {
 	directory, err := r.RefreshDirectory(ctx)
+	if cached := r.getCachedDirectory(); cached != nil && errors.Is(err, ErrUnavailable) {
+		return cached, nil // Only the sources of an earlier attempt may be reachable.
+	}
 	for count := 1; err == nil && count < maxDirectorySources; count++ {
 		if count > 1 && len(directory.ListRecords()) >= len(r.getRegistry().ListMembers()) {
 			break

@@ -90,18 +90,26 @@ func (r *Reader) reachesQuarterOfVoters(ctx context.Context) bool {
 // checkNotSealing returns errPartialReach if the newest round is recent, and it or its parent is sealed.
 func (r *Reader) checkNotSealing(ctx context.Context) error {
 	answers, err := r.collectRecentHeaders(ctx)
-	newest := round.SelectNewest(answers.headers)
-	if err != nil || newest == nil {
+	if err != nil || len(answers.headers) == 0 {
 		return err
+	}
+	if r.isNewestSealed(ctx, answers, 1) {
+		return errPartialReach
+	}
+	return context.Cause(ctx)
+}
+
+// isNewestSealed reports whether a node of answers shows that their newest header or its parent is sealed. Rounds before first do not count.
+func (r *Reader) isNewestSealed(ctx context.Context, answers headerAnswers, first round.Number) bool {
+	newest := round.SelectNewest(answers.headers)
+	if newest == nil || newest.Number < first {
+		return false
 	}
 	sources := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool {
 		_, hasAnswered := answers.oldestRounds[node.NodeID]
 		return !hasAnswered
 	})
-	if r.isSealedOrCertified(ctx, sources, newest.ID) || newest.Number > 1 && r.isSealedOrCertified(ctx, sources, newest.GetParentID()) {
-		return errPartialReach
-	}
-	return context.Cause(ctx)
+	return r.isSealedOrCertified(ctx, sources, newest.ID) || newest.Number > first && r.isSealedOrCertified(ctx, sources, newest.GetParentID())
 }
 
 // collectRecentHeaders is collectNewestHeaders, but returns no header unless the newest is recent. The

@@ -1,11 +1,14 @@
 package reader_test
 
 import (
+	"net"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -149,6 +152,12 @@ func TestStaleNodesOfTheSameTermHideNoLostRoundFromAnAudit(t *testing.T) {
 // The voters are out of reach only in the middle of the confirmation, whose last read ends about 10 s after their return.
 // The columns return after that read, and before that of a repeated audit, which starts over a second later.
 func TestPartialOutageDuringTheConfirmationOfALossLosesNoRound(t *testing.T) {
+	for range 4 { // The client asks the nodes in random order, which delays that read in about 1 of 200 audits.
+		auditDuringPartialOutage(t)
+	}
+}
+
+func auditDuringPartialOutage(t *testing.T) {
 	runInVirtualTime(t, 8, func(t *testing.T, n *virtualNetwork) {
 		first := n.commitEntry(round.ID{}, time.Now())
 		// The release time keeps this round recent throughout the audit.
@@ -168,4 +177,85 @@ func TestPartialOutageDuringTheConfirmationOfALossLosesNoRound(t *testing.T) {
 			require.ErrorContains(t, err, "reaches few of its voters")
 		}
 	})
+}
+
+// partitionedSocket sends only to the first reachableCount nodes until endsAt.
+type partitionedSocket struct {
+	net.PacketConn
+	reachableCount int
+	endsAt         time.Time
+}
+
+func (s partitionedSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	if address.(*net.UDPAddr).Port > s.reachableCount && time.Now().Before(s.endsAt) {
+		return len(payload), nil
+	}
+	return s.PacketConn.WriteTo(payload, address)
+}
+
+// auditThroughPartition audits a network that releases a round in each interval, and commits it unless isStalled is set.
+func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.Duration, isStalled bool) (reader.Audit, error) {
+	term := n.GetFirstTerm()
+	term.Nonce = round.NewSealingNonce(1)
+	releaseRound := func(isCommitted bool) {
+		header := n.ReleaseFields(round.HeaderFields{Parent: n.GetNewestRound(), Term: term, ReleasedAt: time.Now()}, nil)
+		if isCommitted {
+			n.StoreCertificate(header)
+			n.counted = append(n.counted, header.ID)
+			proof := n.SignProofInTerm(term, n.counted...)
+			for _, node := range n.Mocks {
+				node.Proof.Store(proof)
+			}
+		}
+	}
+	releaseRound(true)
+	go func() {
+		for ticks := time.Tick(5 * settings.Interval); ; {
+			select {
+			case <-n.t.Context().Done():
+				return
+			case <-ticks:
+				releaseRound(!isStalled)
+			}
+		}
+	}()
+	socket := partitionedSocket{n.sockets.openSocket(), reachableCount, time.Now().Add(outage)}
+	r, err := reader.Open(reader.Options{Network: n.File, Timeout: 10 * time.Second, PacketConn: socket})
+	require.NoError(n.t, err)
+	defer r.Close()
+	return r.Audit(n.t.Context(), reader.AuditOptions{CellCount: 1})
+}
+
+// Four of seven voters can commit, but cannot elect, and nothing that the network does shows the others.
+func TestPartialOutageOfTheAuditorIsNoLackOfElectors(t *testing.T) {
+	runInVirtualTime(t, 7, func(t *testing.T, n *virtualNetwork) {
+		result, err := n.auditThroughPartition(4, 35*time.Second, false)
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "W74", func(t testing.TB) { require.Equal(t, 7, result.Members.Live) })
+	})
+}
+
+func TestPartialOutageOfTheAuditorIsNoLackOfMembers(t *testing.T) {
+	// The three nodes with full custody can seal, but cannot commit.
+	for _, reachableCount := range []int{1, 3} {
+		runAudit := func(outage time.Duration, isStalled bool) (result reader.Audit, err error) {
+			runSynctest(t, func(t *testing.T) {
+				n := &virtualNetwork{t: t, sockets: &memoryNetwork{}}
+				n.Network = readertest.StartNetworkWithSockets(t, n.sockets.openSocket, settings, round.ColumnCount, round.ColumnCount, round.ColumnCount, 8, 8, 8, 8)
+				result, err = n.auditThroughPartition(reachableCount, outage, isStalled)
+			})
+			return result, err
+		}
+		result, err := runAudit(35*time.Second, false)
+		require.NoError(t, err)
+		require.Equal(t, 7, result.Members.Live)
+
+		_, err = runAudit(time.Hour, false)
+		require.ErrorContains(t, err, "too few members answered this client")
+
+		result, err = runAudit(time.Hour, true)
+		require.NoError(t, err)
+		require.Equal(t, reachableCount, result.Members.Live)
+		require.Equal(t, reachableCount == 1, result.Sealing.State == coverage.QuorumLost)
+	}
 }
