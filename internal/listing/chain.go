@@ -64,6 +64,10 @@ func (l *Lister) readChain(ctx context.Context, first round.Number, last round.I
 		next := countedRound{ID: id}
 		if known := variants[id.Number]; len(known) == 1 && known[0].ID == id {
 			next.header = known[0]
+		} else if len(known) == 0 && !hasHash(id) && len(rounds) > 0 && errors.Is(rounds[len(rounds)-1].err, reader.ErrAbsent) {
+			// findHeader sends no request, so the confirmation of the later round covers this one.
+			_, err := l.findHeader(ctx, id, nil)
+			next.err = fmt.Errorf("%w; %w", err, reader.ErrAbsent)
 		} else {
 			next.err = l.Source.ConfirmAbsence(ctx, func() (err error) {
 				next.header, err = l.findHeader(ctx, id, known)

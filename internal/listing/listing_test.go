@@ -134,6 +134,21 @@ func TestLostRoundIsNamedAndSkippedOnlyOnRequest(t *testing.T) {
 	}
 }
 
+// Each confirmation asks the voters, and waits for any that is down.
+func TestRunOfLostHeadersIsConfirmedOnce(t *testing.T) {
+	n := newNetwork(t)
+	n.releaseRound(true, "own")
+	for range 20 {
+		delete(n.headers, n.releaseRound(true, "own").Number)
+	}
+	n.releaseRound(true, "own")
+	lostCount := 0
+	n.lister.OnLost = func(*listing.LostRoundError) { lostCount++ }
+	n.requireListed(1, 22)
+	require.Equal(t, 20, lostCount)
+	require.Equal(t, 1, n.confirmationCount)
+}
+
 func TestUnreadableIndexLeavesNoGapOnceItIsBack(t *testing.T) {
 	n := newNetwork(t)
 	n.releaseRound(true, "own")

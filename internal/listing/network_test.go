@@ -38,6 +38,7 @@ type network struct {
 	isCutOff    bool
 
 	certificateRequestCount       int
+	confirmationCount             int
 	lister                        listing.Lister
 	listedRounds, reportedSkipped []round.Number
 }
@@ -109,6 +110,7 @@ func (n *network) PollCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, e
 func (n *network) ConfirmAbsence(_ context.Context, read func() error) error {
 	err := read()
 	if errors.Is(err, reader.ErrUnavailable) && !n.isCutOff {
+		n.confirmationCount++
 		return errors.Join(err, reader.ErrAbsent)
 	}
 	return err
