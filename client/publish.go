@@ -135,13 +135,18 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 	}
 	published, err := postSource()
 	// During an outage, the publisher's kernel can drop the connection with the reply. The same key gets that reply again.
-	if !errors.Is(err, syscall.ECONNRESET) || errors.Is(err, errSource) {
+	if !isConnectionReset(err) || errors.Is(err, errSource) {
 		return published, err
 	}
 	if published, retryError := postSource(); retryError == nil {
 		return published, nil
 	}
 	return Publication{}, cmp.Or(ctx.Err(), err)
+}
+
+// isConnectionReset includes the errors of a write that follows the reset, or the transport's closing of the socket.
+func isConnectionReset(err error) bool {
+	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed)
 }
 
 func (p Publisher) postData(ctx context.Context, url string, data io.Reader, options SubmitOptions) (published Publication, err error) {

@@ -240,3 +240,15 @@ func TestResetConnectionToTheOnlyURLIsRepeatedOnceWithItsKey(t *testing.T) {
 		require.Equal(t, []string{keys[0], keys[0]}, keys)
 	}
 }
+
+func TestWriteAfterAResetIsRepeatedToo(t *testing.T) {
+	for _, failure := range []error{syscall.EPIPE, net.ErrClosed} {
+		uploadCount := 0
+		require.NoError(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+			if uploadCount++; uploadCount == 1 {
+				return 0, "", &net.OpError{Op: "write", Err: failure}
+			}
+			return answerAsActive(request, 1)
+		}))
+	}
+}

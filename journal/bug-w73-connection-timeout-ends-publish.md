@@ -6,7 +6,7 @@
 
 **Fix.** The default is `http.DefaultClient` again, and each request sets the socket options on the connection that it gets. With one URL the timeout is a sixth longer than `FailoverTimeout`. Sending again was rejected, because a pipe cannot be read twice.
 
-**A second cause.** Another model tester still lost the reply after outages of 55 to 57 s. The publisher had closed the idle socket, and its kernel dropped it before the next retransmission. After a reset, seekable data is now sent once more with the same key (`TestResetConnectionToTheOnlyURLIsRepeatedOnceWithItsKey`). A pipe to one URL still gets the error.
+**A second cause.** Another model tester still lost the reply after outages of 55 to 57 s. The publisher had closed the idle socket, and its kernel dropped it before the next retransmission. After a reset, seekable data is now sent once more with the same key (`TestResetConnectionToTheOnlyURLIsRepeatedOnceWithItsKey`). A reset during the upload can also show as `EPIPE` or a closed socket (`TestWriteAfterAResetIsRepeatedToo`). A pipe to one URL still gets the error.
 
 **A third cause.** The minute counted from the last answered probe, up to 10 s before the outage, so one of 59 s ended the call. It now counts from the first unanswered probe (`TestOutageShorterThanTheTimeoutLosesNoReply`). A paused publisher therefore ends a call after 65 to 75 s.
 
