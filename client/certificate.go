@@ -76,8 +76,8 @@ func VerifyCertificates(networkPath string, document []byte) (Certification, err
 func (c *Client) VerifyCertificates(ctx context.Context, document []byte) (Certification, error) {
 	failure := c.reader.RequireConfiguration(ctx)
 	result, err := verifyDocument(c.reader.GetNetwork(), document)
-	// A node may have supplied a revocation before the failure.
-	if failure != nil && !errors.Is(err, round.ErrRevokedKey) {
+	// A node may have supplied a revocation or another update before the failure.
+	if failure != nil && !errors.Is(err, round.ErrRevokedKey) && !errors.Is(err, network.ErrConflictingUpdate) {
 		return Certification{}, failure
 	}
 	return result, err

@@ -12,7 +12,7 @@ Asking half of the voters was rejected on paper: it takes 128 handshakes for eac
 
 **Fix, for `verify`.** The reproducer gave `verify` an old network file on a machine that could reach the members, and it never asked them. It now runs the same check, and works offline if no member answers within 5 s or with `--offline`. `Client.VerifyCertificates` is that check for Go programs; the function `VerifyCertificates` still contacts no node. This costs `verify` the directory and the handshakes, or 5 s without a network. The reproducer now passes unchanged.
 
-**A slow link.** A model tester's `verify` accepted a revoked document at 0.3 Mbit/s, because the directory of 6,000 members took over 5 s, and the fallback discarded what the nodes had supplied. It now first asks the members of a 30 kB sample of records, and keeps a revocation that arrived before a timeout. It also prints its note if the directory arrived but nobody answered the poll. This costs a second poll. `TestHintedMembersRevealARevocationWithoutTheDirectory` and the test of `verify` cover it.
+**A slow link.** A model tester's `verify` accepted a revoked document at 0.3 Mbit/s, because the directory of 6,000 members took over 5 s, and the fallback discarded what the nodes had supplied. It now first asks the members of a 30 kB sample of records, and keeps a revocation that arrived before a timeout. It also prints its note if the directory arrived but nobody answered the poll. Without the directory, the note is left out only if three nodes answered, because a lone wiped node answers too. This costs a second poll. `TestHintedMembersRevealARevocationWithoutTheDirectory` and the test of `verify` cover it.
 
 **What stays open.** Without a network, `verify` has only the network file and the document. With an old file, its input is byte for byte what it would be had the key never leaked, so no program can refuse the one and accept the other. The same holds for a client that reaches only stale nodes or the thief's. Both need the current `updates.bin`. An expiry date for network files would not help either: it refuses honest offline verifiers, and leaves the thief the time until then.
 

@@ -143,6 +143,9 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 		require.Contains(t, stderr, expectedMessage)
 	}
 	requireVerdict(0, "")
+	n.Mocks[0].SetFault(readertest.FaultNoRegistry) // A wiped node has no registry, and no update either.
+	requireVerdict(0, "no member could be asked")
+	n.Mocks[0].SetFault(readertest.FaultNone)
 
 	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{PublisherKey: identity.GetPublicKey(n.Nodes[0].PrivateKey), HasBase: true})
 	require.NoError(t, err)

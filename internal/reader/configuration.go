@@ -29,8 +29,7 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if _, err := r.GetDirectory(ctx); err != nil {
 		return err
 	}
-	isAnswered := r.pollUpdates(ctx)
-	if ctx.Err() == nil && isAnswered {
+	if answerCount := r.pollUpdates(ctx); ctx.Err() == nil && answerCount > 0 {
 		r.confirmedAt.Store(new(r.scheduler.getTime()))
 	}
 	return context.Cause(ctx)
@@ -44,7 +43,7 @@ func (r *Reader) RequireConfiguration(ctx context.Context) error {
 		if err := r.downloadFromAny(ctx, nil, r.downloadHints); err != nil {
 			return err
 		}
-		isAnswered = r.pollUpdates(ctx)
+		isAnswered = r.pollUpdates(ctx) >= newestQuorum // A wiped node also answers, but knows no others.
 	}
 	err := r.ConfirmConfiguration(ctx)
 	switch {
@@ -61,8 +60,8 @@ func (r *Reader) isConfigurationConfirmed() bool {
 	return last != nil && r.scheduler.getTime().Sub(*last) < confirmationLifetime
 }
 
-// pollUpdates adopts the updates of a random sample of the known nodes, and reports whether any answered.
-func (r *Reader) pollUpdates(ctx context.Context) bool {
+// pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
+func (r *Reader) pollUpdates(ctx context.Context) int {
 	nodes := r.listKnownNodes()
 	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
@@ -87,7 +86,7 @@ func (r *Reader) pollUpdates(ctx context.Context) bool {
 		}
 		return nil
 	})
-	return answerCount.Load() > 0
+	return int(answerCount.Load())
 }
 
 // readUpdatesFrom returns once GetNetwork has every update of node.
