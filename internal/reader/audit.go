@@ -216,6 +216,11 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if newest, a.currentNodes = r.findCurrentNodes(ctx, newest); newest != nil {
 		a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, newest.ReleasedAt.Sub(r.scheduler.getTime()))
 	}
+	if newest == nil {
+		if err := r.checkNothingCommitted(ctx); err != nil {
+			return Audit{}, err
+		}
+	}
 	committees, err := r.readCommitteesAt(ctx, newest)
 	if a.committed = r.getCheckpoint(); err == nil && newest != nil {
 		err = a.selectRounds(ctx, newest)
@@ -279,6 +284,23 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 		return Audit{}, errMembersMissed
 	}
 	return result, context.Cause(ctx)
+}
+
+// checkNothingCommitted is for a caller that has found no header. A node that has lost its log still has its checkpoint.
+func (r *Reader) checkNothingCommitted(ctx context.Context) error {
+	nodes := r.listKnownNodes()
+	order := r.scheduler.newRandom().Perm(len(nodes))
+	err := r.RunConcurrently(ctx, min(len(nodes), currentSampleCount), currentSampleCount, func(_ context.Context, index int) error {
+		_, _ = r.readProofFrom(nodes[order[index]]) // The audit reports a node that fails.
+		return nil
+	})
+	committed := r.getProof().GetCheckpoint()
+	if err != nil || committed == nil || committed.Round.Number == 0 {
+		return err
+	}
+	// The first round may have been committed meanwhile, which the next attempt finds.
+	return fmt.Errorf("%w: %w: rounds up to %d are committed, but no node that answered has a header, so they cannot be recovered",
+		errIncompleteSearch, ErrUnavailable, committed.Round.Number)
 }
 
 // refutesMargins reports whether the network seals or commits a round after newestRound, although margins

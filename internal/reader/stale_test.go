@@ -259,3 +259,30 @@ func TestPartialOutageOfTheAuditorIsNoLackOfMembers(t *testing.T) {
 		require.Equal(t, reachableCount == 1, result.Sealing.State == coverage.QuorumLost)
 	}
 }
+
+func TestAuditFailsIfACheckpointOutlivesEveryHeader(t *testing.T) {
+	runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
+		_, err := n.openReader(4).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+		require.NoError(t, err)
+		n.hideRound(n.commitEntry(round.ID{}, time.Now()), 0, 1, 2, 3)
+		_, err = n.openReader(4).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+		require.ErrorContains(t, err, "rounds up to 1 are committed")
+	})
+}
+
+// Each reply arrives within the timeout, but the registry and the records together do not.
+func TestDirectoryDownloadThatProgressesOutlastsTheTimeout(t *testing.T) {
+	runInVirtualTime(t, 1, func(t *testing.T, n *virtualNetwork) {
+		n.Mocks[0].ReplyDelay.Store(int64(600 * time.Millisecond))
+		downloadDirectory := func(timeout time.Duration) error {
+			r, err := reader.Open(reader.Options{Network: n.File, Timeout: timeout, PacketConn: n.sockets.openSocket()})
+			require.NoError(t, err)
+			defer r.Close()
+			_, err = r.GetDirectory(t.Context())
+			return err
+		}
+		require.NoError(t, downloadDirectory(time.Minute))
+		err := downloadDirectory(time.Second)
+		knownbug.ExpectFailure(t, "P40", func(t testing.TB) { require.NoError(t, err) })
+	})
+}
