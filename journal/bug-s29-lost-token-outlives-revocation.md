@@ -18,4 +18,4 @@ The first token still works if the publishers' clocks reverse the two creations,
 
 ## Test
 
-`TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName` fails without the fix. `TestReplacementFromAPublisherWithAnEarlierClockStaysValid` covers the other side.
+`TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName` fails without the fix. `TestReplacementFromAPublisherWithAnEarlierClockStaysValid` covers the other side. `TestRevocationOfANameDoesNotDependOnThePublishersClocks` passes with a clock that is 1 minute behind, and is expected to fail with 10 minutes.

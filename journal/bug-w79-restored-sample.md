@@ -14,4 +14,4 @@ The flag cannot mean that the sender's own record check has ended, because in a 
 **Limit.** A record that is on no reachable disk cannot be recovered. A wrong confirmation now needs the restored and isolated nodes to be most of the largest sample, which in a network of up to 128 is most members, or most of nine small samples at once.
 With 17 of 98 restored, the hypergeometric chance for one sample of 15 is below 0.001.
 
-**Test.** `TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample` failed before the fix, and so did the seed.
+**Test.** `TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample` failed before the fix, and so did the seed. `TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease` is expected to fail: peers that run 81e0f60 send no flag, so their replies still end the check.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -160,6 +161,40 @@ func TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The successor's clock is behind by clockLag. A lag of 10 minutes dates the second token before the first.
+func TestRevocationOfANameDoesNotDependOnThePublishersClocks(t *testing.T) {
+	checkFirstToken := func(clockLag time.Duration) (err error) {
+		runOnHost(t, func(t *testing.T, former *host) {
+			former.startPublisher()
+			former.createToken("rollup")
+			for _, header := range former.network.listHeaders() {
+				former.network.unreadable.Store(header.Number, true)
+			}
+			time.Sleep(time.Second)
+			former.stop()
+			h := former.newSuccessor()
+			h.options.Now = func() time.Time { return time.Now().Add(-clockLag) }
+			h.startPublisher()
+			time.Sleep(publishing.LossTimeout + 2*interval)
+			require.NoError(t, h.changeToken(tokens.Change{Name: "rollup", Hash: tokens.HashSecret("second")}))
+			require.NoError(t, h.changeToken(tokens.Change{Name: "rollup"}))
+			h.network.unreadable.Clear()
+			time.Sleep(publishing.LossTimeout + 2*interval)
+			require.ErrorIs(t, h.checkToken("second"), tokens.ErrRevoked)
+			if err = h.checkToken("rollup"); err != nil {
+				require.ErrorIs(t, err, tokens.ErrRevoked)
+				return
+			}
+			require.NoError(t, h.changeToken(tokens.Change{Name: "rollup"}))
+			require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
+		})
+		return err
+	}
+	require.ErrorIs(t, checkFirstToken(time.Minute), tokens.ErrRevoked)
+	err := checkFirstToken(10 * time.Minute)
+	knownbug.ExpectFailure(t, "S29", func(t testing.TB) { require.ErrorIs(t, err, tokens.ErrRevoked) })
 }
 
 func TestReplacementFromAPublisherWithAnEarlierClockStaysValid(t *testing.T) {

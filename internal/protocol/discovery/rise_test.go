@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -118,10 +119,11 @@ func TestDiskFromTheMiddleOfARiseShowsNoSmallerSetAsConfirmed(t *testing.T) {
 	c.waitUntil("the confirmation", func() bool { return !n.service.GetStatus().IsCustodyUnconfirmed })
 }
 
-// The node and 8 of the 15 members of its smallest sample return from old disks, while the other 51 are down.
-func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
-	c := startCluster(t, 60, 3)
-	n, others := c.nodes[59], slices.Clone(c.nodes[:59])
+// restoreSmallestSample raises n's custody to 24 groups. Then n and 8 of the 15 members of its smallest sample run
+// for a minute from disks that predate the rise. The other 51 members are down, and are returned as stopped.
+func (n *testNode) restoreSmallestSample(t *testing.T) (stopped []*testNode) {
+	c := n.cluster
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == n })
 	getPrefix := func(node *testNode) uint64 { return binary.BigEndian.Uint64(node.config.NodeID[:]) }
 	multiplier := getPrefix(n) | 1
 	slices.SortFunc(others, func(a, b *testNode) int { return cmp.Compare(getPrefix(a)*multiplier, getPrefix(b)*multiplier) })
@@ -137,7 +139,32 @@ func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
 		node.restartWithDisk(disks[node])
 	}
 	c.runFor(time.Minute)
+	return others[8:]
+}
+
+func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n := c.nodes[59]
+	stopped := n.restoreSmallestSample(t)
 	require.True(t, n.context.IsCustodyUnconfirmed)
-	startNodes(others[8:]...)
+	startNodes(stopped...)
+	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
+}
+
+// The peers omit the summary fields that 81e0f60 lacks for a rise and a record check.
+func TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n := c.nodes[59]
+	c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+		if summary, isSummary := message.(*wire.DirectorySummary); isSummary && sender != n {
+			summary.StoredGroupCount, summary.IsDirectoryUnchecked, summary.IsRecordUnconfirmed = nil, false, false
+		}
+		return message
+	}
+	stopped := n.restoreSmallestSample(t)
+	knownbug.ExpectFailure(t, "W79", func(t testing.TB) {
+		require.True(t, n.context.IsCustodyUnconfirmed || n.getPromisedCount() == 24, "the node confirmed %d groups", n.getPromisedCount())
+	})
+	startNodes(stopped...)
 	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }
