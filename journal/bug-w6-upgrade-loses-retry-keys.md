@@ -22,12 +22,12 @@ The old rounds' indexes have each submission's digest. A submission with a calle
 
 ## Revocations before the former leader is upgraded
 
-0c6ec55 wrote a revocation only to its disk and to standbys of its own version, so the new leader cannot tell whether one is missing. A publisher with a table of 0c6ec55 now answers customers' tokens with 503 until the publisher of that release's last round reports that the chain has its revocations, or leaves the registry. The wait is stored with the table, and `status` shows it as `former_leader_awaited`. Operators' tokens keep working. The documented order, former leader first, has no wait.
+0c6ec55 wrote a revocation only to its disk and to standbys of its own version, so the new leader cannot tell whether one is missing. Every other publisher now answers customers' tokens with 503 until the publisher of that release's last round reports that the chain has its revocations, or leaves the registry. The wait is stored with the table and in every record, so a publisher with an empty disk inherits it, and `status` shows it as `former_leader_awaited`. Operators' tokens keep working. The documented order, former leader first, has no wait.
 
 ## What remains
 
-If the former leader's disk is gone, so are its last revocations, and the operator must repeat them. A publisher that had no table of 0c6ec55, or first starts more than an hour of rounds after the upgrade, does not wait. It has only the tokens of the chain, which an earlier leader wrote there while it waited. `TestWipedPublisherWaitsForTheFormerLeader` is expected to fail.
+If the former leader's disk is gone, or the operator removes it from the registry without starting it, so are its last revocations, and the operator must repeat them. No fix is possible: no other node has them, and 0c6ec55 confirmed them without a second copy.
 
 ## Test
 
-`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas`, `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded` and `TestCustomersTokensWaitForTheFormerLeader` fail without the fixes. The last replaces an expected failure that required 401, which the new leader cannot know.
+`TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas`, `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded`, `TestWipedPublisherWaitsForTheFormerLeader`, `TestPublisherWithoutATableWaitsForTheFormerLeader` and `TestCustomersTokensWaitForTheFormerLeader` fail without the fixes. The last replaces an expected failure that required 401, which the new leader cannot know.

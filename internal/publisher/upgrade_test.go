@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -55,16 +54,61 @@ func (h *host) prepareUpgradedStandby(token tokens.Token) *host {
 }
 
 func TestWipedPublisherWaitsForTheFormerLeader(t *testing.T) {
-	var err error
-	runOnHost(t, func(_ *testing.T, former *host) {
-		h := former.prepareUpgradedStandby(tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")})
-		h.startWithStandby("")
-		h.stop()
-		h = h.newSuccessor()
-		h.startWithStandby("")
-		err = h.checkToken("rollup")
+	// After the longer delay, no scan reaches the rounds of 0c6ec55.
+	for _, delay := range []time.Duration{0, 2 * publishing.RetryWindow} {
+		runOnHost(t, func(t *testing.T, former *host) {
+			h := former.prepareUpgradedStandby(tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")})
+			checkAtWipedPublisher := func() error {
+				h.stop()
+				h = h.newSuccessor()
+				h.startWithStandby(generatedSecret)
+				return h.checkToken("rollup")
+			}
+			h.startWithStandby(generatedSecret)
+			time.Sleep(delay)
+			require.ErrorIs(t, checkAtWipedPublisher(), publishing.ErrNotReady)
+			h.injectEvent(core.MessageReceived{Peer: former.config.NodeID, Message: &wire.UnwrittenRecords{
+				HasWrittenRevocations: true, AppliedTerm: h.network.getCheckpoint().Term.Encode(),
+			}})
+			time.Sleep(4 * interval)
+			rowCounts := h.network.listRowCounts()
+			require.Equal(t, []int{0, 0}, rowCounts[len(rowCounts)-2:])
+			require.NoError(t, checkAtWipedPublisher())
+		})
+	}
+}
+
+func TestPublisherWithoutATableWaitsForTheFormerLeader(t *testing.T) {
+	runOnHost(t, func(t *testing.T, former *host) {
+		standby := former.prepareUpgradedStandby(tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")})
+		standby.stop()
+		for _, h := range []*host{standby.newSuccessor(), standby} {
+			h.startWithStandby("")
+			require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
+			h.stop()
+		}
 	})
-	knownbug.ExpectFailure(t, "W6", func(t testing.TB) { require.ErrorIs(t, err, publishing.ErrNotReady) })
+}
+
+func TestFormerLeaderIsNotAwaitedOnceItHasCommittedItsTable(t *testing.T) {
+	// One round holds only a part of the larger table.
+	for tokenCount, expected := range map[int]error{2: nil, tokens.MaxTokenCount: publishing.ErrNotReady} {
+		runOnHost(t, func(t *testing.T, former *host) {
+			h := former.prepareUpgradedStandby(tokens.Token{Name: "0", Hash: tokens.HashSecret("0")})
+			former.storeTokens(tokenCount)
+			former.startPublisher()
+			for committed := former.network.getCheckpoint(); committed.Round.Number < committed.FirstSealedRound; {
+				time.Sleep(time.Second)
+				committed = former.network.getCheckpoint()
+			}
+			former.stop()
+			for range 2 {
+				h.startWithStandby("")
+				require.ErrorIs(t, h.checkToken("1"), expected)
+				require.ErrorIs(t, h.checkToken("0"), tokens.ErrRevoked)
+			}
+		})
+	}
 }
 
 // The new leader has the same inputs whether or not the former one has revoked the token.

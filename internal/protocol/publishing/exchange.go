@@ -47,7 +47,7 @@ func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.Unwrit
 	}
 	if awaited, _ := p.tokens.GetAwaitedPublisher(); awaited == sender && message.HasWrittenRevocations &&
 		p.follower.isCurrent(round.DecodeTerm(message.AppliedTerm)) {
-		p.tokens.SetAwaitedPublisher(identity.NodeID{})
+		p.tokens.ClearAwaitedPublisher()
 	}
 }
 

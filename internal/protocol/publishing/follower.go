@@ -128,9 +128,7 @@ func (f *follower) reconcileTables() {
 
 func (f *follower) applyTokens(scan *chainScan) {
 	newest, scanned := &countedRound{}, tokens.Table{}
-	if f.tokens.IsFromBeforeRecords() {
-		f.tokens.SetAwaitedPublisher(scan.findFormerLeader())
-	}
+	f.tokens.AwaitFormerLeader(scan.findFormerLeader())
 	for _, counted := range slices.Backward(scan.rounds) {
 		added := tokens.DecodeEntries(counted.record.GetTokens())
 		scanned = append(scanned, added...)
@@ -138,6 +136,9 @@ func (f *follower) applyTokens(scan *chainScan) {
 		if counted.isRead {
 			newest = counted
 		}
+	}
+	if newest.isRead && newest.id.Number >= scan.target.FirstSealedRound {
+		f.tokens.ApplyAwaitedPublisher(newest.id.Number, newest.record)
 	}
 	// The operator checks only the table of the publisher that continues the chain, and a revocation covers only that.
 	stored := f.tokens.GetPosition()

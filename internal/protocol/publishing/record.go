@@ -47,11 +47,12 @@ func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedByt
 		entryCount++
 	}
 	usedBytes := d.dataBytes + d.entryBytes
-	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes
+	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes - tables.tokens.GetAwaitedBytes()
 	packed, firstRound := tables.tokens.PackTokens(number, freeBytes)
 	record.InheritedKeys = tables.queue.retries.inherited.packKeys(number, freeBytes-packed.GetEncodedBytes())
-	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 {
-		record.Tokens, record.FirstTokenRound = packed.EncodeEntries(), firstRound
+	awaited, isAwaitedChanged := tables.tokens.EncodeAwaitedPublisher(packed)
+	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 || isAwaitedChanged {
+		record.Tokens, record.FirstTokenRound, record.AwaitedPublisher = packed.EncodeEntries(), firstRound, awaited
 		record.RevokedCount = uint32(tables.tokens.CountRevoked())
 	}
 	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.

@@ -55,6 +55,8 @@ type TableChanged struct {
 type packedRound struct {
 	number round.Number
 	tokens Table
+	// awaitedPublisher is the result of Keeper.getAwaitedAfter.
+	awaitedPublisher identity.NodeID
 }
 
 // Keeper holds a publisher's table, and chooses the tokens for each round.
@@ -73,6 +75,8 @@ type Keeper struct {
 	outdated map[round.Hash]bool
 	packed   []packedRound
 	requests []*request
+	// writtenAwaitedPublisher is the publisher that the newest counted record awaits, or zero.
+	writtenAwaitedPublisher identity.NodeID
 
 	getRegistry func() *membership.Registry
 	// operator is the content of this publisher's token file, or zero.
@@ -141,8 +145,10 @@ func (k *Keeper) FindToken(credential Credential) (Token, error) {
 	return token, nil
 }
 
-// IsEmpty reports whether there is no token, not even in an undecided round.
-func (k *Keeper) IsEmpty() bool { return len(k.table) == 0 && len(k.packed) == 0 }
+// IsEmpty reports whether there is no token, not even in an undecided round or on an awaited publisher's disk.
+func (k *Keeper) IsEmpty() bool {
+	return len(k.table) == 0 && len(k.packed) == 0 && k.GetAwaitedBytes() == 0
+}
 
 func (k *Keeper) getQuarterWindow() uint64 {
 	return max(1, k.context.Config.RetentionRounds/4)
@@ -205,7 +211,7 @@ func (k *Keeper) removePacked(tokens Table) Table {
 // GetReservedBytes returns how much of round number must be left to PackTokens.
 func (k *Keeper) GetReservedBytes(number round.Number) int {
 	limit := max(ReservedBytes, k.table.GetEncodedBytes()/int(k.getQuarterWindow()))
-	return min(limit, k.listDue(number).GetEncodedBytes())
+	return min(limit, k.GetAwaitedBytes()+k.listDue(number).GetEncodedBytes())
 }
 
 // PackTokens returns up to maxBytes of tokens for round number, and its
@@ -216,8 +222,8 @@ func (k *Keeper) PackTokens(number round.Number, maxBytes int) (packed Table, fi
 			packed = append(packed, token)
 		}
 	}
-	if len(packed) > 0 {
-		k.packed = append(k.packed, packedRound{number, packed})
+	if awaited := k.getAwaitedAfter(packed); len(packed) > 0 || cmp.Or(awaited, k.writtenAwaitedPublisher) != (identity.NodeID{}) {
+		k.packed = append(k.packed, packedRound{number, packed, awaited})
 	}
 	if len(k.packed) > 0 {
 		firstRound = k.packed[0].number
@@ -241,6 +247,9 @@ func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) 
 		k.packed = k.packed[1:]
 		if countsRound(decided.number) {
 			k.AddRound(decided.number, decided.tokens)
+			if k.writtenAwaitedPublisher = decided.awaitedPublisher; decided.awaitedPublisher == (identity.NodeID{}) {
+				k.ClearAwaitedPublisher()
+			}
 		}
 	}
 	k.finishRequests(last)
@@ -285,7 +294,6 @@ func (k *Keeper) StoreTable(committed *checkpoint.Checkpoint) {
 	if committed.IsAfter(k.stored.Term, k.stored.Round.Number) {
 		k.stored.Term, k.stored.Round = committed.Term, committed.Round
 	}
-	k.stored.AwaitedPublisher, _ = k.GetAwaitedPublisher()
 	list := &wire.TokenList{
 		Entries: k.table.EncodeEntries(), Round: k.stored.CompleteRound, CheckpointTerm: k.stored.Term.Encode(),
 		CheckpointRound: k.stored.Round.Number, CheckpointHeaderHash: slices.Clone(k.stored.Round.Hash[:]),

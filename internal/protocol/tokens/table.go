@@ -84,7 +84,7 @@ type Position struct {
 	// Term and Round are those of the newest checkpoint whose changes the table may have. Earlier releases stored neither.
 	Term  round.Term
 	Round round.ID
-	// AwaitedPublisher is the argument of Keeper.SetAwaitedPublisher.
+	// AwaitedPublisher is zero, or the node whose disk may have changes that the chain lacks. It may be this node.
 	AwaitedPublisher identity.NodeID
 }
 
