@@ -81,6 +81,9 @@ func (d *Disk) WriteState(key string, value []byte) error {
 	return d.runStateWrite(key, func() error { return d.states.writeValue(key, value) })
 }
 
+// IsDiskFull reports whether a write to a Store failed with err for lack of space.
+func IsDiskFull(err error) bool { return vfs.IsDiskFull(err) }
+
 // WriteStateWithID implements Store.
 func (d *Disk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
 	valueBytes, reservePath := 0, filepath.Join(d.states.path, key+reserveSuffix)

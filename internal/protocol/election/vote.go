@@ -7,7 +7,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -92,7 +91,7 @@ func writeVote(target store.Store, written vote) error {
 
 // writeSnapshot ignores a full disk, on which a node must still vote so that rounds can be pruned.
 func writeSnapshot(target store.Store, snapshot []byte) error {
-	if err := target.WriteState(snapshotKey, snapshot); !vfs.IsDiskFull(err) {
+	if err := target.WriteState(snapshotKey, snapshot); !store.IsDiskFull(err) {
 		return err
 	}
 	return nil
