@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
@@ -121,8 +120,32 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if r.Cluster == nil {
 		return nil
 	}
-	unix.Sync() // A host of a cluster may really lose power.
+	// A host of a cluster may really lose power.
+	if err := syncTree(r.Directory); err != nil {
+		return err
+	}
 	return vfs.WriteFile(vfs.OS, filepath.Join(r.Directory, markerFileName), []byte(r.describeRun()))
+}
+
+// syncTree makes the files under directory durable. Unlike sync(2), it does not
+// wait for the writes of other programs.
+func syncTree(directory string) error {
+	var group errgroup.Group
+	group.SetLimit(diskConcurrency)
+	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() && !entry.Type().IsRegular() {
+			return err
+		}
+		group.Go(func() error {
+			file, err := os.Open(filepath.Join(directory, path))
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Sync(), file.Close())
+		})
+		return nil
+	})
+	return errors.Join(err, group.Wait(), vfs.OS.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
 }
 
 func (r *run) writeNetwork() error {
