@@ -9,7 +9,9 @@
 | `TestEmptyBaseResumesPublishingAfterAllStoresAreWiped` waited for a launch confirmation, once in about 30 runs. | Not proven. A member without a seat gives the same wait, by design, and a member gets no seat if its record has not spread before the replacement. 28 runs that varied the publishers' start did not fail. | It waits for all records, and requires seven seats. |
 | `TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards` counted 1 missing column instead of 88, once. | By its duration it failed at its first check. The count is 1 until backfill has scanned the segment, which can end after `store_failure` appears. | It waits for the full count, and then requires it for as long as before. |
 | `TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable` saw round 1 as the latest, once. | Not proven, and 496 further runs passed. After a change of the term, the store can have the newest header outside its log, so a latest round shows no reuse. | It requires that the newest header was released before the restart. |
-| Two tests of `colonnade-lab host` missed their start, in the same run. | Writing two preloaded rounds took 53 s in both, while other programs used the disk. | None. |
+| Two tests of `colonnade-lab host` missed their start, in the same run. | Their preparation took 53 s while other programs used the disk, and a resumed host took 24 s in a later run. It ended with `sync(2)`, which waits for every program's writes. That call was not timed. | The host syncs only its own directory. The tests are unchanged. |
+| `TestCustomerAcrossAPausedLeader` had one member that never accepted a round, on a saturated machine. | The history shows that the leader was paused with about ten columns of that round sent, so nobody could accept it before the leader resumed. The member left the network 1.3 s before the first acceptance. The checker found no violation. | The test expects exactly the members that left before any node accepted. |
+| The tests of `internal/lab/simulator` exceeded Go's timeout for a package, at a load average of 170. | The long tests of the package add up. Those still running had just started. | `.ci/run` allows a package 20 minutes when it runs the long tests. |
 
 **On 2 cores**, `e2e` exceeded Go's timeout of 10 minutes, and later `go test ./...` took 25 minutes. More slow tests now need `COLONNADE_LONG_TESTS`, and so does the race step of `.ci/run`.
 That script sets the variable from 4 cores on, where it runs everything as before. A plain `go test ./...` covers less.
