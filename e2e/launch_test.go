@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -68,7 +68,7 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 		require.ErrorContains(t, err, expectedMessage)
 	}
 
-	requireSuccess(t, append(launch, staleFile)...)
+	require.NoError(t, publisher.GetClient().ConfirmLaunch(t.Context(), 1, 0)) // Unlike the command, the route signs no update.
 	published := n.requirePublication(1000)
 	const warning = "sending configuration 2 gives up"
 	requireFailure(t, warning, "registry", "send", "--network", n.operatorFile)
@@ -89,17 +89,34 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	publisher, returning := n.Nodes[0], n.Nodes[7]
 	devnettest.WaitUntil(t, "the returning node has the rotation", func() bool { return waitForStatus(t, returning).ConfigurationVersion == 2 })
 	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
-	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.NetworkFile)
+	backupFile := filepath.Join(t.TempDir(), network.FileName)
+	for _, name := range []string{network.FileName, network.RegistryKeyFileName, network.RegistryFileName} {
+		copyFile(t, getSiblingPath(n.NetworkFile, name), getSiblingPath(backupFile, name))
+	}
+	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", backupFile)
 	published := n.requirePublication(1001)
-	fetch := []string{"fetch", published.String(), "--network", n.clientFile, "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output")}
-	requireSuccess(t, fetch...)
+	fetch := []string{"fetch", published.String(), "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output"), "--network"}
+	requireSuccess(t, append(fetch, n.clientFile)...)
 
 	n.startNode(returning, executable)
-	for _, described := range n.Nodes[:8] {
-		devnettest.WaitUntil(t, described.Name+" has the rotation", func() bool { return waitForStatus(t, described).ConfigurationVersion == 2 })
-	}
-	result := runCommand(t, fetch...)
-	knownbug.ExpectFailure(t, "L27", func(t testing.TB) { require.Zero(t, result.exitCode, result.stderr) })
+	devnettest.WaitUntil(t, "the returning node reports a conflict", func() bool {
+		require.NotEqualValues(t, 2, waitForStatus(t, publisher).ConfigurationVersion, "the rotation has spread")
+		return slices.ContainsFunc(waitForStatus(t, returning).Problems, func(problem health.Problem) bool { return problem.Code == "configuration_conflict" })
+	})
+	requireSuccess(t, append(fetch, backupFile)...)
+
+	// Until this repair, a client without updates can adopt the rotation from the returning node.
+	n.stopNode(returning, syscall.SIGTERM)
+	require.NoError(t, os.RemoveAll(filepath.Join(returning.DataDirectory, node.StoreDirectoryName)))
+	copyFile(t, getSiblingPath(backupFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
+	n.startNode(returning, executable)
+	later := n.requirePublication(1002)
+	devnettest.WaitUntil(t, "the returning node follows the launched chain", func() bool {
+		status := waitForStatus(t, returning)
+		return status.ConfigurationVersion == 1 && status.LatestRound >= later.Round.Number
+	})
+	requireSuccess(t, append(fetch, n.clientFile)...)
+	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile), published.String())
 }
 
 func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {

@@ -11,12 +11,22 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 
 **Cost.** Such a restore needs one more command.
 
-**Still open.** If the operator's directory is as old as the nodes' backups, the launch succeeds. A node that later starts with the rotation spreads it, which makes the rounds since the launch invalid. No rule prevents that:
+**An old operator directory.** If the directory was as old as the nodes' backups, the launch succeeded. A node that later started with the rotation spread it, which made the rounds since the launch invalid. Three rules were rejected by reasoning:
 
 1. The launch cannot refuse. Every running node and the operator's directory have the same bytes as in a network that never rotated its key, and that network must be able to launch. The command names the silent voters, and asks.
 2. The nodes cannot refuse the rotation. They see committed rounds of the old key after its base, which is also what they see after `--base-round` against a thief. Whoever has the old key could otherwise prevent every rotation.
 3. A flag that marks a base as automatic would tell those two cases apart at the nodes, but would not keep the rounds. A client with the newer `updates.bin` rejects them offline, and must, because after the restore a thief of the old key can produce the same rounds and certificates.
 
-**Left to try.** A second model found a rule that this list omits. If the launch signed an update of its own, the lost rotation would conflict with it instead of spreading, and only the registry key could cause that. In one run on real processes with `network update --max-blobs` after the launch, only the returning node had the rotation, it reported `configuration_conflict`, and 9 of 10 fetches of a later round succeeded. The launch would then need the registry key. That is not built.
+**Second fix.** A second model proposed that the launch sign an update of its own. It now does, and waits until the publisher has stored it before it confirms. The lost rotation then conflicts with that update instead of spreading, and only the registry key can cause that.
 
-**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` is expected to fail.
+- The update has a nonce. Otherwise a second launch from the same backup would sign the first one's update again, and a rotation after that one would apply.
+- Signing after the launch would leave the first rounds unprotected, and all of them if the command is interrupted.
+- A new configuration restarts the terms' counter, by which nodes recognize a launch. `HasLaunchSince` now looks across configurations.
+- An active publisher that only readmits voters gets no update, because it may lack the quorum for another election.
+
+**Cost of that fix.** The launch needs the registry key and a bootstrap node. After a later restore to before it, `network update` must send that update again. Two launches from one backup of the operator's directory conflict.
+
+**Limits.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it: a client without updates that asks it first adopts the rotation, and refuses the new rounds.
+By reading, its rounds can also supersede the new ones if two or more updates without a key rotation were lost, and the operator signs as many again before the repair. A term names its configuration by number, and naming it by hash would change the header that released clients verify.
+
+**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchIsRecognizedAcrossConfigurations` without the change of `HasLaunchSince`.

@@ -14,6 +14,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/cli"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/registrar"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const launchTimeout, launchPollInterval = time.Minute, 200 * time.Millisecond
@@ -21,6 +23,7 @@ const launchTimeout, launchPollInterval = time.Minute, 200 * time.Millisecond
 type launchFlags struct {
 	publisher   api.Client
 	networkPath string
+	keyPath     string
 	isConfirmed bool
 }
 
@@ -30,11 +33,13 @@ func newNetworkLaunchCommand() *cobra.Command {
 		Use:   "launch --network PATH --api URL --token-file PATH",
 		Short: "Let a publisher start although the voters cannot rule out newer rounds",
 		Long: "Let a publisher start a new network while registered voters are absent, or continue after most voters were wiped, restored or moved. " +
-			"Rounds that only absent nodes know are given up, so the command shows what is missing and asks first. It applies to one election.",
+			"Rounds that only absent nodes know are given up, so the command shows what is missing and asks first. It applies to one election, " +
+			"and signs a configuration update, so that no key rotation that a restore has lost can revoke the new rounds.",
 		Args: cobra.NoArgs, RunE: f.launchNetwork,
 	}
 	flags := command.Flags()
 	flags.StringVar(&f.networkPath, "network", "", "Network file, with the newest registry.bin and updates.bin beside it.")
+	flags.StringVar(&f.keyPath, "key-file", "", "Path of the registry key. Default: registry.key beside the network file.")
 	flags.StringVar(&f.publisher.URL, "api", "", "URL of the publisher's HTTP API.")
 	flags.StringVar(&f.publisher.TokenFile, "token-file", "", "File that holds that publisher's API token.")
 	flags.BoolVar(&f.isConfirmed, "yes", false, "Do not ask for confirmation.")
@@ -64,9 +69,11 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 	if err := election.CheckConfigurationVersion(status.ConfigurationVersion, file.GetConfigurationVersion()); err != nil {
 		return err
 	}
+	signer := &registrar.Registrar{Network: file, KeyPath: f.keyPath, Progress: command.ErrOrStderr()}
+	confirmedDescription, isUpdateSigned := "", false
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {
-		pending, err := f.waitForPendingLaunch(ctx, deadline)
+		pending, isElecting, err := f.waitForPendingLaunch(ctx, deadline)
 		if err != nil {
 			return err
 		}
@@ -77,27 +84,53 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 		if err := pending.CheckRegistryVersion(registry.GetHead().Version); err != nil {
 			return err
 		}
-		command.PrintErr(describePendingLaunch(pending))
 		askedAt := time.Now()
-		if !f.isConfirmed && !cli.AskConfirmation(ctx, command.InOrStdin(), command.ErrOrStderr(), "Launch the network?") {
-			return errors.New("the launch is not confirmed; start the absent members, or add --yes")
+		if description := describePendingLaunch(pending); description != confirmedDescription {
+			command.PrintErr(description)
+			if !f.isConfirmed && !cli.AskConfirmation(ctx, command.InOrStdin(), command.ErrOrStderr(), "Launch the network?") {
+				return errors.New("the launch is not confirmed; start the absent members, or add --yes")
+			}
+			confirmedDescription = description
 		}
-		deadline = deadline.Add(time.Since(askedAt))
-		if err := f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, file.GetConfigurationVersion()); err != nil {
+		// An update would end the term of an active publisher, which may have too few voters for another.
+		if isElecting && !isUpdateSigned {
+			isUpdateSigned, err = true, f.signUpdate(ctx, signer, pending.NewestRound)
+		} else {
+			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion())
+		}
+		if err != nil {
 			return err
 		}
+		deadline = deadline.Add(time.Since(askedAt))
 	}
 }
 
-// waitForPendingLaunch returns nil once a publisher is active and awaits no confirmation.
-func (f *launchFlags) waitForPendingLaunch(ctx context.Context, deadline time.Time) (*election.PendingLaunch, error) {
-	for ; time.Now().Before(deadline); time.Sleep(launchPollInterval) {
-		status, err := f.publisher.GetPublisher(ctx)
-		if err != nil || status.PendingLaunch != nil || status.State != election.StateElecting {
-			return status.PendingLaunch, err
+// signUpdate signs the launch's update, and waits until the publisher has stored it.
+func (f *launchFlags) signUpdate(ctx context.Context, signer *registrar.Registrar, newestRound round.Number) error {
+	before, err := f.publisher.GetNode(ctx)
+	if err != nil {
+		return err
+	}
+	if err := signer.SignLaunchUpdate(ctx, before.ConfigurationVersion, newestRound); err != nil {
+		return err
+	}
+	for deadline := time.Now().Add(launchTimeout); time.Now().Before(deadline); time.Sleep(launchPollInterval) {
+		if status, err := f.publisher.GetNode(ctx); err != nil || status.ConfigurationVersion > before.ConfigurationVersion {
+			return err
 		}
 	}
-	return nil, fmt.Errorf("the publisher is not elected after %s, and lacks more than a confirmation; 'colonnade status' shows what", launchTimeout)
+	return fmt.Errorf("the publisher has not received configuration %d from the bootstrap nodes after %s", before.ConfigurationVersion+1, launchTimeout)
+}
+
+// waitForPendingLaunch returns nil once a publisher is active and awaits no confirmation.
+func (f *launchFlags) waitForPendingLaunch(ctx context.Context, deadline time.Time) (pending *election.PendingLaunch, isElecting bool, err error) {
+	for ; time.Now().Before(deadline); time.Sleep(launchPollInterval) {
+		status, err := f.publisher.GetPublisher(ctx)
+		if isElecting := status.State == election.StateElecting; err != nil || status.PendingLaunch != nil || !isElecting {
+			return status.PendingLaunch, isElecting, err
+		}
+	}
+	return nil, false, fmt.Errorf("the publisher is not elected after %s, and lacks more than a confirmation; 'colonnade status' shows what", launchTimeout)
 }
 
 func describePendingLaunch(pending *election.PendingLaunch) string {

@@ -59,6 +59,8 @@ type Change struct {
 	// GenuineCommittees has the hashes of the committees that may have acted under the
 	// registry keys before RegistryKey; see File.CheckCommittee.
 	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
+	// LaunchNonce is random, so that two launches from the same backup sign different updates.
+	LaunchNonce string `json:"launch_nonce,omitempty"`
 }
 
 // updateBody is the signed content of an update.
