@@ -71,7 +71,8 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 				failed = failed.Union(request.Unsourced)
 			}
 			canComplete := failed.IsEmpty() || request.Mode == fetch.ModeDecode && round.ColumnCount-failed.Len() >= round.DataColumnCount
-			if loop.Now-progressAt >= r.timeout && !canComplete {
+			awaitsDirectory := r.directory.firstProgress.getRemainingTime(r.timeout, r.scheduler.getTime()) > 0
+			if loop.Now-progressAt >= r.timeout && !canComplete && !awaitsDirectory {
 				stop()
 				close(finished)
 				return

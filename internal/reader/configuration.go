@@ -36,11 +36,11 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 }
 
 // RequireConfiguration is ConfirmConfiguration for a caller that reads nothing else, and so needs no directory. It
-// first asks the hinted members, because the directory can take longer than the timeout. It fails unless a node answers.
+// first asks the hinted members, because the download of the directory can fail. It fails unless a node answers.
 func (r *Reader) RequireConfiguration(ctx context.Context) error {
 	isAnswered := false
 	if r.getCachedDirectory() == nil {
-		if err := r.downloadFromAny(ctx, nil, r.downloadHints); err != nil {
+		if err := r.downloadFromAny(ctx, nil, &progressClock{}, r.downloadHints); err != nil {
 			return err
 		}
 		isAnswered = r.pollUpdates(ctx) >= newestQuorum // A wiped node also answers, but knows no others.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -18,22 +19,31 @@ import (
 type connection struct {
 	reader *Reader
 	peers  []*membership.Record
-	// sender is that peer, or zero.
-	sender identity.NodeID
+	sender atomic.Value
 	unread []wire.Message
+	// onProgress reports each page and each reply.
+	onProgress func()
+}
+
+// getSender returns the peer that has answered, or zero. It may be called concurrently.
+func (c *connection) getSender() identity.NodeID {
+	sender, _ := c.sender.Load().(identity.NodeID)
+	return sender
 }
 
 // Send waits for the whole reply. It replaces the message's request ID by a unique one.
 func (c *connection) Send(ctx context.Context, message wire.Control) error {
-	answer, err := c.reader.runQuery(ctx, c.peers, fetch.Query{BuildMessage: func(requestID uint64) wire.Control {
+	answer, err := c.reader.runQuery(ctx, c.peers, fetch.Query{OnPage: c.onProgress, BuildMessage: func(requestID uint64) wire.Control {
 		request := proto.CloneOf(message)
 		fields := request.ProtoReflect()
 		fields.Set(fields.Descriptor().Fields().ByName("request_id"), protoreflect.ValueOfUint64(requestID))
 		return request
 	}})
 	if err == nil {
-		c.sender, c.unread = answer.sender, answer.messages
-		c.peers = slices.DeleteFunc(slices.Clone(c.peers), func(record *membership.Record) bool { return record.NodeID != c.sender })
+		c.onProgress()
+		c.sender.Store(answer.sender)
+		c.unread = answer.messages
+		c.peers = slices.DeleteFunc(slices.Clone(c.peers), func(record *membership.Record) bool { return record.NodeID != answer.sender })
 	}
 	return err
 }
@@ -45,4 +55,42 @@ func (c *connection) Receive(context.Context) (message wire.Message, err error) 
 	}
 	message, c.unread = c.unread[0], c.unread[1:]
 	return message, nil
+}
+
+// hedgeDownload returns nil once a call of download succeeds, or else the error of that with first. If that
+// call outlasts the timeout, the other peers are tried beside it, because its peer may be slow on purpose.
+func (r *Reader) hedgeDownload(ctx context.Context, first *connection, download func(context.Context, *connection) error) (err error) {
+	others := first.peers
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	firstContext, endFirst := context.WithCancel(ctx)
+	defer endFirst()
+	hasOtherSucceeded := false
+	runFirst := func() {
+		defer endFirst()
+		if err = download(ctx, first); err == nil {
+			cancel()
+		}
+	}
+	runOthers := func() {
+		for r.Sleep(firstContext, r.timeout) == nil {
+			if sender := first.getSender(); sender != (identity.NodeID{}) {
+				other := &connection{reader: r, peers: removeNode(others, sender), onProgress: first.onProgress}
+				if hasOtherSucceeded = download(ctx, other) == nil; hasOtherSucceeded {
+					cancel()
+					return
+				}
+				others = removeNode(others, other.getSender())
+			}
+		}
+	}
+	tasks := []func(){runFirst, runOthers}
+	_ = r.RunConcurrently(context.WithoutCancel(ctx), len(tasks), len(tasks), func(_ context.Context, index int) error { // No task fails.
+		tasks[index]()
+		return nil
+	})
+	if hasOtherSucceeded {
+		return nil
+	}
+	return err
 }

@@ -25,6 +25,8 @@ const (
 	failingDirectoryLifetime = 3 * time.Second
 	// maxDirectorySources bounds the nodes that one download asks while each lacks most records.
 	maxDirectorySources = 3
+	// The replies of only maxRenewingSources renew a download's timeout, so that it ends if every source fails after a reply.
+	maxRenewingSources = 2 * maxDirectorySources
 )
 
 // directoryCache is the union of the downloaded directories.
@@ -40,6 +42,8 @@ type directoryCache struct {
 	latest *directoryDownload
 	// hinted is closed once the download of hints has ended, and nil before it starts.
 	hinted chan struct{}
+	// firstProgress is that of the hints and of the first download. Later downloads renew no call's timeout, because failing calls repeat them.
+	firstProgress progressClock
 }
 
 // directoryDownload's other fields are valid once finished is closed.
@@ -115,10 +119,14 @@ func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload
 		return latest
 	}
 	download, previous := &directoryDownload{finished: make(chan struct{})}, slices.Clone(cache.sources)
+	progress := &progressClock{}
+	if cache.latest == nil {
+		progress = &cache.firstProgress
+	}
 	cache.latest = download
 	r.scheduler.startTask(func() {
 		defer close(download.finished)
-		snapshots, err := r.downloadSnapshots(previous)
+		snapshots, err := r.downloadSnapshots(previous, progress)
 		cache.mutex.Lock()
 		download.finishedAt, download.err = r.scheduler.getTime(), err
 		for _, snapshot := range snapshots {
@@ -139,39 +147,55 @@ type directorySnapshot struct {
 // downloadFromAny runs download at one known node after another, until it succeeds.
 // The nodes avoided are left out of the first pass.
 func (r *Reader) downloadFromAny(
-	ctx context.Context, avoided []identity.NodeID, download func(context.Context, *connection) error,
+	ctx context.Context, avoided []identity.NodeID, progress *progressClock, download func(context.Context, *connection) error,
 ) error {
-	ctx, cancel := r.withTimeout(ctx, r.timeout, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
+	ctx, cancel := r.withRenewedTimeout(ctx, r.timeout, progress, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
 	defer cancel()
+	sourceCount := 0
 	return r.tryPeers(ctx, func() []*membership.Record {
 		nodes := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool { return slices.Contains(avoided, node.NodeID) })
 		avoided = nil
 		return nodes
 	}, func(peers []*membership.Record) (identity.NodeID, error) {
-		source := &connection{reader: r, peers: peers}
+		isRenewing := sourceCount < maxRenewingSources
+		source := &connection{reader: r, peers: peers, onProgress: func() {
+			if isRenewing {
+				progress.recordProgress(r.scheduler.getTime())
+			}
+		}}
 		err := download(ctx, source)
-		return source.sender, err
+		if source.getSender() != (identity.NodeID{}) {
+			sourceCount++
+		}
+		return source.getSender(), err
 	})
 }
 
 // downloadSnapshots avoids the previous sources, which may have withheld records. A node with a new
 // disk knows few, so others are asked too, for half of the timeout, until one has most members' records.
-func (r *Reader) downloadSnapshots(previous []identity.NodeID) (snapshots []directorySnapshot, err error) {
+func (r *Reader) downloadSnapshots(previous []identity.NodeID, progress *progressClock) (snapshots []directorySnapshot, err error) {
 	ctx, cancel := context.WithCancel(r.lifetime)
 	defer cancel()
-	err = r.downloadFromAny(ctx, previous, func(ctx context.Context, source *connection) error {
+	var mutex sync.Mutex
+	addSnapshot := func(ctx context.Context, source *connection) error {
 		registry, directory, err := remote.DownloadDirectory(ctx, source, r.GetNetwork())
-		if errors.Is(err, errNoReply) && len(snapshots) > 0 {
-			return nil
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
-		snapshots = append(snapshots, directorySnapshot{source.sender, registry, directory})
-		if 2*len(directory.ListRecords()) > len(registry.ListMembers()) || len(snapshots) == maxDirectorySources {
+		mutex.Lock()
+		defer mutex.Unlock()
+		snapshots = append(snapshots, directorySnapshot{source.getSender(), registry, directory})
+		if 2*len(directory.ListRecords()) > len(registry.ListMembers()) || len(snapshots) >= maxDirectorySources {
 			return nil
 		}
-		r.scheduler.startTimer(r.timeout/2, cancel)
+		r.startRenewedTimer(r.timeout/2, progress, cancel)
 		return errInconclusive
+	}
+	err = r.downloadFromAny(ctx, previous, progress, func(ctx context.Context, source *connection) error {
+		if err := r.hedgeDownload(ctx, source, addSnapshot); !errors.Is(err, errNoReply) || len(snapshots) == 0 {
+			return err
+		}
+		return nil
 	})
 	if len(snapshots) > 0 {
 		return snapshots, nil
@@ -193,7 +217,7 @@ func (r *Reader) prepareSources() <-chan struct{} {
 	r.scheduler.startTask(func() {
 		defer close(cache.hinted)
 		if !hasDirectory {
-			_ = r.downloadFromAny(r.lifetime, nil, r.downloadHints) // Without hints, no column has a source.
+			_ = r.downloadFromAny(r.lifetime, nil, &cache.firstProgress, r.downloadHints) // Without hints, no column has a source.
 		}
 	})
 	return cache.hinted

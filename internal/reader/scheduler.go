@@ -3,7 +3,6 @@ package reader
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -75,11 +74,6 @@ func (r *Reader) withTimeoutCause(ctx context.Context, timeout time.Duration, ca
 		stop()
 		cancel(nil)
 	}
-}
-
-// withTimeout returns a context whose cause after timeout is ErrUnavailable.
-func (r *Reader) withTimeout(ctx context.Context, timeout time.Duration, description string) (context.Context, func()) {
-	return r.withTimeoutCause(ctx, timeout, fmt.Errorf("%w: %s within %s", ErrUnavailable, description, timeout))
 }
 
 // RunConcurrently calls run for each index below count, in ascending order and at most

@@ -270,7 +270,7 @@ func TestAuditFailsIfACheckpointOutlivesEveryHeader(t *testing.T) {
 	})
 }
 
-// Each reply arrives within the timeout, but the registry and the records together do not.
+// The registry arrives after 1.2 s, behind the configuration updates, and the records after 1.8 s.
 func TestDirectoryDownloadThatProgressesOutlastsTheTimeout(t *testing.T) {
 	runInVirtualTime(t, 1, func(t *testing.T, n *virtualNetwork) {
 		n.Mocks[0].ReplyDelay.Store(int64(600 * time.Millisecond))
@@ -282,7 +282,6 @@ func TestDirectoryDownloadThatProgressesOutlastsTheTimeout(t *testing.T) {
 			return err
 		}
 		require.NoError(t, downloadDirectory(time.Minute))
-		err := downloadDirectory(time.Second)
-		knownbug.ExpectFailure(t, "P40", func(t testing.TB) { require.NoError(t, err) })
+		require.NoError(t, downloadDirectory(1500*time.Millisecond))
 	})
 }

@@ -22,7 +22,8 @@ const (
 	dialBatchDelay   = 400 * time.Millisecond
 	// maxVisitCount bounds the successful visits of VisitBootstrapNodes.
 	maxVisitCount = 3
-	visitTimeout  = 30 * time.Second
+	// Each page of the registry or of records renews visitTimeout, until a visit has taken maxVisitDuration.
+	visitTimeout, maxVisitDuration = 30 * time.Second, 5 * time.Minute
 	// extraDialTimeout is the wait for each further node after a successful visit.
 	extraDialTimeout = 500 * time.Millisecond
 	// orderTimeout is how long VisitBootstrapNodesInOrder waits for an earlier node once a later one is connected.
@@ -82,18 +83,23 @@ func (c *bootstrapConnection) visitNodes(ctx context.Context, conn net.PacketCon
 			break
 		}
 		c.current, c.connected, c.isClosed = c.connected[0], c.connected[1:], false
-		visitContext, cancel := context.WithTimeout(ctx, visitTimeout)
-		if visitError := visit(visitContext, c); visitError == nil {
+		if visitError := c.runVisit(ctx, visit); visitError == nil {
 			successCount, err = successCount+1, nil
 		} else if successCount == 0 || errors.Is(visitError, ErrConflict) {
 			err = fmt.Errorf("bootstrap node %s: %w", c.current, visitError)
 		}
-		cancel()
 	}
 	if err != nil && ctx.Err() != nil {
 		return ctx.Err()
 	}
 	return err
+}
+
+func (c *bootstrapConnection) runVisit(ctx context.Context, visit func(context.Context, Connection) error) error {
+	ctx, cancel := context.WithTimeout(ctx, maxVisitDuration)
+	defer cancel()
+	c.receiveDeadline = time.Now().Add(visitTimeout)
+	return visit(ctx, c)
 }
 
 // bootstrapConnection is a Connection to the current one of several bootstrap nodes.
@@ -106,6 +112,8 @@ type bootstrapConnection struct {
 	current   identity.NodeID
 	// isClosed is set once current has disconnected.
 	isClosed bool
+	// receiveDeadline bounds Receive.
+	receiveDeadline time.Time
 	// preferred orders the nodes that have neither failed nor been visited. It is empty if any order will do.
 	preferred []identity.NodeID
 }
@@ -176,14 +184,19 @@ func (c *bootstrapConnection) Send(_ context.Context, message wire.Control) erro
 }
 
 func (c *bootstrapConnection) Receive(ctx context.Context) (wire.Message, error) {
+	ctx, cancel := context.WithDeadline(ctx, c.receiveDeadline)
+	defer cancel()
 	for !c.isClosed {
 		event, err := c.readEvent(ctx)
 		if err != nil {
 			return nil, err
 		}
 		if received, ok := event.(core.MessageReceived); ok && received.Peer == c.current {
-			if ping, isPing := received.Message.(*wire.Ping); isPing {
-				c.transport.Perform(core.Send{Peer: c.current, Message: &wire.Pong{Nonce: ping.Nonce}})
+			switch message := received.Message.(type) {
+			case *wire.Ping:
+				c.transport.Perform(core.Send{Peer: c.current, Message: &wire.Pong{Nonce: message.Nonce}})
+			case *wire.RegistryPage, *wire.RecordsPage:
+				c.receiveDeadline = time.Now().Add(visitTimeout)
 			}
 			return received.Message, nil
 		}

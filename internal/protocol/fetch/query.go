@@ -37,6 +37,8 @@ type Query struct {
 	BuildMessage   func(requestID uint64) wire.Control
 	// ReplyBytes is the expected size of the reply.
 	ReplyBytes int
+	// OnPage is set for a reply of unknown size, and reports each page but the last.
+	OnPage func()
 	// WorkTime is how long a source may need before it starts to reply.
 	WorkTime time.Duration
 	// OnReply receives the messages of a complete reply: any chunks or pages, and
@@ -224,18 +226,27 @@ func (e *Engine) checkProgress(checked *attempt) {
 	if query.Priority == PriorityBackground {
 		timeout += backgroundMargin
 	}
+	if query.OnPage != nil { // The sources' replies may be sharing a slow downlink.
+		timeout *= time.Duration(len(query.attempts))
+	}
 	if stallAt := min(max(checked.sentAt, target.progressAt)+timeout, checked.expectedAt+stallRatio*timeout); now < stallAt {
 		checked.timer = e.context.After(stallAt-now, func() { e.checkProgress(checked) })
 		return
 	}
-	checked.timer = e.context.After(abortTimeout+2*target.delay, func() {
-		e.recordStall(target.peer, e.context.Now-checked.expectedAt)
-		e.failAttempt(checked)
-	})
+	e.scheduleAbort(checked)
 	e.recordStall(target.peer, now-checked.expectedAt)
 	e.releaseLoad(checked)
 	query.reportDelayAfter(0)
 	e.enqueue(query)
+}
+
+// scheduleAbort starts or renews the time in which a stalled source may still answer.
+func (e *Engine) scheduleAbort(stalled *attempt) {
+	stalled.timer.Stop()
+	stalled.timer = e.context.After(abortTimeout+2*stalled.source.delay, func() {
+		e.recordStall(stalled.source.peer, e.context.Now-stalled.expectedAt)
+		e.failAttempt(stalled)
+	})
 }
 
 func (e *Engine) handleReply(answered *attempt, message wire.Message) {
@@ -266,6 +277,11 @@ func (e *Engine) handleReply(answered *attempt, message wire.Message) {
 		e.removeAttempt(answered)
 		query.openCount++
 		query.OnReply(sender.peer.ID, answered.messages)
+	case query.OnPage != nil:
+		if answered.load == 0 {
+			e.scheduleAbort(answered)
+		}
+		query.OnPage()
 	}
 }
 
@@ -294,7 +310,12 @@ func (e *Engine) removeAttempt(removed *attempt) {
 }
 
 func (e *Engine) failAttempt(failed *attempt) {
-	if peer := failed.source.peer; e.context.Peers.IsOpen(peer) {
+	switch peer := failed.source.peer; {
+	case !e.context.Peers.IsOpen(peer):
+	case failed.query.OnPage != nil && len(failed.messages) > 0:
+		// No message cancels the remaining pages, which would fill a slow downlink.
+		e.context.Peers.Disconnect(peer.ID, "reply is no longer needed")
+	default:
 		e.context.Send(peer.ID, &wire.ColumnsCancel{RequestId: failed.id})
 	}
 	e.removeAttempt(failed)

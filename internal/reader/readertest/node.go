@@ -44,6 +44,8 @@ const (
 	FaultAllPruned
 	// FaultNoRegistry answers no request for the registry, so that the download of the directory times out.
 	FaultNoRegistry
+	// FaultEndlessRecords answers a request for records with an empty page every few seconds.
+	FaultEndlessRecords
 )
 
 // Node is one mock node.
@@ -97,7 +99,8 @@ func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 		for {
 			select {
 			case <-endpoint.Ready():
-				if event, isMessage := endpoint.NextEvent().(core.MessageReceived); isMessage && !node.hasFault(FaultSilent) {
+				event, isMessage := endpoint.NextEvent().(core.MessageReceived)
+				if _, isPadding := event.Message.(*wire.Padding); isMessage && !isPadding && !node.hasFault(FaultSilent) {
 					select {
 					case <-time.After(time.Duration(node.ReplyDelay.Load())):
 						node.handleMessage(event.Peer, event.Message)
@@ -125,6 +128,11 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	case *wire.UpdatesRequest:
 		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request))
 	case *wire.RecordsRequest:
+		if n.hasFault(FaultEndlessRecords) {
+			replies = append(replies, &wire.RecordsPage{RequestId: request.RequestId})
+			time.AfterFunc(5*time.Second, func() { n.handleMessage(peer, message) })
+			break
+		}
 		page := &wire.RecordsPage{RequestId: request.RequestId, IsLast: true}
 		for _, record := range n.network.Records {
 			if record != n.Omitted.Load() && (!n.hasFault(FaultOwnRecordOnly, FaultAllPruned) || record == n.Record) {
