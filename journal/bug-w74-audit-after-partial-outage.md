@@ -10,8 +10,12 @@
 
 **Too few members.** An outage that cost no round still gave "too few members are up". If the members that answered cannot seal or commit, the audit now looks whether the network has done so since it began. It is then repeated, and the third such audit ends with an error. With an outage of 25 s on real processes, 6 of 8 audits gave that answer before, and 1 of 16 after, for electing only. `TestPartialOutageOfTheAuditorIsNoLackOfMembers` failed before the fix.
 
-**Cost.** An audit that finds a loss takes 10 s and one read longer. One that finds too few members takes at least two intervals, up to a minute.
+That check took a certificate for a seal, although rounds are certified without one. A model tester stopped enough members to prevent seals, and `audit` then printed an error instead of its report (`audit_without_seals.py`). Only a seal or a commit now counts, and the stalled network of the same test certifies its rounds.
 
-**What remains.** Among far more than 32 rounds that are really lost, the sample can miss a few intact ones. An auditor that reaches enough voters to commit still counts the others as unreachable, which can be too few to elect. `TestPartialOutageOfTheAuditorIsNoLackOfElectors` is expected to fail.
+**Too few electors.** An auditor can reach enough voters to commit, but too few to elect. The audit now adds the signers of a new checkpoint and dials the other voters again. If that gives enough, it is repeated as above. `TestPartialOutageOfTheAuditorIsNoLackOfElectors` failed before the fix.
+
+**Cost.** An audit that finds a loss takes 10 s and one read longer. One that finds too few members takes at least two intervals, up to a minute, and dials the silent voters again.
+
+**What remains.** Among far more than 32 rounds that are really lost, the sample can miss a few intact ones. A proof holds only the first quorum of votes. A voter that is in none and stays out of reach gives the auditor the same messages as a dead one, so the verdict now reads "too few members are up for electing, or reachable from this machine". Asking the publisher would let one node's word suppress the report.
 
 **Test.** `TestRoundThatIsReadableAtTheEndOfAnAuditIsNotLost`.

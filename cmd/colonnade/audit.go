@@ -90,7 +90,7 @@ func checkLosses(result reader.Audit) (err error) {
 	}
 	for _, risk := range result.Risks {
 		if risk.IsLost() {
-			err = errors.Join(err, fmt.Errorf("too few members are up for %s", risk.Kind))
+			err = errors.Join(err, fmt.Errorf("too few members are up for %s, or reachable from this machine", risk.Kind))
 		}
 	}
 	return err

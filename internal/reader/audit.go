@@ -33,7 +33,7 @@ const (
 var (
 	errRoundReturned    = fmt.Errorf("%w: rounds that seemed lost became readable during the audit; repeat it", ErrUnavailable)
 	errIncompleteSearch = errors.New("the search for lost rounds is incomplete")
-	errMembersMissed    = fmt.Errorf("%w: the network completed a round during the audit, but too few members answered this client", ErrUnavailable)
+	errMembersMissed    = fmt.Errorf("%w: enough members were up during the audit, but too few members answered this client", ErrUnavailable)
 )
 
 // AuditOptions configure Reader.Audit.
@@ -276,11 +276,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if a.newestRound > 0 && !committees.IsSealing {
 		result.Upgraded = new(coverage.AssessUpgrade(directory, committees, getFinding))
 	}
-	// Only members that did not answer can be this client's fault.
-	getLiveness := func(id identity.NodeID) coverage.Finding {
-		return coverage.Finding{IsLive: findings[id].IsLive, Outcome: findings[id].Outcome}
-	}
-	if r.client != nil && committees.IsSealing && a.refutesMargins(ctx, coverage.AssessMargins(directory, committees, getLiveness)) {
+	if r.client != nil && committees.IsSealing && a.hasMissedMembers(ctx, directory, committees, findings) {
 		return Audit{}, errMembersMissed
 	}
 	return result, context.Cause(ctx)
@@ -301,26 +297,6 @@ func (r *Reader) checkNothingCommitted(ctx context.Context) error {
 	// The first round may have been committed meanwhile, which the next attempt finds.
 	return fmt.Errorf("%w: %w: rounds up to %d are committed, but no node that answered has a header, so they cannot be recovered",
 		errIncompleteSearch, ErrUnavailable, committed.Round.Number)
-}
-
-// refutesMargins reports whether the network seals or commits a round after newestRound, although margins
-// say that it cannot. It first waits until there has been time for that since the start of the audit.
-func (a *auditRun) refutesMargins(ctx context.Context, margins coverage.Margins) bool {
-	isSealingLost, isCommittingLost := margins.Sealing.State == coverage.QuorumLost, margins.Quorum.State == coverage.QuorumLost
-	dueAt := a.startedAt.Add(min(2*a.GetNetwork().Interval, maxReleaseWait))
-	if !isSealingLost && !isCommittingLost || a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))) != nil {
-		return false
-	}
-	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
-	if isSealingLost {
-		return a.isNewestSealed(ctx, answers, a.newestRound+1)
-	}
-	newest := round.SelectNewest(answers.headers)
-	if newest == nil || newest.Number <= a.newestRound {
-		return false
-	}
-	committed, err := a.readCheckpointAt(ctx, newest)
-	return err == nil && committed.Round.Number > a.newestRound
 }
 
 // getAuditableWindow returns the window that every custodian must still have. Its

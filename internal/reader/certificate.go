@@ -86,14 +86,17 @@ func (r *Reader) askForCertificate(ctx context.Context, id round.ID) (*certifica
 	}
 }
 
-// isSealedOrCertified reports whether any of sources supplies the seal or the certificate of a round.
-func (r *Reader) isSealedOrCertified(ctx context.Context, sources []*membership.Record, id round.ID) bool {
+// evidenceCheck is hasSeal or hasSealOrCertificate.
+type evidenceCheck func(reply *wire.CertificateReply, id round.ID) bool
+
+// findEvidence reports whether any of sources answers the request for a round's certificate with a reply that passes check.
+func (r *Reader) findEvidence(ctx context.Context, sources []*membership.Record, id round.ID, check evidenceCheck) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var isFound atomic.Bool
 	r.runHedged(ctx, len(sources), func(index int) bool {
 		reply, _ := r.requestCertificate(ctx, sources[index], id) // A failure counts as an empty reply.
-		if _, err := r.verifyCertificate(reply, id); err == nil || r.isSealOf(reply.GetSeal(), id) {
+		if check(reply, id) {
 			isFound.Store(true)
 		}
 		return isFound.Load()
@@ -101,7 +104,13 @@ func (r *Reader) isSealedOrCertified(ctx context.Context, sources []*membership.
 	return isFound.Load()
 }
 
-func (r *Reader) isSealOf(encoded []byte, id round.ID) bool {
+func (r *Reader) hasSealOrCertificate(reply *wire.CertificateReply, id round.ID) bool {
+	_, err := r.verifyCertificate(reply, id)
+	return err == nil || r.hasSeal(reply, id)
+}
+
+func (r *Reader) hasSeal(reply *wire.CertificateReply, id round.ID) bool {
+	encoded := reply.GetSeal()
 	if len(encoded) != seal.Bytes {
 		return false
 	}

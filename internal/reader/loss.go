@@ -168,7 +168,7 @@ func (s *lossSearch) checkRound(ctx context.Context, header *round.Header) round
 	case s.committed == nil && !header.Term.IsSealing(), s.committed != nil && header.Number <= s.committed.Round.Number:
 		return stateNotLost
 	// Only a round's few holders store its proof, but every member stores its seal.
-	case s.isSealedOrCertified(ctx, s.liveMembers[:min(len(s.liveMembers), sealSourceCount)], header.ID):
+	case s.findEvidence(ctx, s.liveMembers[:min(len(s.liveMembers), sealSourceCount)], header.ID, s.hasSealOrCertificate):
 		return stateLost
 	default:
 		return stateUndecided

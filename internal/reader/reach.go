@@ -93,14 +93,14 @@ func (r *Reader) checkNotSealing(ctx context.Context) error {
 	if err != nil || len(answers.headers) == 0 {
 		return err
 	}
-	if r.isNewestSealed(ctx, answers, 1) {
+	if r.isNewestProven(ctx, answers, 1, r.hasSealOrCertificate) {
 		return errPartialReach
 	}
 	return context.Cause(ctx)
 }
 
-// isNewestSealed reports whether a node of answers shows that their newest header or its parent is sealed. Rounds before first do not count.
-func (r *Reader) isNewestSealed(ctx context.Context, answers headerAnswers, first round.Number) bool {
+// isNewestProven is findEvidence at the nodes of answers, for their newest header or its parent. Rounds before first do not count.
+func (r *Reader) isNewestProven(ctx context.Context, answers headerAnswers, first round.Number, check evidenceCheck) bool {
 	newest := round.SelectNewest(answers.headers)
 	if newest == nil || newest.Number < first {
 		return false
@@ -109,7 +109,7 @@ func (r *Reader) isNewestSealed(ctx context.Context, answers headerAnswers, firs
 		_, hasAnswered := answers.oldestRounds[node.NodeID]
 		return !hasAnswered
 	})
-	return r.isSealedOrCertified(ctx, sources, newest.ID) || newest.Number > first && r.isSealedOrCertified(ctx, sources, newest.GetParentID())
+	return r.findEvidence(ctx, sources, newest.ID, check) || newest.Number > first && r.findEvidence(ctx, sources, newest.GetParentID(), check)
 }
 
 // collectRecentHeaders is collectNewestHeaders, but returns no header unless the newest is recent. The

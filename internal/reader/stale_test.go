@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/coverage"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -193,29 +192,30 @@ func (s partitionedSocket) WriteTo(payload []byte, address net.Addr) (int, error
 	return s.PacketConn.WriteTo(payload, address)
 }
 
-// auditThroughPartition audits a network that releases a round in each interval, and commits it unless isStalled is set.
-func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.Duration, isStalled bool) (reader.Audit, error) {
+// auditThroughPartition audits a network that releases and certifies a round in each interval. The first signerCount voters commit it.
+func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.Duration, signerCount int) (reader.Audit, error) {
 	term := n.GetFirstTerm()
 	term.Nonce = round.NewSealingNonce(1)
-	releaseRound := func(isCommitted bool) {
+	releaseRound := func(signerCount int) {
 		header := n.ReleaseFields(round.HeaderFields{Parent: n.GetNewestRound(), Term: term, ReleasedAt: time.Now()}, nil)
-		if isCommitted {
-			n.StoreCertificate(header)
+		n.StoreCertificate(header)
+		if signerCount > 0 {
 			n.counted = append(n.counted, header.ID)
 			proof := n.SignProofInTerm(term, n.counted...)
+			proof.Votes = proof.Votes[:signerCount]
 			for _, node := range n.Mocks {
 				node.Proof.Store(proof)
 			}
 		}
 	}
-	releaseRound(true)
+	releaseRound(len(n.Mocks))
 	go func() {
 		for ticks := time.Tick(5 * settings.Interval); ; {
 			select {
 			case <-n.t.Context().Done():
 				return
 			case <-ticks:
-				releaseRound(!isStalled)
+				releaseRound(signerCount)
 			}
 		}
 	}()
@@ -226,34 +226,46 @@ func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.D
 	return r.Audit(n.t.Context(), reader.AuditOptions{CellCount: 1})
 }
 
-// Four of seven voters can commit, but cannot elect, and nothing that the network does shows the others.
+// Four of seven voters can commit, but cannot elect.
 func TestPartialOutageOfTheAuditorIsNoLackOfElectors(t *testing.T) {
-	runInVirtualTime(t, 7, func(t *testing.T, n *virtualNetwork) {
-		result, err := n.auditThroughPartition(4, 35*time.Second, false)
+	runAudit := func(outage time.Duration, signerCount int) (result reader.Audit, err error) {
+		runInVirtualTime(t, 7, func(_ *testing.T, n *virtualNetwork) { result, err = n.auditThroughPartition(4, outage, signerCount) })
+		return result, err
+	}
+	for outage, signerCount := range map[time.Duration]int{35 * time.Second: 7, 10 * time.Second: 4} {
+		result, err := runAudit(outage, signerCount)
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "W74", func(t testing.TB) { require.Equal(t, 7, result.Members.Live) })
-	})
+		require.Equal(t, 7, result.Members.Live)
+	}
+
+	_, err := runAudit(time.Hour, 5)
+	require.ErrorContains(t, err, "too few members answered this client")
+
+	// The auditor receives the same messages as if the other three were dead.
+	result, err := runAudit(time.Hour, 4)
+	require.NoError(t, err)
+	require.Equal(t, coverage.QuorumLost, result.Quorum.ElectionState)
 }
 
 func TestPartialOutageOfTheAuditorIsNoLackOfMembers(t *testing.T) {
 	// The three nodes with full custody can seal, but cannot commit.
 	for _, reachableCount := range []int{1, 3} {
-		runAudit := func(outage time.Duration, isStalled bool) (result reader.Audit, err error) {
+		runAudit := func(outage time.Duration, signerCount int) (result reader.Audit, err error) {
 			runSynctest(t, func(t *testing.T) {
 				n := &virtualNetwork{t: t, sockets: &memoryNetwork{}}
 				n.Network = readertest.StartNetworkWithSockets(t, n.sockets.openSocket, settings, round.ColumnCount, round.ColumnCount, round.ColumnCount, 8, 8, 8, 8)
-				result, err = n.auditThroughPartition(reachableCount, outage, isStalled)
+				result, err = n.auditThroughPartition(reachableCount, outage, signerCount)
 			})
 			return result, err
 		}
-		result, err := runAudit(35*time.Second, false)
+		result, err := runAudit(35*time.Second, 7)
 		require.NoError(t, err)
 		require.Equal(t, 7, result.Members.Live)
 
-		_, err = runAudit(time.Hour, false)
+		_, err = runAudit(time.Hour, 7)
 		require.ErrorContains(t, err, "too few members answered this client")
 
-		result, err = runAudit(time.Hour, true)
+		result, err = runAudit(time.Hour, 0)
 		require.NoError(t, err)
 		require.Equal(t, reachableCount, result.Members.Live)
 		require.Equal(t, reachableCount == 1, result.Sealing.State == coverage.QuorumLost)

@@ -1,0 +1,73 @@
+package reader
+
+import (
+	"context"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// hasMissedMembers reports whether too few members answered for sealing, committing or electing, although enough are up.
+// It first waits until the network has had time to complete a round since the start of the audit.
+func (a *auditRun) hasMissedMembers(
+	ctx context.Context, directory *membership.Directory, committees coverage.Committees, findings map[identity.NodeID]coverage.Finding,
+) bool {
+	committees.IsSuspended = false // A suspension does not depend on the members.
+	isProvenLive := map[identity.NodeID]bool{}
+	// Only members that did not answer can be this client's fault.
+	getLiveness := func(id identity.NodeID) coverage.Finding {
+		return coverage.Finding{IsLive: findings[id].IsLive || isProvenLive[id], Outcome: findings[id].Outcome}
+	}
+	isLost := func(kind coverage.RiskKind) bool {
+		margins := coverage.AssessMargins(directory, committees, getLiveness)
+		return slices.ContainsFunc(margins.Risks, func(risk coverage.Risk) bool { return risk.Kind == kind && risk.IsLost() })
+	}
+	isSealingLost, isCommittingLost, isElectingLost := isLost(coverage.RiskSealing), isLost(coverage.RiskCommitting), isLost(coverage.RiskElecting)
+	dueAt := a.startedAt.Add(min(2*a.GetNetwork().Interval, maxReleaseWait))
+	if !isSealingLost && !isCommittingLost && !isElectingLost || a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))) != nil {
+		return false
+	}
+	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
+	// A certificate shows no seal, but a commit does.
+	signers := a.listNewSigners(ctx, round.SelectNewest(answers.headers))
+	if (isSealingLost || isCommittingLost) && len(signers) > 0 || isSealingLost && a.isNewestProven(ctx, answers, a.newestRound+1, a.hasSeal) {
+		return true
+	}
+	for _, signer := range signers {
+		isProvenLive[signer] = true
+	}
+	if isLost(coverage.RiskElecting) {
+		silent := slices.DeleteFunc(slices.Clone(directory.ListRecords()), func(record *membership.Record) bool {
+			return !committees.Acting.HasSeat(record.NodeID) || !getLiveness(record.NodeID).IsDown()
+		})
+		for _, voter := range a.redialMembers(ctx, silent) {
+			isProvenLive[voter.NodeID] = true
+		}
+	}
+	return isElectingLost && !isLost(coverage.RiskElecting)
+}
+
+// listNewSigners returns the voters that have committed a round after newestRound. newest may be nil.
+func (a *auditRun) listNewSigners(ctx context.Context, newest *round.Header) (signers []identity.NodeID) {
+	if newest != nil && newest.Number > a.newestRound {
+		_, _ = a.readCheckpointAt(ctx, newest) // A failure leaves the earlier proof.
+	}
+	if proof := a.getProof(); proof != nil && proof.Checkpoint.Round.Number > a.newestRound && proof.Checkpoint.IsNewerThan(a.committed) {
+		for _, vote := range proof.Votes {
+			signers = append(signers, vote.GetSigner())
+		}
+	}
+	return signers
+}
+
+// redialMembers returns those of members that accept a connection now. The audit reports a canceled ctx.
+func (r *Reader) redialMembers(ctx context.Context, members []*membership.Record) []*membership.Record {
+	for _, member := range members {
+		_ = r.prepareRedial(ctx, member.NodeID)
+	}
+	live, _ := r.ListLiveMembers(ctx, members)
+	return live
+}
