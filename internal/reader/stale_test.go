@@ -235,7 +235,7 @@ func TestPartialOutageOfTheAuditorIsNoLackOfElectors(t *testing.T) {
 	for outage, signerCount := range map[time.Duration]int{35 * time.Second: 7, 10 * time.Second: 4} {
 		result, err := runAudit(outage, signerCount)
 		require.NoError(t, err)
-		require.Equal(t, 7, result.Members.Live)
+		require.Equal(t, 7, result.Members.Live, "outage of %s", outage)
 	}
 
 	_, err := runAudit(time.Hour, 5)
