@@ -52,10 +52,11 @@ func (a *auditRun) hasMissedMembers(
 
 // listNewSigners returns the voters that have committed a round after newestRound. newest may be nil.
 func (a *auditRun) listNewSigners(ctx context.Context, newest *round.Header) (signers []identity.NodeID) {
-	if newest != nil && newest.Number > a.newestRound {
-		_, _ = a.readCheckpointAt(ctx, newest) // A failure leaves the earlier proof.
+	if newest == nil || newest.Number <= a.newestRound {
+		return nil
 	}
-	if proof := a.getProof(); proof != nil && proof.Checkpoint.Round.Number > a.newestRound && proof.Checkpoint.IsNewerThan(a.committed) {
+	_, _ = a.readCheckpointAt(ctx, newest) // A failure leaves the earlier proof.
+	if proof := a.getProof(); proof != nil && proof.Checkpoint.Round.Number > a.newestRound {
 		for _, vote := range proof.Votes {
 			signers = append(signers, vote.GetSigner())
 		}
