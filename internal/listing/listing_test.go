@@ -146,7 +146,21 @@ func TestRunOfLostHeadersIsConfirmedOnce(t *testing.T) {
 	n.lister.OnLost = func(*listing.LostRoundError) { lostCount++ }
 	n.requireListed(1, 22)
 	require.Equal(t, 20, lostCount)
-	require.Equal(t, 1, n.confirmationCount)
+	require.Equal(t, 2, n.confirmationCount) // One is for the newest, whose hash is known.
+}
+
+func TestStalePageLosesNoRoundBelowALostHeader(t *testing.T) {
+	n := newNetwork(t)
+	parent := n.releaseRound(true, "own")
+	n.releaseRound(false, "superseded")
+	n.tip = parent
+	for range 3 {
+		n.isHidden[n.releaseRound(true, "own").ID] = true
+	}
+	delete(n.headers, n.releaseRound(true, "own").Number)
+	n.releaseRound(true, "own")
+	n.lister.OnLost = func(lost *listing.LostRoundError) { require.EqualValues(t, 5, lost.Round) }
+	n.requireListed(1, 2, 3, 4, 6)
 }
 
 func TestUnreadableIndexLeavesNoGapOnceItIsBack(t *testing.T) {

@@ -130,8 +130,10 @@ func (n *network) SearchHeaders(
 	for number := max(first, n.oldestRound); number < first+uint64(count); number++ {
 		headers = append(headers, n.headers[number]...)
 	}
-	headers = slices.DeleteFunc(headers, func(header *round.Header) bool { return count > 1 && n.isHidden[header.ID] })
+	firstAnswer := slices.DeleteFunc(slices.Clone(headers), func(header *round.Header) bool { return count > 1 && n.isHidden[header.ID] })
 	switch {
+	case slices.ContainsFunc(firstAnswer, isMatch):
+		return firstAnswer, nil
 	case slices.ContainsFunc(headers, isMatch):
 		return headers, nil
 	case first < n.oldestRound:
