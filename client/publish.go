@@ -138,8 +138,9 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 	if !isConnectionReset(err) || errors.Is(err, errSource) {
 		return published, err
 	}
-	if published, retryError := postSource(); retryError == nil {
-		return published, nil
+	published, retryError := postSource()
+	if _, isRefusal := errors.AsType[*APIError](retryError); retryError == nil || isRefusal {
+		return published, retryError
 	}
 	return Publication{}, cmp.Or(ctx.Err(), err)
 }

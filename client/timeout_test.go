@@ -252,3 +252,13 @@ func TestWriteAfterAResetIsRepeatedToo(t *testing.T) {
 		}))
 	}
 }
+
+func TestRefusalAfterAResetIsReturned(t *testing.T) {
+	uploadCount := 0
+	require.ErrorContains(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+		if uploadCount++; uploadCount == 1 {
+			return failAfter(request, 0)
+		}
+		return http.StatusConflict, `{"error": "taken_by_retry"}`, nil
+	}), "taken_by_retry")
+}
