@@ -23,6 +23,8 @@ It finds a retraction if a timeout replaces answers, if restored voters count as
 **Cost in availability.** Nothing changes while half of the voters answer from intact disks. A launch needs every registered seat, or the command. After most voters lose their disks, seats that never started need the command too.
 An election after most voters were wiped, restored or moved needs it even if all are up. No message changed, and nothing was added to a round.
 
+**A first committee of publishers.** A model tester showed the second chain again, on real processes, where the first `registry add` had named only the publisher and its standby. That committee has no voter, and zero intact voters counted as half, so the registry's committee was not awaited. Elections and the registrar now require at least one intact voter. Such a committee also made a waiting publisher report `standby` and no problem; its status now describes the next committee. The model finds the retraction without that rule, and `TestFirstCommitteeOfPublishersLetsNoWipedQuorumStartASecondChain` fails.
+
 **What remains.** If the publisher and every member of its registry are wiped, and that registry is an old copy, they are a new network with all members up. They start a chain unless a newer member reaches them first.
 [L23](bug-l23-election-without-incumbent.md) extended the rule to a round of term 0 and to the base of a replacement.
 

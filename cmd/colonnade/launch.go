@@ -73,7 +73,7 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 	confirmedDescription, isUpdateSigned := "", false
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {
-		pending, isElecting, err := f.waitForPendingLaunch(ctx, deadline)
+		pending, isActive, err := f.waitForPendingLaunch(ctx, deadline)
 		if err != nil {
 			return err
 		}
@@ -93,7 +93,7 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 			confirmedDescription = description
 		}
 		// An update would end the term of an active publisher, which may have too few voters for another.
-		if isElecting && !isUpdateSigned {
+		if !isActive && !isUpdateSigned {
 			isUpdateSigned, err = true, f.signUpdate(ctx, signer, pending.NewestRound)
 		} else {
 			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion())
@@ -123,11 +123,11 @@ func (f *launchFlags) signUpdate(ctx context.Context, signer *registrar.Registra
 }
 
 // waitForPendingLaunch returns nil once a publisher is active and awaits no confirmation.
-func (f *launchFlags) waitForPendingLaunch(ctx context.Context, deadline time.Time) (pending *election.PendingLaunch, isElecting bool, err error) {
+func (f *launchFlags) waitForPendingLaunch(ctx context.Context, deadline time.Time) (pending *election.PendingLaunch, isActive bool, err error) {
 	for ; time.Now().Before(deadline); time.Sleep(launchPollInterval) {
 		status, err := f.publisher.GetPublisher(ctx)
-		if isElecting := status.State == election.StateElecting; err != nil || status.PendingLaunch != nil || !isElecting {
-			return status.PendingLaunch, isElecting, err
+		if err != nil || status.PendingLaunch != nil || status.State != election.StateElecting {
+			return status.PendingLaunch, status.State == election.StateActive, err
 		}
 	}
 	return nil, false, fmt.Errorf("the publisher is not elected after %s, and lacks more than a confirmation; 'colonnade status' shows what", launchTimeout)

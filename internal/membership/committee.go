@@ -169,6 +169,10 @@ func GetQuorum(voterCount int) int { return voterCount/2 + 1 }
 // voterCount. From four voters on, it shares at least two with every quorum.
 func GetElectionQuorum(voterCount int) int { return voterCount*3/5 + 1 }
 
+// IntersectsEveryQuorum reports whether any count voters include one of each quorum. A committee
+// that seats only publishers has no voter that could remember its successor.
+func IntersectsEveryQuorum(count, voterCount int) bool { return count > 0 && 2*count >= voterCount }
+
 // QuorumStatus describes how close a committee is to losing its quorum.
 type QuorumStatus struct {
 	VoterCount int `json:"voter_count"`

@@ -30,7 +30,7 @@ func (s *memberScan) addForgottenSuccessor(committees []*membership.Committee) [
 }
 
 func (s *memberScan) isHalfIntact(committee *membership.Committee) bool {
-	return 2*s.countIntactVoters(committee) >= len(committee.ListVoters(s.directory))
+	return committee == nil || membership.IntersectsEveryQuorum(s.countIntactVoters(committee), len(committee.ListVoters(s.directory)))
 }
 
 // confirmLostVotes asks the operator, as a launch does, if the voters that answered may all have

@@ -59,6 +59,9 @@ func countIntactVoters(voters ...voter) (intactCount int) {
 // hasAllHistory reports whether half of each electing committee is intact. Otherwise all its voters
 // must answer, and so must the registry's committee, to which they may have consented.
 func (s *search) hasAllHistory(current state, e election) bool {
+	if s.deviation == emptyCommitteeIsIntact && e.reported == (voter{}) {
+		return true // The first committee is the only incumbent.
+	}
 	// The registry may name the second committee only after the first election.
 	needsLastCommittee := s.deviation != registryIsOutdated && (!s.startsAtTermZero || e.term > 1)
 	for committee, quorum := range e.electors {

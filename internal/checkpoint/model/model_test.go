@@ -31,6 +31,7 @@ const (
 	registryIsOutdated        deviation = "voters that lost their disks elect without the registry's committee"
 	launchReusesTerms         deviation = "a launch continues the terms of the restored voters"
 	recoveryAdoptsNothing     deviation = "a recovering voter grants without adopting the reports"
+	emptyCommitteeIsIntact    deviation = "a committee without voters counts as half intact"
 )
 
 type scenario struct {
@@ -44,6 +45,8 @@ type scenario struct {
 	diskLossCount int
 	// startsAtTermZero makes the empty chain a round of term 0, after which no voter has a vote and no committee is known to be the first.
 	startsAtTermZero bool
+	// isFirstCommitteeEmpty gives that committee only publishers, so that it consents without electors.
+	isFirstCommitteeEmpty bool
 	// hasLaunch allows one restore of all voters but one, after which the operator gives up all earlier decisions.
 	hasLaunch bool
 	deviation deviation
@@ -81,6 +84,9 @@ var safeScenarios = map[string]scenario{
 	"launch after a restore":        {voterCount: 3, termCount: 3, headerCount: 2, hasLaunch: true},
 	"committee change and disk losses": {
 		voterCount: 3, termCount: 2, headerCount: 1, diskLossCount: 3, hasSecondCommittee: true,
+	},
+	"first committee without voters": {
+		voterCount: 3, termCount: 2, headerCount: 1, diskLossCount: 2, hasSecondCommittee: true, isFirstCommitteeEmpty: true,
 	},
 	"committee change and rotation": {
 		voterCount: 4, faultyCount: 1, termCount: 4, headerCount: 1, rotationTerm: 3, hasSecondCommittee: true,
@@ -131,6 +137,10 @@ func TestDeviationsAreUnsafe(t *testing.T) {
 		{
 			deviation: registryIsOutdated, termCount: 2, headerCount: 1, diskLossCount: 3, hasSecondCommittee: true,
 			expected: retraction,
+		},
+		{
+			deviation: emptyCommitteeIsIntact, termCount: 2, headerCount: 1, diskLossCount: 1, hasSecondCommittee: true,
+			isFirstCommitteeEmpty: true, expected: retraction,
 		},
 		{deviation: lastRoundSuffices, termCount: 1, headerCount: 2, expected: incompleteEntry},
 		{deviation: baseNeedsProof, termCount: 2, headerCount: 1, rotationTerm: 2, expected: retraction},

@@ -70,6 +70,9 @@ func (s *search) visitElections(current state, term uint8, visit func(state)) {
 			choices[committee] = append(choices[committee], quorums...)
 		}
 	}
+	if s.isFirstCommitteeEmpty {
+		choices[0] = []uint{0}
+	}
 	for _, first := range choices[0] {
 		for _, second := range choices[1] {
 			s.visitReports(current, election{term: term, electors: [2]uint{first, second}}, visit)
@@ -136,6 +139,9 @@ func (s *search) hasConsent(e election) bool {
 		return false
 	}
 	for committee, quorum := range e.electors {
+		if committee == 0 && s.isFirstCommitteeEmpty {
+			continue
+		}
 		isActive := int(parent.committee) == committee && (parent.number > 0 || s.deviation != anyCommitteeStartsAChain && !s.startsAtTermZero)
 		if quorum == 0 && (isActive || e.reported.grants[committee] > parent.term && !ignoresGrants) {
 			return false

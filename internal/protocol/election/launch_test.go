@@ -101,6 +101,32 @@ func TestWipedCommitteeDoesNotStartASecondChainWhileMembersWithoutASeatAreDown(t
 	require.Equal(t, committed.ID, publisher.WaitForTerm().Parent.ID)
 }
 
+func TestFirstCommitteeOfPublishersLetsNoWipedQuorumStartASecondChain(t *testing.T) {
+	network, publisher := newNetwork(t, 7)
+	standby := startStandby(t, network, publisher)
+	protocoltest.KillAll(network.Nodes...)
+	key, networkID, members := network.GetRegistryKey(), network.GetParameters().NetworkID, network.Registry.ListMembers()
+	registry, err := membership.SignRegistry(key, networkID, 1, nil)
+	require.NoError(t, err)
+	for _, seats := range [][]identity.NodeID{{publisher.ID, standby.ID}, network.Registry.GetCommittee().Seats} {
+		registry, err = membership.SignSeatedRegistry(key, networkID, network.Registry.GetHead().Version+1, members, seats, registry)
+		require.NoError(t, err)
+		network.Registry = registry
+	}
+	wipeDisks(publisher, network.FullNodes...)
+	committed := publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+
+	protocoltest.KillAll(network.Nodes...)
+	wipeDisks(publisher, network.FullNodes[:5]...)
+	requireNoTerm(t, network, publisher)
+	require.Len(t, publisher.Machine.Candidate.GetStatus().PendingLaunch.SilentVoters, 2)
+	startAll(network.FullNodes[5:]...)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, registry.GetHead().Version))
+	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
+}
+
 func TestLaunchNeedsAConfirmationOnlyWithAbsentVoters(t *testing.T) {
 	for absentCount := range 2 {
 		network, publisher := newNetwork(t, 5)

@@ -38,7 +38,10 @@ type Status struct {
 // GetStatus returns the current status.
 func (c *Candidate) GetStatus() Status {
 	status := Status{State: StateElecting, Term: c.known.highestTerm, PendingLaunch: c.getPendingLaunch()}
-	committee := cmp.Or(c.known.listEligible())
+	committee, successor := c.known.listEligible()
+	if committee == nil || len(committee.ListVoters(c.context.Directory)) == 0 {
+		committee = cmp.Or(successor, committee)
+	}
 	if c.phase != phaseWaiting {
 		committee = c.committee
 	}
@@ -49,7 +52,7 @@ func (c *Candidate) GetStatus() Status {
 	isLeased := false
 	if c.poll != nil {
 		votes := c.poll.all.countVotes(committee, c.getElectorate())
-		isLeased = votes.replyCount-votes.supportCount > votes.voterCount-status.Committee.ElectionQuorum
+		isLeased = votes.replyCount-votes.supportCount > max(0, votes.voterCount-status.Committee.ElectionQuorum)
 	}
 	if c.phase == phaseLeading {
 		status.State = StateActive

@@ -91,7 +91,9 @@ func (t tally) hasConsent() bool {
 func (t tally) hasAllHistory() bool { return t.isHalfIntact() || t.silentCount == 0 }
 
 // isHalfIntact reports whether the intact voters intersect every quorum.
-func (t tally) isHalfIntact() bool { return 2*t.intactCount >= t.voterCount }
+func (t tally) isHalfIntact() bool {
+	return membership.IntersectsEveryQuorum(t.intactCount, t.voterCount)
+}
 
 // dependsOnDisks reports whether hasAllHistory rests on voters that have just
 // restarted. A volume that was rolled back looks intact.
