@@ -10,12 +10,16 @@ A revocation names only the hashes that the active publisher knows.
 
 ## Fix
 
-A token is revoked if a later token of its name is. The creation times give that order, but only for a token that precedes another valid one of its name in the chain, or that no counted round holds. A new token's creation time is never before that of a known one of its name.
+Each creation and revocation carries its term and round, and a revocation covers every token of its name with an earlier one. The active publisher applies that rule whenever it has read the chain or received another publisher's tokens. The term comes first because a launch can lower the round number. A token of an earlier release gets the time of the first round in which it is read, and is older than any revocation without one.
 
-## Limits
+The first fix compared the creation times of a name's tokens. It failed if the clocks reversed them, and in the cases of [S30](bug-s30-standby-revives-token-of-revoked-name.md) and [S31](bug-s31-revocation-misses-replacement.md). It remains only for names whose revocations have no term and round.
 
-The first token still works if the publishers' clocks reverse the two creations, which are at least the 2 minutes of the loss timeout apart. It then appears in `token list`, and a second revocation ends it. Conversely, a replacement that an earlier release dated before its predecessor is revoked if its rounds are lost, and must be created again.
+## Cost and limits
+
+A customer's entry has about 7 more bytes.
+
+81e0f60 records no time with a revocation, and drops it from the entries that it writes again. For such a revocation the clocks still decide, and a lost replacement is not covered. That cannot be fixed, because 81e0f60 writes nothing when it revokes a name a second time. If a name is revoked, 81e0f60 then leads and creates it again, and all rounds with the new token are lost, that token is revoked and must be created again.
 
 ## Test
 
-`TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName` fails without the fix. `TestReplacementFromAPublisherWithAnEarlierClockStaysValid` covers the other side. `TestRevocationOfANameDoesNotDependOnThePublishersClocks` passes with a clock that is 1 minute behind, and is expected to fail with 10 minutes.
+`TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName` and `TestRevocationOfANameDoesNotDependOnThePublishersClocks` fail without the fix. `TestReplacementFromAPublisherWithAnEarlierClockStaysValid`, `TestGivenUpRevocationDoesNotCoverALaterTokenOfALowerRound` and `TestTokenOfAnEarlierReleaseIsAsOldAsItsRound` cover the other side.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -183,18 +182,12 @@ func TestRevocationOfANameDoesNotDependOnThePublishersClocks(t *testing.T) {
 			h.network.unreadable.Clear()
 			time.Sleep(publishing.LossTimeout + 2*interval)
 			require.ErrorIs(t, h.checkToken("second"), tokens.ErrRevoked)
-			if err = h.checkToken("rollup"); err != nil {
-				require.ErrorIs(t, err, tokens.ErrRevoked)
-				return
-			}
-			require.NoError(t, h.changeToken(tokens.Change{Name: "rollup"}))
-			require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
+			err = h.checkToken("rollup")
 		})
 		return err
 	}
 	require.ErrorIs(t, checkFirstToken(time.Minute), tokens.ErrRevoked)
-	err := checkFirstToken(10 * time.Minute)
-	knownbug.ExpectFailure(t, "S29", func(t testing.TB) { require.ErrorIs(t, err, tokens.ErrRevoked) })
+	require.ErrorIs(t, checkFirstToken(10*time.Minute), tokens.ErrRevoked)
 }
 
 func TestReplacementFromAPublisherWithAnEarlierClockStaysValid(t *testing.T) {

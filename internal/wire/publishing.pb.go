@@ -498,9 +498,14 @@ type TokenEntry struct {
 	CreatedAtUnixSeconds int64  `protobuf:"varint,3,opt,name=created_at_unix_seconds,json=createdAtUnixSeconds,proto3" json:"created_at_unix_seconds,omitempty"`
 	IsRevoked            bool   `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	// For an operator's token, the node whose token file holds it. All bits are inverted unless hash is an HMAC.
-	Publisher     []byte `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Publisher []byte `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
+	// The term and the round at which a customer's valid token existed, or at which the name of a revoked one was
+	// last revoked on request. Such a revocation covers every earlier token of the name. All are 0 if that is unknown.
+	ChangedAtConfiguration uint64 `protobuf:"varint,6,opt,name=changed_at_configuration,json=changedAtConfiguration,proto3" json:"changed_at_configuration,omitempty"`
+	ChangedAtCounter       uint64 `protobuf:"varint,7,opt,name=changed_at_counter,json=changedAtCounter,proto3" json:"changed_at_counter,omitempty"`
+	ChangedAtRound         uint64 `protobuf:"varint,8,opt,name=changed_at_round,json=changedAtRound,proto3" json:"changed_at_round,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *TokenEntry) Reset() {
@@ -566,6 +571,27 @@ func (x *TokenEntry) GetPublisher() []byte {
 		return x.Publisher
 	}
 	return nil
+}
+
+func (x *TokenEntry) GetChangedAtConfiguration() uint64 {
+	if x != nil {
+		return x.ChangedAtConfiguration
+	}
+	return 0
+}
+
+func (x *TokenEntry) GetChangedAtCounter() uint64 {
+	if x != nil {
+		return x.ChangedAtCounter
+	}
+	return 0
+}
+
+func (x *TokenEntry) GetChangedAtRound() uint64 {
+	if x != nil {
+		return x.ChangedAtRound
+	}
+	return 0
 }
 
 // OperatorToken asks the active publisher to put the sender's operator token into the table.
@@ -728,7 +754,7 @@ const file_publishing_proto_rawDesc = "" +
 	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
 	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\x124\n" +
 	"\x16checkpoint_header_hash\x18\x06 \x01(\fR\x14checkpointHeaderHash\x12+\n" +
-	"\x11awaited_publisher\x18\a \x01(\fR\x10awaitedPublisherJ\x04\b\x02\x10\x03\"\xa8\x01\n" +
+	"\x11awaited_publisher\x18\a \x01(\fR\x10awaitedPublisherJ\x04\b\x02\x10\x03\"\xba\x02\n" +
 	"\n" +
 	"TokenEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -736,7 +762,10 @@ const file_publishing_proto_rawDesc = "" +
 	"\x17created_at_unix_seconds\x18\x03 \x01(\x03R\x14createdAtUnixSeconds\x12\x1d\n" +
 	"\n" +
 	"is_revoked\x18\x04 \x01(\bR\tisRevoked\x12\x1c\n" +
-	"\tpublisher\x18\x05 \x01(\fR\tpublisher\"c\n" +
+	"\tpublisher\x18\x05 \x01(\fR\tpublisher\x128\n" +
+	"\x18changed_at_configuration\x18\x06 \x01(\x04R\x16changedAtConfiguration\x12,\n" +
+	"\x12changed_at_counter\x18\a \x01(\x04R\x10changedAtCounter\x12(\n" +
+	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"c\n" +
 	"\rOperatorToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +

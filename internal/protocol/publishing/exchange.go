@@ -41,6 +41,7 @@ func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.Unwrit
 	// A sender that has not read the earlier terms may lack a revocation that has expired since, or have tokens of given-up rounds.
 	if p.isReady() && round.DecodeTerm(message.AppliedTerm) == p.grant.Term {
 		p.tokens.MergeUnwritten(tokens.DecodeEntries(message.Tokens))
+		p.tokens.ApplyNameRevocations()
 		p.tokens.RevokeSuperseded(nil)
 		p.queue.dropRevoked(p.tokens)
 		p.queue.answerRetries(true)

@@ -115,6 +115,7 @@ func (f *follower) reconcileTables() {
 	snapshot := f.snapshots.findSnapshot(f.context.Config.Parameters, f.dataRound)
 	clear(f.snapshots)
 	f.tokens.RevokeUnconfirmed(tokens.DecodeEntries(snapshot.GetTokens()))
+	f.tokens.ApplyNameRevocations()
 	f.queue.retries.mergeWarnings(snapshot.GetWarnings())
 	f.queue.dropRevoked(f.tokens)
 	f.queue.retries.deleteUncounted()
@@ -130,7 +131,7 @@ func (f *follower) applyTokens(scan *chainScan) {
 	newest, scanned := &countedRound{}, tokens.Table{}
 	f.tokens.AwaitFormerLeader(scan.findFormerLeader())
 	for _, counted := range slices.Backward(scan.rounds) {
-		added := tokens.DecodeEntries(counted.record.GetTokens())
+		added := tokens.DecodeEntries(counted.record.GetTokens()).BoundCreations(tokens.NewChainTime(counted.term, counted.id.Number))
 		scanned = append(scanned, added...)
 		f.tokens.AddRound(counted.id.Number, added)
 		if counted.isRead {

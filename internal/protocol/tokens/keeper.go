@@ -75,6 +75,9 @@ type Keeper struct {
 	outdated map[round.Hash]bool
 	packed   []packedRound
 	requests []*request
+	// newestValid has the last valid token of each name in the scanned rounds, and isFollowed holds the earlier ones.
+	newestValid map[string]round.Hash
+	isFollowed  map[round.Hash]bool
 	// writtenAwaitedPublisher is the publisher that the newest counted record awaits, or zero.
 	writtenAwaitedPublisher identity.NodeID
 
@@ -90,7 +93,7 @@ func NewKeeper(context *core.Context, stored Table, position Position, operator 
 	k := &Keeper{
 		context: context, stored: position, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
 		getRegistry: getRegistry, operator: operator, operatorHashes: map[identity.NodeID]operatorHashes{},
-		outdated: map[round.Hash]bool{},
+		outdated: map[round.Hash]bool{}, newestValid: map[string]round.Hash{}, isFollowed: map[round.Hash]bool{},
 	}
 	k.setTable(stored)
 	if operator.Secret != "" {
@@ -187,7 +190,7 @@ func (k *Keeper) ListUnwritten() Table {
 // MergeUnwritten merges tokens that the next rounds must hold, unless the table has them already.
 func (k *Keeper) MergeUnwritten(added Table) {
 	for _, token := range added.selectRevoked() {
-		if current, isFound := k.table.findToken(token.Hash); isFound && !current.IsRevoked {
+		if current, isFound := k.table.findToken(token.Hash); isFound && token.hasNewerRevocation(current) {
 			k.outdated[token.Hash] = true
 		}
 	}
@@ -196,15 +199,15 @@ func (k *Keeper) MergeUnwritten(added Table) {
 
 // removePacked returns those of tokens that are in no undecided round.
 func (k *Keeper) removePacked(tokens Table) Table {
-	isPackedRevoked := map[round.Hash]bool{}
+	packedTokens := map[round.Hash]Token{}
 	for _, undecided := range k.packed {
 		for _, token := range undecided.tokens {
-			isPackedRevoked[token.Hash] = isPackedRevoked[token.Hash] || token.IsRevoked
+			packedTokens[token.Hash] = token.mergeToken(packedTokens[token.Hash])
 		}
 	}
 	return tokens.selectTokens(func(token Token) bool {
-		isRevoked, isPacked := isPackedRevoked[token.Hash]
-		return !isPacked || token.IsRevoked && !isRevoked
+		packed, isPacked := packedTokens[token.Hash]
+		return !isPacked || token.hasNewerRevocation(packed)
 	})
 }
 
@@ -262,7 +265,7 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 		k.stored.CompleteRound = min(k.stored.CompleteRound, number-1) // The table may have been stored while the round was lost.
 	}
 	for _, token := range added {
-		if current, isKept := merged.findToken(token.Hash); isKept && current.IsRevoked == token.IsRevoked {
+		if current, isKept := merged.findToken(token.Hash); isKept && !current.hasNewerRevocation(token) {
 			k.writtenRounds[token.Hash] = max(k.writtenRounds[token.Hash], number)
 			delete(k.outdated, token.Hash)
 		}
@@ -274,7 +277,11 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 
 // ForgetRounds undoes every AddRound, after the chain was cut back. The table stays,
 // and so is written again.
-func (k *Keeper) ForgetRounds() { clear(k.writtenRounds) }
+func (k *Keeper) ForgetRounds() {
+	clear(k.writtenRounds)
+	clear(k.newestValid)
+	clear(k.isFollowed)
+}
 
 // DeleteUnwritten deletes the valid tokens that no counted round holds. It revokes none,
 // because the active publisher may have them too, and then writes them again.

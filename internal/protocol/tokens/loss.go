@@ -2,7 +2,6 @@ package tokens
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -87,26 +86,4 @@ func (k *Keeper) RevokeUnconfirmed(snapshot Table) {
 	}
 	k.MergeUnwritten(unconfirmed)
 	k.context.Notify(RevokedAfterLoss{LostRound: lostRound, Tokens: unconfirmed})
-}
-
-// RevokeSuperseded applies the revocation of a name to its earlier tokens, which the revoking publisher lacked if
-// their rounds were lost. scanned holds the entries of counted rounds in ascending order. The creation times
-// decide only for a token that precedes another valid one of its name there, or that no counted round holds.
-func (k *Keeper) RevokeSuperseded(scanned Table) {
-	newestRevokedAt, newestValid := map[string]time.Time{}, map[string]Token{}
-	for _, token := range k.table.selectRevoked() {
-		if !token.IsOperator() && token.CreatedAt.After(newestRevokedAt[token.Name]) {
-			newestRevokedAt[token.Name] = token.CreatedAt
-		}
-	}
-	candidates := k.table.selectTokens(func(token Token) bool { return k.writtenRounds[token.Hash] == 0 })
-	for _, token := range scanned.selectTokens(func(token Token) bool { return !token.IsRevoked }) {
-		if earlier, isFound := newestValid[token.Name]; isFound && earlier.Hash != token.Hash {
-			candidates = append(candidates, earlier)
-		}
-		newestValid[token.Name] = token
-	}
-	k.MergeUnwritten(candidates.revokeTokens(func(token Token) bool {
-		return !token.IsRevoked && token.CreatedAt.Before(newestRevokedAt[token.Name])
-	}))
 }

@@ -48,15 +48,15 @@ type request struct {
 }
 
 // RequestChange calls onFinished once: when the committed chain has decided change, or with an error after
-// timeout at the latest. The chain must have been read to its end. nextRound is the first unsigned round.
-func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout time.Duration, onFinished func(error)) {
+// timeout at the latest. The chain must have been read to its end. next is the time of the first unsigned round.
+func (k *Keeper) RequestChange(change Change, next ChainTime, timeout time.Duration, onFinished func(error)) {
 	if k.IsRevoked(change.RequesterID) {
 		onFinished(ErrRevoked)
 		return
 	}
-	added := &request{firstRound: nextRound, onFinished: onFinished}
+	added := &request{firstRound: next.number, onFinished: onFinished}
 	known := k.table.mergeTable(append(k.listUndecided(), k.listOperatorChanges()...))
-	added.tokens, added.refusal = known.listChangedTokens(change, k.context.Wall)
+	added.tokens, added.refusal = known.listChangedTokens(change, next, k.context.Wall)
 	added.timer = k.context.After(timeout, func() {
 		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation",
 			ErrNotCommitted, timeout, change.Name))
@@ -64,13 +64,22 @@ func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout ti
 	k.requests = append(k.requests, added)
 }
 
-func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
+// RevokesUnknownName reports whether change is the revocation of a name that the table lacks.
+func (k *Keeper) RevokesUnknownName(change Change) bool {
+	return change.Hash == round.Hash{} && !slices.ContainsFunc(k.table, func(token Token) bool { return token.Name == change.Name })
+}
+
+func (t Table) listChangedTokens(change Change, changedAt ChainTime, now time.Time) (Table, error) {
 	hasName := func(token Token) bool { return token.Name == change.Name }
 	if change.Hash == (round.Hash{}) {
 		if !slices.ContainsFunc(t, hasName) {
 			return nil, fmt.Errorf("%w: %.80q", ErrNotFound, change.Name)
 		}
-		return t.revokeTokens(hasName), nil
+		revoked := t.revokeTokens(hasName)
+		if last := &revoked[len(revoked)-1]; !last.IsOperator() {
+			last.changedAt = changedAt
+		}
+		return revoked, nil
 	}
 	if created, isRepeated := t.findToken(change.Hash); isRepeated && !created.IsRevoked {
 		return Table{created}, nil // The request began in an earlier term.
@@ -89,7 +98,10 @@ func (t Table) listChangedTokens(change Change, now time.Time) (Table, error) {
 	for _, earlier := range t.selectTokens(hasName) {
 		createdAt = max(createdAt, earlier.CreatedAt.Unix()) // Keeper.RevokeSuperseded orders a name's tokens by CreatedAt.
 	}
-	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(createdAt, 0)}}, nil
+	if revokedAt := t.getRevocationTimes()[change.Name]; changedAt.isBefore(revokedAt) {
+		changedAt = revokedAt // The thief of a publisher key may have written any time.
+	}
+	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(createdAt, 0), changedAt: changedAt}}, nil
 }
 
 // CancelRequests fails every waiting request with err. It must be called at the end of a term.
@@ -113,7 +125,7 @@ func (k *Keeper) listRequested() (requested Table) {
 
 func (k *Keeper) isUnwritten(requested Token) bool {
 	current, _ := k.table.findToken(requested.Hash)
-	return k.writtenRounds[requested.Hash] == 0 || k.outdated[requested.Hash] || requested.IsRevoked && !current.IsRevoked
+	return k.writtenRounds[requested.Hash] == 0 || k.outdated[requested.Hash] || requested.hasNewerRevocation(current)
 }
 
 func (k *Keeper) finishRequests(committedRound round.Number) {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -29,6 +30,8 @@ type Token struct {
 	IsRevoked bool
 	// Publisher is the node whose token file holds an operator's token.
 	Publisher identity.NodeID
+	// changedAt is when a customer's valid token was created at the latest, or when the name of a revoked one was last revoked on request.
+	changedAt ChainTime
 }
 
 // HashSecret returns the Hash of the customer's token with this secret.
@@ -46,6 +49,7 @@ func (t Token) IsOperator() bool { return t.Name == round.DefaultNamespace }
 func (t Token) encodeEntry() *wire.TokenEntry {
 	entry := &wire.TokenEntry{
 		Name: t.Name, Hash: t.Hash[:], CreatedAtUnixSeconds: max(0, t.CreatedAt.Unix()), IsRevoked: t.IsRevoked,
+		ChangedAtConfiguration: t.changedAt.configuration, ChangedAtCounter: t.changedAt.counter, ChangedAtRound: t.changedAt.number,
 	}
 	if t.IsOperator() {
 		if !t.isOfFormatVersion3() {
@@ -71,7 +75,13 @@ func (t Token) getEncodedBytes() int {
 	if t.IsOperator() {
 		return fixedBytes + publisherBytes + len(t.Name)
 	}
-	return fixedBytes + len(t.Name)
+	byteCount := fixedBytes + len(t.Name)
+	for _, value := range []uint64{t.changedAt.configuration, t.changedAt.counter, t.changedAt.number} {
+		if value > 0 {
+			byteCount += 2 + protowire.SizeVarint(value) // The entry's length prefix may grow too.
+		}
+	}
+	return byteCount
 }
 
 // Table is an immutable list of tokens, revoked ones included.
@@ -142,7 +152,7 @@ func (t Table) selectTokens(isSelected func(Token) bool) (selected Table) {
 func (t Table) revokeTokens(isSelected func(Token) bool) Table {
 	revoked := t.selectTokens(isSelected)
 	for index := range revoked {
-		revoked[index].IsRevoked = true
+		revoked[index] = revoked[index].mergeToken(Token{IsRevoked: true})
 	}
 	return revoked
 }
@@ -159,7 +169,7 @@ func (t Table) mergeTable(other Table) Table {
 	}
 	for _, token := range other {
 		if index, isKnown := indexes[token.Hash]; isKnown {
-			merged[index].IsRevoked = merged[index].IsRevoked || token.IsRevoked
+			merged[index] = merged[index].mergeToken(token)
 		} else if len(merged) < wire.MaxTokenEntries {
 			indexes[token.Hash], merged = len(merged), append(merged, token)
 		}
@@ -189,6 +199,7 @@ func DecodeEntries(entries []*wire.TokenEntry) (table Table) {
 		token := Token{
 			Name: entry.Name, Hash: round.Hash(entry.Hash),
 			CreatedAt: time.Unix(entry.CreatedAtUnixSeconds, 0), IsRevoked: entry.IsRevoked,
+			changedAt: ChainTime{entry.ChangedAtConfiguration, entry.ChangedAtCounter, entry.ChangedAtRound},
 		}
 		copy(token.Publisher[:], entry.Publisher)
 		if inverted := token.invertPublisher(); token.IsOperator() && !inverted.isOfFormatVersion3() {

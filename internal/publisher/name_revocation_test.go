@@ -1,0 +1,107 @@
+package publisher_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+)
+
+// setSecret creates a token of the name "rollup", or revokes that name if secret is empty.
+func (h *host) setSecret(secret string) {
+	change := tokens.Change{Name: "rollup"}
+	if secret != "" {
+		change.Hash = tokens.HashSecret(secret)
+	}
+	require.NoError(h.network.t, h.changeToken(change))
+}
+
+// loseCreation has h create the token "lost", and returns a wiped successor
+// that cannot read that round, and a running standby that has read it.
+func (h *host) loseCreation() (successor, standby *host) {
+	h.setSecret("lost")
+	committed := h.network.getCheckpoint()
+	standby = h.newSuccessor()
+	require.NoError(h.network.t, standby.openPublisher())
+	standby.learnCheckpoint(committed)
+	h.network.unreadable.Store(committed.Round.Number, true)
+	successor = h.failOver()
+	time.Sleep(publishing.LossTimeout + 2*interval)
+	return successor, standby
+}
+
+func TestRevocationOfANameCoversTheTokenOfALostRound(t *testing.T) {
+	// Each case has the arguments of setSecret before and after the lost creation.
+	for name, secrets := range map[string][2][]string{
+		"first token": {nil, {"second", "", "newest"}},
+		"replacement": {{"first", ""}, {"", "newest"}},
+	} {
+		for _, source := range []string{"standby", "restarted standby", "round"} {
+			t.Run(fmt.Sprint(name, " from a ", source), func(t *testing.T) {
+				runOnHost(t, func(t *testing.T, former *host) {
+					former.startPublisher()
+					for _, secret := range secrets[0] {
+						former.setSecret(secret)
+					}
+					h, standby := former.loseCreation()
+					for _, secret := range secrets[1] {
+						h.setSecret(secret)
+					}
+					switch source {
+					case "standby":
+						h.stop()
+						h = standby
+						h.startTerm()
+					case "restarted standby":
+						h.stop()
+						h = standby
+						h.startPublisher()
+					default:
+						h.network.unreadable.Clear()
+					}
+					for range 2 {
+						time.Sleep(publishing.LossTimeout + 2*interval)
+						require.ErrorIs(t, h.checkToken("lost"), tokens.ErrRevoked)
+						require.NoError(t, h.checkToken("newest"))
+						h = h.failOver()
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestNameOfALostRoundIsNotCalledUnknown(t *testing.T) {
+	runOnHost(t, func(t *testing.T, former *host) {
+		former.startPublisher()
+		h, _ := former.loseCreation()
+		require.ErrorIs(t, h.changeToken(tokens.Change{Name: "rollup"}), publishing.ErrNotReady)
+	})
+}
+
+func TestGivenUpRevocationDoesNotCoverALaterTokenOfALowerRound(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startOwnTerm()
+		h.createToken("other")
+		base := h.network.getCheckpoint().Round
+		time.Sleep(10 * interval)
+		h.setSecret("first")
+		h.setSecret("")
+		time.Sleep(time.Second)
+		h.stop()
+		h.network.giveUpRounds(base)
+		successor := h.newSuccessor()
+		successor.config.NodeID = identity.NodeID{1}
+		successor.startOwnTerm()
+		successor.setSecret("second")
+		successor.stop()
+		h.startOwnTerm()
+		require.ErrorIs(t, h.checkToken("first"), tokens.ErrRevoked)
+		require.NoError(t, h.checkToken("second"))
+	})
+}
