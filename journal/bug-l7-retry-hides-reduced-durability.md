@@ -26,12 +26,14 @@ That left the interval before either has happened, which two changes close.
 - A certificate's warning is known before the round is proposed. It now travels in the proposal's [snapshot](bug-w32-unreadable-round.md#tokens), so it is stored with the votes that commit the round, even if the publisher dies before its reply.
 - A proof's warning arises after the votes, but a successor distributes a proof again. Until one of its proofs has full durability, it waits for the custodians' majority also in empty rounds, and its answers from the chain warn. In nine simulated restarts with 24 to 400 members, up to an eighth of them killed, or uplinks down to 2 Mbit/s, the first proof always had it.
 
-A certificate's warning is still lost in that interval if the voters run 81e0f60, or if the publisher key is rotated within it, since no snapshot then counts. The bytes are safe, because their seals are full.
+After a key rotation within that interval, the warnings of a snapshot still count if the key of its round has signed it. That key's thief can thereby cause a needless warning on a retry, but no more.
 
-A second model checked this limit, and found that it holds for voters of 81e0f60. After a rotation, a snapshot of the old key could count if more voters report it than may lie; that is left to try.
+## What remains
+
+A certificate's warning is still lost in that interval if the voters run 81e0f60 or have full disks. No fix is possible then, because no node but the wiped publisher has stored it. The bytes are safe, because their seals are full.
 
 ## Test
 
-`TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the inherited key, and `TestCertificateWarningSurvivesAWipeBeforeTheReply` and `TestWarningSurvivesAWipeBeforeTheNextRound` the last two changes.
+`TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the inherited key, and `TestCertificateWarningSurvivesAWipeBeforeTheReply` and `TestWarningSurvivesAWipeBeforeTheNextRound` the next two changes. `TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens` covers the rotation.
 
-The latter used to expect a warning although the members had returned and stored the successor's proof. It now keeps them from storing that too, and also requires that the warning ends.
+`TestWarningSurvivesAWipeBeforeTheNextRound` used to expect a warning although the members had returned and stored the successor's proof. It now keeps them from storing that too, and also requires that the warning ends.

@@ -28,12 +28,20 @@ Without a usable snapshot, the token must be created again. That needs the same 
 
 - The last publisher, or all electors that voted for it, ran 81e0f60.
 - The publisher key is rotated before a successor has read the snapshot. The old key's thief could sign one with tokens of his own, and nothing tells it from the real one.
-- The newest header with rows is lost too, so nothing names the round.
+- Every node has lost the header of a later, empty round, so nothing shows that it changed no token. If only the snapshot's own header is lost, its child names the round, and the snapshot counts.
 - The table exceeds 1 KB, and the voters that got it are down. It goes to 256 KiB worth of voters, and at least to 3. Sending the largest table to 255 voters would add 140 MB to each round.
 
 `TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot` is expected to fail.
 
-**Left to try.** A second model found that only the first case has no fix. A snapshot of the old key could count if more voters report it than may lie. The table could be sent only when it changes, with a signed hash in each proposal that names the checkpoint. Neither is built.
+The first case has no fix. These changes for the others were built and dropped. The figures are from one simulation each, with 250 members, the largest table and a publisher's uplink of 1 Gbit/s.
+
+| Change | Result |
+|---|---|
+| A snapshot of the old key counts if more than three fifths of the voters report it. | It admits a thief's token. He needs no lying voter: with the key he wins a term, and honest voters store his snapshot unread, also for a round before `--base-round`. |
+| Every voter gets the table. | A round with rows costs 105 MB of snapshots instead of 1.25 MB, and a token change takes 1.5 s instead of 0.7 s. Below 70 Mbit/s, the snapshots alone would exceed the interval. |
+| Empty rounds carry a snapshot too. Only the sending was built. | Each costs 1.25 MB instead of nothing, and a second write at the voters. It helps only if one header is destroyed on every node. |
+
+Two larger designs are not built. Voters could keep a table apart from the snapshot, receive it only when it changes, and serve it on request. That shortens the last case to the time after a change, unless each confirmation waits for about 50 MB. A snapshot could also carry the record's cells with their proofs, which no thief can forge, at several KB for each voter and round.
 
 ## Cost and limits
 
@@ -41,6 +49,6 @@ After such a loss, new data is refused for up to an hour. A round with rows cost
 
 ## Test
 
-`TestLostRoundHoldsBackSubmissionsUntilItReturns`, `TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk` and `TestLargestTokenTableGoesToFewVotersAndSurvivesALoss` fail without the fixes. `TestStaleOrForgedSnapshotRevivesNoToken` fails without the check of the round or of the signature.
+`TestLostRoundHoldsBackSubmissionsUntilItReturns`, `TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk` and `TestLargestTokenTableGoesToFewVotersAndSurvivesALoss` fail without the fixes, and so does `TestSnapshotOfARoundWithALostHeaderRestoresItsTokens`. `TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens` fails if a count of voters admits an old key's tokens. `TestStaleOrForgedSnapshotRevivesNoToken` fails without the check of the round or of the signature.
 
 The tester's script expected an acknowledgement within 400 s of a permanent loss. It now checks for those 400 s that no reply is a second reference or a 401, then returns the round, and requires the first reference and a working token. The old program fails that version too.

@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -72,6 +73,8 @@ type network struct {
 	committed    checkpoint.Contents
 	// unreadable holds the numbers of the rounds whose payload no member supplies.
 	unreadable sync.Map
+	// lostHeader is 0, or the number of a round whose header no member supplies.
+	lostHeader round.Number
 	readCount  atomic.Int64
 }
 
@@ -124,6 +127,9 @@ func (s source) GetFloorRound() round.Number {
 }
 
 func (s source) ReadHeaders(id round.ID, first round.Number, onFinished func([]*round.Header)) {
+	if s.lostHeader <= id.Number {
+		first = max(first, s.lostHeader+1)
+	}
 	s.machine.After(readTime, func() { onFinished(s.listHeaders()[first-1 : id.Number]) })
 }
 
@@ -282,7 +288,8 @@ func (h *host) openPublisher() (err error) {
 		case <-ctx.Done():
 		}
 	}
-	h.config.Network = &networkfile.File{Parameters: h.config.Parameters}
+	h.config.Network = new(*cmp.Or(h.config.Network, &networkfile.File{}))
+	h.config.Network.Parameters = h.config.Parameters
 	h.options.Store, h.options.Parameters = disk, h.config.Parameters
 	h.options.Inject = func(_ context.Context, event core.Event) error {
 		post(event)

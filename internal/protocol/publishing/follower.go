@@ -32,9 +32,11 @@ type follower struct {
 	isReconciled bool
 	lostRounds   []lostRound
 	isProbing    bool
-	// dataRound is the newest counted round with rows that a scan has reached, or zero. No later round is unread.
+	// dataRound is the newest counted round with rows or a lost header that a scan has reached, or zero. No later round is unread.
 	dataRound round.ID
-	snapshots reportedSnapshots
+	// dataConfiguration is the configuration version of the newest scanned round with rows.
+	dataConfiguration uint64
+	snapshots         reportedSnapshots
 }
 
 // isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
@@ -92,9 +94,9 @@ func (f *follower) applyScan() {
 	}
 	f.lostRounds = append(f.lostRounds, scan.timedOutRounds...)
 	if index := slices.IndexFunc(scan.rounds, func(counted *countedRound) bool { return counted.hasRows }); index >= 0 {
-		f.dataRound = scan.rounds[index].id
+		f.dataRound, f.dataConfiguration = scan.rounds[index].id, scan.rounds[index].term.Configuration
 	} else if scan.base == (round.ID{}) || max(scan.lostRound, scan.getUnscannedRound()) > 0 {
-		f.dataRound = round.ID{}
+		f.dataRound = scan.lostHeader
 	}
 	f.applyTokens(scan)
 	f.applySubmissions(scan)
@@ -112,7 +114,7 @@ func (f *follower) reconcileTables() {
 		return
 	}
 	f.isReconciled = true
-	snapshot := f.snapshots.findSnapshot(f.context.Config.Parameters, f.dataRound)
+	snapshot := f.selectSnapshot()
 	clear(f.snapshots)
 	f.tokens.RevokeUnconfirmed(tokens.DecodeEntries(snapshot.GetTokens()))
 	f.tokens.ApplyNameRevocations()

@@ -72,6 +72,8 @@ type chainScan struct {
 	hasTimedOut bool
 	// lostRound is the newest round whose read was given up, or 0.
 	lostRound round.Number
+	// lostHeader is zero, or the round at whose unreadable header the scan ended.
+	lostHeader round.ID
 	// timedOutRounds are those that were given up because of LossTimeout.
 	timedOutRounds []lostRound
 	// lastFailure is the error of the latest failed attempt.
@@ -194,7 +196,7 @@ func (s *chainScan) loadHeaders() {
 			if s.scheduleRetry(s.newLostRound(next.Number, s.age, repeatRead), nil, err, s.loadHeaders) {
 				return
 			}
-			s.next = s.base // Nothing links the earlier rounds to the checkpoint.
+			s.lostHeader, s.next = next, s.base // Nothing links the earlier rounds to the checkpoint.
 		}
 		s.headers, s.isLoadingHeaders = headers, false
 		s.advanceScan()

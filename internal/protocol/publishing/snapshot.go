@@ -74,17 +74,28 @@ func (t *retryTable) mergeWarnings(listed []*wire.InheritedKey) {
 // reportedSnapshots holds each voter's unverified snapshot, from an election until the chain is read.
 type reportedSnapshots map[identity.NodeID][]byte
 
-// findSnapshot returns the longest snapshot of dataRound that the current publisher key has signed, or nil.
-// A revoked key does not count, because its thief could add tokens.
-func (r reportedSnapshots) findSnapshot(parameters round.Parameters, dataRound round.ID) *wire.PublisherSnapshot {
+// findSnapshot returns the longest snapshot of dataRound that key has signed, or nil.
+func (r reportedSnapshots) findSnapshot(networkID round.Hash, key ed25519.PublicKey, dataRound round.ID) *wire.PublisherSnapshot {
 	sorted := slices.SortedFunc(maps.Values(r), func(a, b []byte) int { return cmp.Or(len(b)-len(a), bytes.Compare(a, b)) })
 	for _, signed := range slices.CompactFunc(sorted, bytes.Equal) {
 		bodyBytes, snapshot := len(signed)-ed25519.SignatureSize, &wire.PublisherSnapshot{}
-		if bodyBytes > 0 && signature.Verify(parameters.PublisherKey, getSnapshotMessage(parameters.NetworkID, signed[:bodyBytes]), signed[bodyBytes:]) &&
+		if bodyBytes > 0 && signature.Verify(key, getSnapshotMessage(networkID, signed[:bodyBytes]), signed[bodyBytes:]) &&
 			proto.Unmarshal(signed[:bodyBytes], snapshot) == nil && snapshot.Validate() == nil &&
 			dataRound == (round.ID{Number: snapshot.Round, Hash: round.Hash(snapshot.HeaderHash)}) {
 			return snapshot
 		}
 	}
 	return nil
+}
+
+// selectSnapshot returns what the follower may use of the reported snapshots, or nil. Of a revoked key's
+// snapshot only the warnings count. Its thief could have had every voter store tokens of his own.
+func (f *follower) selectSnapshot() *wire.PublisherSnapshot {
+	config := f.context.Config
+	snapshot := f.snapshots.findSnapshot(config.NetworkID, config.PublisherKey, f.dataRound)
+	if snapshot != nil || !config.IsKeyRevoked(f.dataConfiguration) {
+		return snapshot
+	}
+	revokedKey := config.EarlierConfigurations[f.dataConfiguration].PublisherKey
+	return &wire.PublisherSnapshot{Warnings: f.snapshots.findSnapshot(config.NetworkID, revokedKey, f.dataRound).GetWarnings()}
 }

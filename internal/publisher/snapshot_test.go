@@ -1,0 +1,75 @@
+package publisher_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// startWithSnapshot starts h after all of 255 voters have reported snapshot for round id, signed by testKey.
+func (h *host) startWithSnapshot(id round.ID, snapshot *wire.PublisherSnapshot) {
+	snapshot.Round, snapshot.HeaderHash = id.Number, id.Hash[:]
+	body, err := proto.Marshal(snapshot)
+	require.NoError(h.network.t, err)
+	signed := slices.Concat(body, ed25519.Sign(testKey, slices.Concat([]byte("colonnade/snapshot/v1"), testParameters.NetworkID[:], body)))
+	require.NoError(h.network.t, h.openPublisher())
+	for index := range byte(255) {
+		h.injectEvent(election.SnapshotReported{Voter: identity.NodeID{index}, Snapshot: signed})
+	}
+	h.startTerm()
+}
+
+func encodeToken(name string) []*wire.TokenEntry {
+	return tokens.Table{{Name: name, Hash: tokens.HashSecret(name)}}.EncodeEntries()
+}
+
+func TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		reference := h.publishKeyed("key", 1)
+		// Only the snapshot can warn, because the submission's round needs no seal.
+		h.revokeKey()
+		h.network.committed.FirstSealedRound = reference.Round.Number + 1
+		h.config.EarlierConfigurations[0].PublisherKey = testParameters.PublisherKey
+		h = h.newSuccessor()
+		h.startWithSnapshot(reference.Round, &wire.PublisherSnapshot{
+			Tokens: encodeToken("thief"), Warnings: []*wire.InheritedKey{{Round: reference.Round.Number, Offset: uint32(reference.Offset)}},
+		})
+		retry := <-h.startKeyedSubmission("key", []byte{1})
+		require.Equal(t, reference, retry.Reference)
+		require.True(t, retry.IsDurabilityReduced)
+		require.ErrorIs(t, h.checkToken("thief"), tokens.ErrUnknown)
+	})
+}
+
+func TestSnapshotOfARoundWithALostHeaderRestoresItsTokens(t *testing.T) {
+	for _, isRevokedLater := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			h.createToken("rollup")
+			createdRound := h.network.getCheckpoint().Round
+			if isRevokedLater {
+				h.setSecret("")
+			}
+			lostRound := h.network.getCheckpoint().Round
+			time.Sleep(3 * interval)
+			h.stop()
+			h.network.lostHeader = lostRound.Number
+			h = h.newSuccessor()
+			h.startWithSnapshot(createdRound, &wire.PublisherSnapshot{Tokens: encodeToken("rollup")})
+			time.Sleep(publishing.LossTimeout + 2*interval)
+			require.Equal(t, isRevokedLater, h.checkToken("rollup") != nil)
+		})
+	}
+}
