@@ -16,7 +16,7 @@ The first fix compared the creation times of a name's tokens. It failed if the c
 
 ## Cost and limits
 
-A customer's entry has about 7 more bytes.
+A customer's entry has about 13 more bytes.
 
 81e0f60 records no time with a revocation, and drops it from the entries that it writes again. For such a revocation the clocks still decide, and a lost replacement is not covered. That cannot be fixed, because 81e0f60 writes nothing when it revokes a name a second time. If a name is revoked, 81e0f60 then leads and creates it again, and all rounds with the new token are lost, that token is revoked and must be created again.
 

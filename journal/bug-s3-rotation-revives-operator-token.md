@@ -24,14 +24,20 @@ A token that 81e0f60 had revoked came back if its publisher stayed down until af
 
 A publisher that shared the secret under 81e0f60 has no entry of its own, so that rule missed it. The leader now writes a revoked entry of no secret for each silent publisher without one, unless it first ran with a rotated key. On real processes, the shared token got 200 before this change, and 401 after it. A publisher whose token was never recorded, and which is down during a rotation, may thus get a new token.
 
+## Token files that return after a rotation
+
+A token file of 81e0f60 still worked if it was put on a new publisher, or restored on one that had had a valid token since. The chain has only the secret's HMAC under the old key, which the rotation overwrote.
+
+The rotation's update now has the old key, encrypted under the new one. A publisher announces its secret's HMAC under each earlier key too, and a secret that was revoked under one of them stays revoked. A valid entry of an earlier key admits nobody, because the key's thief may have added it. On real processes, with members of 81e0f60 and two rotations, the restored token got 200 before this change and 401 after it.
+
+The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current publisher key can now derive the revoked ones. Appending the old key to `publisher.key` needs no new field, but 81e0f60 refuses such a file.
+
 ## What remains
 
-The token file is put on a node that the upgraded network has never seen as a publisher, or is restored on one that has had a valid token since, after the upgrade and a rotation.
+The same happens if the rotation lacks the old key: `publisher.key` was not beside the network file, or the command was that of 81e0f60.
 
-The chain then has only the secret's HMAC under the old key, which the rotation overwrites and which may have been lost before it. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
-
-**Left to try.** A second model found that the argument holds only if the old key is lost. Otherwise the rotation could keep that key, encrypted under the new one, so that publishers still compute its HMACs. That is not built.
+No fix is possible then. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So does `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements, and is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey` and `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

@@ -61,6 +61,8 @@ type Change struct {
 	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
 	// LaunchNonce is random, so that two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
+	// EncryptedEarlierKey is the private key that PublisherKey revokes, unless it was lost; see EncryptEarlierKey.
+	EncryptedEarlierKey []byte `json:"encrypted_earlier_key,omitempty"`
 }
 
 // updateBody is the signed content of an update.
@@ -81,6 +83,8 @@ type appliedUpdate struct {
 	hash              round.Hash
 	signingKey        ed25519.PublicKey
 	genuineCommittees []round.Hash
+	// encryptedEarlierKey is Change.EncryptedEarlierKey.
+	encryptedEarlierKey []byte
 }
 
 // Base is a header from which the registry key made the chain continue.
@@ -234,6 +238,7 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
 		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: body.GenuineCommittees,
+		encryptedEarlierKey: body.EncryptedEarlierKey,
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	err = errors.Join(err, next.applyBase(body.Change), next.applyKeys(body.Change), next.applyLimits(body.Change), next.applyBootstrap(body.Change))

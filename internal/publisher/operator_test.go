@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -278,6 +279,41 @@ func TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation(t *testing.T) {
 			require.ErrorIs(t, h.checkToken("standby"), tokens.ErrRevoked)
 			h.startWithStandby("replacement")
 			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("replacement")))
+		})
+	}
+}
+
+// keepEarlierKey gives h, after revokeKey, an update that has the revoked key.
+func (h *host) keepEarlierKey() {
+	var err error
+	file := &networkfile.File{Parameters: testParameters, RegistryKey: identity.GetPublicKey(newKey(7))}
+	h.config.Network, err = file.SignUpdate(newKey(7), networkfile.Change{EncryptedEarlierKey: networkfile.EncryptEarlierKey(testKey, newKey(9))})
+	require.NoError(h.network.t, err)
+}
+
+func TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey(t *testing.T) {
+	for name, test := range map[string]struct {
+		holderIndex byte
+		isRevoked   bool
+		secrets     []string
+		expected    error
+	}{
+		"revoked token on a new node": {3, true, []string{"standby"}, tokens.ErrRevoked},
+		"new token on a new node":     {3, true, []string{"new"}, nil},
+		"restored token file":         {3, true, []string{"new", "standby"}, tokens.ErrRevoked},
+		"valid token":                 {2, false, []string{"standby", "standby"}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h.storeTokenOfFormatVersion3(test.holderIndex, test.isRevoked)
+				h.revokeKey()
+				h.keepEarlierKey()
+				for _, secret := range test.secrets {
+					h.startWithStandby(secret)
+				}
+				require.ErrorIs(t, h.checkToken(test.secrets[len(test.secrets)-1]), test.expected)
+				require.NoError(t, h.checkToken("own"))
+			})
 		})
 	}
 }

@@ -72,7 +72,12 @@ func (h *host) announceToken(sender identity.NodeID, secret string) {
 	if secret == generatedSecret {
 		secretHash = newOperatorCredential(secret).OperatorHash
 	}
-	h.injectEvent(core.MessageReceived{Peer: sender, Message: &wire.OperatorToken{Hash: keyedHash[:], SecretHash: secretHash[:], OwnerHash: ownerHash[:]}})
+	message := &wire.OperatorToken{Hash: keyedHash[:], SecretHash: secretHash[:], OwnerHash: ownerHash[:]}
+	for _, key := range h.config.Network.DecryptEarlierKeys(h.config.PublisherPrivateKey) {
+		earlierHash := computeHMAC(key, secret)
+		message.EarlierHashes = append(message.EarlierHashes, earlierHash[:]...)
+	}
+	h.injectEvent(core.MessageReceived{Peer: sender, Message: message})
 }
 
 // storeTokens stores the tokens "0", "1" and so on in format version 2. The first is revoked.

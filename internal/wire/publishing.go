@@ -12,6 +12,9 @@ const MaxTokenEntries = 8192
 // MaxUnwrittenCount bounds the tokens, and the keys, of an UnwrittenRecords.
 const MaxUnwrittenCount = 128
 
+// MaxEarlierHashCount bounds the earlier hashes of an OperatorToken.
+const MaxEarlierHashCount = 256
+
 // Types 96 to 98 are retired.
 func init() {
 	register[OperatorToken](99)
@@ -34,7 +37,8 @@ func (m *OperatorToken) Validate() error {
 	if err == nil && len(m.SecretHash) > 0 {
 		err = errors.Join(checkLength("secret_hash", m.SecretHash, len(round.Hash{})), checkLength("owner_hash", m.OwnerHash, len(round.Hash{})))
 	}
-	return err
+	hashCount := min(len(m.EarlierHashes)/len(round.Hash{}), MaxEarlierHashCount)
+	return errors.Join(err, checkLength("earlier_hashes", m.EarlierHashes, hashCount*len(round.Hash{})))
 }
 
 // Validate implements Message.

@@ -602,7 +602,9 @@ type OperatorToken struct {
 	// The Argon2id hash of a generated secret, or that HMAC of any other. It is empty if the sender knows only format version 3.
 	SecretHash []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
 	// The HMAC of the secret under the sender's identity key. It is set with secret_hash.
-	OwnerHash     []byte `protobuf:"bytes,3,opt,name=owner_hash,json=ownerHash,proto3" json:"owner_hash,omitempty"`
+	OwnerHash []byte `protobuf:"bytes,3,opt,name=owner_hash,json=ownerHash,proto3" json:"owner_hash,omitempty"`
+	// The concatenated HMACs of the secret under the earlier publisher keys, newest first.
+	EarlierHashes []byte `protobuf:"bytes,4,opt,name=earlier_hashes,json=earlierHashes,proto3" json:"earlier_hashes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -654,6 +656,13 @@ func (x *OperatorToken) GetSecretHash() []byte {
 func (x *OperatorToken) GetOwnerHash() []byte {
 	if x != nil {
 		return x.OwnerHash
+	}
+	return nil
+}
+
+func (x *OperatorToken) GetEarlierHashes() []byte {
+	if x != nil {
+		return x.EarlierHashes
 	}
 	return nil
 }
@@ -765,13 +774,14 @@ const file_publishing_proto_rawDesc = "" +
 	"\tpublisher\x18\x05 \x01(\fR\tpublisher\x128\n" +
 	"\x18changed_at_configuration\x18\x06 \x01(\x04R\x16changedAtConfiguration\x12,\n" +
 	"\x12changed_at_counter\x18\a \x01(\x04R\x10changedAtCounter\x12(\n" +
-	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"c\n" +
+	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"\x8a\x01\n" +
 	"\rOperatorToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
 	"secretHash\x12\x1d\n" +
 	"\n" +
-	"owner_hash\x18\x03 \x01(\fR\townerHash\"Q\n" +
+	"owner_hash\x18\x03 \x01(\fR\townerHash\x12%\n" +
+	"\x0eearlier_hashes\x18\x04 \x01(\fR\rearlierHashes\"Q\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"

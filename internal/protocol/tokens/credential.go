@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const operatorDomain = "colonnade/operator-token/v1"
@@ -49,6 +50,8 @@ type operatorHashes struct {
 	keyed round.Hash
 	// owner is the HMAC under the identity key of the node that holds the secret. It survives a key rotation.
 	owner round.Hash
+	// earlier is wire.OperatorToken.EarlierHashes.
+	earlier []byte
 }
 
 // isOfFormatVersion3 reports whether a publisher of that version announced h, which then has only keyed.
@@ -65,6 +68,11 @@ func (c Credential) getHashes(config *core.Config) operatorHashes {
 	hashes := operatorHashes{secret: keyed, keyed: keyed, owner: c.computeHMAC(config.PrivateKey)}
 	if c.isGenerated() {
 		hashes.secret = c.OperatorHash
+	}
+	earlierKeys := config.Network.DecryptEarlierKeys(config.PublisherPrivateKey)
+	for _, key := range earlierKeys[:min(len(earlierKeys), wire.MaxEarlierHashCount)] {
+		earlier := c.computeHMAC(key)
+		hashes.earlier = append(hashes.earlier, earlier[:]...)
 	}
 	return hashes
 }
@@ -118,7 +126,24 @@ func (t Table) findOperatorToken(hashes operatorHashes) (found Token, isFound bo
 	if isFound {
 		return found, true
 	}
-	return t.findToken(hashes.keyed)
+	if found, isFound = t.findToken(hashes.keyed); isFound {
+		return found, true
+	}
+	return t.findEarlierRevocation(hashes)
+}
+
+// findEarlierRevocation returns the secret's entry of format version 3 under the newest earlier key that has one, if
+// the secret was revoked under that key. A valid entry does not count, because the key's thief may have added it.
+func (t Table) findEarlierRevocation(hashes operatorHashes) (_ Token, isFound bool) {
+	for earlier := range slices.Chunk(hashes.earlier, len(round.Hash{})) {
+		if keyed, isFound := t.findToken(round.Hash(earlier)); isFound {
+			if !keyed.IsRevoked || slices.ContainsFunc(t, func(token Token) bool { return token.IsOperator() && !token.IsRevoked && token.hasVerifier(keyed.Hash) }) {
+				break
+			}
+			return keyed, true
+		}
+	}
+	return Token{}, false
 }
 
 // resolveOperatorToken returns the entry that a publisher with this secret has, or else must get.

@@ -35,7 +35,7 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	case core.MessageReceived:
 		if message, isToken := event.Message.(*wire.OperatorToken); isToken {
 			if record := k.context.Directory.GetRecord(event.Peer); record != nil && record.IsPublisher {
-				hashes := operatorHashes{keyed: round.Hash(message.Hash)}
+				hashes := operatorHashes{keyed: round.Hash(message.Hash), earlier: message.EarlierHashes}
 				copy(hashes.secret[:], message.SecretHash)
 				copy(hashes.owner[:], message.OwnerHash)
 				k.operatorHashes[event.Peer] = hashes
@@ -60,7 +60,7 @@ func (k *Keeper) newAnnouncement() *wire.OperatorToken {
 	if token, isRecorded := k.table.resolveOperatorToken(k.context.Config.NodeID, hashes); isRecorded && token.IsRevoked {
 		hashes.keyed = token.Hash // A publisher of format version 3 would record an unknown HMAC as valid.
 	}
-	return &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:]}
+	return &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:], EarlierHashes: hashes.earlier}
 }
 
 // listOperatorChanges returns what makes the table hold each publisher's current
