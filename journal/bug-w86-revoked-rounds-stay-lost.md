@@ -4,7 +4,7 @@
 
 **Cause.** Backfill and the loss monitor counted every variant with a seal, a verdict or a certificate, even if its header was revoked. The reader refuses such a header, which looked like an absent round.
 
-**Fix.** Both skip a revoked variant (`store.IsRevoked`). A scan reads the headers of superseded variants only, and only after a rotation.
+**Fix.** Both skip a revoked variant (since [W87](bug-w87-launch-leaves-missing-columns.md), by `store.GetVariantState`). A scan reads the headers of superseded variants only, and only after a rotation.
 
 **Test.** `TestLostRoundThatARotationRevokedIsNotMissing` fails without the fix.
 

@@ -10,6 +10,27 @@
 
 **Cost.** A scan reads two headers for each sealed round that is superseded.
 
-**Limit.** Counters of different configurations cannot be compared. A given-up round still counts if an update started before the new chain reached its number.
-
 **Test.** `TestSupersededRoundIsMissingUnlessALaunchGaveItUp` fails without the fix.
+
+## The fix was incomplete
+
+A model tester showed, on real processes, that given-up rounds still counted after a launch that continued a deposed branch, and after a restore to before an update.
+I reproduced the second case with 26 processes: 12 nodes had missing columns in every poll for 80 s. The first showed only in the simulator.
+
+| Cause | Test that fails without the fix |
+|---|---|
+| The rule compared a header with the chain's header of the same number, which has a lower term if the launch continued a deposed branch. | `TestLaunchThatContinuesADeposedBranchGivesUpTheOtherBranch` |
+| An update without a base resets the counter, which hid the launch. | `TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration` |
+| Backfill kept a round's classification until its next retry, which reaches about one round in an interval. | `TestLaunchGivesUpRoundsThatWereAlreadyWaiting` |
+| Missing headers between the chain's end and a given-up header counted. | `TestUnobtainableHeadersAboveTheChainAreNotMissing` |
+| A revoked round counted unless the store had marked it as superseded, which takes a header of the new key. | `TestRevokedRoundsBelowTheBaseAreNotMissing` |
+| Given-up and superseded rounds became suspects of the loss monitor, which keeps 2,048. They could displace a real loss. | The five tests above require that there is no suspect. |
+| 64 stored columns of one variant made every variant of that number look rebuildable, so a full-custody node missed the loss of the chain's. | `TestCompleteGivenUpVariantHidesNoLossInTheChain` |
+| Announcements name no variant, so each member that had the chain's variant made its peers request the given-up one again. With 29 such rounds, a real member ran 350 read jobs a second. Those rounds also took the surveys and the search's turns from older ones. | `TestGivenUpRoundsAreRetriedRarelyAndDelayNoOlderRound` |
+
+**Fix.** `store.GetVariantState` is now the only definition, for backfill and the loss monitor. It compares a superseded header with the newest one. In one configuration, the counters show a launch. Across an update, a superseded round of a term with seals is given up, because no failover supersedes a settled one.
+Backfill scans its waiting rounds again when the term of its commits or the configuration changes. It never counts a given-up variant, and retries those only in a separate pass of the search.
+
+**Cost.** If a given-up round's columns return after the first attempt, a node fetches about one such round in an interval. If more voters than tolerated forgot their votes and a failover superseded a sealed round, the alarm for its loss ends with the next launch or update.
+
+**Columns of a revoked round.** Nodes still serve them by header hash. That breaks no promise: they match the commitment that the request names (promise 2), and they were advertised (promise 3). A refusal would have to be `backfilling`, which would be untrue. Clients that know the rotation refuse the header.

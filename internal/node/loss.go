@@ -129,11 +129,9 @@ func (m lossMonitor) listPromisedVariants(number round.Number, isCounted bool) (
 	}
 	for _, stored := range rounds {
 		for _, variant := range stored.Variants {
-			isPromised := variant.IsAccepted || variant.IsSealed || (isCounted || variant.IsCertified) && !variant.IsSuperseded
-			id := round.ID{Number: number, Hash: variant.Hash}
-			if isPromised && variant.RowCount > 0 && !store.IsRevoked(source, file.Parameters, id) &&
-				!store.IsGivenUpByOperator(source, file.Parameters, file.Base.Version, stored, variant) {
-				promised = append(promised, id)
+			if (isCounted || variant.IsSettled()) && variant.RowCount > 0 &&
+				store.GetVariantState(source, file.Parameters, file.Base.Version, number, variant) == store.VariantRequired {
+				promised = append(promised, round.ID{Number: number, Hash: variant.Hash})
 			}
 		}
 	}

@@ -2,7 +2,6 @@ package store
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -152,34 +151,6 @@ func FindVariant(source Store, id round.ID) (stored Round, variant Variant, isFo
 		}
 	}
 	return rounds[0], Variant{}, false
-}
-
-// IsRevoked reports whether source has a readable header with this ID that parameters revoke.
-func IsRevoked(source Store, parameters round.Parameters, id round.ID) bool {
-	if !parameters.IsKeyRevoked(0) {
-		return false
-	}
-	header, err := source.ReadHeader(id)
-	return err == nil && parameters.IsHeaderRevoked(header)
-}
-
-// IsGivenUpByOperator reports whether a variant of stored is superseded, and a confirmed launch or an update with a
-// base separates its term from that of the chain's header with its number. Above the chain, the newest header stands
-// in for that. baseVersion is the last update with a base.
-func IsGivenUpByOperator(source Store, parameters round.Parameters, baseVersion uint64, stored Round, variant Variant) bool {
-	if !variant.IsSuperseded {
-		return false
-	}
-	header, err := source.ReadHeader(round.ID{Number: stored.Number, Hash: variant.Hash})
-	successor := source.GetNewestHeader()
-	if index := slices.IndexFunc(stored.Variants, func(other Variant) bool { return !other.IsSuperseded }); index >= 0 && err == nil {
-		successor, err = source.ReadHeader(round.ID{Number: stored.Number, Hash: stored.Variants[index].Hash})
-	}
-	if err != nil || successor == nil {
-		return false
-	}
-	hasBaseSince := header.Term.Configuration < min(baseVersion, successor.Term.Configuration)
-	return successor.Term.HasLaunchSince(header.Term) || hasBaseSince && !parameters.IsAnchor[header.ID]
 }
 
 // IsMissingOrDamaged reports whether err means that the store has no valid copy, so

@@ -82,6 +82,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 		b.dropExpiredRounds()
 	case core.ConfigurationChanged:
 		b.reconcileTasks()
+		b.scheduleStateScan()
 		if b.context.NewestRound < b.inventory.newestRound { // A revocation has removed rounds.
 			b.dropExpiredRounds()
 			b.scanAllRounds()
@@ -142,6 +143,10 @@ func (b *Backfiller) handleCommit(batch store.Batch) {
 		b.schedule.changed[number] = true
 	}
 	b.scanRounds(number, number)
+	if batch.Header.Term != b.inventory.committedTerm {
+		b.inventory.committedTerm = batch.Header.Term
+		b.scheduleStateScan()
+	}
 	for _, t := range b.listTasks(number) {
 		if t.round.Header.ID == batch.Header.ID {
 			b.progress.addBytes(b.context, len(batch.Columns)*b.context.Config.GetChunkBytes(batch.Header.RowCount()))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -37,13 +38,36 @@ type entry struct {
 	queried round.ColumnSet
 	// missingCount counts the advertised columns that are not stored, in all variants.
 	missingCount, rowCount uint16
-	state                  entryState
-	// canRebuild is set if 64 columns are stored.
+	// givenUpCount of them are in variants that are store.VariantGivenUp.
+	givenUpCount uint16
+	state        entryState
+	// canRebuild is set if 64 columns of a variant are stored.
 	canRebuild bool
-	// isPromised is set if an incomplete variant has a seal, a verdict or a certificate,
-	// and isInChain if one is not superseded.
-	isPromised, isInChain bool
+	// isRequired is set if an incomplete variant is store.VariantRequired, isPromised if
+	// such a variant is settled, and needsDownload if it has fewer than 64 columns.
+	isRequired, isPromised, needsDownload bool
+	// isGivenUp is set if the round lacks only the columns of givenUpCount.
+	isGivenUp bool
 }
+
+// addVariant adds the advertised columns that variant lacks.
+func (e *entry) addVariant(variant store.Variant, state store.VariantState, advertised round.ColumnSet) {
+	if variant.RowCount == 0 {
+		return
+	}
+	missing, canRebuild := advertised.Subtract(variant.Columns), variant.Columns.Len() >= round.DataColumnCount
+	e.queried, e.missingCount = e.queried.Union(missing), e.missingCount+uint16(missing.Len())
+	e.canRebuild, e.rowCount = e.canRebuild || canRebuild, max(e.rowCount, uint16(variant.RowCount))
+	if state == store.VariantGivenUp {
+		e.givenUpCount += uint16(missing.Len())
+	} else if state == store.VariantRequired && !missing.IsEmpty() {
+		e.isRequired, e.isPromised, e.needsDownload = true, e.isPromised || variant.IsSettled(), e.needsDownload || !canRebuild
+	}
+}
+
+// awaitsAnnouncement is false for a given-up round, which only the search retries. Announcements name
+// no variant, so every member with the chain's variant would announce it until it expires.
+func (e entry) awaitsAnnouncement() bool { return e.state == stateWaiting && !e.isGivenUp }
 
 func (e entry) lacksHeader() bool {
 	return e.state == stateHeaderMissing || e.state == stateHeaderRequested
@@ -67,6 +91,9 @@ type inventory struct {
 	isUncounted, isScanning  bool
 	isOldestNext             bool
 	scanTimer, fullScanTimer *core.Timer
+	stateScanTimer           *core.Timer
+	// committedTerm is the term of the last committed batch.
+	committedTerm round.Term
 }
 
 func (v *inventory) findPage(number round.Number) (index int, isFound bool) {

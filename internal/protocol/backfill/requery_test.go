@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -26,7 +27,9 @@ func TestAnnouncementsOfAnotherVariantAreRetriedWithBackoff(t *testing.T) {
 	require.Equal(t, lost.Number, publisher.ReleaseCertified().Number)
 	member.Inject(core.MessageReceived{Peer: network.FullNodes[0].ID, Message: &wire.HeaderPush{Header: lost.Encode()}})
 	network.Run(2 * time.Minute)
-	require.True(t, member.Machine.Backfill.NeedsDownload(lost.Number))
+	_, variant, isStored := store.FindVariant(member.Store, lost.ID)
+	require.True(t, isStored && variant.Columns.IsEmpty())
+	require.False(t, member.Machine.Backfill.NeedsDownload(lost.Number), "an abandoned round is no suspect of the loss monitor")
 	require.Zero(t, member.Machine.Backfill.GetStatus().MissingColumnCount, "an abandoned round is not counted")
 
 	queryCount := 0

@@ -14,25 +14,24 @@ type listJob struct {
 	first, last round.Number
 	parameters  round.Parameters
 	baseVersion uint64
-	rounds      []store.Round
-	// revoked holds the superseded variants that a key rotation has made invalid.
-	revoked map[round.ID]bool
-	// givenUp holds the promised variants that the operator has given up at a launch or by an update.
-	givenUp map[round.ID]bool
-	err     error
+	// advertised holds the columns of round first, which include those of later rounds.
+	advertised round.ColumnSet
+	rounds     []store.Round
+	// states omits the chain's complete variants, so that a scan reads few headers.
+	states map[round.ID]store.VariantState
+	err    error
 }
 
 func (*listJob) GetQueue() core.Queue { return core.QueueBackground }
 
 func (j *listJob) Run(resources core.Resources) {
 	j.rounds, j.err = resources.Store.ListRounds(j.first, j.last)
-	j.revoked, j.givenUp = map[round.ID]bool{}, map[round.ID]bool{}
+	j.states = map[round.ID]store.VariantState{}
 	for _, stored := range j.rounds {
 		for _, variant := range stored.Variants {
-			if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); variant.IsSuperseded && store.IsRevoked(resources.Store, j.parameters, id) {
-				j.revoked[id] = true
-			} else if variant.IsSettled() && store.IsGivenUpByOperator(resources.Store, j.parameters, j.baseVersion, stored, variant) {
-				j.givenUp[id] = true
+			if variant.IsSuperseded || variant.RowCount > 0 && !variant.Columns.Contains(j.advertised) {
+				id := round.ID{Number: stored.Number, Hash: variant.Hash}
+				j.states[id] = store.GetVariantState(resources.Store, j.parameters, j.baseVersion, stored.Number, variant)
 			}
 		}
 	}
@@ -51,6 +50,22 @@ func (b *Backfiller) scanNewRounds() {
 		b.scanRounds(v.newestRound+1, newest)
 		v.newestRound, v.isUncounted = newest, v.isUncounted || newest > v.newestRound+1
 	}
+}
+
+// scheduleStateScan has the waiting rounds scanned again, because an update or a header
+// with another number can change their store.VariantState.
+func (b *Backfiller) scheduleStateScan() {
+	v := &b.inventory
+	if v.stateScanTimer.IsPending() || v.countRounds(stateWaiting) == 0 {
+		return
+	}
+	v.stateScanTimer = b.context.After(b.context.Config.Interval/2, func() {
+		for number := range v.iterateRounds(stateWaiting, v.newestRound) {
+			if deficit := v.getEntry(number); deficit.isGivenUp || !b.isAbandoned(number, deficit) {
+				b.scanRounds(number, number)
+			}
+		}
+	})
 }
 
 // scanRounds has the retained part of [first, last] compared with the store again.
@@ -92,7 +107,7 @@ func (b *Backfiller) startScan() {
 		}
 	}
 	job := &listJob{first: stale.staleFirst, last: stale.staleLast, parameters: b.context.Config.Parameters,
-		baseVersion: b.context.Config.Network.Base.Version}
+		baseVersion: b.context.Config.Network.Base.Version, advertised: b.table.GetAdvertisedColumns(stale.staleFirst)}
 	stale.staleFirst, stale.staleLast, v.isScanning = 0, 0, true
 	b.context.StartJob(job, func() {
 		v.isScanning, v.isOldestNext = false, !v.isOldestNext && len(job.rounds) == 0
@@ -124,28 +139,21 @@ func (b *Backfiller) compareRound(stored store.Round, listed *listJob) (deficit 
 	if len(stored.Variants) == 0 && !b.syncer.GetGap().Contains(stored.Number) {
 		return entry{state: stateHeaderMissing, missingCount: uint16(advertised.Len())}
 	}
+	needsVerdict := false
 	for _, variant := range stored.Variants {
 		id := round.ID{Number: stored.Number, Hash: variant.Hash}
-		if listed.revoked[id] || b.table.IsLive(id) {
-			continue
+		if listed.states[id] != store.VariantRevoked && !b.table.IsLive(id) {
+			deficit.addVariant(variant, listed.states[id], advertised)
+			needsVerdict = needsVerdict || b.table.NeedsVerdict(stored, variant)
 		}
-		if missing := advertised.Subtract(variant.Columns); variant.RowCount > 0 {
-			deficit.queried, deficit.missingCount = deficit.queried.Union(missing), deficit.missingCount+uint16(missing.Len())
-			deficit.canRebuild = deficit.canRebuild || variant.Columns.Len() >= round.DataColumnCount
-			deficit.rowCount = max(deficit.rowCount, uint16(variant.RowCount))
-			if !missing.IsEmpty() {
-				deficit.isPromised = deficit.isPromised || variant.IsSettled() && !listed.givenUp[id]
-				deficit.isInChain = deficit.isInChain || !variant.IsSuperseded
-			}
-		}
-		if deficit.missingCount > 0 || b.table.NeedsVerdict(stored, variant) {
-			deficit.state = stateQueued
-		}
+	}
+	if deficit.missingCount > 0 || needsVerdict {
+		deficit.state, deficit.isGivenUp = stateQueued, deficit.missingCount == deficit.givenUpCount && !needsVerdict
 	}
 	hasChainVariant := slices.ContainsFunc(stored.Variants, func(variant store.Variant) bool { return !variant.IsSuperseded })
 	if stored.HasLostHeader && !hasChainVariant && stored.Number <= b.context.GetChainHeight() {
 		// The variant whose header was lost may have been accepted.
-		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount + uint16(advertised.Len()), isPromised: true}
+		return entry{state: stateHeaderMissing, missingCount: deficit.missingCount - deficit.givenUpCount + uint16(advertised.Len()), isPromised: true}
 	}
 	return deficit
 }
@@ -156,7 +164,8 @@ func (b *Backfiller) updateEntry(stored store.Round, listed *listJob) {
 	switch {
 	case next.state == stateHeaderMissing && previous.state == stateHeaderRequested,
 		next.state == stateQueued && previous.state == stateStarted,
-		next.state == stateQueued && previous.state == stateWaiting && next.missingCount <= previous.missingCount:
+		next.state == stateQueued && previous.state == stateWaiting && next.missingCount <= previous.missingCount &&
+			(next.isGivenUp || !previous.isGivenUp):
 		next.state, next.queried = previous.state, previous.queried
 	}
 	b.inventory.setEntry(number, next)

@@ -16,7 +16,9 @@ type search struct {
 	// startedAt is when the first round began to wait.
 	startedAt, backoff time.Duration
 	// cursor is the highest round that this pass has yet to try.
-	cursor        round.Number
+	cursor round.Number
+	// givenUpCursor is that of a separate pass over the given-up rounds, which thus delay no others.
+	givenUpCursor round.Number
 	passCount     int
 	failureStreak int
 }
@@ -53,18 +55,40 @@ func (b *Backfiller) scheduleSearch() {
 
 func (b *Backfiller) searchNextRound() {
 	s := &b.search
-	number := b.inventory.findRound(stateWaiting, s.cursor)
-	if number == 0 {
+	if b.inventory.countRounds(stateWaiting) == 0 {
 		*s = search{}
 		return
 	}
-	if number > s.cursor {
-		s.passCount++
+	if number := b.findWaitingRound(s.givenUpCursor, true); number > 0 {
+		s.givenUpCursor = number - 1
+		b.searchRound(number)
 	}
-	s.cursor = number - 1
+	if number := b.findWaitingRound(s.cursor, false); number > 0 {
+		if number > s.cursor {
+			s.passCount++
+		}
+		s.cursor = number - 1
+		b.searchRound(number)
+	}
+	b.scheduleSearch()
+}
+
+func (b *Backfiller) searchRound(number round.Number) {
 	b.dialHolders(number, b.inventory.getEntry(number).queried)
 	b.retryRound(number)
-	b.scheduleSearch()
+}
+
+// findWaitingRound is inventory.findRound for the waiting rounds with this value of entry.isGivenUp.
+func (b *Backfiller) findWaitingRound(last round.Number, isGivenUp bool) round.Number {
+	v := &b.inventory
+	for _, limit := range []round.Number{last, v.newestRound} {
+		for number := range v.iterateRounds(stateWaiting, limit) {
+			if v.getEntry(number).isGivenUp == isGivenUp {
+				return number
+			}
+		}
+	}
+	return 0
 }
 
 // retryRound asks the holders of a waiting round again, and then its rebuilders.

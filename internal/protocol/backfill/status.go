@@ -16,8 +16,8 @@ const maxRemainingTime = 365 * 24 * time.Hour
 // Status describes the work that is left.
 type Status struct {
 	// MissingColumnCount is the number of advertised round and column pairs that
-	// are not stored, without those that confirmation is delivering and the unobtainable ones of
-	// abandoned rounds. It is at least 1 while IsScanning is set or IsSeekingEvidence
+	// are not stored, without those that confirmation is delivering, those of given-up variants, and the
+	// unobtainable ones of abandoned rounds. It is at least 1 while IsScanning is set or IsSeekingEvidence
 	// returns true, so 0 always means complete.
 	MissingColumnCount int
 	// UnobtainableColumnCount of them are at no connected member. It is 0 while no member responds.
@@ -85,11 +85,12 @@ func (b *Backfiller) GetStatus() Status {
 			if (isUnobtainable || b.isHeaderUnobtainable(deficit)) && b.isAbandoned(p.first+round.Number(index), deficit) {
 				continue
 			}
-			status.MissingColumnCount += int(deficit.missingCount)
+			missingCount := int(deficit.missingCount - deficit.givenUpCount)
+			status.MissingColumnCount += missingCount
 			if isUnobtainable {
-				status.UnobtainableColumnCount += int(deficit.missingCount)
+				status.UnobtainableColumnCount += missingCount
 			} else if deficit.rowCount > 0 {
-				cellCount, sizedColumnCount = cellCount+int64(deficit.missingCount)*int64(deficit.rowCount), sizedColumnCount+int64(deficit.missingCount)
+				cellCount, sizedColumnCount = cellCount+int64(missingCount)*int64(deficit.rowCount), sizedColumnCount+int64(missingCount)
 			}
 		}
 	}
@@ -113,13 +114,14 @@ func (b *Backfiller) GetStatus() Status {
 }
 
 // isAbandoned reports whether the incomplete variants of a round were never promised, and
-// are superseded or given up by a checkpoint. Without a header, only the checkpoint can show that.
+// are superseded or given up by a checkpoint. A missing header is superseded if it is above the chain.
 func (b *Backfiller) isAbandoned(number round.Number, deficit entry) bool {
 	if deficit.isPromised || deficit.rowCount == 0 && !deficit.lacksHeader() {
 		return false
 	}
 	proof := b.context.Proof
-	return !deficit.isInChain && !deficit.lacksHeader() || proof != nil && proof.Checkpoint.IsGivenUp(number)
+	isSuperseded := !deficit.isRequired && (!deficit.lacksHeader() || number > b.context.GetChainHeight())
+	return isSuperseded || proof != nil && proof.Checkpoint.IsGivenUp(number)
 }
 
 // mayBeStale reports whether the network may know later rounds or a higher advertisement.

@@ -84,7 +84,7 @@ func (b *Backfiller) sendQuery(member *supplier, p *page) {
 	var union round.ColumnSet
 	missing := make([]round.ColumnSet, pageRounds)
 	for index, deficit := range p.entries[:] {
-		if deficit.state == stateWaiting {
+		if deficit.awaitsAnnouncement() {
 			missing[index], union = deficit.queried, union.Union(deficit.queried)
 		}
 	}
@@ -103,7 +103,7 @@ func (b *Backfiller) handleAnnouncement(peer *core.Peer, message *wire.ColumnsAv
 	member.isQuerying = member.isQuerying && !message.IsReply
 	b.recordClaim(member, message)
 	for number := range message.IterateRounds() {
-		if deficit := b.inventory.getEntry(number); deficit.state != stateWaiting || deficit.queried.Intersect(columns).IsEmpty() {
+		if deficit := b.inventory.getEntry(number); !deficit.awaitsAnnouncement() || deficit.queried.Intersect(columns).IsEmpty() {
 			continue
 		}
 		announced := member.findPage(number)
@@ -143,7 +143,7 @@ func (b *Backfiller) takeOffers(hasBudget func() bool, addLoad func(*load)) {
 			for bit := announced.rounds.BitLen() - 1; bit >= 0 && mayLoad(); bit-- {
 				switch number := announced.first + round.Number(bit); {
 				case announced.rounds.Bit(bit) == 0 || isTaken[number]:
-				case b.inventory.getEntry(number).state != stateWaiting:
+				case !b.inventory.getEntry(number).awaitsAnnouncement():
 					announced.rounds.SetBit(&announced.rounds, bit, 0)
 				default:
 					isBusy[member], isTaken[number] = true, true

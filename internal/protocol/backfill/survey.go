@@ -72,6 +72,9 @@ func (b *Backfiller) selectSurveys() {
 	var current []*survey
 	activeCount := 0
 	for number := range b.inventory.iterateRounds(stateWaiting, b.context.NewestRound) {
+		if b.inventory.getEntry(number).isGivenUp {
+			continue
+		}
 		s := b.findSurvey(number)
 		if s == nil {
 			s = &survey{

@@ -29,8 +29,9 @@ func (b *Backfiller) isHeaderUnobtainable(deficit entry) bool {
 	return deficit.lacksHeader() && b.schedule.headerBackoff > 0
 }
 
-// NeedsDownload reports whether a round lacks advertised columns that the stored ones cannot rebuild.
+// NeedsDownload reports whether a round that is not abandoned lacks its header, or
+// advertised columns of a required variant that the stored ones cannot rebuild.
 func (b *Backfiller) NeedsDownload(number round.Number) bool {
 	deficit := b.inventory.getEntry(number)
-	return deficit.missingCount > 0 && !deficit.canRebuild
+	return (deficit.needsDownload || deficit.lacksHeader() || deficit.state == stateUnreadable) && !b.isAbandoned(number, deficit)
 }

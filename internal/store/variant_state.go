@@ -1,0 +1,49 @@
+package store
+
+import "github.com/cobalt-relay/colonnade/internal/round"
+
+// VariantState says whether the network must supply a stored variant.
+type VariantState uint8
+
+const (
+	// VariantRequired is in the chain, or is settled and was superseded without the operator.
+	VariantRequired VariantState = iota
+	// VariantSuperseded was superseded before it was settled.
+	VariantSuperseded
+	// VariantGivenUp is superseded, and a launch or an update has followed. Its header stays valid.
+	VariantGivenUp
+	// VariantRevoked has a header that a key rotation made invalid.
+	VariantRevoked
+)
+
+// GetVariantState classifies a variant that ListRounds returned for number. baseVersion is the
+// last update with a base. A variant with an unreadable header is neither given up nor revoked.
+func GetVariantState(source Store, parameters round.Parameters, baseVersion uint64, number round.Number, variant Variant) VariantState {
+	if !variant.IsSuperseded && !parameters.IsKeyRevoked(0) {
+		return VariantRequired
+	}
+	header, err := source.ReadHeader(round.ID{Number: number, Hash: variant.Hash})
+	switch {
+	case err == nil && parameters.IsHeaderRevoked(header):
+		return VariantRevoked
+	case err == nil && variant.IsSuperseded && isGivenUp(parameters, baseVersion, header, source.GetNewestHeader()):
+		return VariantGivenUp
+	case variant.IsSuperseded && !variant.IsSettled():
+		return VariantSuperseded
+	default:
+		return VariantRequired
+	}
+}
+
+// isGivenUp reports whether the operator may have superseded header. The chain's header with the same
+// number cannot show that, because a launch or a base may continue the branch of a lower term.
+func isGivenUp(parameters round.Parameters, baseVersion uint64, header, newest *round.Header) bool {
+	if parameters.IsHeaderRevoked(newest) {
+		return false // The store follows a revoked branch until it has a header of the new key.
+	}
+	if header.Term.Configuration == newest.Term.Configuration {
+		return newest.Term.HasLaunchSince(header.Term)
+	}
+	// An update resets the counter, which hides a launch. But no failover supersedes a settled round of a term with seals.
+	return header.Term.IsSealing() || header.Term.Configuration < baseVersion && !parameters.IsAnchor[header.ID]
+}
