@@ -42,6 +42,13 @@ func isKeyGenerated(request *http.Request) bool {
 	return marker == "true" || marker == "" && generatedKeyPattern.MatchString(getIdempotencyKey(request))
 }
 
+// markArrivals calls node.Node.MarkArrival before next, whose check of a token may wait for an election.
+func (s *Server) markArrivals(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		next.ServeHTTP(writer, request.WithContext(s.node.MarkArrival(request.Context())))
+	})
+}
+
 // discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
 func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Expect") == "" {

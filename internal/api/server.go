@@ -80,7 +80,8 @@ func (s *Server) GetAltDAURL() string {
 // Serve answers requests until ctx ends, which also cancels those in progress.
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return s.serveListener(ctx, s.listener, s.newHandler(s.listRoutes(), s.checkToken)) })
+	handler := s.markArrivals(s.newHandler(s.listRoutes(), s.checkToken))
+	group.Go(func() error { return s.serveListener(ctx, s.listener, handler) })
 	group.Go(func() error {
 		s.watchToken(ctx)
 		return nil

@@ -140,6 +140,14 @@ func (n *Node) checkNotStandby(ctx context.Context) error {
 	return err
 }
 
+// MarkArrival is publisher.Publisher.MarkArrival. Any other node returns ctx.
+func (n *Node) MarkArrival(ctx context.Context) context.Context {
+	if n.publisher == nil {
+		return ctx
+	}
+	return n.publisher.MarkArrival(ctx)
+}
+
 // Publish queues data and returns once a committed checkpoint counts it.
 func (n *Node) Publish(ctx context.Context, request publisher.Request, data io.Reader) (publishing.Acknowledgement, error) {
 	if err := n.checkNotStandby(ctx); err != nil {

@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"strings"
@@ -43,6 +44,27 @@ func TestFailedRequestThatArrivesAfterItsRetryCausesNoResubmission(t *testing.T)
 		retry, late := startRequest(time.Unix(2, 0)), startRequest(time.Unix(1, 0))
 		require.ErrorIs(t, (<-late).err, publishing.ErrTakenByRetry)
 		require.Equal(t, []round.Reference{h.requirePublished(retry, []byte{1})}, h.network.listCounted())
+	})
+}
+
+// The standby reads the body only once it leads, and notices the closed connection after that.
+func TestHeldRequestIsNotPublishedAfterItsRetry(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		standby := h.newSuccessor()
+		require.NoError(t, standby.openPublisher())
+		held := standby.MarkArrival(t.Context())
+		ctx, cancel := context.WithCancel(held)
+		expected := []round.Reference{h.publishKeyed("", 1), h.publishKeyed("key", 2), h.publishKeyed("other", 3)}
+		h.stop()
+		standby.startTerm()
+		time.Sleep(2 * interval)
+		standby.startRequest(ctx, publisher.Request{}, []byte{1})
+		cancel()
+		time.Sleep(2 * interval)
+		require.Equal(t, expected, h.network.listCounted())
+		expected = append(expected, standby.requirePublished(standby.startRequest(held, publisher.Request{}, []byte{4}), []byte{4}), standby.publishKeyed("", 1))
+		require.Equal(t, expected, h.network.listCounted())
 	})
 }
 

@@ -174,7 +174,7 @@ type Request struct {
 // unless the caller has chosen a new key.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
 	described := publishing.Submission{
-		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID,
+		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID, AfterRound: p.getArrivalRound(ctx),
 	}
 	if err := round.CheckNamespace(described.Namespace); err != nil {
 		return publishing.Acknowledgement{}, err
@@ -194,6 +194,7 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	err := received.submitContent(ctx, source, publishing.Submitted{
 		IsAbandoned:      func() bool { return ctx.Err() != nil && !isDelivered.Load() },
 		ResubmitterStart: request.ResubmitterStart,
+		WasHeld:          described.AfterRound != p.committedRound.Load(),
 		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
 			result = acknowledgement
 			finished <- err

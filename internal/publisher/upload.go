@@ -96,7 +96,7 @@ func (u *upload) handleEndOfSource() error {
 	if err := p.addWaiter(u.Namespace); err != nil {
 		return err
 	}
-	u.Sequence, u.AfterRound = p.allocateSequence(), p.committedRound.Load()
+	u.Sequence = p.allocateSequence()
 	u.previous, u.injected = p.lastUploads[u.Namespace], make(chan struct{})
 	p.lastUploads[u.Namespace] = u.injected
 	return nil

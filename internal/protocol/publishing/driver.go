@@ -161,6 +161,8 @@ type Submitted struct {
 	// ResubmitterStart is when the submitter's call began by its own clock, if it repeats
 	// its request with a key of its own after ErrTakenByRetry. Otherwise it is zero.
 	ResubmitterStart time.Time
+	// WasHeld is set if a round was committed while the request waited unread. Its submitter may have left unnoticed.
+	WasHeld bool
 }
 
 // TokenChangeRequested is the event that creates or revokes a token.

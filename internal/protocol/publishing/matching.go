@@ -31,6 +31,9 @@ func (q *queue) addSubmission(event Submitted, isCurrent bool, refusal error) {
 		q.answerUpload(added, answered)
 	case refusal != nil || event.IsRetryOnly:
 		added.finishWaiters(Acknowledgement{}, cmp.Or(refusal, ErrNotRetry))
+	case event.WasHeld && q.retries.mayHaveRetryOf(event.Submission):
+		added.finishWaiters(Acknowledgement{}, fmt.Errorf(
+			"%w: the same bytes were acknowledged while this request waited; repeat it to publish them again", ErrNotCertified))
 	default:
 		q.appendSubmission(added)
 		return

@@ -70,7 +70,12 @@ func (e *retryEntry) isRepeatedBy(retry *submission) bool {
 	if retry.isAwaited() {
 		return !e.IsDelivered && !slices.ContainsFunc(e.recipients, (*waiter).isPresent)
 	}
-	return !e.IsDelivered || retry.AfterRound <= max(e.DeliveredRound, e.Reference.Round.Number)
+	return !e.IsDelivered || e.mayFollowRound(retry.AfterRound)
+}
+
+// mayFollowRound reports whether e may have been acknowledged after the commit of round number.
+func (e *retryEntry) mayFollowRound(number round.Number) bool {
+	return number <= max(e.DeliveredRound, e.Reference.Round.Number)
 }
 
 func (e *retryEntry) setUnsealedWarning() {
@@ -157,6 +162,12 @@ func (t *retryTable) findOriginal(retry *submission) (*retryEntry, error) {
 			"upgrade and start that publisher, or wait for %s", ErrNotReady, found.Reference.Round.Number, max(0, found.expiresAt-t.context.Now).Round(time.Second))
 	}
 	return nil, nil
+}
+
+// mayHaveRetryOf reports whether an entry may be a retry that the submitter of first has sent since.
+func (t *retryTable) mayHaveRetryOf(first Submission) bool {
+	return first.isMatchedByContent() &&
+		t.findEntry(t.byDigest[retryKey{first.Namespace, first.Digest}], func(entry *retryEntry) bool { return entry.mayFollowRound(first.AfterRound) }) != nil
 }
 
 // mayHaveUnknownKey reports whether entry is from before rounds had records, and its publisher has sent nothing about it.
