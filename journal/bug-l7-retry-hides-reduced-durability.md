@@ -37,3 +37,5 @@ A certificate's warning is still lost in that interval if the voters run 81e0f60
 `TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the inherited key, and `TestCertificateWarningSurvivesAWipeBeforeTheReply` and `TestWarningSurvivesAWipeBeforeTheNextRound` the next two changes. `TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens` covers the rotation.
 
 `TestWarningSurvivesAWipeBeforeTheNextRound` used to expect a warning although the members had returned and stored the successor's proof. It now keeps them from storing that too, and also requires that the warning ends.
+
+`TestCertificateWarningSurvivesAWipeWithoutSnapshots` is expected to fail.

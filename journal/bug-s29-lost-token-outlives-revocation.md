@@ -23,3 +23,5 @@ A customer's entry has about 13 more bytes.
 ## Test
 
 `TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName` and `TestRevocationOfANameDoesNotDependOnThePublishersClocks` fail without the fix. `TestReplacementFromAPublisherWithAnEarlierClockStaysValid`, `TestGivenUpRevocationDoesNotCoverALaterTokenOfALowerRound` and `TestTokenOfAnEarlierReleaseIsAsOldAsItsRound` cover the other side.
+
+`TestRevocationOfAnEarlierReleaseCoversALostReplacement` is expected to fail.

@@ -31,3 +31,5 @@ If the former leader's disk is gone, or the operator removes it from the registr
 ## Test
 
 `TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas`, `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded`, `TestWipedPublisherWaitsForTheFormerLeader`, `TestPublisherWithoutATableWaitsForTheFormerLeader` and `TestCustomersTokensWaitForTheFormerLeader` fail without the fixes. The last replaces an expected failure that required 401, which the new leader cannot know.
+
+`TestRevocationSurvivesTheRemovalOfTheFormerLeader` is expected to fail.

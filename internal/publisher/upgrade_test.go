@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -142,4 +143,19 @@ func TestCustomersTokensWaitForTheFormerLeader(t *testing.T) {
 			require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
 		})
 	}
+}
+
+func TestRevocationSurvivesTheRemovalOfTheFormerLeader(t *testing.T) {
+	var err error
+	runOnHost(t, func(t *testing.T, former *host) {
+		rollup := tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")}
+		h := former.prepareUpgradedStandby(rollup)
+		rollup.IsRevoked = true
+		former.storeToken(rollup)
+		former.stop()
+		h.startWithRecords(signRecord(t, 1, testKey), signRecord(t, 2, nil))
+		time.Sleep(time.Second)
+		err = h.checkToken("rollup")
+	})
+	knownbug.ExpectFailure(t, "W6", func(t testing.TB) { require.ErrorIs(t, err, tokens.ErrRevoked) })
 }

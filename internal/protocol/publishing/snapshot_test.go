@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -227,8 +228,18 @@ func TestLargestTokenTableGoesToFewVotersAndSurvivesALoss(t *testing.T) {
 	require.NoError(t, h.checkToken(table[len(table)-1].Name))
 }
 
-// The members sign their receipts, and then cannot write until the certificate's distribution has ended.
 func TestCertificateWarningSurvivesAWipeBeforeTheReply(t *testing.T) {
+	require.True(t, retryAfterCertificateWarning(t, true).IsDurabilityReduced)
+}
+
+func TestCertificateWarningSurvivesAWipeWithoutSnapshots(t *testing.T) {
+	retry := retryAfterCertificateWarning(t, false)
+	knownbug.ExpectFailure(t, "L7", func(t testing.TB) { require.True(t, retry.IsDurabilityReduced) })
+}
+
+// retryAfterCertificateWarning returns the answer of a wiped publisher. The members sign their receipts, and then cannot
+// write until the certificate's distribution has ended. Unless hasSnapshots, the voters keep none, like those of 81e0f60.
+func retryAfterCertificateWarning(t *testing.T, hasSnapshots bool) publishing.Acknowledgement {
 	network := protocoltest.NewNetwork(t, 24, 1)
 	network.Run(time.Millisecond)
 	h := newHost(t, network, network.Publisher)
@@ -248,8 +259,16 @@ func TestCertificateWarningSurvivesAWipeBeforeTheReply(t *testing.T) {
 	network.Run(2 * protocoltest.Interval)
 	require.Zero(t, *reference)
 
+	if !hasSnapshots {
+		h.Kill()
+		for _, node := range append(network.FullNodes, network.Members...) {
+			node.Kill()
+			require.NoError(t, node.Store.WriteState("snapshot", nil))
+			node.Start()
+		}
+	}
 	h.restartWithEmptyDisk()
 	retry := h.waitForAcknowledgement(1)
 	require.Equal(t, (*certified)[0].Header.ID, retry.Reference.Round)
-	require.True(t, retry.IsDurabilityReduced)
+	return retry
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -53,4 +54,14 @@ func TestRevocationWithAFutureTimeDoesNotCoverANewToken(t *testing.T) {
 	require.NoError(t, err)
 	scanRound(keeper, 2, created...)
 	require.NoError(t, checkSecret(keeper, "second"))
+}
+
+// 81e0f60 confirms a second revocation of the name while round 2 is lost. Round 3 has the same entry as without it.
+func TestRevocationOfAnEarlierReleaseCoversALostReplacement(t *testing.T) {
+	keeper, first := newMixedNetwork(t).newKeeper(0), Token{Name: "rollup", Hash: HashSecret("first"), CreatedAt: time.Unix(1, 0), IsRevoked: true}
+	scanRound(keeper, 1, first)
+	scanRound(keeper, 3, first)
+	scanRound(keeper, 2, Token{Name: "rollup", Hash: HashSecret("second"), CreatedAt: time.Unix(2, 0)})
+	err := checkSecret(keeper, "second")
+	knownbug.ExpectFailure(t, "S29", func(t testing.TB) { require.ErrorIs(t, err, ErrRevoked) })
 }
