@@ -18,9 +18,8 @@ func (n *Node) IsRoundLost(ctx context.Context, number round.Number) (bool, erro
 	return lost.Number > 0, err
 }
 
-// IsLossKept reports whether the loss monitor's next check still reports lost, which a read has found absent.
+// IsLossKept reports whether the loss monitor reports lost, which a read has found absent.
 func (n *Node) IsLossKept(lost round.ID) bool {
 	m := lossMonitor{node: n, suspects: map[round.Number]*suspect{lost.Number: {isCounted: true, isRead: true, lost: lost}}}
-	m.dropGivenUpSuspects()
 	return len(m.getLoss().Rounds) > 0
 }

@@ -50,7 +50,6 @@ func (n *Node) monitorLoss(ctx context.Context) {
 		if n.Inspect(ctx, func(machine *protocol.Machine) { due = m.updateSuspects(machine) }) != nil {
 			return // The node is stopping.
 		}
-		m.dropGivenUpSuspects()
 		n.observed.loss.Store(m.getLoss())
 		var reads sync.WaitGroup
 		for _, number := range due {
@@ -161,7 +160,9 @@ func (m lossMonitor) readFirstRow(ctx context.Context, id round.ID) error {
 	return err
 }
 
+// getLoss checks each loss again, because the operator may have given its round up since its read began.
 func (m lossMonitor) getLoss() *health.Loss {
+	m.dropGivenUpSuspects()
 	var loss health.Loss
 	for number, s := range m.suspects {
 		if s.lost.Number > 0 {
