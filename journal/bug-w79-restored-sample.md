@@ -9,9 +9,19 @@
 **Fix.** A summary says whether its sender has, since its start, heard most of its own sample and downloaded their newer records. Below the largest sample, only such senders count. A majority of the largest sample counts as before, so any live majority still ends the check.
 The flag cannot mean that the sender's own record check has ended, because in a cold start all members would then wait for each other.
 
-**Cost.** Summaries have up to five more bytes during a start, and a connection from that time carries one more summary and record. After a cold start, the check takes one more exchange. Members of earlier releases always count.
+**Cost.** Summaries have up to five more bytes during a start, and a connection from that time carries one more summary and record. After a cold start, the check takes one more exchange.
 
 **Limit.** A record that is on no reachable disk cannot be recovered. A wrong confirmation now needs the restored and isolated nodes to be most of the largest sample, which in a network of up to 128 is most members, or most of nine small samples at once.
 With 17 of 98 restored, the hypergeometric chance for one sample of 15 is below 0.001.
 
-**Test.** `TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample` failed before the fix, and so did the seed. `TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease` is expected to fail: peers that run 81e0f60 send no flag, so their replies still end the check.
+**Test.** `TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample` failed before the fix, and so did the seed.
+
+## Peers of earlier releases
+
+Peers that run 81e0f60 send no flag, so their replies still ended the check.
+
+**Fix.** They also send no stored custody count, which tells them apart. Their replies now count only toward the largest sample. As soon as they would have completed a smaller one, the node dials the largest, so an upgrade does not wait 24 s for it to grow.
+
+**Cost.** While most members run an earlier release, each start of an upgraded node dials up to 127 members instead of 15, and its custody stays provisional until most of those answer.
+
+**Tests.** `TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease` fails without the fix. `TestRecordCheckAmongPeersOfAnEarlierReleaseDoesNotWaitForTheSampleToGrow` covers the delay.

@@ -81,6 +81,9 @@ type peerState struct {
 	skippedUntil      time.Duration
 }
 
+// hasCheckedDirectory is false for a peer of 81e0f60 or earlier, which reports neither a check nor a stored count.
+func (p *peerState) hasCheckedDirectory() bool { return !p.isDirectoryUnchecked && p.storedGroupCount != nil }
+
 // exchange sends and handles summaries, and routes the other messages.
 type exchange struct {
 	context     *core.Context
@@ -252,7 +255,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		remote.polledUntil = e.context.Now + pollLifetime
 		remote.subscribedUntil = remote.polledUntil
 	}
-	remote.isRecordUnconfirmed = summary.IsRecordUnconfirmed
+	remote.isRecordUnconfirmed, remote.storedGroupCount = summary.IsRecordUnconfirmed, summary.StoredGroupCount
 	// The reply goes first, so that it shows the peer's record as it was stored.
 	if summary.ExpectsReply || !remote.hasSentFirst || e.recordCheck.isReportDue(remote) {
 		e.sendSummary(remote, false)
@@ -286,7 +289,6 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 	}
 	e.puller.handleChanges(remote, summary)
 	e.replica.expediteRise(remote.peer)
-	remote.storedGroupCount = summary.StoredGroupCount
 	e.riseCheck.checkCompletion()
 	return nil
 }

@@ -24,7 +24,7 @@ type recordCheck struct {
 	registry   *membership.Registry
 	sampleSize int
 	grownAt    time.Duration
-	// hasCheckedReply is the subset of hasReplied with a summary without IsDirectoryUnchecked.
+	// hasCheckedReply is the subset of hasReplied for which peerState.hasCheckedDirectory was true.
 	hasReplied, hasCheckedReply map[identity.NodeID]bool
 	// hasReplyMajority is set once hasReplied has most of a sample, and
 	// isDirectoryChecked once no peer has further records after that.
@@ -51,10 +51,15 @@ func (c *recordCheck) knowsStartedMembers() bool {
 }
 
 func (c *recordCheck) collectReplies(members memberSample) {
+	isCheckedOrEarlier := map[identity.NodeID]bool{}
 	for _, id := range members {
 		if remote := c.peerStates[id]; remote != nil && remote.isNode {
-			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || !remote.isDirectoryUnchecked
+			isCheckedOrEarlier[id] = !remote.isDirectoryUnchecked
+			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || remote.hasCheckedDirectory()
 		}
+	}
+	if c.hasMajority(members, isCheckedOrEarlier) { // Members of earlier releases will report no check.
+		c.sampleSize = maxSampleSize
 	}
 	c.hasReplyMajority = c.hasReplyMajority || c.hasMajority(members, c.hasReplied) || members.hasMajority(maxSampleSize, c.hasReplied)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -151,20 +150,31 @@ func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
 	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }
 
-// The peers omit the summary fields that 81e0f60 lacks for a rise and a record check.
-func TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease(t *testing.T) {
-	c := startCluster(t, 60, 3)
-	n := c.nodes[59]
-	c.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
+// emulateEarlierPeers makes the other nodes omit the summary fields that 81e0f60 lacks for a rise and a record check.
+func (n *testNode) emulateEarlierPeers() {
+	n.cluster.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
 		if summary, isSummary := message.(*wire.DirectorySummary); isSummary && sender != n {
 			summary.StoredGroupCount, summary.IsDirectoryUnchecked, summary.IsRecordUnconfirmed = nil, false, false
 		}
 		return message
 	}
+}
+
+func TestRecordCheckAmongPeersOfAnEarlierReleaseDoesNotWaitForTheSampleToGrow(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n := c.nodes[59]
+	n.emulateEarlierPeers()
+	n.restartWithDisk(n.copyState())
+	c.runFor(4 * time.Second)
+	require.False(t, n.context.IsCustodyUnconfirmed)
+}
+
+func TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n := c.nodes[59]
+	n.emulateEarlierPeers()
 	stopped := n.restoreSmallestSample(t)
-	knownbug.ExpectFailure(t, "W79", func(t testing.TB) {
-		require.True(t, n.context.IsCustodyUnconfirmed || n.getPromisedCount() == 24, "the node confirmed %d groups", n.getPromisedCount())
-	})
+	require.True(t, n.context.IsCustodyUnconfirmed, "the node confirmed %d groups", n.getPromisedCount())
 	startNodes(stopped...)
 	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }
