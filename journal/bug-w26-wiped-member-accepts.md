@@ -37,11 +37,18 @@ A model tester restored only the member, and let it reach a publisher without a 
 
 **Test.** `TestUnsealedLiveRoundsLetNoMemberFromASnapshotAccept` fails without the fix.
 
+## A seal that overtakes the record
+
+The record reaches the member by reconciliation, and not with the seal. With the voters' summaries delayed in a simulation, a member accepted four rounds with 8 of its 24 columns.
+
+**Fix.** After the live seal, the member also waits until a quorum of voters has shown its copy of the record, and until it has applied a newer one. The voters without the record are no quorum, so one of those has it. The member dials the voters only while its record check is still open after that seal, so an ordinary start makes no further connection.
+
+**Cost.** A restarted member that lacks a majority of its sample needs up to 153 more handshakes before its first verdict. If it reaches neither that majority nor a quorum of voters, its rounds stay `pending`, and `members_down` says why.
+
+**Test.** `TestSealThatOvertakesTheRecordLetsNoMemberFromASnapshotAccept` fails without the fix.
+
 ## What remains
 
 If those voters return from snapshots too, no running node has the record. `TestMemberAndVotersFromSnapshotsKeepARise` restarts the same nodes from snapshots taken at the same point, once with a rise after it and once without.
 Without the rise, promise 1 requires the member to accept with 8 columns, since the network seals rounds and the other members may never return. With it, the member must not. No input differs, so no rule satisfies both, and the test is expected to fail.
 A second model checked this argument, and found that it holds.
-
-The record also reaches the member by reconciliation, and not with the seal. A seal that overtakes it, as a partition ends, can still be accepted with the old count. That race was not reproduced.
-Waiting for a quorum of voters would close it. That was not built, because it takes up to 128 more connections on the links of [P35](bug-p35-starved-record-check.md).

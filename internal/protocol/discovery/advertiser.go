@@ -85,6 +85,8 @@ type advertiser struct {
 	firstLive *round.Header
 	// hasSeenLiveRound is set once that round or a later one of its term is sealed, if the term has seals.
 	hasSeenLiveRound bool
+	// hasVoterQuorum is set once a quorum of voters has also shown its copy of the own record.
+	hasVoterQuorum bool
 
 	isWriting bool
 	// isStoreStale is set when the store may hold another value than durable.
@@ -125,13 +127,14 @@ func (a *advertiser) exposeStage(exposed stage) {
 	a.updateDeferral()
 }
 
-// updateDeferral lets a node with an apparently intact disk accept rounds once a live one is sealed, because the
-// network can go on while most of its sample is down for good. A quorum of voters, and so a current record, is then in reach.
+// updateDeferral lets a node with an apparently intact disk accept rounds with hasVoterQuorum, because the network can
+// go on while most of its sample is down for good. The custody is provisional until a voter's newer record is applied.
 func (a *advertiser) updateDeferral() {
 	wasDeferred := a.context.IsAcceptanceDeferred
 	mayLackColumns := a.context.IsCustodyUnconfirmed && a.context.Custody.GetCurrentCount() < round.ColumnCount
 	a.context.IsCustodyUnknown = mayLackColumns && a.durable.IsRecovering
-	a.context.IsAcceptanceDeferred = a.context.IsCustodyUnknown || mayLackColumns && !a.hasSeenLiveRound && !a.context.Config.IsDirectorySupplied
+	hasVotersRecord := a.hasVoterQuorum && !a.context.IsCustodyProvisional
+	a.context.IsAcceptanceDeferred = a.context.IsCustodyUnknown || mayLackColumns && !hasVotersRecord && !a.context.Config.IsDirectorySupplied
 	if wasDeferred && !a.context.IsAcceptanceDeferred {
 		a.context.RecoveredGroupCount = a.context.Custody.GetCount(0)
 		a.context.Notify(core.CustodyRecovered{})

@@ -82,7 +82,9 @@ type peerState struct {
 }
 
 // hasCheckedDirectory is false for a peer of 81e0f60 or earlier, which reports neither a check nor a stored count.
-func (p *peerState) hasCheckedDirectory() bool { return !p.isDirectoryUnchecked && p.storedGroupCount != nil }
+func (p *peerState) hasCheckedDirectory() bool {
+	return !p.isDirectoryUnchecked && p.storedGroupCount != nil
+}
 
 // exchange sends and handles summaries, and routes the other messages.
 type exchange struct {

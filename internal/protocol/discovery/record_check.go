@@ -119,6 +119,34 @@ func (c *recordCheck) checkCompletion() {
 			c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
 		}
 	}
+	c.checkVoterQuorum()
+}
+
+// checkVoterQuorum lets the node accept rounds before the check ends, once the network seals them and a quorum of
+// voters has replied. riseCheck has left its record with one of those. Until then, it dials the other voters.
+func (c *recordCheck) checkVoterQuorum() {
+	a, directory := c.advertiser, c.context.Directory
+	if !a.hasSeenLiveRound || !c.context.IsAcceptanceDeferred || c.context.IsCustodyUnknown {
+		return
+	}
+	var silent []identity.NodeID
+	hasReplied := func(voter *membership.Record) bool {
+		id, remote := voter.NodeID, c.peerStates[voter.NodeID]
+		if c.hasReplied[id] = c.hasReplied[id] || id == c.context.Config.NodeID || remote != nil && remote.isNode; !c.hasReplied[id] {
+			silent = append(silent, id)
+		}
+		return c.hasReplied[id]
+	}
+	for _, committee := range c.listCommittees() {
+		if committee.GetQuorumStatus(directory, hasReplied).Margin >= 0 {
+			a.hasVoterQuorum = true
+			a.updateDeferral()
+			return
+		}
+	}
+	for _, id := range silent {
+		c.dialer.dialSampleMember(id, true)
+	}
 }
 
 // listProblems leaves out a node without peers, which has another problem.

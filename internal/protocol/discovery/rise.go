@@ -9,7 +9,7 @@ import (
 
 // riseCheck decides when a rise of the custody count survives the loss of this node's disk:
 // once most members of every sample have stored its record. Each later record check asks one of them.
-// Every quorum of voters must include one that has, too, because live rounds end the wait for that check.
+// Every quorum of voters must include one that has, too, because its replies end the wait for that check.
 type riseCheck struct {
 	*exchange
 	// hasStored holds the members whose disks have a record with groupCount.
@@ -52,12 +52,9 @@ func (c *riseCheck) checkCompletion() {
 // listAwaitedVoters returns the other voters that lack the record, in the registry's committee and in the acting
 // one, if they have a quorum there. This node counts toward that quorum, since it may lose the record.
 func (c *riseCheck) listAwaitedVoters() (awaited []identity.NodeID) {
-	committees, directory := []*membership.Committee{c.replica.registry.GetCommittee()}, c.context.Directory
-	if proof := c.context.Proof; proof != nil {
-		committees = append(committees, proof.Committee)
-	}
+	directory := c.context.Directory
 	lacksRecord := func(record *membership.Record) bool { return !c.hasStored[record.NodeID] }
-	for _, committee := range committees {
+	for _, committee := range c.listCommittees() {
 		if committee.GetQuorumStatus(directory, lacksRecord).Margin >= 0 {
 			awaited = append(awaited, committee.ListVoters(directory)...)
 		}
@@ -65,6 +62,15 @@ func (c *riseCheck) listAwaitedVoters() (awaited []identity.NodeID) {
 	return slices.DeleteFunc(awaited, func(id identity.NodeID) bool {
 		return id == c.context.Config.NodeID || c.hasStored[id] || directory.GetRecord(id) == nil
 	})
+}
+
+// listCommittees returns the registry's committee, and the acting one if that is known.
+func (e *exchange) listCommittees() []*membership.Committee {
+	committees := []*membership.Committee{e.replica.registry.GetCommittee()}
+	if proof := e.context.Proof; proof != nil {
+		committees = append(committees, proof.Committee)
+	}
+	return committees
 }
 
 // hasStoredRecord must accept an equal directory from a peer of an earlier release, which reports nothing else.

@@ -12,11 +12,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func TestWipedMemberAcceptsOnlyWithItsAdvertisedColumns(t *testing.T) {
@@ -62,6 +64,33 @@ type lostRise struct {
 	// informedVoterCount voters are in that partition too. With areVotersRestored, they also return from snapshots.
 	informedVoterCount int
 	areVotersRestored  bool
+	// areSummariesDelayed makes the seals of four rounds overtake the directory's messages from the voters.
+	areSummariesDelayed bool
+}
+
+// summaryDelayer holds back each RecordsPage, and each DirectorySummary from a voter, while *isDelaying is set.
+type summaryDelayer struct {
+	*protocol.Machine
+	isVoter    map[identity.NodeID]bool
+	isDelaying *bool
+	delayed    []core.Event
+}
+
+func (d *summaryDelayer) Step(clock core.Clock, event core.Event) (actions []core.Action) {
+	received, _ := event.(core.MessageReceived)
+	summary, isSummary := received.Message.(*wire.DirectorySummary)
+	_, isPage := received.Message.(*wire.RecordsPage)
+	if *d.isDelaying && (isPage || isSummary && d.isVoter[received.Peer]) {
+		d.delayed = append(d.delayed, event)
+		return nil
+	}
+	if *d.isDelaying && isSummary {
+		summary.ReceiverRecord = nil // The publisher replies before it has learned of the rise.
+	}
+	for ; !*d.isDelaying && len(d.delayed) > 0; d.delayed = d.delayed[1:] {
+		actions = append(actions, d.Machine.Step(clock, d.delayed[0])...)
+	}
+	return append(actions, d.Machine.Step(clock, event)...)
 }
 
 // runRounds returns whether the offer succeeded, and the custody counts with which the member then accepts five rounds.
@@ -82,11 +111,21 @@ func (l lostRise) runRounds(t *testing.T) (isPromised bool, acceptedCounts []int
 	network.Run(protocoltest.Interval)
 	protocoltest.KillAll(restored...)
 	protocoltest.SetPartition(0, append(slices.Clone(informed), member)...)
+	isDelaying, isVoter := l.areSummariesDelayed, map[identity.NodeID]bool{}
+	if isDelaying {
+		for _, voter := range network.FullNodes {
+			isVoter[voter.ID] = true
+		}
+		member.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+			return &summaryDelayer{Machine: machine, isVoter: isVoter, isDelaying: &isDelaying}
+		}
+	}
 	accepted := protocoltest.CollectNotices[core.RoundAccepted](member)
 	for _, node := range restored {
 		protocoltest.RestartWithDisk(node, disks[node])
 	}
-	for range 5 {
+	for index := range 5 {
+		isDelaying = isDelaying && index < 4
 		publisher.WaitForTerm()
 		publisher.Release(1)
 		network.Run(protocoltest.Interval)
@@ -112,6 +151,12 @@ func TestMemberFromASnapshotAcceptsLiveRoundsOnlyWithItsAdvertisedColumns(t *tes
 		}
 		require.Equal(t, informedVoterCount >= 2, isPromised, "%d voters had the record", informedVoterCount)
 	}
+}
+
+func TestSealThatOvertakesTheRecordLetsNoMemberFromASnapshotAccept(t *testing.T) {
+	isPromised, acceptedCounts := lostRise{groupCount: 24, informedVoterCount: 2, areSummariesDelayed: true}.runRounds(t)
+	require.True(t, isPromised)
+	require.Equal(t, 24, slices.Min(acceptedCounts))
 }
 
 // The publisher is on the minority's side with the member, and releases rounds that are never sealed.

@@ -125,8 +125,8 @@ func (t *Table) ListProblems() []health.Problem {
 	if len(t.awaitsRecovery) == 0 || t.context.IsCustodyUnknown || t.context.Now < t.context.Config.GetVerdictTimeout() {
 		return nil
 	}
-	return []health.Problem{health.MembersDown.NewProblem("This node accepts %d sampled rounds only once new rounds arrive, "+
-		"or most members have confirmed since its start which columns it has advertised.", len(t.awaitsRecovery))}
+	return []health.Problem{health.MembersDown.NewProblem("This node accepts %d sampled rounds only once most members, "+
+		"or a quorum of voters that seals new rounds, have confirmed since its start which columns it has advertised.", len(t.awaitsRecovery))}
 }
 
 // HasDeadline reports whether a round's deadline is running or has passed.
