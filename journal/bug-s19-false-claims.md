@@ -15,10 +15,14 @@ I rejected requiring losses at most active peers: between rounds, three peers th
 
 **Cost.** Up to 16 pings a second while losses are reported.
 
+## Memory of `gossipsub`
+
+The library records each peer's extensions at its first message, but frees the entry only if the stream has version 1.3. Counting its entries after 20 clients each showed none left for that version, and one for 1.2.
+Every release speaks 1.3, so nodes now serve no other version. `TestOnlyVersionsWhosePeerStateIsFreedAreServed` fails without that.
+
 ## Still open
 
 - Three members can lower an estimate of up to 5 Mbit/s, or that of a node with fewer than eight member peers. The pings would add to a real overflow there. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
 - A false claim of a 64th column causes a few downloads, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
-- The optional `gossipsub` design keeps about 100 bytes for each identity inside its library. See [hostile-peers.md](hostile-peers.md). I did not work on it.
 
 One lead was left unchanged: the shaper writes to the socket under its mutex. It is paced to under 5 Mbit/s, and I found no way for a peer to block that write.

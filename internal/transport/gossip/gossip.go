@@ -15,6 +15,7 @@ import (
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -117,6 +118,8 @@ func (s *Service) startRouter() (err error) {
 		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength),
 		pubsub.WithValidateWorkers(max(1, s.options.CoreCount)), pubsub.WithValidateThrottle(queueLength),
 		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)), pubsub.WithLogger(routerLogger),
+		// Every release speaks version 1.3. The router never frees the entry of a peer with an earlier one.
+		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v13}, pubsub.GossipSubDefaultFeatures),
 		pubsub.WithAppSpecificRpcInspector(s.dropClientMessages))
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
@@ -127,6 +128,14 @@ func TestMessagesOfNonMembersAreDropped(t *testing.T) {
 	member.connectTo(t, node)
 	member.Perform(newGossipAction(expected, testColumn))
 	require.Equal(t, expected.Header.Number, waitForEvent[core.ColumnGossiped](t, node).Header.Number)
+}
+
+// The router frees a peer's entry only if the version of its stream has extensions.
+func TestOnlyVersionsWhosePeerStateIsFreedAreServed(t *testing.T) {
+	served := startNode(t, testColumn).network.GetHost().Mux().Protocols()
+	for _, version := range pubsub.GossipSubDefaultProtocols {
+		require.Equal(t, pubsub.GossipSubDefaultFeatures(pubsub.GossipSubFeatureExtensions, version), slices.Contains(served, version), version)
+	}
 }
 
 func TestInvalidMessageDisconnectsSender(t *testing.T) {
