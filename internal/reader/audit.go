@@ -290,7 +290,7 @@ func (r *Reader) checkNothingCommitted(ctx context.Context) error {
 		_, _ = r.readProofFrom(nodes[order[index]]) // The audit reports a node that fails.
 		return nil
 	})
-	committed := r.getProof().GetCheckpoint()
+	committed := r.getCheckpoint()
 	if err != nil || committed == nil || committed.Round.Number == 0 {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -278,6 +279,23 @@ func TestAuditFailsIfACheckpointOutlivesEveryHeader(t *testing.T) {
 		require.NoError(t, err)
 		n.hideRound(n.commitEntry(round.ID{}, time.Now()), 0, 1, 2, 3)
 		_, err = n.openReader(4).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+		require.ErrorContains(t, err, "rounds up to 1 are committed")
+	})
+}
+
+func TestAuditFailsIfABaseOutlivesEveryHeader(t *testing.T) {
+	runInVirtualTime(t, 4, func(t *testing.T, n *virtualNetwork) {
+		base := releaseInFirstTerm(n.Network)
+		n.hideRound(base, 0, 1, 2, 3)
+		rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
+			NewestRound: base.Number, PublisherKey: identity.GetPublicKey(n.Nodes[0].PrivateKey),
+			HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: n.SignProof(base.ID).Checkpoint.EncodeContents(),
+		})
+		require.NoError(t, err)
+		r, err := reader.Open(reader.Options{Network: rotated, PacketConn: n.sockets.openSocket()})
+		require.NoError(t, err)
+		defer r.Close()
+		_, err = r.Audit(t.Context(), reader.AuditOptions{CellCount: 1})
 		require.ErrorContains(t, err, "rounds up to 1 are committed")
 	})
 }
