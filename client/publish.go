@@ -159,6 +159,9 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	defer cancel(nil)
 	var socket atomic.Pointer[net.TCPConn]
 	watcher.Go(func() { cancel(p.waitForSilence(ctx, url, body, &socket)) })
+	if p.HTTPClient == nil {
+		watcher.Go(func() { p.watchReceiveWindow(ctx, &socket) })
+	}
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
 	request, err := p.newRequest(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, "/v1/data", body)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http/httptrace"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/tcp"
@@ -16,6 +17,8 @@ import (
 const (
 	// connectionTimeout ends a TCP connection whose peer acknowledges nothing, if the call can continue on another.
 	connectionTimeout = 30 * time.Second
+	// closedWindowTimeout ends a connection whose peer is up and takes no bytes. A slow reader reopens its window only after minutes.
+	closedWindowTimeout = 5 * time.Minute
 	// maxOutageDuration keeps the timeouts within the range of the socket options.
 	maxOutageDuration = 24 * time.Hour
 	// probeCount unanswered probes of a publisher, and keepAliveCount of a connection, span its timeout.
@@ -40,12 +43,18 @@ func getSocket(conn net.Conn) *net.TCPConn {
 	return socket
 }
 
+// getRawConn returns nil if socket is nil or has no descriptor.
+func getRawConn(socket *net.TCPConn) (raw syscall.RawConn) {
+	if socket != nil {
+		raw, _ = socket.SyscallConn()
+	}
+	return raw
+}
+
 // countQueuedBytes returns the length of the send queue of socket, which may be nil.
 func countQueuedBytes(socket *net.TCPConn) int {
-	if socket != nil {
-		if raw, err := socket.SyscallConn(); err == nil {
-			return tcp.CountQueuedBytes(raw)
-		}
+	if raw := getRawConn(socket); raw != nil {
+		return tcp.CountQueuedBytes(raw)
 	}
 	return 0
 }
@@ -62,6 +71,19 @@ func (p Publisher) setConnectionTimeout(info httptrace.GotConnInfo) {
 	_ = socket.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: period, Interval: period, Count: keepAliveCount - 1})
 	if raw, err := socket.SyscallConn(); err == nil {
 		tcp.SetUserTimeout(raw, timeout)
+	}
+}
+
+// watchReceiveWindow lengthens the timeout of socket while its peer's window is closed, which the kernel would count as silence.
+func (p Publisher) watchReceiveWindow(ctx context.Context, socket *atomic.Pointer[net.TCPConn]) {
+	for waitFor(ctx, connectionTimeout/probeCount) {
+		if raw := getRawConn(socket.Load()); raw != nil {
+			timeout := p.getConnectionTimeout()
+			if tcp.IsWindowClosed(raw) {
+				timeout = max(timeout, closedWindowTimeout)
+			}
+			tcp.SetUserTimeout(raw, timeout)
+		}
 	}
 }
 

@@ -16,7 +16,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
@@ -75,7 +74,6 @@ func TestDrainingSendQueueIsNotTakenForAPause(t *testing.T) {
 }
 
 // A server that reads 2 kB/s reopens a large receive window only after the connection's user timeout.
-// That depends on the kernel, so the failure is allowed and not required.
 func TestSlowProxyDoesNotEndAnUploadWithSeveralURLs(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
@@ -94,5 +92,5 @@ func TestSlowProxyDoesNotEndAnUploadWithSeveralURLs(t *testing.T) {
 	defer server.Close()
 	_, err := client.Publisher{URL: server.URL, StandbyURLs: []string{server.URL}}.Publish(t.Context(), bytes.NewReader(make([]byte, 8<<20)))
 	require.NoError(t, err)
-	knownbug.AllowFailure(t, "P36", func(t testing.TB) { require.EqualValues(t, 1, uploadCount.Load()) })
+	require.EqualValues(t, 1, uploadCount.Load())
 }

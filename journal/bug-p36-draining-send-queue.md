@@ -6,6 +6,8 @@
 
 **Fix.** On Linux, a send queue that shrinks counts as progress too.
 
-**What remains.** The connection's user timeout also ends a receive window that stays closed for 30 s, or 70 s with one URL. A proxy that read 2 kB/s caused that with two URLs, and one that read 8 kB/s did not. To the client this is a stall of 30 s, and the call fails with a retryable error. `TestSlowProxyDoesNotEndAnUploadWithSeveralURLs` shows it, and is allowed to fail because it depends on the kernel. Without the user timeout, a dropped flow would hang the call again.
+**A closed window.** The connection's user timeout also ended a receive window that stayed closed for 30 s, or 70 s with one URL. On real processes, `publish` with two URLs thus failed after three attempts through a proxy that read 2 kB/s. The timeout is now 5 minutes while the window is closed and the peer's kernel answers every window probe, and that call succeeds with one upload. No timeout at all would let a stuck proxy hang the call.
 
-**Test.** `TestDrainingSendQueueIsNotTakenForAPause` failed before the fix.
+**Cost.** The kernel probes a closed window ever more rarely. A flow that was dropped 50 s into such a wait was replaced after 63 s instead of about 30 s.
+
+**Tests.** `TestDrainingSendQueueIsNotTakenForAPause` and `TestSlowProxyDoesNotEndAnUploadWithSeveralURLs` failed before the fixes.

@@ -32,3 +32,13 @@ func CountQueuedBytes(conn syscall.RawConn) (count int) {
 	_ = conn.Control(func(descriptor uintptr) { count, _ = unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ) })
 	return count
 }
+
+// IsWindowClosed reports whether the peer of conn takes no further bytes, but has answered every probe of its receive window.
+func IsWindowClosed(conn syscall.RawConn) (isClosed bool) {
+	// This fails on a closed socket.
+	_ = conn.Control(func(descriptor uintptr) {
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		isClosed = err == nil && info.Notsent_bytes > 0 && info.Unacked == 0 && info.Probes == 0
+	})
+	return isClosed
+}

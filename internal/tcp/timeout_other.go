@@ -15,3 +15,6 @@ func GetSilenceDuration(syscall.RawConn) time.Duration { return 0 }
 
 // CountQueuedBytes returns 0, because the send queue is not read on this system.
 func CountQueuedBytes(syscall.RawConn) int { return 0 }
+
+// IsWindowClosed returns false, because the peer's receive window is not read on this system.
+func IsWindowClosed(syscall.RawConn) bool { return false }
