@@ -15,7 +15,7 @@ The publisher then shaped its link to 430 kbit/s, and its probes found the true 
 | **Ignore both only after 4 s in which no peer at all answered** | 2, and all 16 estimates are unchanged |
 
 The first rule also discarded the evidence of a real queue. With the second, `TestPartitionDoesNotMakeAnUnmeasuredUplinkCongested` fails if either half is disabled.
-It does not cover a node that keeps some peers during the partition.
+[P7](bug-p7-low-uplink-estimate.md) covers a node that keeps some peers during the partition.
 
 ## Background requests blocked due custody
 

@@ -71,6 +71,8 @@ type Connection struct {
 	heapIndex                int
 	sendMarks, receiveMarks  peerMarks
 	controlMarks, floodMarks peerMarks
+	// The control packets that were lost before outageEndedAt say nothing about the uplink.
+	outageEndedAt time.Duration
 	spreadMarks              peerMarks
 	chargedBytes             int
 }

@@ -31,7 +31,11 @@ func (l *controlLoss) recordResolution(now time.Duration) {
 // recordControlLoss ignores the packets of an outage, whose losses are all reported when it ends.
 func (c *Connection) recordControlLoss(now, sentAt time.Duration) {
 	l := &c.endpoint.controlLoss
-	if l.recordResolution(now); sentAt >= l.resumedAt {
+	// An outage can also cut off only some peers. A congested uplink reveals losses as late, but has a queue.
+	if now-sentAt > maxControlPeriod && c.endpoint.queueDelay.median < minOverflowDelay {
+		c.outageEndedAt = now
+	}
+	if l.recordResolution(now); sentAt >= max(l.resumedAt, c.outageEndedAt) {
 		c.recordControlOutcome(now, true)
 	}
 }

@@ -81,6 +81,10 @@ type probe struct {
 	segmentBytes   int
 	// wasOnline is false if the probe began in an outage, which then explains late pongs.
 	wasOnline bool
+	// control is pinged if the peers are silent, and is nil otherwise. A pong before controlDeadline shows that only they are cut off.
+	control         *core.Peer
+	controlDeadline time.Duration
+	isUplinkClear   bool
 	// delayedCount is the number of pings that met a queue.
 	delayedCount int
 	arrivals     []arrival
@@ -111,7 +115,25 @@ func (p *probe) start() bool {
 		return p.startedAt-peer.HeardAt < outageDuration
 	})
 	p.timer = p.context.After(pingTimeout, p.sendBurst)
+	p.context.After(pingTimeout/2, p.pingControl)
 	return true
+}
+
+// pingControl pings the member that was heard last, if no peer of the probe has answered.
+func (p *probe) pingControl() {
+	if p.phase != phasePing || slices.ContainsFunc(p.peers, func(peer *probePeer) bool { return peer.roundTrip > 0 }) {
+		return
+	}
+	heardAt := p.startedAt
+	for _, member := range listMembers(p.context) {
+		if member.HeardAt > heardAt && !isLocal(member) && p.findPeer(member.ID, p.id, phasePing) == nil {
+			p.control, heardAt = member, member.HeardAt
+		}
+	}
+	if p.control != nil {
+		p.controlDeadline = p.context.Now + p.control.RoundTrip + targetQueueingDelay
+		p.context.Send(p.control.ID, &wire.Ping{Nonce: p.id})
+	}
 }
 
 // hasWitnesses reports whether neither the peers, the downlink nor the CPU explain missing answers.
@@ -209,6 +231,9 @@ func listMembers(context *core.Context) []*core.Peer {
 func (p *probe) handleMessage(id identity.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Pong:
+		if p.control != nil && p.control.ID == id && message.Nonce == p.id {
+			p.isUplinkClear = p.context.Now <= p.controlDeadline
+		}
 		if peer := p.findPeer(id, message.Nonce, phasePing); peer != nil && peer.roundTrip == 0 {
 			connection := p.context.Peers.Get(id)
 			connection.AddRoundTripSample(p.context.Now - p.startedAt)
@@ -291,7 +316,7 @@ func (p *probe) sendBurst() {
 			timelyCount++
 		}
 	}
-	p.isUplinkBlocked = timelyCount == 0 && p.wasOnline && p.hasWitnesses()
+	p.isUplinkBlocked = timelyCount == 0 && p.wasOnline && !p.isUplinkClear && p.hasWitnesses()
 	p.peers = slices.DeleteFunc(p.peers, func(peer *probePeer) bool {
 		return peer.roundTrip == 0 || peer.roundTrip < datagram.MaxLocalRoundTrip && !p.usesLocalPeers
 	})

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
@@ -32,7 +31,7 @@ func TestWipedMemberKnowsItsRatesBeforeItSignsARecord(t *testing.T) {
 	assertMeasuredRates(t, member, rates)
 }
 
-// isUplinkLoweredByPartition reports whether an unmeasured node's estimate falls below a quarter when a partition ends.
+// isUplinkLoweredByPartition reports whether an unmeasured node's estimate falls below half during or after a partition.
 func isUplinkLoweredByPartition(t *testing.T, seed uint64, keptPeerCount int) bool {
 	network := protocoltest.NewNetwork(t, 24, 1, func(options *engine.Options) { *options = engine.NewOptions(seed) })
 	node := network.FullNodes[0]
@@ -48,11 +47,13 @@ func isUplinkLoweredByPartition(t *testing.T, seed uint64, keptPeerCount int) bo
 		})
 	}})
 	side := append([]*engine.Node{node}, network.Members[:keptPeerCount]...)
-	protocoltest.SetPartition(1, side...)
-	network.Run(8 * time.Second)
 	assumed := node.Machine.Link.GetUplink()
+	isLowered := func() bool { return node.Machine.Link.GetUplink() < assumed/2 }
+	protocoltest.SetPartition(1, side...)
+	wasLowered := network.RunUntil(8*time.Second, isLowered)
+	assumed = node.Machine.Link.GetUplink()
 	protocoltest.SetPartition(0, side...)
-	return network.RunUntil(20*time.Second, func() bool { return node.Machine.Link.GetUplink() < assumed/4 })
+	return wasLowered || network.RunUntil(20*time.Second, isLowered)
 }
 
 func TestPartitionDoesNotMakeAnUnmeasuredUplinkCongested(t *testing.T) {
@@ -62,9 +63,14 @@ func TestPartitionDoesNotMakeAnUnmeasuredUplinkCongested(t *testing.T) {
 }
 
 func TestPartialPartitionDoesNotMakeAnUnmeasuredUplinkCongested(t *testing.T) {
-	isLowered := false
 	for seed := range uint64(8) {
-		isLowered = isLowered || isUplinkLoweredByPartition(t, seed, 1)
+		require.False(t, isUplinkLoweredByPartition(t, seed, 1))
 	}
-	knownbug.AllowFailure(t, "P7", func(t testing.TB) { require.False(t, isLowered) })
+}
+
+// With three kept peers, the node still hears some while all that it probes are silent.
+func TestProbeOfPeersThatAreCutOffDoesNotLowerAnUnmeasuredUplink(t *testing.T) {
+	for seed := range uint64(4) {
+		require.False(t, isUplinkLoweredByPartition(t, seed, 3))
+	}
 }
