@@ -1,10 +1,21 @@
-# P5: late custody if the publisher dies and no full-custody node is up (open)
+# P5: late custody if no publisher and no full-custody node supplies a column (open)
 
-A model's sweep found it in 2 of about 5,000 seeds of an earlier version. Members ask for stripes only after the live round has stalled, and each slow rebuilder adds seconds.
+**Found by** a model's sweep, in 2 of about 5,000 seeds of an earlier version. Seeds 920066 and 921622 showed it at f2ed532b, and pass by chance in later versions. Killing the publisher at 24 moments of a release caused no violation. All figures are from simulations of 48 members at scale 8, whose downlinks have 3.1 Mbit/s.
 
-Seed 152197 passes. I also simulated 48 members without a full-custody node, a fifth of them on poor links. Eight runs killed the publisher at the first acceptance, and 16 at fixed times during the release. None had a violation, so I changed nothing, and the cause may remain.
+**Seed 920066: the bytes had time.** A publisher starved some columns, and a partition began 1.8 s after the first acceptance. Two members stored their last column 0.14 s late. The one that I traced lacked 4 kB, for which each rebuilder needed 134 kB, or 0.35 s of its link, and 10 s were left. It spent 8 s on one rebuilder after another, 2.7 s each, because the connections to the other side still looked open.
 
-`TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode` runs such a case, and allows only delays.
+**Fix.** If a stripe has not arrived after 0.6 s, the member pings its connected candidates together, and asks the silent ones last. I measured a scenario that starves columns and cuts off 60% of the members 3.8 s after the release:
 
-Seed 920066 later showed a related case. A publisher starved some columns, no full-custody node was up, and a partition began 1.8 s after the first acceptance. Two members on the smaller side stored their last column 0.14 s late. The times match the rule, unchanged since 81e0f60, that a member rebuilds alone only after an interval.
-An earlier start would make every waiting member download 64 columns while its rebuilders are merely slow, which slow links cannot carry, so I did not try it. `TestPartitionDuringARebuildWithoutHubsMissesNoDeadline` runs that seed.
+| Version | Seeds with late custody |
+|---|---|
+| Before | 6 of 12 |
+| Mark silent candidates as suspect. Many silent peers extend that timeout beyond the first hedge. | 1 of 12 |
+| **Ask silent candidates last** | 0 of the same 12, and 1 of 36 |
+
+**Cost.** Up to eight pings for each slow stripe.
+
+**What remains.** In the one late seed, the member first spent 1.7 s on four holders on the other side, and 2.7 s on the first rebuilders. Two live substitutes then took over 5 s, during which the next round began, and the column was 0.08 s late.
+
+**Seed 921622: the link was nearly full.** A publisher released only 64 columns, and nine members restarted 3.8 s after the first acceptance. One member had to download 64 columns of 13.6 kB to rebuild its last one. That is 2.2 s of an idle link, but TCP flows of its household shared the link throughout, and it took 9.9 s. Only a start within 2.1 s of the first acceptance would have met the deadline, and it started after 3.0 s, while holders still delivered its other columns. An earlier start would make every waiting member download 64 columns while its rebuilders are merely slow, so I did not try it.
+
+**Tests.** `TestSubstitutesThatAreCutOffAreNotAwaitedInTurn` fails without the fix. `TestRebuildThatMeetsTheNextRoundMissesNoDeadline` shows the remainder. `TestPartitionDuringARebuildWithoutHubsMissesNoDeadline` and `TestMembersRebuildInTimeWithoutPublisherAndFullCustodyNode` allow only delays.

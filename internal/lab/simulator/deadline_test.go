@@ -58,6 +58,26 @@ func TestPartitionDuringARebuildWithoutHubsMissesNoDeadline(t *testing.T) {
 	runSeedsWithDelays(t, "P5", 920066)
 }
 
+// The live substitutes' downloads run into the next round.
+func TestRebuildThatMeetsTheNextRoundMissesNoDeadline(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	plan := resolvePlan(t, `
+seed = 18
+identities = "even"
+members = 48
+rounds = 2
+scale = 8
+scheme = "sha256"
+full_custody = { count = 0 }
+class = [{ name = "poor", share = 0.2, link = "poor" }]
+link.poor = { uplink_mbit = 10, downlink_mbit = 25, queue = "300ms", jitter = "2ms", loss = 0.005 }
+release = [{ rounds = [1], behavior = "starve" }]
+event = [{ action = "partition", round = 1, offset = "3800ms", share = 0.6, keep_custodian_share = 0.0, duration = "20s" }]
+`)
+	knownbug.AllowFailure(t, "P5", runWithDelays(t, plan, HostLayout{}))
+}
+
 func runSeedsWithDelays(t *testing.T, bugID string, seeds ...uint64) {
 	longtest.SkipUnlessEnabled(t)
 	for _, seed := range seeds {

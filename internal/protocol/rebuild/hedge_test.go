@@ -65,3 +65,30 @@ func TestRefusalOfAHedgeDoesNotCancelASlowRebuilder(t *testing.T) {
 	network.Run(10 * time.Second)
 	require.Len(t, rebuilt, requester.Record.Columns.Len())
 }
+
+func TestSubstitutesThatAreCutOffAreNotAwaitedInTurn(t *testing.T) {
+	const cutOffCount = 7
+	network := protocoltest.NewNetwork(t, 32, 0)
+	network.PreloadAll(1, 1)
+	network.Run(10 * time.Second)
+	header, requester := network.Headers[0], network.Members[0]
+	candidates := requester.Machine.Rebuild.ListCandidates(header, 0)[0][:cutOffCount]
+	for _, candidate := range candidates {
+		requester.InspectAfter(0, func() { requester.Machine.Peers.Connect(candidate) })
+	}
+	network.Run(time.Second)
+	for _, candidate := range candidates {
+		if node := network.GetNode(candidate.NodeID); node != requester {
+			node.Host.SetPartition(1)
+		}
+	}
+	rebuiltCount := 0
+	requester.InspectAfter(200*time.Millisecond, func() {
+		requester.Machine.Rebuild.RequestStripes(&rebuild.Request{
+			Header: header, Columns: requester.Record.Columns, Priority: fetch.PriorityUrgent,
+			OnColumn: func([]commitment.VerifiedChunk) { rebuiltCount++ }, OnFinished: func() {},
+		})
+	})
+	network.Run(protocoltest.Interval / 2)
+	require.Equal(t, requester.Record.Columns.Len(), rebuiltCount)
+}

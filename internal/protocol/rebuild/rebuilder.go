@@ -158,6 +158,7 @@ func (r *Rebuilder) RequestStripes(request *Request) {
 	request.rebuilder, request.isRunning = r, true
 	// Once a rebuilder finds fewer than 64 chunks, a substitute would only repeat its download.
 	isDataMissing := false
+	probe := r.scheduleProbe(request, stripes)
 	for stripe, candidates := range stripes {
 		rows := config.GetStripeRows(stripe, header.RowCount())
 		part := &fetch.Request{
@@ -165,6 +166,7 @@ func (r *Rebuilder) RequestStripes(request *Request) {
 			WorkTime: minWorkTime + workTimeRatio*upload.GetTransferTime(round.DataColumnCount*config.GetChunkBytes(rows.Count), r.context.Link.GetDownlink()),
 			ListSources: func(int, fetch.Sources) fetch.Sources {
 				return func(yield func([]*membership.Record, int) bool) {
+					candidates := probe.sortCandidates(candidates)
 					for index := 0; index < len(candidates) && !isDataMissing && yield(candidates[index:index+1], maxStripeTries); {
 						index++
 					}
