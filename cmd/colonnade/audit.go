@@ -89,7 +89,11 @@ func checkLosses(result reader.Audit) (err error) {
 			formatNumbers(result.UndecidedRounds)))
 	}
 	for _, risk := range result.Risks {
-		if risk.IsLost() {
+		switch {
+		case !risk.IsLost():
+		case risk.Kind == coverage.RiskCommitting && result.Quorum.State != coverage.QuorumLost:
+			err = errors.Join(err, errors.New("a configuration update has suspended publishing"))
+		default:
 			err = errors.Join(err, fmt.Errorf("too few members are up for %s, or reachable from this machine", risk.Kind))
 		}
 	}

@@ -117,3 +117,10 @@ func TestAuditCallsASealedRoundLostWithoutItsCheckpoint(t *testing.T) {
 		require.Contains(t, stdout, expected)
 	}
 }
+
+func TestAuditBlamesNoMemberForASuspension(t *testing.T) {
+	var result reader.Audit
+	result.Quorum.State = coverage.QuorumSafe
+	result.Risks = []coverage.Risk{{Kind: coverage.RiskCommitting, State: coverage.QuorumLost}}
+	require.EqualError(t, checkLosses(result), "a configuration update has suspended publishing")
+}
