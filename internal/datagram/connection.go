@@ -73,8 +73,8 @@ type Connection struct {
 	controlMarks, floodMarks peerMarks
 	// The control packets that were lost before outageEndedAt say nothing about the uplink.
 	outageEndedAt time.Duration
-	spreadMarks              peerMarks
-	chargedBytes             int
+	spreadMarks   peerMarks
+	chargedBytes  int
 }
 
 // Connect returns a new connection. roundTrip is an estimate, or 0 if there is none.
