@@ -16,12 +16,14 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 
 **Forged variants.** A thief could still get a committee listed through a forged variant of an old round with a low term. The command now follows parent hashes from the base, or without one from the newest round that most members have reached. It skips back to any round that the same committee has certified, since real voters' receipts cannot be forged. So it reads about one page of headers and 20 certificates for each committee, instead of the whole window. A committee whose rounds were all superseded is no longer listed.
 
-**What stays open.** The bisection still covers the rounds that have no proven descendant:
+**Rounds without a descendant.** The bisection still covers the rounds that have no proven descendant:
 
 - Those before a header that no node supplies, unless a certificate skips it, or all that remain after five minutes. A forged variant of such a round and the genuine one are both signed by the same keys, and no readable header names either. Listing neither would invalidate the certificates of acknowledged data for good, after an ordinary fault and without any thief.
 - Without `--base-round`, the whole window if that newest round has two headers. The operator then has to say which is genuine.
 
-**Left to try.** A second model found that the argument omits what the operator knows. The operator's directory could record each committee that it signs, and the command could ask before it lists an unproven one that is not there. That is not built.
+**The operator's record.** A second model found that this argument omits what the operator knows. Commands now add each committee that they sign to `committees.txt`. If only the bisection finds a committee and that file lacks it, the rotation refuses until `--unproven-committees` says to keep or revoke it. `--yes` does not decide, because either choice is final and can be wrong.
 
-**Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` is expected to fail.
+The file lacks what an earlier release or another directory has signed. For one retention window after the upgrade, an operator may therefore have to choose without evidence, and keeping is the earlier behavior.
+
+**Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

@@ -27,11 +27,11 @@ const (
 	maxGapRequestCount = 1024
 )
 
-// listGenuineCommittees returns the hashes of the committees of the retained rounds, and of
-// those that may certify a round before the update arrives. If chosenBase is not zero, the
+// findCommittees maps the hashes of the committees of the retained rounds, and of those that may certify
+// a round before the update arrives, to whether they are proven to be genuine. If chosenBase is not zero, the
 // rounds after it and the acting committee may be a thief's, and are left out. A thief can also
 // sign a variant of any old round, so a header needs ancestry wherever the chain can be read.
-func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round.ID) ([]round.Hash, error) {
+func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID) (map[round.Hash]bool, error) {
 	isGenuine := map[round.Hash]bool{}
 	committees := []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()}
 	var base, descendant *round.Header
@@ -75,13 +75,10 @@ func (s *memberScan) listGenuineCommittees(ctx context.Context, chosenBase round
 	if len(errs) > 0 && !slices.Contains(errs, nil) {
 		return nil, fmt.Errorf("read the committees of the retained rounds: %w", errors.Join(errs...))
 	}
-	if len(isGenuine) > maxGenuineCommittees {
-		return nil, fmt.Errorf("the retained rounds name %d committees, and an update holds %d", len(isGenuine), maxGenuineCommittees)
-	}
-	return slices.SortedFunc(maps.Keys(isGenuine), func(a, b round.Hash) int { return slices.Compare(a[:], b[:]) }), nil
+	return isGenuine, nil
 }
 
-// searchCommittees adds the committees of a member's headers of rounds first to last to isGenuine. Within a
+// searchCommittees adds the committees of a member's headers of rounds first to last to isGenuine, as unproven. Within a
 // configuration no committee acts again after its successor, so a bisection finds all.
 // Unless base is nil, headers with a later term are ignored.
 func (s *memberScan) searchCommittees(
@@ -97,7 +94,9 @@ func (s *memberScan) searchCommittees(
 		defer s.mutex.Unlock()
 		headers := slices.DeleteFunc(reply.Headers, func(header *round.Header) bool { return base != nil && header.Term.Compare(base.Term) > 0 })
 		for _, header := range headers {
-			isGenuine[header.Term.Committee] = true
+			if !isGenuine[header.Term.Committee] {
+				isGenuine[header.Term.Committee] = false
+			}
 		}
 		if newest := round.SelectNewest(headers); newest != nil {
 			return &round.Term{Configuration: newest.Term.Configuration, Committee: newest.Term.Committee}

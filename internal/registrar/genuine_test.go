@@ -1,6 +1,8 @@
 package registrar
 
 import (
+	"io"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,12 +10,19 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
+
+// newTestUpdater returns an updater whose directory is empty.
+func newTestUpdater(t *testing.T, base round.ID, unprovenCommittees string) *updater {
+	return &updater{
+		Registrar: &Registrar{Network: &network.File{Path: filepath.Join(t.TempDir(), network.FileName)}},
+		Update:    Update{Base: base, UnprovenCommittees: unprovenCommittees},
+	}
+}
 
 func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
@@ -36,7 +45,7 @@ func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 			genuine = append(genuine, certifyHeader(n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: committee.Version, Committee: committee.Hash}), committee))
 		}
 	}
-	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), round.ID{})
+	committees, err := newTestUpdater(t, round.ID{}, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
 	require.NoError(t, err)
 	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
 		PublisherKey: identity.GetPublicKey(voter.PrivateKey), RegistryKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
@@ -64,7 +73,7 @@ func TestChosenBaseLeavesOutTheCommitteeOfAThief(t *testing.T) {
 	n.ReleaseInTerm(base.ID, round.Term{Counter: 3, Committee: stolen})
 	s := scanMocks(t, n)
 	s.acting = &membership.Committee{Hash: stolen}
-	committees, err := s.listGenuineCommittees(t.Context(), base.ID)
+	committees, err := newTestUpdater(t, base.ID, KeepCommittees).selectGenuineCommittees(t.Context(), s)
 	require.NoError(t, err)
 	require.Subset(t, committees, []round.Hash{earlier, last})
 	require.NotContains(t, committees, stolen)
@@ -77,7 +86,7 @@ func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
 	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
 	base := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, term).ID, term)
 	for _, chosenBase := range []round.ID{base.ID, {}} {
-		committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), chosenBase)
+		committees, err := newTestUpdater(t, chosenBase, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
 		require.NoError(t, err)
 		require.NotContains(t, committees, stolen)
 	}
@@ -102,12 +111,12 @@ func TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified(t *testing.T) {
 			hideRound(n, header)
 		}
 	}
-	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), n.GetNewestRound())
+	committees, err := newTestUpdater(t, n.GetNewestRound(), KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
 	require.NoError(t, err)
 	require.ElementsMatch(t, []round.Hash{first, term.Committee}, committees)
 }
 
-// Round 2, which linked the committees, is lost. Nothing then tells the two headers of round 1 apart.
+// Round 2, which linked the committees, is lost. Only the operator's directory then tells the two headers of round 1 apart.
 func TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
 	first, stolen, term := round.Hash{1}, round.Hash{2}, round.Term{Counter: 2, Committee: round.Hash{3}}
@@ -115,10 +124,38 @@ func TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee(t *testing.T) {
 	lost := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: first}).ID, term)
 	hideRound(n, lost)
 	base := n.ReleaseInTerm(lost.ID, term)
-	committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), base.ID)
+	u := newTestUpdater(t, base.ID, "")
+	require.NoError(t, u.recordSignedCommittee(&membership.Committee{Hash: first}))
+	_, err := u.selectGenuineCommittees(t.Context(), scanMocks(t, n))
+	require.ErrorContains(t, err, "["+stolen.String()+"]")
+
+	u.UnprovenCommittees = RevokeCommittees
+	committees, err := u.selectGenuineCommittees(t.Context(), scanMocks(t, n))
 	require.NoError(t, err)
 	require.Contains(t, committees, first)
-	knownbug.ExpectFailure(t, "S17", func(t testing.TB) { require.NotContains(t, committees, stolen) })
+	require.NotContains(t, committees, stolen)
+}
+
+func TestRegistryEditRecordsItsCommittee(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
+	file := *n.File
+	file.Path = filepath.Join(t.TempDir(), network.FileName)
+	require.NoError(t, identity.WriteKeyFile(file.GetSiblingPath(network.RegistryKeyFileName), n.RegistryKey))
+	require.NoError(t, network.WriteRegistry(file.GetSiblingPath(network.RegistryFileName), n.Registry))
+	r := &Registrar{Network: &file, IsOffline: true, Progress: io.Discard}
+	var expected []string
+	for index := range byte(2) {
+		_, err := r.EditRegistry(t.Context(), Edit{
+			Apply: func(stakes Stakes) error { stakes[identity.NodeID{1, index}] = 0; return nil }, Confirm: func(Change) bool { return true },
+		})
+		require.NoError(t, err)
+		registry, err := file.ReadRegistry()
+		require.NoError(t, err)
+		expected = append(expected, registry.GetCommittee().Hash.String())
+	}
+	signed, err := r.readSignedCommittees()
+	require.NoError(t, err)
+	require.Equal(t, expected, signed)
 }
 
 func TestAncestryEndsAtTheRetentionWindow(t *testing.T) {
@@ -155,7 +192,7 @@ func TestMissingHeadersHideNoGenuineCommittee(t *testing.T) {
 					parent = n.ReleaseFields(round.HeaderFields{Parent: parent, Term: term, ReleasedAt: time.Now()}, nil).ID
 				}
 			}
-			committees, err := scanMocks(t, n).listGenuineCommittees(t.Context(), parent)
+			committees, err := newTestUpdater(t, parent, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
 			require.NoError(t, err)
 			require.Subset(t, committees, expected)
 		})

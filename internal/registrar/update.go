@@ -38,6 +38,9 @@ type Update struct {
 	// KeepsLocalRegistry makes a new registry key sign the local registry file
 	// although the network has a newer version.
 	KeepsLocalRegistry bool
+	// UnprovenCommittees is the operator's decision on the committees that a rotation of the
+	// registry key cannot prove to be genuine. If it is empty, they make the rotation fail.
+	UnprovenCommittees string
 	IsDryRun           bool
 	// Confirm is called with a warning before a step that may lose rounds or stop publishing. Nil refuses.
 	Confirm func(warning string) bool
@@ -192,7 +195,10 @@ func (u *updater) signRegistryIfStale() error {
 func (u *updater) signRegistry(members []membership.Member, seats []identity.NodeID) (err error) {
 	u.registryVersion++
 	u.registry, err = membership.SignSeatedRegistry(u.key, u.Network.NetworkID, u.registryVersion, members, seats, u.registry)
-	return err
+	if err != nil {
+		return err
+	}
+	return u.recordSignedCommittee(u.registry.GetCommittee())
 }
 
 func (u *updater) confirmHazard(format string, arguments ...any) error {
@@ -221,7 +227,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	u.Change.NewestRound = members.getNewestRound()
 	seats, err := u.checkUpdate(ctx, members)
 	if err == nil && u.RotatesRegistryKey {
-		u.Change.GenuineCommittees, err = members.listGenuineCommittees(ctx, u.Base)
+		u.Change.GenuineCommittees, err = u.selectGenuineCommittees(ctx, members)
 	}
 	var nextKey ed25519.PrivateKey
 	if err == nil {
