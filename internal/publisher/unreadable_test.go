@@ -199,27 +199,30 @@ func TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld(t *testing.T) {
 
 // The publisher crashes before it applies a committed round that has only a record.
 func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
-	var err error
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
 		h.createToken("rollup")
+		earlier := h.publishKeyed("earlier", 2)
 		time.Sleep(time.Second)
-		oldTable, readError := h.disk.ReadState("publisher-tokens")
-		require.NoError(t, readError)
+		oldTable, err := h.disk.ReadState("publisher-tokens")
+		require.NoError(t, err)
 		h.createToken("other")
-		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		lostRound := h.network.getCheckpoint().Round.Number
+		h.network.unreadable.Store(lostRound, true)
 		time.Sleep(time.Second)
 		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
 		h.startPublisher()
 		time.Sleep(2 * publishing.LossTimeout)
-		err = (<-h.startKeyedSubmission("key", []byte{1})).err
-		if err != nil {
-			require.ErrorIs(t, err, publishing.ErrNotReady)
-			time.Sleep(publishing.RetryWindow)
-			h.publishKeyed("key", 1)
-		}
+		require.NoError(t, (<-h.startKeyedSubmission("key", []byte{1})).err)
+		require.Empty(t, h.getStatus().Stall)
+		require.Equal(t, earlier, h.publishKeyed("earlier", 2))
+		require.ErrorIs(t, (<-h.startKeyedSubmission("unknown", []byte{2})).err, publishing.ErrNotReady, "the record may bind this key")
+
+		h.network.unreadable.Delete(lostRound)
+		time.Sleep(publishing.LossTimeout)
+		require.NoError(t, h.checkToken("other"))
+		require.NotEqual(t, earlier, h.publishKeyed("unknown", 2))
 	})
-	knownbug.ExpectFailure(t, "H38", func(t testing.TB) { require.NoError(t, err) })
 }
 
 // No voter of this network reports a snapshot, like those of 81e0f60, and none counts after a key rotation.

@@ -122,8 +122,8 @@ func (f *follower) reconcileTables() {
 	f.queue.dropRevoked(f.tokens)
 	f.queue.retries.deleteUncounted()
 	f.queue.answerRetries(true)
-	if err := f.checkLostRounds(); err != nil {
-		for _, queued := range f.queue.listSubmissions() {
+	for _, queued := range f.queue.listSubmissions() {
+		if err := f.checkLostOriginal(queued.Submission); err != nil {
 			f.queue.dropSubmission(queued, err)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -18,6 +19,8 @@ const LossTimeout = 2 * time.Minute
 type lostRound struct {
 	number    round.Number
 	expiresAt time.Duration
+	// hasOnlyRecord exempts new bytes: no submission ends in the round, but it may hold further keys of earlier ones.
+	hasOnlyRecord bool
 	// repeatRead repeats the read that failed.
 	repeatRead func(onFinished func(isRead bool))
 }
@@ -30,11 +33,16 @@ type storedRounds struct {
 	firstRounds map[round.ID]bool
 	starts      map[position]bool
 	tokensRound round.Number
+	// nonEmptyTable is the position of the stored token table, or zero if that is empty.
+	nonEmptyTable tokens.Position
 }
 
 func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds {
 	stored := storedRounds{
 		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{}, tokensRound: opened.TokensPosition.CompleteRound,
+	}
+	if len(opened.Tokens) > 0 {
+		stored.nonEmptyTable = opened.TokensPosition
 	}
 	for _, record := range opened.Acknowledgements {
 		if record.EndsSubmission() && !record.IsRetry {
@@ -53,19 +61,36 @@ func (s storedRounds) hasKeys(header *round.Header) bool {
 	endsStoredSubmission := slices.ContainsFunc(header.Fragments, func(fragment round.Fragment) bool {
 		return fragment.RemainingBytes == 0 && s.starts[position{fragment.FirstRound, fragment.FirstOffset}]
 	})
-	// Once a token exists, every index has the entry of a record, so one of that size lists no submission.
-	hasOnlyRecord := s.hasTokens(header) && header.IndexBytes == round.GetIndexEntryBytes(round.ReservedNamespace)
-	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission || hasOnlyRecord)
+	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission || s.hasTokens(header) && hasRecordIndexSize(header))
 }
 
-// checkLostRounds returns ErrNotReady while a submission may repeat one of a lost round.
-func (f *follower) checkLostRounds() error {
+// hasOnlyRecord reports whether header's round follows the stored token table, and no submission ends in it.
+func (s storedRounds) hasOnlyRecord(header *round.Header) bool {
+	return header.Term.Publisher == s.publisher && header.Term == s.nonEmptyTable.Term &&
+		header.Number > s.nonEmptyTable.Round.Number && hasRecordIndexSize(header)
+}
+
+// hasRecordIndexSize reports whether header's index has the size of a record's entry, which every index has once a token exists.
+func hasRecordIndexSize(header *round.Header) bool {
+	return header.IndexBytes == round.GetIndexEntryBytes(round.ReservedNamespace)
+}
+
+// checkLostRounds returns ErrNotReady while a lost round is awaited.
+func (f *follower) checkLostRounds() error { return f.checkLosses(true) }
+
+// checkLostOriginal returns ErrNotReady while only a lost round may show that added is a retry.
+func (f *follower) checkLostOriginal(added Submission) error {
+	return f.checkLosses(added.hasKey() && len(f.queue.retries.byDigest[retryKey{added.Namespace, added.Digest}]) > 0)
+}
+
+// checkLosses ignores the rounds that have only a record, unless includesRecords is set.
+func (f *follower) checkLosses(includesRecords bool) error {
 	var last lostRound
 	f.lostRounds = slices.DeleteFunc(f.lostRounds, func(lost lostRound) bool {
 		return lost.expiresAt <= f.context.Now || lost.number < f.source.GetFloorRound()
 	})
 	for _, lost := range f.lostRounds {
-		if lost.expiresAt > last.expiresAt {
+		if lost.expiresAt > last.expiresAt && (includesRecords || !lost.hasOnlyRecord) {
 			last = lost
 		}
 	}
@@ -84,8 +109,8 @@ func (f *follower) probeLostRounds() {
 	probed := f.lostRounds[0]
 	f.isProbing, f.lostRounds = true, append(f.lostRounds[1:], probed)
 	probed.repeatRead(func(isRead bool) {
-		// No submission is being published while a round is lost, so none misses a commit during the scan.
-		if f.isProbing = false; isRead && f.scan == nil && f.checkLostRounds() != nil {
+		// A submission that is being published would miss its commit during the scan.
+		if f.isProbing = false; isRead && f.scan == nil && f.checkLostRounds() != nil && len(f.queue.listSubmissions()) == 0 {
 			f.applied = nil
 			f.startScan()
 		}

@@ -142,7 +142,7 @@ func (p *Publisher) handleMessage(event core.MessageReceived) {
 func (p *Publisher) addSubmission(event Submitted) {
 	var refusal error
 	if p.isReady() {
-		refusal = p.follower.checkLostRounds()
+		refusal = p.follower.checkLostOriginal(event.Submission)
 	}
 	p.queue.addSubmission(event, p.isReady(), refusal)
 }

@@ -277,6 +277,7 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	case header != nil && s.stored.hasKeys(header) && (s.stored.hasTokens(header) || s.hasTimedOut):
 		s.skipRound(number, err)
 	case s.hasTimedOut:
+		failed.hasOnlyRecord = header != nil && s.stored.hasOnlyRecord(header)
 		s.timedOutRounds = append(s.timedOutRounds, failed)
 		s.skipRound(number, err)
 	default:
