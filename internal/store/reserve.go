@@ -12,6 +12,11 @@ import (
 // which exceeds the growth of a vote by a grant with the largest committee.
 const reserveSuffix, reserveGrowthBytes = ".reserve", 64 << 10
 
+// WriteReservedState is Store.WriteState for a value whose next write must succeed on a full disk.
+func WriteReservedState(target Store, key string, value []byte) error {
+	return target.WriteStateWithID(key, func(string) ([]byte, error) { return value, nil })
+}
+
 // extendReserve makes the file at path occupy at least size bytes. They are random, so that no file system compresses them.
 func extendReserve(fileSystem vfs.FS, path string, size int64) error {
 	file, err := fileSystem.OpenFile(path, os.O_WRONLY|os.O_CREATE)

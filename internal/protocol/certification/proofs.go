@@ -162,7 +162,9 @@ func (k *ProofKeeper) storeProof(proof *checkpoint.Proof, encoded []byte, onFini
 		return
 	}
 	newest := k.encoded
-	k.context.WriteState(core.QueueCommit, ProofKey, func() ([]byte, error) { return newest, nil }, onFinished)
+	k.context.StartTask(core.QueueCommit, func(resources core.Resources) error {
+		return store.WriteReservedState(resources.Store, ProofKey, newest)
+	}, onFinished)
 }
 
 func (k *ProofKeeper) handlePush(peer identity.NodeID, push *wire.CheckpointPush) {

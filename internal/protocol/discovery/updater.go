@@ -1,7 +1,6 @@
 package discovery
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -62,7 +61,9 @@ func (u *updater) adoptNewest() {
 		u.puller.startPull()
 	case !u.isWriting && newest.GetConfigurationVersion() > u.durableVersion:
 		u.isWriting = true
-		u.context.WriteState(core.QueueBackground, updatesKey, func() ([]byte, error) { return newest.EncodeUpdates(), nil }, func(err error) {
+		u.context.StartTask(core.QueueBackground, func(resources core.Resources) error {
+			return store.WriteReservedState(resources.Store, updatesKey, newest.EncodeUpdates())
+		}, func(err error) {
 			u.isWriting, u.writeError = false, err
 			if err == nil {
 				u.durableVersion = newest.GetConfigurationVersion()
@@ -123,10 +124,9 @@ func loadConfiguration(config *core.Config, s store.Store) error {
 		return err
 	}
 	config.Network, config.Parameters = file, file.Parameters
-	if updates := file.EncodeUpdates(); !bytes.Equal(updates, stored) {
-		// While the file exists it stands in for a failed write, so a full disk need not stop the node.
-		_ = s.WriteState(updatesKey, updates)
-	}
+	// This also reserves the space for a suspension. While the file exists it stands
+	// in for a failed write, so a full disk need not stop the node.
+	_ = store.WriteReservedState(s, updatesKey, file.EncodeUpdates())
 	return nil
 }
 
