@@ -51,23 +51,31 @@ func startProcessTest(t *testing.T) {
 	t.Cleanup(func() { <-networkSlots })
 }
 
-// countDeparturesBeforeAcceptance counts, for each round, the members that left over
-// an interval after its release but before any node accepted it. The report counts
-// them as not accepting, although a paused publisher may have kept the round unavailable.
+// countDeparturesBeforeAcceptance counts, for each round that a pause of its publisher interrupted,
+// the members that left over an interval after its release but before any node accepted it.
+// The report counts them as not accepting, although the pause kept the round unavailable.
 func countDeparturesBeforeAcceptance(recorded *history.History) (count int) {
 	for _, release := range recorded.Releases {
 		var times []history.Time
+		acceptingNodes := map[int]bool{}
 		for _, acceptance := range recorded.Acceptances {
 			if acceptance.HeaderHash == release.HeaderHash {
-				times = append(times, acceptance.At)
+				times, acceptingNodes[acceptance.Node] = append(times, acceptance.At), true
 			}
 		}
-		if len(times) == 0 || release.Round <= recorded.Run.PreloadedRounds {
+		if len(times) == 0 || release.Round <= recorded.Run.PreloadedRounds || release.IsInterrupted {
+			continue
+		}
+		firstAcceptedAt := slices.Min(times)
+		if !slices.ContainsFunc(recorded.Faults, func(fault history.Fault) bool {
+			return fault.Action == scenario.ActionPause && fault.Node == release.Node && release.At < fault.At && fault.At < firstAcceptedAt
+		}) {
 			continue
 		}
 		for _, fault := range recorded.Faults {
-			isDeparture := fault.Cause == scenario.EventLeave && fault.Action == scenario.ActionStop
-			if isDeparture && release.At.Add(recorded.Run.Interval) < fault.At && fault.At < slices.Min(times) {
+			// A member can still accept during its shutdown.
+			isDeparture := fault.Cause == scenario.EventLeave && fault.Action == scenario.ActionStop && !acceptingNodes[fault.Node]
+			if isDeparture && release.At.Add(recorded.Run.Interval) < fault.At && fault.At < firstAcceptedAt {
 				count++
 			}
 		}
