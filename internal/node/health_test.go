@@ -155,23 +155,27 @@ func (d chunkDropper) Step(clock core.Clock, event core.Event) []core.Action {
 }
 
 func TestHeadersWithoutColumnsAreReported(t *testing.T) {
+	t.Parallel()
 	var isDropping atomic.Bool
-	member := startObservedMember(t, func(options *node.Options) {
+	network := devnettest.CreateLayout(t, devnet.Layout{FullCount: 2, MemberCount: 1, Scheme: "sha256", Interval: time.Second, Retention: 24 * time.Hour, MaxRows: 1})
+	member := observeMember(t, network, func(options *node.Options) {
 		options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper { return chunkDropper{machine, &isDropping} }
 	})
 	isDropping.Store(true)
-	// Concurrent submitters leave no round without rows, which would be accepted.
-	var submitters sync.WaitGroup
-	for index := range 6 {
-		submitters.Go(func() {
-			for byteCount := 1 + 1000*index; isDropping.Load() && !t.Failed(); byteCount++ {
-				_ = member.network.Nodes[0].GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader(strings.Repeat("x", 8*round.RowPayloadBytes+byteCount)), new(any))
-			}
-		})
-	}
-	devnettest.WaitUntil(t, "rounds_not_accepted is reported", func() bool { return member.hasReported(health.RoundsNotAccepted, "peers have sent") })
+	// A round without rows would be accepted. One can separate two submissions, so a single
+	// submission fills every round until the timeout.
+	const rowCount = int(devnettest.Timeout / time.Second)
+	result := make(chan error, 1)
+	go func() {
+		result <- network.Nodes[0].GetClient().Call(t.Context(), "POST", "/v1/data", strings.NewReader(strings.Repeat("x", rowCount*round.RowPayloadBytes)), new(any))
+	}()
+	devnettest.WaitUntil(t, "rounds_not_accepted is reported", func() bool {
+		if len(result) > 0 {
+			require.NoError(t, <-result)
+		}
+		return member.hasReported(health.RoundsNotAccepted, "peers have sent")
+	})
 	isDropping.Store(false)
-	submitters.Wait()
 	member.waitUntilReady()
 }
 

@@ -3,6 +3,7 @@ package node_test
 import (
 	"errors"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -146,7 +147,12 @@ func TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards(t *testing.T) 
 	sampled := member.getStatus().LatestRound + 2
 	devnettest.WaitUntil(t, "the second segment has begun", func() bool { return member.getStatus().LatestRound > max(sampled, 12) })
 	member.setFirstLogReadHook(func() error { return syscall.EIO })
-	member.waitForStoreFailure(true)
+	// A slow disk causes store_failure too, possibly before the first read of the log.
+	devnettest.WaitUntil(t, "store_failure names the read error", func() bool {
+		return slices.ContainsFunc(member.getStatus().Problems, func(problem health.Problem) bool {
+			return problem.Code == health.StoreFailure.Code && strings.Contains(problem.Message, syscall.EIO.Error())
+		})
+	})
 	// The count is only a lower bound until backfill has scanned the failed segment.
 	expectedCount := 11 * len(member.getStatus().AdvertisedColumns)
 	devnettest.WaitUntil(t, "the scan has ended", func() bool {
