@@ -47,8 +47,8 @@ func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
 	})
 }
 
+// The test is not parallel, because a full-custody node that other networks starve really stalls the publisher.
 func TestPublisherStaysReadyDuringALongSubmission(t *testing.T) {
-	t.Parallel()
 	network := devnettest.Create(t, 1, 1)
 	network.StartAll()
 	publisher := network.Nodes[0]

@@ -15,8 +15,8 @@ import (
 )
 
 // Each fetch needs 61 columns, and a node bans a peer at 512 unfinished requests.
+// The test is not parallel: see startExclusiveNetwork.
 func TestConcurrentFetchesStayWithinTheServingLimits(t *testing.T) {
-	t.Parallel()
 	nodes := devnettest.Create(t, 1, 1)
 	nodes.StartAll()
 	data, publication := nodes.Publish(120_000)
@@ -53,7 +53,7 @@ func TestNewClientFetchesAndSamplesAtOnceThroughOneNode(t *testing.T) {
 
 func TestBlockedConsumersDelayNoOtherFetchAndBufferLittle(t *testing.T) {
 	const blockedCount, rowCount = 128, 120
-	n := startNetwork(t, 128)
+	n := startExclusiveNetwork(t, 128)
 	reference, data := publishRandom(n, 0, rowCount*rowBytes)
 	r, unblocked := openReader(t, n, 0), make(chan struct{})
 	var blocked, finished sync.WaitGroup

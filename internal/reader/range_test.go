@@ -46,7 +46,7 @@ func releaseFragment(n *readertest.Network, parent round.ID, data []byte, remain
 }
 
 func TestFetchRangeReadsOnlyItsCells(t *testing.T) {
-	n := startNetwork(t, 128)
+	n := startExclusiveNetwork(t, 128)
 	reference := round.Reference{Length: 5 * maxRows * rowBytes}
 	for remainingCount := 4; remainingCount >= 0; remainingCount-- {
 		header := releaseFragment(n, n.GetNewestRound(), make([]byte, maxRows*rowBytes), remainingCount*maxRows*rowBytes)

@@ -36,6 +36,12 @@ var settings = network.Settings{Scheme: "sha256", MaxRows: maxRows, StripeRows: 
 
 func startNetwork(t *testing.T, groupCounts ...int) *readertest.Network {
 	t.Parallel()
+	return startExclusiveNetwork(t, groupCounts...)
+}
+
+// startExclusiveNetwork is for a test that must not run in parallel: a client that the
+// simulations starve takes its sources for stalled, and then requests more columns or times out.
+func startExclusiveNetwork(t *testing.T, groupCounts ...int) *readertest.Network {
 	return readertest.StartNetwork(t, settings, groupCounts...)
 }
 
@@ -87,7 +93,7 @@ func TestFetchSpansMoreRoundsThanOneHeadersRequest(t *testing.T) {
 }
 
 func TestSmallFetchReadsOnlyItsCells(t *testing.T) {
-	n := startNetwork(t, 128)
+	n := startExclusiveNetwork(t, 128)
 	const length = 100_000
 	payload := commitmenttest.GeneratePayload(1, maxRows*rowBytes)
 	data := payload[rowBytes/2:][:length]
@@ -130,7 +136,7 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(data []byte) (int, error) { return f(data) }
 
 func TestConcurrentFetchesSurviveNodeFailures(t *testing.T) {
-	n := startNetwork(t, 128, 128, 128, 64, 64, 64)
+	n := startExclusiveNetwork(t, 128, 128, 128, 64, 64, 64)
 	reference, data := publishRandom(n, 0, 10*maxRows*rowBytes)
 	r := openReader(t, n, 0)
 	var group sync.WaitGroup

@@ -22,6 +22,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/transport"
 )
 
+// provisionMutex serializes provision.Generate, which uses all cores. Parallel tests would
+// otherwise all miss its key cache, and starve the networks that are already running.
+var provisionMutex sync.Mutex
+
 // Owner is the part of testing.TB that a Network needs. Examples have no testing.TB.
 type Owner interface {
 	require.TestingT
@@ -72,7 +76,9 @@ func StartNetworkWithSockets(t Owner, openSocket func() net.PacketConn, settings
 			Addresses: []string{transport.FormatAddress(socket.LocalAddr().(*net.UDPAddr).AddrPort())},
 		})
 	}
+	provisionMutex.Lock()
 	provisioned, err := provision.Generate(options)
+	provisionMutex.Unlock()
 	require.NoError(t, err)
 	directory, err := os.MkdirTemp("", "readertest")
 	require.NoError(t, err)
