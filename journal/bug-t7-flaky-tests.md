@@ -10,8 +10,19 @@
 | `TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards` counted 1 missing column instead of 88, once. | By its duration it failed at its first check. The count is 1 until backfill has scanned the segment, which can end after `store_failure` appears. | It waits for the full count, and then requires it for as long as before. |
 | `TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable` saw round 1 as the latest, once. | Not proven, and 496 further runs passed. After a change of the term, the store can have the newest header outside its log, so a latest round shows no reuse. | It requires that the newest header was released before the restart. |
 | Two tests of `colonnade-lab host` missed their start, in the same run. | Their preparation took 53 s while other programs used the disk, and a resumed host took 24 s in a later run. It ended with `sync(2)`, which waits for every program's writes. That call was not timed. | The host syncs only its own directory. The tests are unchanged. |
-| `TestCustomerAcrossAPausedLeader` had one member that never accepted a round, on a saturated machine. | The history shows that the leader was paused with about ten columns of that round sent, so nobody could accept it before the leader resumed. The member left the network 1.3 s before the first acceptance. The checker found no violation. | The test expects exactly the members that left before any node accepted. |
+| `TestCustomerAcrossAPausedLeader` had one member that never accepted a round, on a saturated machine. | The history shows that the leader was paused with about ten columns of that round sent, so nobody could accept it before the leader resumed. The member left the network 1.3 s before the first acceptance. The checker found no violation. | For a round that the pause interrupted, the test expects exactly the members that left before any node accepted. A departure between the first acceptance and the member's own would still fail it. |
 | The tests of `internal/lab/simulator` exceeded Go's timeout for a package, at a load average of 170. | The long tests of the package add up. Those still running had just started. | `.ci/run` allows a package 20 minutes when it runs the long tests. |
+
+**The race step** failed in 11 tests at a load average of about 170. The race detector reported nothing. The reproductions used `GOMAXPROCS=32` on 5 cores.
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestHeadersWithoutColumnsAreReported` never saw `rounds_not_accepted`. | It assumed that six submitters leave no round empty. A submission does not start while its predecessor awaits a checkpoint, so slow commits put empty rounds between them. A reproduction showed the member accepting those. | One submission fills every round until the timeout, at one row per round. |
+| `TestRoundsOfAnUnreadableLogCountAsMissingAndResumeAfterwards` got no error from `GetRound` after `store_failure`. | Not proven: 35 runs with delayed syncs passed. Slow writes also cause `store_failure`, and until a read fails, the store correctly answers from its catalog. A failed segment stays failed for 30 checks, and the test ended after 27 s. | It waits until `store_failure` names the read error. |
+| Five tests of `internal/node` got `not_certified` or `not_acknowledging` at about the same time. | Their networks had stalled. Both a delay of all syncs by 20 s and 32 networks on 5 cores reproduce these errors. The log does not tell which it was. | The race step runs at most 4 packages and 8 tests of each at once. `TestPublisherStaysReadyDuringALongSubmission`, which failed even then, is not parallel. |
+| Four tests of `internal/reader` got `unavailable`. | Their own process starved them, and each passes alone on busy cores. All parallel tests missed the key cache of `provision.Generate` at once, and generated 8,192 keys each. The simulations then used every core. | `readertest` provisions one network at a time. The three tests of concurrent fetches are not parallel, nor are the two that bound the bytes of a small fetch, which a stall raises. |
+
+With 8 tests at once, `TestDataDirectoriesOfEarlierVersions` got `not_certified` in one run, while two lab networks shared its 5 cores. That call takes 0.8 s with spare CPU time, and 2.4 s on a third of a core. The test is unchanged.
 
 **On 2 cores**, `e2e` exceeded Go's timeout of 10 minutes, and later `go test ./...` took 25 minutes. More slow tests now need `COLONNADE_LONG_TESTS`, and so does the race step of `.ci/run`.
 That script sets the variable from 4 cores on, where it runs everything as before. A plain `go test ./...` covers less.
