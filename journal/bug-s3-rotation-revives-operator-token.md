@@ -28,7 +28,7 @@ A publisher that shared the secret under 81e0f60 has no entry of its own, so tha
 
 A token file of 81e0f60 still worked if it was put on a new publisher, or restored on one that had had a valid token since. The chain has only the secret's HMAC under the old key, which the rotation overwrote.
 
-The rotation's update now has the old key, encrypted under the new one. A publisher announces its secret's HMAC under each earlier key too, and a secret that was revoked under one of them stays revoked. A valid entry of an earlier key admits nobody, because the key's thief may have added it. On real processes, with members of 81e0f60 and two rotations, the restored token got 200 before this change and 401 after it.
+The rotation's update now has the old key, encrypted under the new one. A publisher announces its secret's HMAC under each earlier key too, and a secret that was revoked under one of them stays revoked if the entry's publisher has another token or is no longer a publisher. A valid entry of an earlier key admits nobody, because the key's thief may have added it. On real processes, with members of 81e0f60 and two rotations, the restored token got 200 before this change and 401 after it.
 
 The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current publisher key can now derive the revoked ones. Appending the old key to `publisher.key` needs no new field, but 81e0f60 refuses such a file.
 
@@ -37,6 +37,8 @@ The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current
 The same happens if the rotation lacks the old key: `publisher.key` was not beside the network file, or the command was that of 81e0f60.
 
 No fix is possible then. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
+
+The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. Only the creation times of the publisher's other entries differ, and a rule on them would revoke valid tokens if clocks disagree. That is not built.
 
 ## Test
 

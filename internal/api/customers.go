@@ -54,6 +54,9 @@ func (s *Server) getTokens(writer http.ResponseWriter, request *http.Request) er
 	if err := s.checkToken(writer, request); err != nil {
 		return err
 	}
+	if err := s.node.WaitForTokens(request.Context()); err != nil {
+		return err
+	}
 	return s.writeTokens(writer)
 }
 

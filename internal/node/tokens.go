@@ -84,6 +84,20 @@ func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {
 	return n.Inspect(ctx, func(*protocol.Machine) {})
 }
 
+// WaitForTokens returns once ListTokens reflects the chain, or an error after a submitter's timeout.
+func (n *Node) WaitForTokens(ctx context.Context) error {
+	if n.publisher == nil {
+		return ErrNotPublisher
+	}
+	return n.repeatUntilReady(ctx, func() (bool, error) {
+		var tableError error
+		if err := n.Inspect(ctx, func(machine *protocol.Machine) { tableError = machine.Publishing.CheckTokenTable() }); err != nil {
+			return false, err
+		}
+		return true, tableError
+	})
+}
+
 // ListTokens describes every namespace, the operator's included, in order of name.
 func (n *Node) ListTokens() ([]TokenStatus, error) {
 	if n.publisher == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
@@ -103,5 +104,25 @@ func TestGivenUpRevocationDoesNotCoverALaterTokenOfALowerRound(t *testing.T) {
 		h.startOwnTerm()
 		require.ErrorIs(t, h.checkToken("first"), tokens.ErrRevoked)
 		require.NoError(t, h.checkToken("second"))
+	})
+}
+
+func TestTokenTableIsNotListedWhileItsRoundIsUnread(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		checkTable := func() (err error) {
+			h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) { err = component.CheckTokenTable() })
+			return err
+		}
+		h.startPublisher()
+		h.createToken("rollup")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		h = h.failOver()
+		for _, delay := range []time.Duration{interval, 2 * publishing.LossTimeout} {
+			time.Sleep(delay)
+			require.ErrorIs(t, checkTable(), publishing.ErrNotReady)
+		}
+		h.network.unreadable.Clear()
+		time.Sleep(interval)
+		require.NoError(t, checkTable())
 	})
 }

@@ -283,7 +283,7 @@ type UnwrittenRecords struct {
 	Keys   []*InheritedKey        `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The sender has read the chain up to a checkpoint of this term.
 	AppliedTerm []byte `protobuf:"bytes,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	// Set if the chain has every revocation that the sender has.
+	// Set if the chain has every revocation and every valid token that the sender has.
 	HasWrittenRevocations bool `protobuf:"varint,5,opt,name=has_written_revocations,json=hasWrittenRevocations,proto3" json:"has_written_revocations,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache

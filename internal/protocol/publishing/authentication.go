@@ -53,6 +53,17 @@ func (p *Publisher) FindToken(query *TokenQuery) (token tokens.Token, err error)
 	return token, err
 }
 
+// CheckTokenTable returns ErrNotReady while the table may lack more than a standby's latest rounds.
+func (p *Publisher) CheckTokenTable() error {
+	switch {
+	case p.follower == nil || p.follower.applied == nil || p.grant != nil && !p.isReady() || p.follower.scan != nil && p.follower.scan.lastFailure != nil:
+		return ErrNotReady
+	case p.follower.hasRestoredTokens:
+		return p.checkFormerLeader()
+	}
+	return cmp.Or(p.checkFormerLeader(), p.follower.checkLostRounds())
+}
+
 // getRemainingLease returns how long a voter that has just heard from this publisher supports no other.
 func (p *Publisher) getRemainingLease() time.Duration {
 	lease := election.GetMinRemainingLease(p.context.Config)

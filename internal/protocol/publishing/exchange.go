@@ -24,7 +24,7 @@ func (p *Publisher) sendUnwritten() {
 		if message == nil {
 			message = &wire.UnwrittenRecords{Keys: p.queue.retries.inherited.listUnwritten(), AppliedTerm: p.follower.applied.Term.Encode()}
 			unwritten := p.tokens.ListUnwritten()
-			message.HasWrittenRevocations = len(unwritten) == 0 || !unwritten[0].IsRevoked
+			message.HasWrittenRevocations = len(unwritten) == 0
 			if p.grant == nil {
 				message.Tokens = unwritten[:min(len(unwritten), wire.MaxUnwrittenCount)].EncodeEntries()
 			}

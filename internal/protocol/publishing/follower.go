@@ -30,8 +30,10 @@ type follower struct {
 	stored storedRounds
 	// isReconciled is set once reconcileTables has followed the last scan.
 	isReconciled bool
-	lostRounds   []lostRound
-	isProbing    bool
+	// hasRestoredTokens is set if reconcileTables has had the whole token table from a snapshot.
+	hasRestoredTokens bool
+	lostRounds        []lostRound
+	isProbing         bool
 	// dataRound is the newest counted round with rows or a lost header that a scan has reached, or zero. No later round is unread.
 	dataRound round.ID
 	// dataConfiguration is the configuration version of the newest scanned round with rows.
@@ -116,6 +118,7 @@ func (f *follower) reconcileTables() {
 	f.isReconciled = true
 	snapshot := f.selectSnapshot()
 	clear(f.snapshots)
+	f.hasRestoredTokens = len(snapshot.GetTokens()) > 0
 	f.tokens.RevokeUnconfirmed(tokens.DecodeEntries(snapshot.GetTokens()))
 	f.tokens.ApplyNameRevocations()
 	f.queue.retries.mergeWarnings(snapshot.GetWarnings())

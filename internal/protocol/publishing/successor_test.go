@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing/publishingtest"
@@ -163,4 +164,22 @@ func TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound(t *testing.T) {
 	protocoltest.KillAll(active.Node)
 	standby.waitForTerm()
 	require.NotEqual(t, delivered, standby.requirePublished(0))
+}
+
+func TestStandbyEndsNoWaitWhileItSendsValidTokens(t *testing.T) {
+	active := startPublisher(t)
+	standby, opened := active.network.StartStandby().Node, publishingtest.NewSpool().Open()
+	endsWaitByTokenCount := map[int]bool{}
+	standby.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if message, isUnwritten := send.Message.(*wire.UnwrittenRecords); isUnwritten {
+				endsWaitByTokenCount[len(message.Tokens)] = message.HasWrittenRevocations
+			}
+		}
+	}
+	opened.Encoder, opened.Tokens = engine.Encoder{}, tokens.Table{newToken("new")}
+	standby.Inject(opened)
+	active.network.Run(4 * protocoltest.Interval)
+	require.Equal(t, map[int]bool{1: false, 0: true}, endsWaitByTokenCount)
 }

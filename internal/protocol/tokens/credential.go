@@ -57,6 +57,11 @@ type operatorHashes struct {
 // isOfFormatVersion3 reports whether a publisher of that version announced h, which then has only keyed.
 func (h operatorHashes) isOfFormatVersion3() bool { return h.secret == round.Hash{} }
 
+// hasHMAC reports whether hash is the secret's HMAC under the current or a known earlier publisher key.
+func (h operatorHashes) hasHMAC(hash round.Hash) bool {
+	return hash == h.keyed || bytes.Contains(h.earlier, hash[:])
+}
+
 func (c Credential) computeHMAC(key []byte) round.Hash {
 	digest := hmac.New(sha256.New, key)
 	digest.Write([]byte(operatorDomain + c.Secret))
@@ -129,21 +134,29 @@ func (t Table) findOperatorToken(hashes operatorHashes) (found Token, isFound bo
 	if found, isFound = t.findToken(hashes.keyed); isFound {
 		return found, true
 	}
-	return t.findEarlierRevocation(hashes)
+	return t.findEarlierRevocation(hashes, t.hasValidOperatorToken)
 }
 
-// findEarlierRevocation returns the secret's entry of format version 3 under the newest earlier key that has one, if
-// the secret was revoked under that key. A valid entry does not count, because the key's thief may have added it.
-func (t Table) findEarlierRevocation(hashes operatorHashes) (_ Token, isFound bool) {
+func (t Table) hasValidOperatorToken(publisher identity.NodeID) bool {
+	return slices.ContainsFunc(t, func(token Token) bool { return token.IsOperator() && !token.IsRevoked && token.Publisher == publisher })
+}
+
+// findEarlierRevocation returns a revoked entry of format version 3 that has the secret under an earlier key. A rotation may revoke that
+// of a valid secret too, so the secret must have no valid entry, and hasDroppedSecret must hold for the entry's publisher.
+// A valid entry is not returned, because the key's thief may have added it.
+func (t Table) findEarlierRevocation(hashes operatorHashes, hasDroppedSecret func(identity.NodeID) bool) (found Token, isFound bool) {
 	for earlier := range slices.Chunk(hashes.earlier, len(round.Hash{})) {
-		if keyed, isFound := t.findToken(round.Hash(earlier)); isFound {
-			if !keyed.IsRevoked || slices.ContainsFunc(t, func(token Token) bool { return token.IsOperator() && !token.IsRevoked && token.hasVerifier(keyed.Hash) }) {
-				break
-			}
-			return keyed, true
+		hash := round.Hash(earlier)
+		if slices.ContainsFunc(t, func(token Token) bool {
+			return token.IsOperator() && !token.IsRevoked && (token.Hash == hash || token.hasVerifier(hash))
+		}) {
+			return Token{}, false
+		}
+		if keyed, _ := t.findToken(hash); keyed.IsRevoked && hasDroppedSecret(keyed.Publisher) {
+			found, isFound = keyed, true
 		}
 	}
-	return Token{}, false
+	return found, isFound
 }
 
 // resolveOperatorToken returns the entry that a publisher with this secret has, or else must get.

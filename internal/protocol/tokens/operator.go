@@ -99,12 +99,9 @@ func (k *Keeper) listOperatorChanges() Table {
 		current, isRecorded := recorded.resolveOperatorToken(record.NodeID, hashes)
 		if !isRecorded {
 			changes = append(changes, own.revokeTokens(func(token Token) bool {
-				return token.Hash != hashes.keyed && !token.IsRevoked && !token.hasSameOwner(current)
+				return !hashes.hasHMAC(token.Hash) && !token.IsRevoked && !token.hasSameOwner(current)
 			})...)
-			// In format version 3, a sole publisher's valid token has no entry.
-			if len(publishers) > 1 && isKeyRotated && recorded.mayRevokeUnderEarlierKey(record.NodeID, hashes) {
-				current.IsRevoked = true
-			}
+			current.IsRevoked = current.IsRevoked || k.isRevokedUnderEarlierKey(recorded, record.NodeID, hashes)
 			addToken(current)
 		}
 		if current.IsRevoked {
@@ -120,6 +117,16 @@ func (k *Keeper) listOperatorChanges() Table {
 		addToken(Token{Name: round.DefaultNamespace, Hash: sha256.Sum256(publisher[:]), IsRevoked: true, Publisher: publisher})
 	}
 	return changes
+}
+
+// isRevokedUnderEarlierKey reports whether a secret without an entry counts as one that was revoked before a key rotation.
+func (k *Keeper) isRevokedUnderEarlierKey(recorded Table, publisher identity.NodeID, hashes operatorHashes) bool {
+	if _, isFound := recorded.findOperatorToken(hashes); isFound {
+		return false
+	}
+	_, isRevoked := recorded.findEarlierRevocation(hashes, k.isFormerPublisher)
+	// In format version 3, a sole publisher's valid token has no entry.
+	return isRevoked || len(k.context.Directory.ListPublishers()) > 1 && k.isKeyRotated() && recorded.mayRevokeUnderEarlierKey(publisher, hashes)
 }
 
 // listUnrecordedHolders returns the silent publishers without an entry that may share a revoked secret of format
