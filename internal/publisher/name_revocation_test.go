@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // setSecret creates a token of the name "rollup", or revokes that name if secret is empty.
@@ -125,4 +127,36 @@ func TestTokenTableIsNotListedWhileItsRoundIsUnread(t *testing.T) {
 		time.Sleep(interval)
 		require.NoError(t, checkTable())
 	})
+}
+
+func TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound(t *testing.T) {
+	errs := map[bool]error{}
+	for _, isRoundBack := range []bool{true, false} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby("leaked")
+			for _, header := range h.network.listHeaders() {
+				h.network.unreadable.Store(header.Number, true)
+			}
+			h.stop()
+			h = h.newSuccessor()
+			h.startWithStandby("")
+			time.Sleep(publishing.LossTimeout + 2*interval)
+			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+			if isRoundBack {
+				h.network.unreadable.Clear()
+			}
+			standby := signRecord(t, 2, testKey).NodeID
+			h.injectEvent(core.PeerConnected{Peer: standby})
+			h.announceToken(standby, "leaked")
+			time.Sleep(3 * interval)
+			errs[isRoundBack] = h.checkToken("leaked")
+			h.announceToken(standby, "replacement")
+			time.Sleep(3 * interval)
+			h.network.unreadable.Clear()
+			h.startWithStandby("")
+			require.NoError(t, h.checkToken("replacement"))
+		})
+	}
+	require.ErrorIs(t, errs[true], tokens.ErrRevoked)
+	knownbug.ExpectFailure(t, "S29", func(t testing.TB) { require.ErrorIs(t, errs[false], tokens.ErrRevoked) })
 }

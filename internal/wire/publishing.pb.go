@@ -499,7 +499,7 @@ type TokenEntry struct {
 	IsRevoked            bool   `protobuf:"varint,4,opt,name=is_revoked,json=isRevoked,proto3" json:"is_revoked,omitempty"`
 	// For an operator's token, the node whose token file holds it. All bits are inverted unless hash is an HMAC.
 	Publisher []byte `protobuf:"bytes,5,opt,name=publisher,proto3" json:"publisher,omitempty"`
-	// The term and the round at which a customer's valid token existed, or at which the name of a revoked one was
+	// The term and the round at which a valid token existed, or at which the name of a revoked one was
 	// last revoked on request. Such a revocation covers every earlier token of the name. All are 0 if that is unknown.
 	ChangedAtConfiguration uint64 `protobuf:"varint,6,opt,name=changed_at_configuration,json=changedAtConfiguration,proto3" json:"changed_at_configuration,omitempty"`
 	ChangedAtCounter       uint64 `protobuf:"varint,7,opt,name=changed_at_counter,json=changedAtCounter,proto3" json:"changed_at_counter,omitempty"`

@@ -92,7 +92,6 @@ func (p *Publisher) changeToken(event TokenChangeRequested) {
 		event.OnFinished(err)
 		return
 	}
-	next := tokens.NewChainTime(p.grant.Term, p.producer.tip.Number+1)
-	p.tokens.RequestChange(event.Change, next, GetTimeout(p.context.Config.Interval), event.OnFinished)
+	p.tokens.RequestChange(event.Change, p.producer.tip.Number+1, GetTimeout(p.context.Config.Interval), event.OnFinished)
 	p.producer.advance()
 }

@@ -188,6 +188,7 @@ func (p *Publisher) advanceProducer() {
 
 func (p *Publisher) startProducer() {
 	if p.grant != nil && p.encoders != nil && p.encoders.isLoaded {
+		p.tokens.SetTerm(p.grant.Term)
 		p.producer = newProducer(p, *p.grant)
 		p.producer.advance()
 	}

@@ -65,6 +65,8 @@ type Keeper struct {
 	table   Table
 	// revoked holds the tokens that table revokes.
 	revoked map[ID]bool
+	// term is the last one of this publisher.
+	term round.Term
 	// stored describes the stored table.
 	stored Position
 	// unreadRound is 0, or else the rounds up to it may hold a revocation that table lacks.
@@ -120,6 +122,9 @@ func (k *Keeper) updateTable(merged Table) {
 	}
 }
 
+// SetTerm must precede the first request and the first round of a term.
+func (k *Keeper) SetTerm(term round.Term) { k.term = term }
+
 // IsRevoked reports whether the table revokes the token with this ID.
 func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] }
 
@@ -167,7 +172,8 @@ func (k *Keeper) listDue(number round.Number) Table {
 	slices.SortStableFunc(unwritten, func(a, b Token) int {
 		return cmp.Compare(k.writtenRounds[a.Hash], k.writtenRounds[b.Hash])
 	})
-	return k.removePacked(Table{}.mergeTable(slices.Concat(k.listRequested(), k.listOperatorChanges(), unwritten)))
+	operatorChanges := k.listOperatorChanges().BoundCreations(k.table.getCreationTime(round.DefaultNamespace, NewChainTime(k.term, number)))
+	return k.removePacked(Table{}.mergeTable(slices.Concat(k.listRequested(), operatorChanges, unwritten)))
 }
 
 // listUndecided returns the tokens of the undecided rounds and of the waiting requests.

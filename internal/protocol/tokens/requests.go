@@ -48,15 +48,15 @@ type request struct {
 }
 
 // RequestChange calls onFinished once: when the committed chain has decided change, or with an error after
-// timeout at the latest. The chain must have been read to its end. next is the time of the first unsigned round.
-func (k *Keeper) RequestChange(change Change, next ChainTime, timeout time.Duration, onFinished func(error)) {
+// timeout at the latest. The chain must have been read to its end. nextRound is the first unsigned round.
+func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout time.Duration, onFinished func(error)) {
 	if k.IsRevoked(change.RequesterID) {
 		onFinished(ErrRevoked)
 		return
 	}
-	added := &request{firstRound: next.number, onFinished: onFinished}
+	added := &request{firstRound: nextRound, onFinished: onFinished}
 	known := k.table.mergeTable(append(k.listUndecided(), k.listOperatorChanges()...))
-	added.tokens, added.refusal = known.listChangedTokens(change, next, k.context.Wall)
+	added.tokens, added.refusal = known.listChangedTokens(change, NewChainTime(k.term, nextRound), k.context.Wall)
 	added.timer = k.context.After(timeout, func() {
 		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation",
 			ErrNotCommitted, timeout, change.Name))
@@ -76,9 +76,7 @@ func (t Table) listChangedTokens(change Change, changedAt ChainTime, now time.Ti
 			return nil, fmt.Errorf("%w: %.80q", ErrNotFound, change.Name)
 		}
 		revoked := t.revokeTokens(hasName)
-		if last := &revoked[len(revoked)-1]; !last.IsOperator() {
-			last.changedAt = changedAt
-		}
+		revoked[len(revoked)-1].changedAt = changedAt
 		return revoked, nil
 	}
 	if created, isRepeated := t.findToken(change.Hash); isRepeated && !created.IsRevoked {
@@ -98,10 +96,7 @@ func (t Table) listChangedTokens(change Change, changedAt ChainTime, now time.Ti
 	for _, earlier := range t.selectTokens(hasName) {
 		createdAt = max(createdAt, earlier.CreatedAt.Unix()) // Keeper.RevokeSuperseded orders a name's tokens by CreatedAt.
 	}
-	if revokedAt := t.getRevocationTimes()[change.Name]; changedAt.isBefore(revokedAt) {
-		changedAt = revokedAt // The thief of a publisher key may have written any time.
-	}
-	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(createdAt, 0), changedAt: changedAt}}, nil
+	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(createdAt, 0), changedAt: t.getCreationTime(change.Name, changedAt)}}, nil
 }
 
 // CancelRequests fails every waiting request with err. It must be called at the end of a term.

@@ -39,10 +39,10 @@ func (t Token) mergeToken(other Token) Token {
 	return t
 }
 
-// BoundCreations returns t, the entries of the round of writtenAt, with that time for the valid customers' tokens that have none.
+// BoundCreations returns t, the entries of the round of writtenAt, with that time for the valid tokens that have none.
 func (t Table) BoundCreations(writtenAt ChainTime) (bounded Table) {
 	for _, token := range t {
-		if !token.IsRevoked && !token.IsOperator() {
+		if !token.IsRevoked {
 			token.changedAt = cmp.Or(token.changedAt, writtenAt)
 		}
 		bounded = append(bounded, token)
@@ -54,11 +54,19 @@ func (t Table) BoundCreations(writtenAt ChainTime) (bounded Table) {
 func (t Table) getRevocationTimes() map[string]ChainTime {
 	revokedAt := map[string]ChainTime{}
 	for _, token := range t {
-		if token.IsRevoked && !token.IsOperator() && revokedAt[token.Name].isBefore(token.changedAt) {
+		if token.IsRevoked && revokedAt[token.Name].isBefore(token.changedAt) {
 			revokedAt[token.Name] = token.changedAt
 		}
 	}
 	return revokedAt
+}
+
+// getCreationTime returns the time for a new token of name. It exceeds now if the thief of a publisher key has written a future revocation.
+func (t Table) getCreationTime(name string, now ChainTime) ChainTime {
+	if revokedAt := t.getRevocationTimes()[name]; now.isBefore(revokedAt) {
+		return revokedAt
+	}
+	return now
 }
 
 // ApplyNameRevocations revokes each token that was created before a revocation of its name. The revoking publisher

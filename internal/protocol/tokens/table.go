@@ -30,7 +30,7 @@ type Token struct {
 	IsRevoked bool
 	// Publisher is the node whose token file holds an operator's token.
 	Publisher identity.NodeID
-	// changedAt is when a customer's valid token was created at the latest, or when the name of a revoked one was last revoked on request.
+	// changedAt is when a valid token was created at the latest, or when the name of a revoked one was last revoked on request.
 	changedAt ChainTime
 }
 
@@ -72,10 +72,10 @@ func (t Token) invertPublisher() Token {
 // getEncodedBytes bounds what t adds to a wire.ReservedRecord.
 func (t Token) getEncodedBytes() int {
 	const fixedBytes, publisherBytes = 48, 34
-	if t.IsOperator() {
-		return fixedBytes + publisherBytes + len(t.Name)
-	}
 	byteCount := fixedBytes + len(t.Name)
+	if t.IsOperator() {
+		byteCount += publisherBytes
+	}
 	for _, value := range []uint64{t.changedAt.configuration, t.changedAt.counter, t.changedAt.number} {
 		if value > 0 {
 			byteCount += 2 + protowire.SizeVarint(value) // The entry's length prefix may grow too.
