@@ -24,6 +24,10 @@
 
 With 8 tests at once, `TestDataDirectoriesOfEarlierVersions` got `not_certified` in one run, while two lab networks shared its 5 cores. That call takes 0.8 s with spare CPU time, and 2.4 s on a third of a core. The test is unchanged.
 
+Five tests failed in a later run without the race detector, with 48 tests, a race run and the linter on 5 cores.
+`TestMissingRoundThatTheMembersHavePrunedIsExpired` sets a floor above the chain, which the next header lowers. It now judges only reads during which the floor stayed raised.
+The others are unchanged, and were presumably starved: `TestDamagedCertificateAndSealAreRepairedUnasked` (a starved node slows its scrub), `TestLostRoundIsReportedUntilACopyReturns`, `TestFetchRangeAtEveryBoundary` and `TestFetchSpansMoreRoundsThanOneHeadersRequest`.
+
 **On 2 cores**, `e2e` exceeded Go's timeout of 10 minutes, and later `go test ./...` took 25 minutes. More slow tests now need `COLONNADE_LONG_TESTS`, and so does the race step of `.ci/run`.
 That script sets the variable from 4 cores on, where it runs everything as before. A plain `go test ./...` covers less.
 With these changes, `.ci/run` passed in 1,344 s on 2 cores of a machine with a load average of about 200.

@@ -229,9 +229,15 @@ func TestRefusedVerdictIsNoStoreFailureAndDropsNoOtherEvent(t *testing.T) {
 func TestMissingRoundThatTheMembersHavePrunedIsExpired(t *testing.T) {
 	member := startFaultyMember(t)
 	const missing = 1_000_000
-	require.NoError(t, member.Inspect(t.Context(), func(machine *protocol.Machine) { machine.Headers.RaiseFloorRound(missing + 1) }))
-	_, err := member.ReadHeader(t.Context(), round.ID{Number: missing})
-	require.ErrorIs(t, err, node.ErrExpired)
-	_, err = member.GetRound(t.Context(), missing)
-	require.ErrorIs(t, err, node.ErrExpired)
+	var headerErr, roundErr error
+	// The next header lowers a floor that is above the chain.
+	devnettest.WaitUntil(t, "the floor outlasts both reads", func() (isRaised bool) {
+		require.NoError(t, member.Inspect(t.Context(), func(machine *protocol.Machine) { machine.Headers.RaiseFloorRound(missing + 1) }))
+		_, headerErr = member.ReadHeader(t.Context(), round.ID{Number: missing})
+		_, roundErr = member.GetRound(t.Context(), missing)
+		require.NoError(t, member.Inspect(t.Context(), func(machine *protocol.Machine) { isRaised = machine.Headers.GetFloorRound() > missing }))
+		return isRaised
+	})
+	require.ErrorIs(t, headerErr, node.ErrExpired)
+	require.ErrorIs(t, roundErr, node.ErrExpired)
 }
