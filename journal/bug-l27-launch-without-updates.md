@@ -21,12 +21,17 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 
 - The update has a nonce. Otherwise a second launch from the same backup would sign the first one's update again, and a rotation after that one would apply.
 - Signing after the launch would leave the first rounds unprotected, and all of them if the command is interrupted.
-- A new configuration restarts the terms' counter, by which nodes recognize a launch. `HasLaunchSince` now looks across configurations.
 - An active publisher that only readmits voters gets no update, because it may lack the quorum for another election.
 
 **Cost of that fix.** The launch needs the registry key and a bootstrap node. After a later restore to before it, `network update` must send that update again. Two launches from one backup of the operator's directory conflict.
 
 **Limits.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it: a client without updates that asks it first adopts the rotation, and refuses the new rounds.
-By reading, its rounds can also supersede the new ones if two or more updates without a key rotation were lost, and the operator signs as many again before the repair. A term names its configuration by number, and naming it by hash would change the header that released clients verify.
+If no launch is pending, because every member of an old registry is wiped and up, or if the HTTP route confirms it, no update is signed and a lost rotation still spreads.
 
-**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchIsRecognizedAcrossConfigurations` without the change of `HasLaunchSince`.
+**Regressions.** A model tester found three on real processes:
+
+- After two lost updates, which now include launches, one update after the launch reached the returning node's configuration version. It restarted the counter, so that node's terms superseded the acknowledged rounds. Updates now continue a launch's counter, unless they revoke its key. That restores the order of terms that the model requires (`launchReusesTerms`), and `TestUpdateKeepsTheCounterOfALaunch` fails without it. By reading, a node that is up and unrepaired during that update can still supersede the rounds. Only a hash of the configuration in each term would prevent that, and released clients could not verify such headers.
+- The command signed its update although a publisher had been elected during the prompt. It now reads the status again.
+- Given-up rounds without seals counted as lost, because the store looked for a launch only within one configuration.
+
+**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update.

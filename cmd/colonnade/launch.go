@@ -90,10 +90,8 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 			if !f.isConfirmed && !cli.AskConfirmation(ctx, command.InOrStdin(), command.ErrOrStderr(), "Launch the network?") {
 				return errors.New("the launch is not confirmed; start the absent members, or add --yes")
 			}
-			confirmedDescription = description
-		}
-		// An update would end the term of an active publisher, which may have too few voters for another.
-		if !isActive && !isUpdateSigned {
+			confirmedDescription = description // The status is read again, because it may have changed during the prompt.
+		} else if !isActive && !isUpdateSigned { // An update would end an active term, and too few voters may be up for another.
 			isUpdateSigned, err = true, f.signUpdate(ctx, signer, pending.NewestRound)
 		} else {
 			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion())

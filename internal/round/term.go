@@ -51,9 +51,6 @@ func (t Term) IsSealing() bool { return t.Nonce>>randomNonceBits == sealingMarke
 
 // HasLaunchSince reports whether the counters of t and earlier show a confirmed launch between them.
 func (t Term) HasLaunchSince(earlier Term) bool {
-	if t.Configuration > earlier.Configuration { // Each configuration starts a new counter.
-		return t.Counter >= MinLaunchStep
-	}
 	return t.Configuration == earlier.Configuration && t.Counter > earlier.Counter && t.Counter-earlier.Counter >= MinLaunchStep
 }
 

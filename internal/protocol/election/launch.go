@@ -3,6 +3,7 @@ package election
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -73,6 +74,12 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 // supersede the rounds after the launch. Only the clock orders two launches from the same backup.
 func getLaunchCounter(nextCounter uint64, wall time.Time) uint64 {
 	return max(nextCounter+round.MinLaunchStep, uint64(max(0, wall.UnixMicro())))
+}
+
+// hasLaunchCounter reports whether later configurations continue the counter of term, to stay above the terms of lost
+// configurations with their versions. A counter that a thief may have raised starts again.
+func hasLaunchCounter(parameters round.Parameters, term round.Term) bool {
+	return term.Counter >= round.MinLaunchStep && term.Counter < math.MaxInt64 && !parameters.IsKeyRevoked(term.Configuration)
 }
 
 func (c *Candidate) checkLaunch(event LaunchConfirmed) error {

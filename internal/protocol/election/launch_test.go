@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -190,6 +191,28 @@ func TestNodeThatReturnsAfterALaunchRetractsNoLaterDecision(t *testing.T) {
 		network.Run(protocoltest.Interval)
 		require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
 	}
+}
+
+// An absent node may have terms of lost configurations, whose versions later updates use again.
+func TestUpdateKeepsTheCounterOfALaunch(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	publisher.ReleaseCommitted()
+	for _, node := range network.FullNodes {
+		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
+	}
+	publisher.Restart(publisher.Store.CopyFiles())
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, 1))
+	launched := publisher.ReleaseCommitted().Term
+
+	require.NoError(t, network.SignUpdate(networkfile.Change{}))
+	for _, node := range network.Nodes {
+		node.Machine.SetNetwork(network.GetNetworkFile())
+	}
+	network.Run(protocoltest.Interval)
+	updated := publisher.ReleaseCommitted().Term
+	require.EqualValues(t, 1, updated.Configuration)
+	require.Greater(t, updated.Counter, launched.Counter)
 }
 
 func TestPendingLaunchOfAnOlderRegistryIsNeitherShownNorConfirmed(t *testing.T) {
