@@ -36,7 +36,9 @@ The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current
 
 The same happens if the rotation lacks the old key: `publisher.key` was not beside the network file, or the command was that of 81e0f60.
 
-No fix is possible then. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
+A model reviewer noted that a publisher, or the `publisher.key.old` that 81e0f60 leaves, may still have that key. A later update could carry it, which is not built.
+
+No fix is possible once every copy is gone. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
 The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. Only the creation times of the publisher's other entries differ, and a rule on them would revoke valid tokens if clocks disagree. That is not built.
 

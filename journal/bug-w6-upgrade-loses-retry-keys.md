@@ -26,7 +26,9 @@ The old rounds' indexes have each submission's digest. A submission with a calle
 
 ## What remains
 
-If the former leader's disk is gone, or the operator removes it from the registry without starting it, so are its last revocations, and the operator must repeat them. No fix is possible: no other node has them, and 0c6ec55 confirmed them without a second copy.
+If the former leader's disk is gone, or the operator removes it from the registry without starting it, so are its last revocations, and the operator must repeat them. They cannot be recovered: no other node has them, and 0c6ec55 confirmed them without a second copy. Revoking every inherited token at the removal would refuse them, but also every valid customer. That is not built.
+
+A model reviewer found by reading that no publisher waits if the last round of 0c6ec55 has expired before the first record is written. That was not reproduced.
 
 ## Test
 

@@ -158,5 +158,5 @@ func TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound(t *testing.T) {
 		})
 	}
 	require.ErrorIs(t, errs[true], tokens.ErrRevoked)
-	knownbug.ExpectFailure(t, "S29", func(t testing.TB) { require.ErrorIs(t, errs[false], tokens.ErrRevoked) })
+	knownbug.ExpectFailure(t, "S32", func(t testing.TB) { require.ErrorIs(t, errs[false], tokens.ErrRevoked) })
 }
