@@ -11,6 +11,7 @@
 | `TestNetworkResumesOnceTheLogsThatAllNodesQuarantinedAtTheirStartAreReadable` saw round 1 as the latest, once. | Not proven, and 496 further runs passed. After a change of the term, the store can have the newest header outside its log, so a latest round shows no reuse. | It requires that the newest header was released before the restart. |
 | Two tests of `colonnade-lab host` missed their start, in the same run. | Their preparation took 53 s while other programs used the disk, and a resumed host took 24 s in a later run. It ended with `sync(2)`, which waits for every program's writes. That call was not timed. | The host syncs only its own directory. The tests are unchanged. |
 | `TestCustomerAcrossAPausedLeader` had one member that never accepted a round, on a saturated machine. | The history shows that the leader was paused with about ten columns of that round sent, so nobody could accept it before the leader resumed. The member left the network 1.3 s before the first acceptance. The checker found no violation. | For a round that the pause interrupted, the test expects exactly the members that left before any node accepted. A departure between the first acceptance and the member's own would still fail it. |
+| `TestStandbyOnAnotherHostTakesOverAtAnAcknowledgement` killed the publisher at the trigger's timeout, before any acknowledgement. | The standby took 4 s to start on a saturated machine, and the first term began 5.7 s after its scheduled round. The package runs while all others are compiled and started. The checker found no violation. | `.ci/run` runs this package first, by itself. The test is unchanged. |
 | The tests of `internal/lab/simulator` exceeded Go's timeout for a package, at a load average of 170. | The long tests of the package add up. Those still running had just started. | `.ci/run` allows a package 20 minutes when it runs the long tests. |
 
 **The race step** failed in 11 tests at a load average of about 170. The race detector reported nothing. The reproductions used `GOMAXPROCS=32` on 5 cores.
