@@ -10,7 +10,7 @@
 
 **A record after the stored table.** The hour also applied if the publisher crashed before it applied a committed round with only a record, and that round was then lost on every node. The note that a reply was delivered makes such a round about a second after each acknowledgement, so 3 of 10 runs of W31's set-up under CPU load ended this way. Skipping the round would be wrong for a restored disk: the record can hold a retry key which that disk lacks, and nothing stored tells the two cases apart.
 
-Such a key can only name an earlier submission, whose digest is known. So after the two minutes, the publisher refuses only bytes that equal an earlier submission's and have an unknown key. It keeps probing the round, and reads it once it returns and the queue is empty. `TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission` failed without that. By reading, a queue that is never empty postpones that read, so a token that only this round has stays refused unless a snapshot restores it.
+Such a key can only name an earlier submission, whose digest is known. So after the two minutes, the publisher refuses only bytes that equal an earlier submission's and have an unknown key. It keeps probing the round, and reads it once it returns and the queue is empty. `TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission` failed without that.
 
 The hour stays for an unapplied round in which a submission ends, and for another publisher's round. Any bytes may repeat that submission, and a disk that crashed before the acknowledgement looks like one that was restored after it.
 

@@ -225,6 +225,29 @@ func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
 	})
 }
 
+func TestReturnedRecordIsReadUnderSteadyLoad(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		time.Sleep(time.Second)
+		oldTable, err := h.disk.ReadState("publisher-tokens")
+		require.NoError(t, err)
+		h.createToken("other")
+		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+		time.Sleep(time.Second)
+		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
+		h.startPublisher()
+		time.Sleep(2 * publishing.LossTimeout)
+		for index := range byte(100) {
+			h.startSubmission([]byte{index})
+			h.network.unreadable.Clear()
+			time.Sleep(time.Second / 2)
+		}
+		require.NoError(t, h.checkToken("other"))
+		h.publishKeyed("key", 200)
+	})
+}
+
 // No voter of this network reports a snapshot, like those of 81e0f60, and none counts after a key rotation.
 func TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot(t *testing.T) {
 	var err error

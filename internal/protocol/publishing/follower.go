@@ -34,6 +34,8 @@ type follower struct {
 	hasRestoredTokens bool
 	lostRounds        []lostRound
 	isProbing         bool
+	// returnedRound is 0, or a lost round whose last probe succeeded.
+	returnedRound round.Number
 	// dataRound is the newest counted round with rows or a lost header that a scan has reached, or zero. No later round is unread.
 	dataRound round.ID
 	// dataConfiguration is the configuration version of the newest scanned round with rows.

@@ -109,10 +109,23 @@ func (f *follower) probeLostRounds() {
 	probed := f.lostRounds[0]
 	f.isProbing, f.lostRounds = true, append(f.lostRounds[1:], probed)
 	probed.repeatRead(func(isRead bool) {
+		if isRead {
+			f.returnedRound = probed.number
+		} else if f.returnedRound == probed.number {
+			f.returnedRound = 0
+		}
 		// A submission that is being published would miss its commit during the scan.
 		if f.isProbing = false; isRead && f.scan == nil && f.checkLostRounds() != nil && len(f.queue.listSubmissions()) == 0 {
-			f.applied = nil
+			f.applied, f.returnedRound = nil, 0
 			f.startScan()
 		}
 	})
+}
+
+// checkReturnedRound returns ErrNotReady while the queue must drain so that a returned round can be read.
+func (f *follower) checkReturnedRound() error {
+	if !slices.ContainsFunc(f.lostRounds, func(lost lostRound) bool { return lost.number == f.returnedRound }) {
+		return nil
+	}
+	return fmt.Errorf("%w: round %d has returned, and is read once the queued submissions are published", ErrNotReady, f.returnedRound)
 }

@@ -19,6 +19,7 @@
 package publishing
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -142,7 +143,7 @@ func (p *Publisher) handleMessage(event core.MessageReceived) {
 func (p *Publisher) addSubmission(event Submitted) {
 	var refusal error
 	if p.isReady() {
-		refusal = p.follower.checkLostOriginal(event.Submission)
+		refusal = cmp.Or(p.follower.checkLostOriginal(event.Submission), p.follower.checkReturnedRound())
 	}
 	p.queue.addSubmission(event, p.isReady(), refusal)
 }
