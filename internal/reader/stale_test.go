@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -246,6 +247,7 @@ func TestPartialOutageOfTheAuditorIsNoLackOfElectors(t *testing.T) {
 	result, err := runAudit(time.Hour, 4)
 	require.NoError(t, err)
 	require.Equal(t, coverage.QuorumLost, result.Quorum.ElectionState)
+	knownbug.ExpectFailure(t, "W74", func(t testing.TB) { require.Equal(t, 7, result.Quorum.LiveCount) })
 }
 
 func TestPartialOutageOfTheAuditorIsNoLackOfMembers(t *testing.T) {
