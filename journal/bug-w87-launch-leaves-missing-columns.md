@@ -28,9 +28,12 @@ I reproduced the second case with 26 processes: 12 nodes had missing columns in 
 | 64 stored columns of one variant made every variant of that number look rebuildable, so a full-custody node missed the loss of the chain's. | `TestCompleteGivenUpVariantHidesNoLossInTheChain` |
 | Announcements name no variant, so each member that had the chain's variant made its peers request the given-up one again. With 29 such rounds, a real member ran 350 read jobs a second. Those rounds also took the surveys and the search's turns from older ones. | `TestGivenUpRoundsAreRetriedRarelyAndDelayNoOlderRound` |
 
-**Fix.** `store.GetVariantState` is now the only definition, for backfill and the loss monitor. It compares a superseded header with the newest one. In one configuration, the counters show a launch. Across an update, a superseded round of a term with seals is given up, because no failover supersedes a settled one.
+**Fix.** `store.GetVariantState` is now the only definition, for backfill and the loss monitor. It compares a superseded header with the newest one. It is given up if the counters show a launch, or if the update of a launch or one with a base has followed it.
+Two earlier versions of this rule failed on model testers' real networks. One missed a launch that gave up rounds of 0c6ec55. The other let any update give up an accepted round that a failover of 81e0f60 had superseded. `TestOnlyTheUpdateOfALaunchOrWithABaseGivesUpAnAcceptedRound` covers both.
 Backfill scans its waiting rounds again when the term of its commits or the configuration changes. It never counts a given-up variant, and retries those only in a separate pass of the search.
 
-**Cost.** If a given-up round's columns return after the first attempt, a node fetches about one such round in an interval. If more voters than tolerated forgot their votes and a failover superseded a sealed round, the alarm for its loss ends with the next launch or update.
+**Cost.** If a given-up round's columns return after the first attempt, a node fetches about one such round in an interval. A failover can supersede an accepted round under earlier releases, or if more voters than tolerated forgot their votes. After the next launch, or update with a base that does not list it as an anchor, nodes still backfill such a round, but no longer report its loss.
+
+**Limit.** A launch that is confirmed over HTTP alone signs no update. The next update without a base resets the counter, and the rounds that the launch gave up then count again.
 
 **Columns of a revoked round.** Nodes still serve them by header hash. That breaks no promise: they match the commitment that the request names (promise 2), and they were advertised (promise 3). A refusal would have to be `backfilling`, which would be untrue. Clients that know the rotation refuse the header.

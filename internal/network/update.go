@@ -241,6 +241,9 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 		encryptedEarlierKey: body.EncryptedEarlierKey,
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
+	if body.LaunchNonce != "" {
+		next.LaunchVersion = next.GetConfigurationVersion()
+	}
 	err = errors.Join(err, next.applyBase(body.Change), next.applyKeys(body.Change), next.applyLimits(body.Change), next.applyBootstrap(body.Change))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
@@ -256,6 +259,7 @@ func (f *File) applyBase(change Change) (err error) {
 		return nil
 	}
 	f.Base = Base{Version: f.GetConfigurationVersion(), Checkpoint: change.BaseCheckpoint}
+	f.BaseVersion = f.Base.Version
 	if len(change.Committee) > 0 {
 		f.CommitteeReplacement = CommitteeReplacement{Version: f.Base.Version, Committee: change.Committee}
 	}

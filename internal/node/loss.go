@@ -121,7 +121,7 @@ func (m lossMonitor) dropGivenUpSuspects() {
 // listPromisedVariants returns the variants that the network must supply. An ID without a hash stands
 // for a counted round whose header is not stored, and is returned with an error of the store too.
 func (m lossMonitor) listPromisedVariants(number round.Number, isCounted bool) (promised []round.ID, err error) {
-	source, file := m.node.Store, m.node.GetNetwork()
+	source, parameters := m.node.Store, m.node.GetNetwork().Parameters
 	rounds, err := source.ListRounds(number, number)
 	if len(rounds) == 0 && isCounted {
 		promised = append(promised, round.ID{Number: number})
@@ -129,7 +129,7 @@ func (m lossMonitor) listPromisedVariants(number round.Number, isCounted bool) (
 	for _, stored := range rounds {
 		for _, variant := range stored.Variants {
 			if (isCounted || variant.IsSettled()) && variant.RowCount > 0 &&
-				store.GetVariantState(source, file.Parameters, file.Base.Version, number, variant) == store.VariantRequired {
+				store.GetVariantState(source, parameters, number, variant) == store.VariantRequired {
 				promised = append(promised, round.ID{Number: number, Hash: variant.Hash})
 			}
 		}

@@ -47,6 +47,8 @@ type Parameters struct {
 	EarlierConfigurations []Configuration
 	// IsAnchor holds the superseded headers that stay valid although their key is revoked.
 	IsAnchor map[ID]bool
+	// LaunchVersion and BaseVersion are the last updates that a launch signed and that have a base, or 0.
+	LaunchVersion, BaseVersion uint64
 }
 
 // CountStripes returns the number of stripes in a round of rowCount rows.

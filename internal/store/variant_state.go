@@ -10,15 +10,15 @@ const (
 	VariantRequired VariantState = iota
 	// VariantSuperseded was superseded before it was settled.
 	VariantSuperseded
-	// VariantGivenUp is superseded, and a launch or an update has followed. Its header stays valid.
+	// VariantGivenUp is superseded, and a launch or an update with a base has followed. Its header stays valid.
 	VariantGivenUp
 	// VariantRevoked has a header that a key rotation made invalid.
 	VariantRevoked
 )
 
-// GetVariantState classifies a variant that ListRounds returned for number. baseVersion is the
-// last update with a base. A variant with an unreadable header is neither given up nor revoked.
-func GetVariantState(source Store, parameters round.Parameters, baseVersion uint64, number round.Number, variant Variant) VariantState {
+// GetVariantState classifies a variant that ListRounds returned for number.
+// A variant with an unreadable header is neither given up nor revoked.
+func GetVariantState(source Store, parameters round.Parameters, number round.Number, variant Variant) VariantState {
 	if !variant.IsSuperseded && !parameters.IsKeyRevoked(0) {
 		return VariantRequired
 	}
@@ -26,7 +26,7 @@ func GetVariantState(source Store, parameters round.Parameters, baseVersion uint
 	switch {
 	case err == nil && parameters.IsHeaderRevoked(header):
 		return VariantRevoked
-	case err == nil && variant.IsSuperseded && isGivenUp(parameters, baseVersion, header, source.GetNewestHeader()):
+	case err == nil && variant.IsSuperseded && isGivenUp(parameters, header, source.GetNewestHeader()):
 		return VariantGivenUp
 	case variant.IsSuperseded && !variant.IsSettled():
 		return VariantSuperseded
@@ -37,13 +37,11 @@ func GetVariantState(source Store, parameters round.Parameters, baseVersion uint
 
 // isGivenUp reports whether the operator may have superseded header. The chain's header with the same
 // number cannot show that, because a launch or a base may continue the branch of a lower term.
-func isGivenUp(parameters round.Parameters, baseVersion uint64, header, newest *round.Header) bool {
+func isGivenUp(parameters round.Parameters, header, newest *round.Header) bool {
 	if parameters.IsHeaderRevoked(newest) {
 		return false // The store follows a revoked branch until it has a header of the new key.
 	}
-	if header.Term.Configuration == newest.Term.Configuration {
-		return newest.Term.HasLaunchSince(header.Term)
-	}
-	// An update resets the counter, which hides a launch. But no failover supersedes a settled round of a term with seals.
-	return header.Term.IsSealing() || header.Term.Configuration < baseVersion && !parameters.IsAnchor[header.ID]
+	version := header.Term.Configuration
+	return newest.Term.HasLaunchSince(header.Term) || version < parameters.LaunchVersion ||
+		version < parameters.BaseVersion && !parameters.IsAnchor[header.ID]
 }

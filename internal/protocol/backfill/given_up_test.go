@@ -101,6 +101,28 @@ func TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration(t *testing.T)
 	n.requireNothingMissing()
 }
 
+// The newest term is the first after a further update, so its counter shows no launch.
+// A failover of an earlier release may have superseded the accepted round.
+func TestOnlyTheUpdateOfALaunchOrWithABaseGivesUpAnAcceptedRound(t *testing.T) {
+	for _, change := range []networkfile.Change{{}, {LaunchNonce: "nonce"}, {HasBase: true}} {
+		n, expected := newForkedNetwork(t, 1), store.VariantGivenUp
+		if change.LaunchNonce == "" && !change.HasBase {
+			expected = store.VariantRequired
+		}
+		require.NoError(t, n.SignUpdate(change))
+		require.NoError(t, n.SignUpdate(networkfile.Change{}))
+		n.restartWithBatches()
+		for _, term := range []round.Term{n.root.Term, {Counter: 9}} {
+			header, err := round.HeaderFields{NetworkID: n.root.NetworkID, Parent: n.root.ID, ReleasedAt: n.root.ReleasedAt, Term: term}.Sign(n.key)
+			require.NoError(t, err)
+			disk, accepted := storetest.NewMemory(), store.Batch{Header: header, Verdict: &store.Verdict{AcceptedAt: header.ReleasedAt}}
+			require.NoError(t, disk.Commit(accepted, store.Batch{Header: n.signChild(n.root, 2, 1)}))
+			_, variant, _ := store.FindVariant(disk, header.ID)
+			require.Equal(t, expected, store.GetVariantState(disk, n.Members[0].Machine.Config.Parameters, header.Number, variant))
+		}
+	}
+}
+
 func TestLaunchGivesUpRoundsThatWereAlreadyWaiting(t *testing.T) {
 	n := newForkedNetwork(t, 12)
 	n.restartWithBatches(n.branch...)

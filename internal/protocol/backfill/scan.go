@@ -13,7 +13,6 @@ import (
 type listJob struct {
 	first, last round.Number
 	parameters  round.Parameters
-	baseVersion uint64
 	// advertised holds the columns of round first, which include those of later rounds.
 	advertised round.ColumnSet
 	rounds     []store.Round
@@ -31,7 +30,7 @@ func (j *listJob) Run(resources core.Resources) {
 		for _, variant := range stored.Variants {
 			if variant.IsSuperseded || variant.RowCount > 0 && !variant.Columns.Contains(j.advertised) {
 				id := round.ID{Number: stored.Number, Hash: variant.Hash}
-				j.states[id] = store.GetVariantState(resources.Store, j.parameters, j.baseVersion, stored.Number, variant)
+				j.states[id] = store.GetVariantState(resources.Store, j.parameters, stored.Number, variant)
 			}
 		}
 	}
@@ -107,7 +106,7 @@ func (b *Backfiller) startScan() {
 		}
 	}
 	job := &listJob{first: stale.staleFirst, last: stale.staleLast, parameters: b.context.Config.Parameters,
-		baseVersion: b.context.Config.Network.Base.Version, advertised: b.table.GetAdvertisedColumns(stale.staleFirst)}
+		advertised: b.table.GetAdvertisedColumns(stale.staleFirst)}
 	stale.staleFirst, stale.staleLast, v.isScanning = 0, 0, true
 	b.context.StartJob(job, func() {
 		v.isScanning, v.isOldestNext = false, !v.isOldestNext && len(job.rounds) == 0
