@@ -47,6 +47,9 @@ The record reaches the member by reconciliation, and not with the seal. With the
 
 **Test.** `TestSealThatOvertakesTheRecordLetsNoMemberFromASnapshotAccept` fails without the fix.
 
+**Earlier publishers.** A model tester showed that under a publisher of 0c6ec55, with half of the voters down, a restarted member then reported `unavailable`. Terms from before seals keep the old rule again (`TestRestartedMemberAcceptsLiveRoundsOfATermWithoutSealsWhileMostVotersAreDown`).
+A publisher of 81e0f60 seals without a quorum. There the member stays `pending` until most of its sample or a quorum of voters answers, as promise 1 allows.
+
 ## What remains
 
 If those voters return from snapshots too, no running node has the record. `TestMemberAndVotersFromSnapshotsKeepARise` restarts the same nodes from snapshots taken at the same point, once with a rise after it and once without.

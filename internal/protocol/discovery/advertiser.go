@@ -133,7 +133,8 @@ func (a *advertiser) updateDeferral() {
 	wasDeferred := a.context.IsAcceptanceDeferred
 	mayLackColumns := a.context.IsCustodyUnconfirmed && a.context.Custody.GetCurrentCount() < round.ColumnCount
 	a.context.IsCustodyUnknown = mayLackColumns && a.durable.IsRecovering
-	hasVotersRecord := a.hasVoterQuorum && !a.context.IsCustodyProvisional
+	needsNoVoters := a.hasSeenLiveRound && !a.firstLive.Term.IsSealing()
+	hasVotersRecord := (a.hasVoterQuorum || needsNoVoters) && !a.context.IsCustodyProvisional
 	a.context.IsAcceptanceDeferred = a.context.IsCustodyUnknown || mayLackColumns && !hasVotersRecord && !a.context.Config.IsDirectorySupplied
 	if wasDeferred && !a.context.IsAcceptanceDeferred {
 		a.context.RecoveredGroupCount = a.context.Custody.GetCount(0)
