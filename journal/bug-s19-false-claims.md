@@ -15,6 +15,19 @@ I rejected requiring losses at most active peers: between rounds, three peers th
 
 **Cost.** Up to 16 pings a second while losses are reported.
 
+## Uplinks of up to 5 Mbit/s
+
+The check leaves these out, because its pings would add to a real overflow. I simulated it on every uplink, with one run of each scenario:
+
+| Scenario | p99 of acceptance, before and after | Uplink estimates within 30%, before and after |
+|---|---|---|
+| `all-links-fall`, worst round | 10.5 s, 10.4 s | 28%, 34% |
+| `slow-uplinks` | 2.06 s, 2.08 s | 100%, 100% |
+| `congested-uplink` | 9.2 s, 12.5 s | 88 to 94%, 81 to 88% |
+| `reads-on-slow-links` | 5.2 s, 5.9 s | 79 to 88%, 75 to 88% |
+
+The two scenarios with the slowest uplinks got worse without any hostile member, so I did not keep the change. With a threshold of 1 Mbit/s, the tests of the simulator pass, but I did not measure these scenarios. That variant is left to try.
+
 ## Memory of `gossipsub`
 
 The library records each peer's extensions at its first message, but frees the entry only if the stream has version 1.3. Counting its entries after 20 clients each showed none left for that version, and one for 1.2.
@@ -22,7 +35,7 @@ Every release speaks 1.3, so nodes now serve no other version. `TestOnlyVersions
 
 ## Still open
 
-- Three members can lower an estimate of up to 5 Mbit/s, or that of a node with fewer than eight member peers. The pings would add to a real overflow there. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
+- Three members can lower an estimate of up to 5 Mbit/s, or that of a node with fewer than eight member peers. On the first, the check delays honest members, as measured above. On the second, three members are enough to fail it. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
 - A false claim of a 64th column causes a few downloads, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
 
 One lead was left unchanged: the shaper writes to the socket under its mutex. It is paced to under 5 Mbit/s, and I found no way for a peer to block that write.
