@@ -35,7 +35,7 @@ Every release speaks 1.3, so nodes now serve no other version. `TestOnlyVersions
 
 ## Still open
 
-- Three members can lower an estimate of up to 5 Mbit/s, or that of a node with fewer than eight member peers. On the first, the check delays honest members, as measured above. On the second, three members are enough to fail it. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
+- Three members can lower an estimate of up to 5 Mbit/s, one that is not yet measured, or that of a node with fewer than eight member peers. On the first, the check delays honest members, as measured above. On the last, three members are enough to fail it. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
 - A false claim of a 64th column causes a few downloads, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
 
 One lead was left unchanged: the shaper writes to the socket under its mutex. It is paced to under 5 Mbit/s, and I found no way for a peer to block that write.

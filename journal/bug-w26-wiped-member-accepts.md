@@ -55,3 +55,4 @@ A publisher of 81e0f60 seals without a quorum. There the member stays `pending` 
 If those voters return from snapshots too, no running node has the record. `TestMemberAndVotersFromSnapshotsKeepARise` restarts the same nodes from snapshots taken at the same point, once with a rise after it and once without.
 Without the rise, promise 1 requires the member to accept with 8 columns, since the network seals rounds and the other members may never return. With it, the member must not. No input differs, so no rule satisfies both, and the test is expected to fail.
 A second model checked this argument, and found that it holds.
+A model tester found that one such voter from a snapshot is enough, if the others with the record are cut off.

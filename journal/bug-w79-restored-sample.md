@@ -25,3 +25,8 @@ Peers that run 81e0f60 send no flag, so their replies still ended the check.
 **Cost.** While most members run an earlier release, each start of an upgraded node dials up to 127 members instead of 15, and its custody stays provisional until most of those answer.
 
 **Tests.** `TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease` fails without the fix. `TestRecordCheckAmongPeersOfAnEarlierReleaseDoesNotWaitForTheSampleToGrow` covers the delay.
+
+## Open: a wiped majority
+
+A model tester wiped most members while the others were down. One confirmed 56 of its 58 columns, since no reachable disk had its record. Those nodes have the input of a new network.
+Keeping a node provisional until it knows a round may prevent that, but would change the start of every new network. It has not been tried.
