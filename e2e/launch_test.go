@@ -12,9 +12,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -80,15 +82,21 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 	devnettest.WaitUntil(t, "the publisher has the rotation", func() bool { return waitForStatus(t, publisher).ConfigurationVersion == 2 })
 }
 
-// The operator's directory is restored together with the nodes. Only a node that was down has the rotation.
-func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
-	t.Parallel()
-	n := startOperatedNetwork(t, time.Second)
+// restoreToBeforeARotation leaves a key rotation only at returning, which is down.
+func restoreToBeforeARotation(t *testing.T) (n *operatedNetwork, publisher, returning devnet.Node) {
+	n = startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
 	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
-	publisher, returning := n.Nodes[0], n.Nodes[7]
+	publisher, returning = n.Nodes[0], n.Nodes[7]
 	devnettest.WaitUntil(t, "the returning node has the rotation", func() bool { return waitForStatus(t, returning).ConfigurationVersion == 2 })
 	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
+	return n, publisher, returning
+}
+
+// The operator's directory is restored together with the nodes.
+func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
+	t.Parallel()
+	n, publisher, returning := restoreToBeforeARotation(t)
 	backupFile := filepath.Join(t.TempDir(), network.FileName)
 	for _, name := range []string{network.FileName, network.RegistryKeyFileName, network.RegistryFileName} {
 		copyFile(t, getSiblingPath(n.NetworkFile, name), getSiblingPath(backupFile, name))
@@ -117,6 +125,24 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	})
 	requireSuccess(t, append(fetch, n.clientFile)...)
 	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile), published.String())
+}
+
+// The HTTP route signs no update, and neither does a network that needs no launch.
+func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunchWithoutAnUpdate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n, publisher, returning := restoreToBeforeARotation(t)
+	devnettest.WaitUntil(t, "the launch is confirmed", func() bool { return publisher.GetClient().ConfirmLaunch(t.Context(), 1, 0) == nil })
+	published := n.requirePublication(1001)
+	fetch := []string{"fetch", published.String(), "--network", n.clientFile, "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output")}
+	requireSuccess(t, fetch...)
+
+	n.startNode(returning, executable)
+	for _, described := range n.Nodes[:8] {
+		devnettest.WaitUntil(t, described.Name+" has the rotation", func() bool { return waitForStatus(t, described).ConfigurationVersion == 2 })
+	}
+	result := runCommand(t, fetch...)
+	knownbug.ExpectFailure(t, "L27", func(t testing.TB) { require.Zero(t, result.exitCode, result.stderr) })
 }
 
 func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {

@@ -26,7 +26,7 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 **Cost of that fix.** The launch needs the registry key and a bootstrap node. After a later restore to before it, `network update` must send that update again. Two launches from one backup of the operator's directory conflict.
 
 **Limits.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it: a client without updates that asks it first adopts the rotation, and refuses the new rounds.
-If no launch is pending, because every member of an old registry is wiped and up, or if the HTTP route confirms it, no update is signed and a lost rotation still spreads.
+If no launch is pending, because every member of an old registry is wiped and up, or if the HTTP route confirms it, no update is signed and a lost rotation still spreads. A model tester showed the first case on real processes; no command runs there that could sign. It also saw one `list` without updates omit an entry after a lost committee replacement, which was not investigated.
 
 **Regressions.** A model tester found three on real processes:
 
@@ -34,4 +34,4 @@ If no launch is pending, because every member of an old registry is wiped and up
 - The command signed its update although a publisher had been elected during the prompt. It now reads the status again.
 - Given-up rounds without seals counted as lost, because the store looked for a launch only within one configuration.
 
-**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update.
+**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunchWithoutAnUpdate` is expected to fail.

@@ -25,5 +25,7 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 
 The file lacks what an earlier release or another directory has signed. For one retention window after the upgrade, an operator may therefore have to choose without evidence, and keeping is the earlier behavior.
 
+**Left to try.** Without `--base-round`, the acting committee and those of the newest round's ancestors count as proven, even if a thief signed them. Checking them against the file too would make most rotations in the first retention window after an upgrade refuse, and `revoke` would then invalidate genuine certificates. That is not built.
+
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -134,6 +135,12 @@ func TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee(t *testing.T) {
 	require.NoError(t, err)
 	require.Contains(t, committees, first)
 	require.NotContains(t, committees, stolen)
+
+	// The directory of an earlier release has no record, so only keeping both saves the first committee.
+	committees, err = newTestUpdater(t, base.ID, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
+	require.NoError(t, err)
+	require.Contains(t, committees, first)
+	knownbug.ExpectFailure(t, "S17", func(t testing.TB) { require.NotContains(t, committees, stolen) })
 }
 
 func TestRegistryEditRecordsItsCommittee(t *testing.T) {
