@@ -27,6 +27,7 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 
 **Limits.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it: a client without updates that asks it first adopts the rotation, and refuses the new rounds.
 If no launch is pending, because every member of an old registry is wiped and up, or if the HTTP route confirms it, no update is signed and a lost rotation still spreads. A model tester showed the first case on real processes; no command runs there that could sign. It also saw one `list` without updates omit an entry after a lost committee replacement, which was not investigated.
+`network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict.
 
 **Regressions.** A model tester found three on real processes:
 

@@ -27,7 +27,20 @@ The request is the `InventoryRequest` that 81e0f60 already answers, with a new f
 **Cost.** A member sends three more requests per round, or some dozens without hubs. One simulated run each of `reference`, with 1,000 members, scale 8 and 3 rounds, gave, for an earlier order of the requests, a p50 of 0.741 s before and 0.755 s after, and a p99 of 0.820 s and 0.824 s.
 A member that has the seal now stays `pending` while it reaches too few custodians.
 
-**Left to try.** A further model found that the argument holds for small networks, but not for three identities. A member could also require that 4 of 16 secretly drawn ordinary members store their columns. That is not built.
+**Attempt against three identities.** A further model found that the argument holds for small networks only. With [this patch](bug-w44-survey.patch), a member also needs a quarter of 16 to 64 randomly drawn ordinary neighbors to store all their columns. That applies from 192 ordinary members, and 64 for each hub and publisher, because a true seal does not imply such a quarter otherwise. The patch's test of three false witnesses passes, and fails without the survey.
+
+These are the p99 times until acceptance in one simulated run each, with 300 members at scale 8. No run had a violation.
+
+| Scenario | Without | With |
+|---|---|---|
+| `mass-failure` | 0.920 s | 0.919 s |
+| `network-power-loss` | 0.909 s | 0.870 s |
+| `simultaneous-restarts` | 1.172 s | 0.930 s |
+| `links/slow-uplinks` | 1.996 s | 2.001 s |
+
+They are of a first version, which drew among all connections and kept idle ones open (141, where a test allows 112). The patch corrects that, and the runs were not repeated.
+
+**Left to try.** The attempt has not failed. It is not applied, because it changes acceptance in every large network, and has had no run on real processes, at 6,000 members or in the sweep, and no review. A publisher can also turn the survey off by registering enough hubs. In a small network, a member could instead download each column that has too few witnesses; that is not built.
 
 **Tests.** `TestFalseSealOfThePublisherDoesNotMakeAMemberAccept` and `TestTermWithoutSealsDoesNotAvoidTheWitnesses` failed without the fix. `TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses` covers liveness.
 The earlier test, with 24 members of 8 columns, is now `TestFalseSealDoesNotMakeAMemberOfASmallNetworkAccept`, and is still expected to fail. No hostile publisher was run on real processes.
