@@ -77,9 +77,9 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 				close(finished)
 				return
 			}
-			if unsourced := request.Unsourced.List(); len(unsourced) > 0 {
+			if !request.Unsourced.IsEmpty() {
 				failureCount++
-				engine.DialHolders(request.Header.Number, unsourced[loop.Random.IntN(len(unsourced))])
+				engine.DialHolders(request.Header.Number, request.Unsourced)
 				request.Retry(request.Unsourced)
 			}
 			timer = loop.After(getRetryDelay(1+failureCount), review)

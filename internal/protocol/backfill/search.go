@@ -106,6 +106,6 @@ func (b *Backfiller) retryRound(number round.Number) {
 // dialHolders dials further holders of one of columns, unless a new round needs the link.
 func (b *Backfiller) dialHolders(number round.Number, columns round.ColumnSet) {
 	if !columns.IsEmpty() && b.context.IsBetweenRounds() {
-		b.engine.DialHolders(number, columns.List()[b.context.Random.IntN(columns.Len())])
+		b.engine.DialHolders(number, columns)
 	}
 }

@@ -103,17 +103,15 @@ func (e *Engine) drawPublisherDial() bool {
 		e.context.Custody.GetCount(e.context.NewestRound) == round.ColumnCount
 }
 
-// DialHolders widens the search for a column that the connected nodes lack. It
-// dials one more custodian, and a temporary custodian if few custodians are connected.
-func (e *Engine) DialHolders(number round.Number, column int) {
+// DialHolders widens the search for columns that the connected nodes lack. It dials one more
+// custodian of any of them, and a temporary custodian of one that has few connected custodians.
+func (e *Engine) DialHolders(number round.Number, columns round.ColumnSet) {
 	index, peers := e.getHolderIndex(), e.context.Peers
-	dialOne := func(records []*membership.Record) (connectedCount int) {
+	dialOne := func(records []*membership.Record) {
 		var found candidates
 		for _, record := range records {
-			if peer := peers.Get(record.NodeID); peer == nil {
+			if peers.Get(record.NodeID) == nil {
 				e.addUnconnected(&found, record)
-			} else if e.IsResponsive(peer) && !record.IsFullCustody() {
-				connectedCount++
 			}
 		}
 		e.removeConstrained(&found)
@@ -123,12 +121,27 @@ func (e *Engine) DialHolders(number round.Number, column int) {
 		if len(found.dialable) > 0 && e.trySpendDial() {
 			peers.Connect(found.dialable[e.context.Random.IntN(len(found.dialable))])
 		}
-		return connectedCount
 	}
-	if dialOne(index.listCustodians(number, column)) < maxCustodianTries/2 {
-		dialOne(index.listTemporaryCustodians(column))
+	dialOne(index.listCustodians(number, columns.List()[e.context.Random.IntN(columns.Len())]))
+	thinColumns := slices.DeleteFunc(columns.List(), func(column int) bool {
+		return e.hasResponsiveMembers(index.listCustodians(number, column), maxCustodianTries/2)
+	})
+	if len(thinColumns) > 0 {
+		dialOne(index.listTemporaryCustodians(thinColumns[e.context.Random.IntN(len(thinColumns))]))
 	}
 	if e.drawPublisherDial() {
 		dialOne(index.directory.ListPublishers())
 	}
+}
+
+// hasResponsiveMembers reports whether minCount of records without full custody are connected and responsive.
+func (e *Engine) hasResponsiveMembers(records []*membership.Record, minCount int) bool {
+	for _, record := range records {
+		if peer := e.context.Peers.Get(record.NodeID); peer != nil && e.IsResponsive(peer) && !record.IsFullCustody() {
+			if minCount--; minCount == 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
