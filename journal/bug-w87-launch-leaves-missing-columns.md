@@ -34,6 +34,6 @@ Backfill scans its waiting rounds again when the term of its commits or the conf
 
 **Cost.** If a given-up round's columns return after the first attempt, a node fetches about one such round in an interval. A failover can supersede an accepted round under earlier releases, or if more voters than tolerated forgot their votes. After the next launch, or update with a base that does not list it as an anchor, nodes still backfill such a round, but no longer report its loss.
 
-**Limit.** A launch that is confirmed over HTTP alone signs no update. The next update without a base resets the counter, and the rounds that the launch gave up then count again.
+**A launch over HTTP** signs no update, so only the counters show it. Later configurations continue its counter, and `HasLaunchSince` compares across them. The fix of L27 had limited that to one configuration, and `TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration` failed.
 
 **Columns of a revoked round.** Nodes still serve them by header hash. That breaks no promise: they match the commitment that the request names (promise 2), and they were advertised (promise 3). A refusal would have to be `backfilling`, which would be untrue. Clients that know the rotation refuse the header.

@@ -51,7 +51,7 @@ func (t Term) IsSealing() bool { return t.Nonce>>randomNonceBits == sealingMarke
 
 // HasLaunchSince reports whether the counters of t and earlier show a confirmed launch between them.
 func (t Term) HasLaunchSince(earlier Term) bool {
-	return t.Configuration == earlier.Configuration && t.Counter > earlier.Counter && t.Counter-earlier.Counter >= MinLaunchStep
+	return t.Configuration >= earlier.Configuration && t.Counter > earlier.Counter && t.Counter-earlier.Counter >= MinLaunchStep
 }
 
 // Compare returns -1, 0 or 1 if t is lower than, equal to or higher than other.
