@@ -68,7 +68,7 @@ func TestDashboardStatesTheHealthOfNodeAndNetwork(t *testing.T) {
 
 	stops[4]()
 	stops[5]()
-	page.waitForText("#problems", "3 of the acting committee's 5 voters are up")
+	page.waitForText("#problems", "3 of the acting committee's 5 voters are up and reachable")
 	page.waitForText("#problems", "2 of the 5 members")
 	page.waitForText("#health", "something needs attention")
 	page.waitForText("#margin-voters.warning", "0")

@@ -68,6 +68,9 @@ func TestMarginsAreThoseOfTheActingCommittee(t *testing.T) {
 		require.Equal(t, Committee{Version: 1, PendingVersion: 2, SeatableCount: 250 - downCount}, margins.Committee)
 		require.Equal(t, test.risks, describeRisks(margins))
 		require.Contains(t, margins.Risks[0].Remedy, test.remedy)
+		if downCount > 0 {
+			require.Contains(t, margins.Risks[0].Message, fmt.Sprintf("%d of the acting committee's 40 voters are up and reachable,", 40-downCount))
+		}
 	}
 	unknown := FindCommittees(&network.File{}, registry, newest, nil, nil)
 	require.Equal(t, QuorumUnknown, AssessMargins(directory, unknown, markDown(nil)).Quorum.State)

@@ -37,13 +37,13 @@ func (r Risk) IsLost() bool { return r.State == QuorumLost }
 
 func (m Margins) listRisks(isSuspended bool) []Risk {
 	quorum := m.Quorum
-	voters := fmt.Sprintf("%d of the acting committee's %d voters are up", quorum.LiveCount, quorum.VoterCount)
+	voters := fmt.Sprintf("%d of the acting committee's %d voters are up and reachable", quorum.LiveCount, quorum.VoterCount)
 	committing := Risk{
 		RiskCommitting, quorum.State, fmt.Sprintf("%s, and the publisher needs %d to acknowledge data.", voters, quorum.Quorum),
 		m.getVoterRemedy(),
 	}
 	if quorum.Margin >= 0 && quorum.ColumnCount < round.DataColumnCount {
-		committing.Message = fmt.Sprintf("The voters that are up hold %d columns, and the publisher needs %d to acknowledge data.",
+		committing.Message = fmt.Sprintf("The voters that are up and reachable hold %d columns, and the publisher needs %d to acknowledge data.",
 			quorum.ColumnCount, round.DataColumnCount)
 	}
 	if isSuspended {
@@ -58,7 +58,7 @@ func (m Margins) listRisks(isSuspended bool) []Risk {
 		m.getVoterRemedy(),
 	}, {
 		RiskSealing, m.Sealing.State,
-		fmt.Sprintf("%d columns have most of their custodians up, and a round needs %d to be accepted. Members that can still fail: %d.",
+		fmt.Sprintf("%d columns have most of their custodians up and reachable, and a round needs %d to be accepted. Members that can still fail: %d.",
 			m.Sealing.ColumnCount, round.DataColumnCount, max(0, m.Sealing.Margin)),
 		"Start the members that 'colonnade audit' lists as down, and run 'colonnade registry remove' for those that have left.",
 	}}
