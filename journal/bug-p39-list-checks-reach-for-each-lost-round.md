@@ -8,4 +8,4 @@
 
 **What remains.** The confirmation of a loss takes about three timeouts: two reads of the pages, and one of the newest lost header. A header that survives without its certificate takes 2 s more, if the header above it is lost.
 
-**Test.** `TestRunOfLostHeadersIsConfirmedOnce` failed before the fix.
+**Test.** `TestRunOfLostHeadersSharesItsConfirmations` failed before the fix.

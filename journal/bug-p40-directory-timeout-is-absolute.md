@@ -4,7 +4,7 @@
 
 **Cause.** `--timeout` is meant as time without progress, but four kinds of deadline ignored progress: that of the download, those of the calls that await it, the fetch engine's 10 s for a stalled source, and the 30 s of a visit by `init` or a registry command. The engine also asked a further node every second or so, and all replies shared the link.
 
-**Fix.** Each page renews all four. The engine gives each further source of a paged reply more time, and closes the connections of those that lose. With only the renewal, their remaining pages filled the link, and about 4 in 10 test runs then missed a certificate.
+**Fix.** Each page renews all four. A client's first reply with configuration updates renews the first two, because the registry is queued behind it. The engine gives each further source of a paged reply more time, and closes the connections of those that lose. With only the renewal, their remaining pages filled the link, and about 4 in 10 test runs then missed a certificate.
 
 Renewal must not become a hang:
 

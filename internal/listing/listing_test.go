@@ -135,7 +135,7 @@ func TestLostRoundIsNamedAndSkippedOnlyOnRequest(t *testing.T) {
 }
 
 // Each confirmation asks the voters, and waits for any that is down.
-func TestRunOfLostHeadersIsConfirmedOnce(t *testing.T) {
+func TestRunOfLostHeadersSharesItsConfirmations(t *testing.T) {
 	n := newNetwork(t)
 	n.releaseRound(true, "own")
 	for range 20 {

@@ -52,6 +52,8 @@ type clientMachine struct {
 	context *core.Context
 	network atomic.Pointer[network.File]
 	link    *linkMonitor
+	// firstProgress is that of the reader's directoryCache.
+	firstProgress *progressClock
 }
 
 func newClientMachine(config *core.Config, timeout time.Duration) *clientMachine {
@@ -82,6 +84,7 @@ func Open(options Options) (*Reader, error) {
 	}
 	r := Attach(Host{Inject: c.injectEvent, GetNetwork: c.network.Load, Codec: codec})
 	r.client, r.link, r.timeout = c, c.link, cmp.Or(options.Timeout, DefaultTimeout)
+	c.firstProgress = &r.directory.firstProgress
 	go c.runLoop(r.lifetime, core.Resources{Codec: codec})
 	return r, nil
 }
@@ -148,8 +151,12 @@ func (c *clientMachine) HandleEvent(event core.Event) {
 		c.network.Store(event.Config.Network)
 	case core.MessageReceived:
 		c.link.recordMessage(c.context.Wall)
-		if ping, isPing := event.Message.(*wire.Ping); isPing {
-			c.context.Send(event.Peer, &wire.Pong{Nonce: ping.Nonce})
+		switch message := event.Message.(type) {
+		case *wire.Ping:
+			c.context.Send(event.Peer, &wire.Pong{Nonce: message.Nonce})
+		case *wire.UpdatesReply:
+			// The directory is queued behind the first of these. Later ones answer periodic polls, and must renew no timeout.
+			c.firstProgress.recordInitialProgress(c.context.Wall)
 		}
 	case core.DialFailed:
 		// A node's backoff would outlast a call.

@@ -12,6 +12,9 @@ type progressClock struct{ advancedAt atomic.Pointer[time.Time] }
 
 func (c *progressClock) recordProgress(now time.Time) { c.advancedAt.Store(&now) }
 
+// recordInitialProgress has no effect once any progress is recorded.
+func (c *progressClock) recordInitialProgress(now time.Time) { c.advancedAt.CompareAndSwap(nil, &now) }
+
 // getRemainingTime returns what is left of timeout since the last progress. It is 0 without any progress.
 func (c *progressClock) getRemainingTime(timeout time.Duration, now time.Time) time.Duration {
 	if advancedAt := c.advancedAt.Load(); advancedAt != nil {

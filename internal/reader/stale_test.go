@@ -302,7 +302,7 @@ func TestAuditFailsIfABaseOutlivesEveryHeader(t *testing.T) {
 	})
 }
 
-// The registry arrives after 1.2 s, behind the configuration updates, and the records after 1.8 s.
+// The configuration updates arrive after 0.6 s, the registry after 1.2 s, and the records after 1.8 s.
 func TestDirectoryDownloadThatProgressesOutlastsTheTimeout(t *testing.T) {
 	runInVirtualTime(t, 1, func(t *testing.T, n *virtualNetwork) {
 		n.Mocks[0].ReplyDelay.Store(int64(600 * time.Millisecond))
@@ -314,6 +314,6 @@ func TestDirectoryDownloadThatProgressesOutlastsTheTimeout(t *testing.T) {
 			return err
 		}
 		require.NoError(t, downloadDirectory(time.Minute))
-		require.NoError(t, downloadDirectory(1500*time.Millisecond))
+		require.NoError(t, downloadDirectory(time.Second))
 	})
 }

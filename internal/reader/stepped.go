@@ -43,6 +43,7 @@ func NewSteppedClient(config *core.Config, codec commitment.Codec, timeout time.
 	c := &SteppedClient{Context: machine.context}
 	c.Reader = Attach(Host{GetNetwork: machine.network.Load, Codec: codec, Inject: c.injectEvent})
 	c.Reader.scheduler, c.Reader.link, c.Reader.timeout = c, machine.link, cmp.Or(timeout, DefaultTimeout)
+	machine.firstProgress = &c.Reader.directory.firstProgress
 	return c
 }
 
