@@ -1,0 +1,96 @@
+package reader_test
+
+import (
+	"bytes"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/listing"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// bottleneck is a link with a queue of 60 kB.
+type bottleneck struct {
+	mutex        sync.Mutex
+	byteDuration time.Duration
+	idleAt       time.Time
+}
+
+// bottleneckSocket sends through link.
+type bottleneckSocket struct {
+	net.PacketConn
+	link *bottleneck
+}
+
+func (s bottleneckSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	s.link.mutex.Lock()
+	defer s.link.mutex.Unlock()
+	delay := max(0, time.Until(s.link.idleAt)) + time.Duration(len(payload))*s.link.byteDuration
+	if packet := bytes.Clone(payload); delay <= 60_000*s.link.byteDuration {
+		s.link.idleAt = time.Now().Add(delay)
+		time.AfterFunc(delay, func() { _, _ = s.PacketConn.WriteTo(packet, address) }) // A memorySocket never fails.
+	}
+	return len(payload), nil
+}
+
+// listBehindBottleneck lists 40 rounds, of which round 30 is lost, and returns those that the list names as lost.
+// Seven current nodes share a link of bytesPerSecond to the client. Three others answer at once, but have only two rounds.
+func listBehindBottleneck(t *testing.T, bytesPerSecond int, replyDelays ...time.Duration) (lostRounds []round.Number, err error) {
+	const currentCount, nodeCount = 7, 10
+	runSynctest(t, func(t *testing.T) {
+		n, link := &virtualNetwork{t: t, sockets: &memoryNetwork{}}, &bottleneck{byteDuration: time.Second / time.Duration(bytesPerSecond)}
+		n.Network = readertest.StartNetworkWithSockets(t, func() net.PacketConn {
+			if n.sockets.lastPort >= currentCount {
+				return n.sockets.openSocket()
+			}
+			return bottleneckSocket{n.sockets.openSocket(), link}
+		}, settings, slices.Repeat([]int{round.ColumnCount}, nodeCount)...)
+		for range 40 {
+			header := n.commitEntry(n.GetNewestRound(), time.Now())
+			n.StoreCertificate(header)
+			encoded, _ := n.Mocks[0].Certificates.Load(header.Hash)
+			for index, node := range n.Mocks {
+				if header.Number == 30 || index >= currentCount && header.Number > 2 {
+					n.hideRound(header, index)
+				} else {
+					node.Certificates.Store(header.Hash, encoded)
+				}
+			}
+		}
+		for index, delay := range replyDelays {
+			n.Mocks[index].ReplyDelay.Store(int64(delay))
+		}
+		lister := n.newLister(listing.ReaderSource{Reader: n.openReader(nodeCount)}, new([]round.Number))
+		lister.OnLost = func(lost *listing.LostRoundError) {
+			t.Log(lost)
+			lostRounds = append(lostRounds, lost.Round)
+		}
+		err = lister.ListRounds(t.Context())
+	})
+	return lostRounds, err
+}
+
+func TestSlowNodesBesideStaleOnesLoseNoHeaderOfAList(t *testing.T) {
+	lostRounds, _ := listBehindBottleneck(t, 100_000_000, slices.Repeat([]time.Duration{2500 * time.Millisecond}, 7)...)
+	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Subset(t, []round.Number{30}, lostRounds) })
+}
+
+func TestCongestedLinkLosesNoIndexOfAList(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	lostRounds, _ := listBehindBottleneck(t, 6000)
+	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Subset(t, []round.Number{30}, lostRounds) })
+}
+
+func TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes(t *testing.T) {
+	lostRounds, err := listBehindBottleneck(t, 100_000_000, 2500*time.Millisecond, time.Hour, time.Hour)
+	require.NoError(t, err)
+	require.Equal(t, []round.Number{30}, lostRounds)
+}
