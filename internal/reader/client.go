@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
@@ -42,9 +43,10 @@ type Options struct {
 type client struct {
 	// The machine's context belongs to runLoop.
 	*clientMachine
-	transport *transport.Transport
-	inbox     chan core.Event
-	stopped   chan struct{}
+	transport  *transport.Transport
+	inbox      chan core.Event
+	stopped    chan struct{}
+	congestion congestionMonitor
 }
 
 // clientMachine is a client's protocol logic.
@@ -74,6 +76,7 @@ func Open(options Options) (*Reader, error) {
 	config := &core.Config{Parameters: file.Parameters, Network: file, ProofBytes: codec.ProofBytes(), CoreCount: runtime.GOMAXPROCS(0)}
 	rand.Read(config.Seed[:])
 	c := &client{clientMachine: newClientMachine(config, options.Timeout), inbox: make(chan core.Event), stopped: make(chan struct{})}
+	c.congestion.peers = map[identity.NodeID]*replyTimes{}
 	c.transport, err = transport.Open(transport.Options{
 		NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), IsDialOnly: true, Logger: options.Logger,
 		PacketConn: options.PacketConn, ListenAddress: chooseListenAddress(file),
@@ -119,6 +122,7 @@ func (c *client) runLoop(ctx context.Context, resources core.Resources) {
 	defer close(c.stopped)
 	origin, timer := time.Now(), time.NewTimer(0)
 	for event := core.Event(core.Started{}); ctx.Err() == nil; {
+		c.congestion.recordEvent(event, time.Now())
 		for _, action := range c.context.Step(core.Clock{Now: time.Since(origin), Wall: time.Now()}, event) {
 			if run, isJob := action.(core.RunJob); isJob {
 				go func() { // The engine bounds its jobs by the core count.
@@ -126,6 +130,7 @@ func (c *client) runLoop(ctx context.Context, resources core.Resources) {
 					_ = c.injectEvent(ctx, core.JobFinished{ID: run.ID}) // It fails only after Close.
 				}()
 			} else {
+				c.congestion.recordAction(action, time.Now())
 				c.transport.Perform(action)
 			}
 		}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/listing"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -80,13 +79,13 @@ func listBehindBottleneck(t *testing.T, bytesPerSecond int, replyDelays ...time.
 
 func TestSlowNodesBesideStaleOnesLoseNoHeaderOfAList(t *testing.T) {
 	lostRounds, _ := listBehindBottleneck(t, 100_000_000, slices.Repeat([]time.Duration{2500 * time.Millisecond}, 7)...)
-	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Subset(t, []round.Number{30}, lostRounds) })
+	require.Subset(t, []round.Number{30}, lostRounds)
 }
 
 func TestCongestedLinkLosesNoIndexOfAList(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	lostRounds, _ := listBehindBottleneck(t, 6000)
-	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Subset(t, []round.Number{30}, lostRounds) })
+	require.Subset(t, []round.Number{30}, lostRounds)
 }
 
 func TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes(t *testing.T) {

@@ -120,7 +120,7 @@ func (r *Reader) confirmFailure(ctx context.Context, check func() (hasPassed boo
 }
 
 // ConfirmAbsence returns the error of read, which it repeats after a total or partial outage of
-// this client's link. It adds ErrAbsent to an ErrUnavailable that no such outage explains.
+// this client's link. It adds ErrAbsent to an ErrUnavailable that neither such an outage nor congestion explains.
 func (r *Reader) ConfirmAbsence(ctx context.Context, read func() error) error {
 	// A partial outage may have ended with the failed read, so checkReach must pass before it and after it.
 	for wasConfirmed := r.isReachConfirmed(); ; wasConfirmed = true {
@@ -134,14 +134,19 @@ func (r *Reader) ConfirmAbsence(ctx context.Context, read func() error) error {
 	}
 }
 
-// readThroughOutages is ConfirmAbsence for total outages.
+// readThroughOutages is ConfirmAbsence for total outages and congestion.
 func (r *Reader) readThroughOutages(ctx context.Context, read func() error) error {
 	var failure error
+	var startedAt time.Time
 	err := r.confirmFailure(ctx, func() bool {
+		startedAt = r.scheduler.getTime()
 		failure = read()
 		return !errors.Is(failure, ErrUnavailable)
 	})
 	if err == nil && errors.Is(failure, ErrUnavailable) {
+		if r.client != nil && r.client.congestion.isCongestedSince(startedAt) {
+			return fmt.Errorf("%w; %w", failure, errCongested)
+		}
 		return fmt.Errorf("%w; %w", failure, ErrAbsent)
 	}
 	return cmp.Or(err, failure)
