@@ -39,7 +39,7 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | operator | `audit` calls an unacknowledged round of 0246dc9 lost. | Read | It holds: a round without a term has no record of its acknowledgement, so `checkRound` assumes one. Not changed. |
 | stress | On a link of 1 Mbit/s, `audit` fails healthy members, and `registry add` seats fewer. | Run | The first showed. Both are fixed as [W83](bug-w83-audit-on-a-slow-link.md). |
 | later | A key rotation right after all members restart chooses a base below a committed round. | Run, read | It did not show in 16 rotations of 11 nodes under load, half of them with outdated bootstrap nodes that started first. A member's answer counts only after it has read its newest header, the base needs an election quorum of such answers during the suspension, and a reported proof above it makes the command fail. |
-| later | A rotation fails during its suspension if the newest round is uncertified and the header 32 rounds before it is lost. | Run | A model tester showed it in 2 of 4 runs. Not fixed: `inspectChain` needs the first round of its page. `network update` ends the suspension, and `--base-round` avoids that read. |
+| later | A rotation fails during its suspension if the newest round is uncertified and the header 32 rounds before it is lost. | Run | A model tester showed it in 2 of 4 runs. It is fixed as [H61](bug-h61-rotation-needs-lost-header.md). |
 | clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
 
 The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.

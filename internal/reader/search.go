@@ -75,6 +75,11 @@ func (r *Reader) ReadHeaders(ctx context.Context, first round.Number, count int)
 	return r.findHeaders(ctx, first, count, func(header *round.Header) bool { return header.Number == first })
 }
 
+// ReadHeadersIncluding is ReadHeaders, but requires the header of id instead of one of round first.
+func (r *Reader) ReadHeadersIncluding(ctx context.Context, first round.Number, count int, id round.ID) ([]*round.Header, error) {
+	return r.findHeaders(ctx, first, count, func(header *round.Header) bool { return header.ID == id })
+}
+
 func (r *Reader) findHeader(ctx context.Context, number round.Number, isMatch func(*round.Header) bool) (*round.Header, error) {
 	headers, err := r.findHeaders(ctx, number, 1, isMatch)
 	return round.SelectNewest(slices.DeleteFunc(headers, func(header *round.Header) bool { return !isMatch(header) })), err

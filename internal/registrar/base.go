@@ -101,8 +101,12 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 	if tip == nil {
 		return nil, nil, nil
 	}
-	// A failure leaves the tip without ancestors, which is reported below.
-	others, _ := s.source.ReadHeaders(ctx, tip.Number-min(tip.Number-1, maxUncertifiedRounds), wire.MaxRoundsPerRequest)
+	first := tip.Number - min(tip.Number-1, maxUncertifiedRounds)
+	others, err := s.source.ReadHeaders(ctx, first, wire.MaxRoundsPerRequest)
+	if parent := tip.GetParentID(); err != nil && parent.Number > first {
+		// Round first may be lost. Another failure leaves the tip without ancestors, which is reported below.
+		others, _ = s.source.ReadHeadersIncluding(ctx, first, wire.MaxRoundsPerRequest, parent)
+	}
 	for _, header := range s.newestHeaders {
 		if header != nil {
 			others = append(others, header)

@@ -82,6 +82,25 @@ func TestRefusalOfUncertifiedRoundsNamesALostQuorumAndTheLastCommit(t *testing.T
 	require.ErrorContains(t, err, "the last reported commit is round 1; if the voters have had no quorum")
 }
 
+func TestUncertifiedTipNeedsNoHeaderBeforeItsCertifiedAncestor(t *testing.T) {
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+	lost := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	parent := lost
+	for range maxUncertifiedRounds - 1 {
+		parent = n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
+	}
+	n.StoreCertificate(parent)
+	newest := n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
+	hideRound(n, lost)
+	s := scanMocks(t, n)
+	s.earlierHeader = newest
+	tip, certified, err := s.inspectChain(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, newest.ID, tip.ID)
+	require.Equal(t, parent.ID, certified.Header.ID)
+}
+
 // Each mock in turn is the only one with the certified header, so no order of requests can pass by chance.
 func TestBaseRoundIsTheCertifiedHeaderWhicheverMemberAnswersFirst(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{128}, 8)...)
