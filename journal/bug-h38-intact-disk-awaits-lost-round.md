@@ -14,4 +14,4 @@ Such a key can only name an earlier submission, whose digest is known. So after 
 
 The hour stays for an unapplied round in which a submission ends, and for another publisher's round. Any bytes may repeat that submission, and a disk that crashed before the acknowledgement looks like one that was restored after it.
 
-**Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix.
+**Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix. `TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData` shows the remaining hour and is expected to fail.

@@ -225,6 +225,33 @@ func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
 	})
 }
 
+// The publisher stops between the release and the commit of a round in which a submission ends.
+func TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData(t *testing.T) {
+	var err error
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.delayCommits(4 * interval)
+		h.startPublisher()
+		h.startKeyedSubmission("lost", []byte{1})
+		time.Sleep(2 * interval)
+		require.Empty(t, h.network.listCounted())
+		h.stop()
+		for _, header := range h.network.listHeaders() {
+			h.network.certifyRound(core.RoundCertified{Header: header})
+		}
+		counted := h.network.listCounted()
+		require.Len(t, counted, 1)
+		h.network.unreadable.Store(counted[0].Round.Number, true)
+		h.startPublisher()
+		time.Sleep(2 * publishing.LossTimeout)
+		if err = (<-h.startKeyedSubmission("key", []byte{2})).err; err != nil {
+			require.ErrorIs(t, err, publishing.ErrNotReady)
+		}
+		time.Sleep(publishing.RetryWindow)
+		h.publishKeyed("key", 2)
+	})
+	knownbug.ExpectFailure(t, "H38", func(t testing.TB) { require.NoError(t, err) })
+}
+
 func TestReturnedRecordIsReadUnderSteadyLoad(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
