@@ -25,6 +25,17 @@ func newTestUpdater(t *testing.T, base round.ID, unprovenCommittees string) *upd
 	}
 }
 
+// selectProvenCommittees returns the selection of KeepCommittees, and requires the same from the default mode.
+func selectProvenCommittees(t *testing.T, base round.ID, members *memberScan) []round.Hash {
+	t.Helper()
+	kept, err := newTestUpdater(t, base, KeepCommittees).selectGenuineCommittees(t.Context(), members)
+	require.NoError(t, err)
+	proven, err := newTestUpdater(t, base, "").selectGenuineCommittees(t.Context(), members)
+	require.NoError(t, err, "the default mode refuses although the chain proves every committee")
+	require.Equal(t, kept, proven)
+	return kept
+}
+
 func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
 	voter := n.Nodes[0]
@@ -46,8 +57,7 @@ func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 			genuine = append(genuine, certifyHeader(n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: committee.Version, Committee: committee.Hash}), committee))
 		}
 	}
-	committees, err := newTestUpdater(t, round.ID{}, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
-	require.NoError(t, err)
+	committees := selectProvenCommittees(t, round.ID{}, scanMocks(t, n))
 	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
 		PublisherKey: identity.GetPublicKey(voter.PrivateKey), RegistryKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
 		HasBase: true, BaseHeader: n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 9}).Encode(), GenuineCommittees: committees,
@@ -74,8 +84,7 @@ func TestChosenBaseLeavesOutTheCommitteeOfAThief(t *testing.T) {
 	n.ReleaseInTerm(base.ID, round.Term{Counter: 3, Committee: stolen})
 	s := scanMocks(t, n)
 	s.acting = &membership.Committee{Hash: stolen}
-	committees, err := newTestUpdater(t, base.ID, KeepCommittees).selectGenuineCommittees(t.Context(), s)
-	require.NoError(t, err)
+	committees := selectProvenCommittees(t, base.ID, s)
 	require.Subset(t, committees, []round.Hash{earlier, last})
 	require.NotContains(t, committees, stolen)
 }
@@ -87,8 +96,7 @@ func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
 	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
 	base := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, term).ID, term)
 	for _, chosenBase := range []round.ID{base.ID, {}} {
-		committees, err := newTestUpdater(t, chosenBase, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
-		require.NoError(t, err)
+		committees := selectProvenCommittees(t, chosenBase, scanMocks(t, n))
 		require.NotContains(t, committees, stolen)
 	}
 }
@@ -112,8 +120,7 @@ func TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified(t *testing.T) {
 			hideRound(n, header)
 		}
 	}
-	committees, err := newTestUpdater(t, n.GetNewestRound(), KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
-	require.NoError(t, err)
+	committees := selectProvenCommittees(t, n.GetNewestRound(), scanMocks(t, n))
 	require.ElementsMatch(t, []round.Hash{first, term.Committee}, committees)
 }
 
@@ -199,9 +206,19 @@ func TestMissingHeadersHideNoGenuineCommittee(t *testing.T) {
 					parent = n.ReleaseFields(round.HeaderFields{Parent: parent, Term: term, ReleasedAt: time.Now()}, nil).ID
 				}
 			}
-			committees, err := newTestUpdater(t, parent, KeepCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
-			require.NoError(t, err)
-			require.Subset(t, committees, expected)
+			// The chain proves no committee before a gap, so the default mode needs the directory's record.
+			signer := newTestUpdater(t, parent, "")
+			for _, hash := range expected {
+				require.NoError(t, signer.recordSignedCommittee(&membership.Committee{Hash: hash}))
+			}
+			for mode, u := range map[string]*updater{"keep": newTestUpdater(t, parent, KeepCommittees), "default": signer} {
+				t.Run(mode, func(t *testing.T) {
+					t.Parallel()
+					committees, err := u.selectGenuineCommittees(t.Context(), scanMocks(t, n))
+					require.NoError(t, err)
+					require.Subset(t, committees, expected)
+				})
+			}
 		})
 	}
 }
