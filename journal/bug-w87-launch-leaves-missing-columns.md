@@ -36,4 +36,6 @@ Backfill scans its waiting rounds again when the term of its commits or the conf
 
 **A launch over HTTP** signs no update, so only the counters show it. Later configurations continue its counter, and `HasLaunchSince` compares across them. The fix of L27 had limited that to one configuration, and `TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration` failed.
 
+**What remains.** A model tester confirmed a launch over HTTP, let a holder of the given-up rounds return, and rotated the publisher key. In 4 of 8 runs, nodes counted those rounds as missing again; 3 runs with `network launch` passed. By reading, the rotation lists them as anchors and restarts the counter, so nothing shows the launch. Leaving such rounds out of the anchors is left to try. No test shows this case yet.
+
 **Columns of a revoked round.** Nodes still serve them by header hash. That breaks no promise: they match the commitment that the request names (promise 2), and they were advertised (promise 3). A refusal would have to be `backfilling`, which would be untrue. Clients that know the rotation refuse the header.

@@ -43,3 +43,16 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
 
 The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.
+
+## Leads that remain untried
+
+Models found these by reading, or saw them once.
+
+- A client that lacks CPU time may take a healthy node for silent, and report a loss. 55 runs of repeatedly paused clients did not show it.
+- After a lost `--replace-committee`, `list` without `updates.bin` omitted an acknowledged entry in 1 of 17 calls.
+- After the fix of H60, a queued submission that cannot finish may keep new ones refused.
+- A second restart of a publisher ends its wait for a lost record, and its guard against equal bytes.
+- Publishers may not await the former leader once the last round of 0c6ec55 has expired.
+- A node may serve a revoked round below a base by its number, until the chain's header arrives.
+- A wiped publisher backfilled only about one round a second, twice, on saturated cores.
+- `--dry-run` does not predict a refusal for unproven committees.
