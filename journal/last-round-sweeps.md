@@ -58,9 +58,9 @@ One run each of `restart-churn` with 256 members gave a p99 of acceptance of 0.8
 |---|---|---|
 | f2ed532 | 920,000 to 921,999 | 4 of 2,000 failed. |
 | 92f34ff | 940,000 to 940,749 | 1 of 750 failed. |
-| 4815aaa | 940,750 to 941,249 | No violation. |
+| 4815aaa | 940,750 to 941,999 | No violation. |
 | 92f34ff, slow links | 1,940,000 to 1,940,499 | 13 of 500 failed. |
-| 4815aaa, slow links | 1,940,500 to 1,940,749 | No violation. |
+| 4815aaa, slow links | 1,940,500 to 1,940,999 | 4 of 500 failed. |
 
 Sweeps from 930,000 and 1,920,000 were interrupted, and have no result. The second had 12 delays or timeouts in about 500 seeds.
 
@@ -71,5 +71,5 @@ Sweeps from 930,000 and 1,920,000 were interrupted, and have no result. The seco
 | No accepted round | 920997 | No bug. 53 of 97 voters answered, and an election needs 59. |
 | No accepted round | 940699 | A third of the voters joined late, and the publisher restarted before its first term. By reading, that ended the launch's confirmation, and the lab repeats it only if no voter is silent, but ten always were. This is the documented wait of L2's fix; 81e0f60 publishes in that schedule. |
 | Accepted with too few copies | 1940194 | A gap in the checker, not fixed. The publisher's disk filled up after it had stored its round, but before it could record the sampling, which is the checker's only evidence. A logging build showed that it attested all 128 columns from its store, and that 120 were held. |
-| Late custody or sampling | Ten slow-link seeds | Not traced. The symptoms are those of P2 and P3. 1940369 has 39 violations. |
+| Late custody or sampling | 14 slow-link seeds | Not traced. The symptoms are those of P2 and P3. 1940369 has 39 violations. |
 | A read timed out | 1940012, 1940027 | Not traced. The symptom is that of P1. |
