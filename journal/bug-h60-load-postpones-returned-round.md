@@ -10,7 +10,7 @@ The chain is read again only while the queue is empty, which it never was.
 
 ## Fix
 
-Once a probe of a lost round succeeds, new submissions get a retryable 503 until the queue has drained. That costs about two rounds, or the time that a large queued submission needs.
+The first fix refused new submissions until the queue had drained, which caused [H62](bug-h62-large-submission-blocks-others.md). The chain is now read again whatever the queue holds.
 
 ## Test
 

@@ -34,8 +34,6 @@ type follower struct {
 	hasRestoredTokens bool
 	lostRounds        []lostRound
 	isProbing         bool
-	// returnedRound is 0, or a lost round whose last probe succeeded.
-	returnedRound round.Number
 	// dataRound is the newest counted round with rows or a lost header that a scan has reached, or zero. No later round is unread.
 	dataRound round.ID
 	// dataConfiguration is the configuration version of the newest scanned round with rows.
@@ -128,7 +126,7 @@ func (f *follower) reconcileTables() {
 	f.queue.retries.deleteUncounted()
 	f.queue.answerRetries(true)
 	for _, queued := range f.queue.listSubmissions() {
-		if err := f.checkLostOriginal(queued.Submission); err != nil {
+		if err := f.checkLostOriginal(queued.Submission); err != nil && queued.packedBytes == 0 {
 			f.queue.dropSubmission(queued, err)
 		}
 	}

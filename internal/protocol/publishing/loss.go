@@ -61,13 +61,13 @@ func (s storedRounds) hasKeys(header *round.Header) bool {
 	endsStoredSubmission := slices.ContainsFunc(header.Fragments, func(fragment round.Fragment) bool {
 		return fragment.RemainingBytes == 0 && s.starts[position{fragment.FirstRound, fragment.FirstOffset}]
 	})
-	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission || s.hasTokens(header) && hasRecordIndexSize(header))
+	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission)
 }
 
-// hasOnlyRecord reports whether header's round follows the stored token table, and no submission ends in it.
+// hasOnlyRecord reports whether no submission ends in header's round, and the stored token table covers it or is of its term.
 func (s storedRounds) hasOnlyRecord(header *round.Header) bool {
-	return header.Term.Publisher == s.publisher && header.Term == s.nonEmptyTable.Term &&
-		header.Number > s.nonEmptyTable.Round.Number && hasRecordIndexSize(header)
+	followsTable := header.Term == s.nonEmptyTable.Term && header.Number > s.nonEmptyTable.Round.Number
+	return header.Term.Publisher == s.publisher && (s.hasTokens(header) || followsTable) && hasRecordIndexSize(header)
 }
 
 // hasRecordIndexSize reports whether header's index has the size of a record's entry, which every index has once a token exists.
@@ -101,31 +101,18 @@ func (f *follower) checkLosses(includesRecords bool) error {
 		ErrNotReady, last.number, (last.expiresAt - f.context.Now).Round(time.Second))
 }
 
-// probeLostRounds tries one lost round in turn, and reads the chain again if it has returned.
-func (f *follower) probeLostRounds() {
+// probeLostRounds tries one lost round in turn. If it has returned, it calls beforeScan and reads the chain again.
+func (f *follower) probeLostRounds(beforeScan func()) {
 	if f.isProbing || f.scan != nil || f.checkLostRounds() == nil {
 		return
 	}
 	probed := f.lostRounds[0]
 	f.isProbing, f.lostRounds = true, append(f.lostRounds[1:], probed)
 	probed.repeatRead(func(isRead bool) {
-		if isRead {
-			f.returnedRound = probed.number
-		} else if f.returnedRound == probed.number {
-			f.returnedRound = 0
-		}
-		// A submission that is being published would miss its commit during the scan.
-		if f.isProbing = false; isRead && f.scan == nil && f.checkLostRounds() != nil && len(f.queue.listSubmissions()) == 0 {
-			f.applied, f.returnedRound = nil, 0
+		if f.isProbing = false; isRead && f.scan == nil && f.checkLostRounds() != nil {
+			f.applied = nil
+			beforeScan()
 			f.startScan()
 		}
 	})
-}
-
-// checkReturnedRound returns ErrNotReady while the queue must drain so that a returned round can be read.
-func (f *follower) checkReturnedRound() error {
-	if !slices.ContainsFunc(f.lostRounds, func(lost lostRound) bool { return lost.number == f.returnedRound }) {
-		return nil
-	}
-	return fmt.Errorf("%w: round %d has returned, and is read once the queued submissions are published", ErrNotReady, f.returnedRound)
 }

@@ -19,7 +19,6 @@
 package publishing
 
 import (
-	"cmp"
 	"fmt"
 	"time"
 
@@ -115,6 +114,9 @@ func (p *Publisher) HandleEvent(event core.Event) {
 			p.follower.markApplied(event.Checkpoint)
 			p.producer.applyCheckpoint(event)
 		} else {
+			if p.producer != nil && p.queue.hasSignedBytes() && event.Checkpoint.IsNewerThan(p.follower.target) {
+				p.producer.applyCheckpoint(event) // The scan would take their submission for another publisher's.
+			}
 			p.followCheckpoint(event.Checkpoint, true)
 		}
 	case core.CheckpointLearned:
@@ -143,7 +145,7 @@ func (p *Publisher) handleMessage(event core.MessageReceived) {
 func (p *Publisher) addSubmission(event Submitted) {
 	var refusal error
 	if p.isReady() {
-		refusal = cmp.Or(p.follower.checkLostOriginal(event.Submission), p.follower.checkReturnedRound())
+		refusal = p.follower.checkLostOriginal(event.Submission)
 	}
 	p.queue.addSubmission(event, p.isReady(), refusal)
 }
@@ -167,7 +169,7 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.followCheckpoint(p.committed, false)
 	p.encoders.loadEncoder(p.startProducer)
 	p.context.Every(stallCheckPeriod, p.reportStall)
-	p.context.Every(readRetryDelay, p.follower.probeLostRounds)
+	p.context.Every(readRetryDelay, func() { p.follower.probeLostRounds(p.discardDrafts) })
 	p.context.Every(exchangePeriod, p.sendUnwritten)
 }
 
@@ -183,6 +185,14 @@ func (p *Publisher) isReady() bool { return p.producer != nil && p.follower.isCu
 
 func (p *Publisher) advanceProducer() {
 	if p.producer != nil {
+		p.producer.advance()
+	}
+}
+
+// discardDrafts keeps a draft with data from taking submissions that no current retry table has matched.
+func (p *Publisher) discardDrafts() {
+	if p.producer != nil {
+		p.producer.discardDrafts(0)
 		p.producer.advance()
 	}
 }

@@ -115,6 +115,10 @@ func (q *queue) listSubmissions() (all []*submission) {
 	return all
 }
 
+func (q *queue) hasSignedBytes() bool {
+	return slices.ContainsFunc(q.listSubmissions(), func(queued *submission) bool { return queued.signedBytes > 0 })
+}
+
 func (q *queue) appendSubmission(added *submission) {
 	owner := q.findNamespace(added.Namespace)
 	if owner == nil {

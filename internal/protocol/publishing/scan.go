@@ -74,7 +74,7 @@ type chainScan struct {
 	lostRound round.Number
 	// lostHeader is zero, or the round at whose unreadable header the scan ended.
 	lostHeader round.ID
-	// timedOutRounds are those that were given up because of LossTimeout.
+	// timedOutRounds are those that were given up because of LossTimeout, perhaps by an earlier process.
 	timedOutRounds []lostRound
 	// lastFailure is the error of the latest failed attempt.
 	lastFailure error
@@ -270,14 +270,14 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 		s.failingSince[number] = s.commitTime
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
+	failed.hasOnlyRecord = header != nil && s.stored.hasOnlyRecord(header)
 	switch s.lastFailure = err; {
 	case s.isCanceled:
 	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):
 		s.lostRound = max(s.lostRound, number)
 	case header != nil && s.stored.hasKeys(header) && (s.stored.hasTokens(header) || s.hasTimedOut):
 		s.skipRound(number, err)
-	case s.hasTimedOut:
-		failed.hasOnlyRecord = header != nil && s.stored.hasOnlyRecord(header)
+	case s.hasTimedOut, failed.hasOnlyRecord && s.stored.hasTokens(header): // The table may have been stored after an earlier timeout.
 		s.timedOutRounds = append(s.timedOutRounds, failed)
 		s.skipRound(number, err)
 	default:
