@@ -10,6 +10,22 @@ Longer waits and repeating the reads one at a time were tried first. They still 
 
 **Cost.** At about 0.2 Mbit/s or less, a list can congest its own link and fail, also at a round that is really lost. `--from-round` passes that round. An audit on such a link can fail likewise if a header at the start of the window is missing.
 
-**What remains.** A client still takes a round for lost if its only custodians are a few slow nodes among many fast ones, or if they do not answer at all during the read.
-
 **Tests.** `TestSlowNodesBesideStaleOnesLoseNoHeaderOfAList` and `TestCongestedLinkLosesNoIndexOfAList` fail without the fix. `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` covers the limits of the check.
+
+## A few slow custodians
+
+That check missed a round whose only custodians were a few slow nodes among many fast ones. Reads prefer fast nodes, and wait 2 s for a further header and 4 s for a certificate. A client that is short of CPU time gives up on healthy sources in the same way.
+
+**Fix.** A failed read now only starts a poll (`pollNodes`), which gives each member the whole timeout.
+
+- The poll requests missing headers and certificates themselves, so the list continues if any node has them.
+- For unread indexes it requests inventories, once for a batch of 128 rounds and after that batch's reads have ended. If the claimed columns suffice, the list ends with `ErrSlowNodes`.
+- A member that does not answer is up if it sends any other message, or signs a checkpoint that is newer than the poll. It then counts with the columns that it advertises. One ordinary member with a hung disk therefore blocks few skips.
+
+The first version asked each node once. `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` then failed, because its slow node did not answer in time after the failed read's requests. A node that sends anything is now asked up to three times.
+
+**Cost.** Each poll dials every member, 32 at a time, and a dead one takes 8 s. With 3,000 dead members that computes to 13 minutes for a lost page of headers or a batch of indexes. A member that claims columns falsely can end a list at a lost round; `--from-round` passes it.
+
+**What remains.** A custodian that sends the client nothing for the timeout, and is in no new checkpoint that reaches it, counts as down. The client receives the same messages as if that node were dead. Any rule that waits for it also refuses to skip the rounds of dead custodians, which is the purpose of `--skip-lost`, so no fix is possible. The message says "lost, or its custodians are down".
+
+**Tests.** Those in `poll_test.go` fail without the poll. `TestListNamesNoLossWhileACustodianIsSilent` shows the remainder. The first two tests above now also require the list's error.

@@ -179,6 +179,8 @@ func (l *Lister) selectCertified(ctx context.Context, number round.Number, varia
 			if _, err := l.Source.ReadCertificate(ctx, header); err == nil {
 				certified = header
 				return nil
+			} else if errors.Is(err, reader.ErrSlowNodes) {
+				failure = err
 			}
 		}
 		return failure

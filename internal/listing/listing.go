@@ -26,6 +26,11 @@ const (
 
 var errMalformedIndex = fmt.Errorf("%w: the publisher signed a malformed index", reader.ErrUnavailable)
 
+// absentIndexError wraps the reader.ErrAbsent of the read of an index.
+type absentIndexError struct{ error }
+
+func (e absentIndexError) Unwrap() error { return e.error }
+
 // LostRoundError reports a round that counts, and whose header or index no reachable node
 // supplied, or whose index is malformed.
 type LostRoundError struct {
@@ -134,6 +139,7 @@ func (l *Lister) listSegments(ctx context.Context) error {
 			if err := l.readIndexes(ctx, batch); err != nil {
 				return err
 			}
+			l.confirmLostIndexes(ctx, batch)
 			for _, counted := range batch {
 				if err := l.emitRound(counted); err != nil {
 					return err
@@ -160,6 +166,29 @@ func (l *Lister) readIndexes(ctx context.Context, rounds []countedRound) error {
 	})
 }
 
+// confirmLostIndexes replaces each absentIndexError of rounds by an error that ends the list,
+// unless the members' inventories confirm the loss. A read also fails if its sources are only slow.
+func (l *Lister) confirmLostIndexes(ctx context.Context, rounds []countedRound) {
+	var suspects []*countedRound
+	var numbers []round.Number
+	for index := range rounds {
+		if counted := &rounds[index]; errors.As(counted.err, new(absentIndexError)) {
+			suspects, numbers = append(suspects, counted), append(numbers, counted.Number)
+		}
+	}
+	if len(suspects) == 0 {
+		return
+	}
+	claimed, err := l.Source.PollColumns(ctx, numbers)
+	for index, counted := range suspects {
+		if err != nil {
+			counted.err = err
+		} else if columns := claimed[index]; columns.Len() >= round.DataColumnCount || counted.header.GetIndexExtent().GetColumns().Subtract(columns).IsEmpty() {
+			counted.err = fmt.Errorf("%w: the index of round %d is unread, and members claim %d of its round's columns", reader.ErrSlowNodes, counted.Number, columns.Len())
+		}
+	}
+}
+
 func (l *Lister) readReferences(ctx context.Context, header *round.Header) (references []round.Reference, _ error) {
 	if header.IndexBytes == 0 {
 		return nil, nil
@@ -169,7 +198,9 @@ func (l *Lister) readReferences(ctx context.Context, header *round.Header) (refe
 		index, err = l.Source.ReadPayload(ctx, header, header.GetIndexExtent())
 		return err
 	})
-	if err != nil {
+	if errors.Is(err, reader.ErrAbsent) {
+		return nil, absentIndexError{err}
+	} else if err != nil {
 		return nil, err
 	}
 	entries, err := header.DecodeIndex(index)

@@ -158,6 +158,10 @@ func (n *network) ReadCertificate(_ context.Context, header *round.Header) (*cer
 	return &certificate.Certificate{Header: header}, nil
 }
 
+func (*network) PollColumns(_ context.Context, numbers []round.Number) ([]round.ColumnSet, error) {
+	return make([]round.ColumnSet, len(numbers)), nil
+}
+
 func (*network) RunConcurrently(ctx context.Context, count, _ int, run func(context.Context, int) error) (err error) {
 	for index := 0; index < count && err == nil; index++ {
 		err = run(ctx, index)

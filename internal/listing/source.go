@@ -18,6 +18,7 @@ type Source interface {
 	SearchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error)
 	ReadCertificate(context.Context, *round.Header) (*certificate.Certificate, error)
 	ReadPayload(context.Context, *round.Header, round.Extent) ([]byte, error)
+	PollColumns(ctx context.Context, numbers []round.Number) ([]round.ColumnSet, error)
 	RunConcurrently(ctx context.Context, count, workerCount int, run func(ctx context.Context, index int) error) error
 	ReadWindow(ctx context.Context, last round.Number) (round.Window, error)
 	FindWindowStart(context.Context, checkpoint.Contents, round.Window) (round.Number, error)
@@ -27,6 +28,24 @@ type Source interface {
 
 // ReaderSource is the Source of a network.
 type ReaderSource struct{ *reader.Reader }
+
+// SearchHeaders implements Source. A list takes its failure for a loss, so it asks every member first.
+func (s ReaderSource) SearchHeaders(ctx context.Context, first round.Number, count int, isMatch func(*round.Header) bool) ([]*round.Header, error) {
+	headers, err := s.Reader.SearchHeaders(ctx, first, count, isMatch)
+	if err != nil {
+		return s.PollHeaders(ctx, first, count, isMatch, err)
+	}
+	return headers, nil
+}
+
+// ReadCertificate implements Source. Like SearchHeaders, it polls the nodes before it fails.
+func (s ReaderSource) ReadCertificate(ctx context.Context, header *round.Header) (*certificate.Certificate, error) {
+	found, err := s.Reader.ReadCertificate(ctx, header)
+	if err != nil {
+		return s.PollCertificate(ctx, header, err)
+	}
+	return found, nil
+}
 
 // GetOldestRound implements Source.
 func (s ReaderSource) GetOldestRound(newest round.Number) round.Number {

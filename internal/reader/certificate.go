@@ -68,6 +68,8 @@ func (r *Reader) askForCertificate(ctx context.Context, id round.ID) (*certifica
 	var result atomic.Pointer[certificate.Certificate]
 	var emptyCount atomic.Int64
 	r.runHedged(ctx, len(sources), func(index int) bool {
+		ctx, cancel := r.withTimeoutCause(ctx, certificateTimeout, context.DeadlineExceeded)
+		defer cancel()
 		found, err := r.readCertificateFrom(ctx, sources[index], id)
 		if err == nil {
 			result.Store(found)
@@ -95,6 +97,8 @@ func (r *Reader) findEvidence(ctx context.Context, sources []*membership.Record,
 	defer cancel()
 	var isFound atomic.Bool
 	r.runHedged(ctx, len(sources), func(index int) bool {
+		ctx, cancel := r.withTimeoutCause(ctx, certificateTimeout, context.DeadlineExceeded)
+		defer cancel()
 		reply, _ := r.requestCertificate(ctx, sources[index], id) // A failure counts as an empty reply.
 		if check(reply, id) {
 			isFound.Store(true)
@@ -129,8 +133,6 @@ func (r *Reader) readCertificateFrom(ctx context.Context, source *membership.Rec
 func (r *Reader) requestCertificate(
 	ctx context.Context, source *membership.Record, id round.ID,
 ) (*wire.CertificateReply, error) {
-	ctx, cancel := r.withTimeoutCause(ctx, certificateTimeout, context.DeadlineExceeded)
-	defer cancel()
 	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
 		return &wire.CertificateRequest{RequestId: requestID, Round: id.Number, HeaderHash: id.Hash[:]}
 	})

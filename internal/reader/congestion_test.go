@@ -12,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/listing"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -67,25 +68,37 @@ func listBehindBottleneck(t *testing.T, bytesPerSecond int, replyDelays ...time.
 		for index, delay := range replyDelays {
 			n.Mocks[index].ReplyDelay.Store(int64(delay))
 		}
-		lister := n.newLister(listing.ReaderSource{Reader: n.openReader(nodeCount)}, new([]round.Number))
+		var listed []round.Number
+		lister := n.newLister(listing.ReaderSource{Reader: n.openReader(nodeCount)}, &listed)
 		lister.OnLost = func(lost *listing.LostRoundError) {
 			t.Log(lost)
 			lostRounds = append(lostRounds, lost.Round)
 		}
-		err = lister.ListRounds(t.Context())
+		if err = lister.ListRounds(t.Context()); err == nil {
+			require.Len(t, listed, 40-len(lostRounds))
+		}
 	})
 	return lostRounds, err
 }
 
-func TestSlowNodesBesideStaleOnesLoseNoHeaderOfAList(t *testing.T) {
-	lostRounds, _ := listBehindBottleneck(t, 100_000_000, slices.Repeat([]time.Duration{2500 * time.Millisecond}, 7)...)
+// requireCongestionError requires a list that has named no intact round as lost, and has ended with a retryable error.
+func requireCongestionError(t *testing.T, lostRounds []round.Number, err error) {
+	t.Helper()
 	require.Subset(t, []round.Number{30}, lostRounds)
+	require.ErrorIs(t, err, reader.ErrUnavailable)
+	require.NotErrorIs(t, err, reader.ErrAbsent)
+	require.Regexp(t, "too congested|did not supply it in time", err.Error())
+}
+
+func TestSlowNodesBesideStaleOnesLoseNoHeaderOfAList(t *testing.T) {
+	lostRounds, err := listBehindBottleneck(t, 100_000_000, slices.Repeat([]time.Duration{2500 * time.Millisecond}, 7)...)
+	requireCongestionError(t, lostRounds, err)
 }
 
 func TestCongestedLinkLosesNoIndexOfAList(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	lostRounds, _ := listBehindBottleneck(t, 6000)
-	require.Subset(t, []round.Number{30}, lostRounds)
+	lostRounds, err := listBehindBottleneck(t, 6000)
+	requireCongestionError(t, lostRounds, err)
 }
 
 func TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes(t *testing.T) {

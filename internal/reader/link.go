@@ -143,7 +143,7 @@ func (r *Reader) readThroughOutages(ctx context.Context, read func() error) erro
 		failure = read()
 		return !errors.Is(failure, ErrUnavailable)
 	})
-	if err == nil && errors.Is(failure, ErrUnavailable) {
+	if err == nil && errors.Is(failure, ErrUnavailable) && !errors.Is(failure, ErrSlowNodes) && !errors.Is(failure, errLinkDown) {
 		if r.client != nil && r.client.congestion.isCongestedSince(startedAt) {
 			return fmt.Errorf("%w; %w", failure, errCongested)
 		}

@@ -32,7 +32,7 @@ func (a *auditRun) hasMissedMembers(
 	}
 	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
 	// A certificate shows no seal, but a commit does.
-	signers := a.listNewSigners(ctx, round.SelectNewest(answers.headers))
+	signers := a.listNewSigners(ctx, a.newestRound, round.SelectNewest(answers.headers))
 	if (isSealingLost || isCommittingLost) && len(signers) > 0 || isSealingLost && a.isNewestProven(ctx, answers, a.newestRound+1, a.hasSeal) {
 		return true
 	}
@@ -50,13 +50,13 @@ func (a *auditRun) hasMissedMembers(
 	return isElectingLost && !isLost(coverage.RiskElecting)
 }
 
-// listNewSigners returns the voters that have committed a round after newestRound. newest may be nil.
-func (a *auditRun) listNewSigners(ctx context.Context, newest *round.Header) (signers []identity.NodeID) {
-	if newest == nil || newest.Number <= a.newestRound {
+// listNewSigners returns the voters that have committed a round after knownRound. newest may be nil.
+func (r *Reader) listNewSigners(ctx context.Context, knownRound round.Number, newest *round.Header) (signers []identity.NodeID) {
+	if newest == nil || newest.Number <= knownRound {
 		return nil
 	}
-	_, _ = a.readCheckpointAt(ctx, newest) // A failure leaves the earlier proof.
-	if proof := a.getProof(); proof != nil && proof.Checkpoint.Round.Number > a.newestRound {
+	_, _ = r.readCheckpointAt(ctx, newest) // A failure leaves the earlier proof.
+	if proof := r.getProof(); proof != nil && proof.Checkpoint.Round.Number > knownRound {
 		for _, vote := range proof.Votes {
 			signers = append(signers, vote.GetSigner())
 		}

@@ -61,6 +61,9 @@ func (r *Reader) checkRetained(ctx context.Context, window round.Window, number 
 	}
 	return r.ConfirmAbsence(ctx, func() error {
 		variants, err := r.ReadHeaders(ctx, number, 1)
+		if err != nil {
+			variants, err = r.PollHeaders(ctx, number, 1, func(*round.Header) bool { return true }, err)
+		}
 		if err == nil && !slices.ContainsFunc(variants, func(header *round.Header) bool { return !window.HasExpired(number, header.ReleasedAt) }) {
 			return ErrExpired
 		}

@@ -46,6 +46,10 @@ const (
 	FaultNoRegistry
 	// FaultEndlessRecords answers a request for records with an empty page every few seconds.
 	FaultEndlessRecords
+	// FaultNoColumns answers no request for columns.
+	FaultNoColumns
+	// FaultNewestHeaderOnly answers no request for headers but that for the newest.
+	FaultNewestHeaderOnly
 )
 
 // Node is one mock node.
@@ -57,6 +61,8 @@ type Node struct {
 	IsCovering atomic.Bool
 	// ReplyDelay is the time.Duration that the node waits before it handles a message.
 	ReplyDelay atomic.Int64
+	// ReplyLatency is ReplyDelay that does not delay the following messages further.
+	ReplyLatency atomic.Int64
 	// Certificates maps a header hash to the encoded certificate that the node has.
 	Certificates sync.Map
 	// Proof is the proof that the node has, or nil.
@@ -103,7 +109,11 @@ func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 				if _, isPadding := event.Message.(*wire.Padding); isMessage && !isPadding && !node.hasFault(FaultSilent) {
 					select {
 					case <-time.After(time.Duration(node.ReplyDelay.Load())):
-						node.handleMessage(event.Peer, event.Message)
+						if latency := time.Duration(node.ReplyLatency.Load()); latency > 0 {
+							time.AfterFunc(latency, func() { node.handleMessage(event.Peer, event.Message) })
+						} else {
+							node.handleMessage(event.Peer, event.Message)
+						}
 					case <-stopping:
 					}
 				}
@@ -141,6 +151,9 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 		replies = append(replies, page)
 	case *wire.HeadersRequest:
+		if n.hasFault(FaultNewestHeaderOnly) && request.FirstRound > 0 {
+			break
+		}
 		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: 1 + n.network.newest.Number - min(n.network.newest.Number, n.network.File.RetentionRounds)}
 		first := cmp.Or(request.FirstRound, n.getNewestRound())
 		for _, stored := range n.listRounds(first, request.RoundCount) {
@@ -169,6 +182,9 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 		replies = append(replies, reply)
 	case *wire.ColumnsRequest:
+		if n.hasFault(FaultNoColumns) {
+			break
+		}
 		for column := range round.DecodeColumnSet(request.Columns).All() {
 			status := n.sendColumn(peer, request, column)
 			replies = append(replies, &wire.ColumnResult{RequestId: request.RequestId, Round: request.FirstRound, Column: uint32(column), Status: status})
