@@ -15,3 +15,6 @@ Renewal must not become a hang:
 **Cost.** A slow link carries parts of the directory several times. `verify` waits for a directory that it used to give up on.
 
 **Tests.** `TestDirectoryDownloadThatProgressesOutlastsTheTimeout`, `TestCertificateIsReadBehindALargeDirectoryOnASlowLink` and `TestVisitOfABootstrapNodeLastsWhilePagesArrive` fail without the fix. `TestSourceThatNeverFinishesDoesNotBlockTheDirectory` and `TestDirectoryDownloadEndsIfEverySourceFailsAfterAReply` cover the bounds.
+
+**A third source.** A model's review found that two sources which never finish blocked the download, because the second was not hedged. It now is, after twice the delay, and so on. `TestTwoSourcesThatNeverFinishDoNotBlockTheDirectory` fails without that.
+The mock of such a source had sent invalid pages, which ended its download at once, so the test with one source had never reached the hedge. Its pages are now valid.

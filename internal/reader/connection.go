@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -58,8 +59,9 @@ func (c *connection) Receive(context.Context) (message wire.Message, err error) 
 }
 
 // hedgeDownload returns nil once a call of download succeeds, or else the error of that with first. If that
-// call outlasts the timeout, the other peers are tried beside it, because its peer may be slow on purpose.
-func (r *Reader) hedgeDownload(ctx context.Context, first *connection, download func(context.Context, *connection) error) (err error) {
+// call outlasts delay, the other peers are tried beside it, because its peer may be slow on purpose. The
+// delay doubles with each concurrent call, since they may share a slow link.
+func (r *Reader) hedgeDownload(ctx context.Context, first *connection, delay time.Duration, download func(context.Context, *connection) error) (err error) {
 	others := first.peers
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -73,10 +75,10 @@ func (r *Reader) hedgeDownload(ctx context.Context, first *connection, download 
 		}
 	}
 	runOthers := func() {
-		for r.Sleep(firstContext, r.timeout) == nil {
+		for r.Sleep(firstContext, delay) == nil {
 			if sender := first.getSender(); sender != (identity.NodeID{}) {
 				other := &connection{reader: r, peers: removeNode(others, sender), onProgress: first.onProgress}
-				if hasOtherSucceeded = download(ctx, other) == nil; hasOtherSucceeded {
+				if hasOtherSucceeded = r.hedgeDownload(ctx, other, 2*delay, download) == nil; hasOtherSucceeded {
 					cancel()
 					return
 				}

@@ -192,7 +192,7 @@ func (r *Reader) downloadSnapshots(previous []identity.NodeID, progress *progres
 		return errInconclusive
 	}
 	err = r.downloadFromAny(ctx, previous, progress, func(ctx context.Context, source *connection) error {
-		if err := r.hedgeDownload(ctx, source, addSnapshot); !errors.Is(err, errNoReply) || len(snapshots) == 0 {
+		if err := r.hedgeDownload(ctx, source, r.timeout, addSnapshot); !errors.Is(err, errNoReply) || len(snapshots) == 0 {
 			return err
 		}
 		return nil

@@ -78,6 +78,20 @@ func TestSourceThatNeverFinishesDoesNotBlockTheDirectory(t *testing.T) {
 	})
 }
 
+func TestTwoSourcesThatNeverFinishDoNotBlockTheDirectory(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		n.Mocks[0].SetFault(readertest.FaultEndlessRecords)
+		n.Mocks[1].SetFault(readertest.FaultEndlessRecords)
+		n.Mocks[2].SetFault(readertest.FaultSilent) // The other two are thus the first sources.
+		time.AfterFunc(3*reader.DefaultTimeout/2, func() { n.Mocks[2].SetFault(readertest.FaultNone) })
+		ctx, cancel := context.WithTimeout(t.Context(), 4*reader.DefaultTimeout)
+		defer cancel()
+		directory, err := n.openReader(3).GetDirectory(ctx)
+		require.NoError(t, err)
+		require.Len(t, directory.ListRecords(), 3)
+	})
+}
+
 func TestDirectoryDownloadEndsIfEverySourceFailsAfterAReply(t *testing.T) {
 	runInVirtualTime(t, 2, func(t *testing.T, n *virtualNetwork) {
 		n.Records = nil

@@ -44,7 +44,7 @@ const (
 	FaultAllPruned
 	// FaultNoRegistry answers no request for the registry, so that the download of the directory times out.
 	FaultNoRegistry
-	// FaultEndlessRecords answers a request for records with an empty page every few seconds.
+	// FaultEndlessRecords answers a request for records with a page of one record every few seconds.
 	FaultEndlessRecords
 	// FaultNoColumns answers no request for columns.
 	FaultNoColumns
@@ -139,7 +139,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request))
 	case *wire.RecordsRequest:
 		if n.hasFault(FaultEndlessRecords) {
-			replies = append(replies, &wire.RecordsPage{RequestId: request.RequestId})
+			replies = append(replies, &wire.RecordsPage{RequestId: request.RequestId, Records: [][]byte{n.Record.Encode()}})
 			time.AfterFunc(5*time.Second, func() { n.handleMessage(peer, message) })
 			break
 		}
