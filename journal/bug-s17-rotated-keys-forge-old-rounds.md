@@ -10,7 +10,7 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 
 **Cost.** After both keys are replaced, a verifier that has the updates refuses a genuine document whose committee had no retained round at the rotation. Nothing that the network still stores tells it from a forgery. The update grows by 69 bytes for each committee.
 
-**Limits.** Without `--base-round`, a thief's committee that appeared in the chain before the rotation is listed too. A rotation by an earlier release has no list, until the next rotation supplies one.
+**Limits.** A rotation by an earlier release has no list, until the next rotation supplies one.
 
 **Review.** A second model found that `--base-round` did not limit the list. So after the documented procedure for misused keys, the thief's committee counted as genuine, and could forge any old round. The list now leaves out the acting committee, and headers with a later number or term than the chosen base.
 
@@ -25,7 +25,10 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 
 The file lacks what an earlier release or another directory has signed. For one retention window after the upgrade, an operator may therefore have to choose without evidence, and keeping is the earlier behavior.
 
-**Left to try.** Without `--base-round`, the acting committee and those of the newest round's ancestors count as proven, even if a thief signed them. Checking them against the file too would make most rotations in the first retention window after an upgrade refuse, and `revoke` would then invalidate genuine certificates. That is not built.
+**Acting and ancestor committees.** Without `--base-round`, the acting committee and those of the newest round's ancestors still counted as proven, even if a thief had signed them. They now need the file too, unless they are the committee or the first committee of the operator's registry. `TestRotationWithoutABaseListsNoCommitteeOfAThief` failed before.
+The cost is one refusal for an operator who changed the committee twice with an earlier release or from another directory, until the rounds of the replaced committee have expired.
+
+**What remains.** A thief's committee is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either. The command has no further evidence, so no fix is possible.
 
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

@@ -31,23 +31,20 @@ const (
 // a round before the update arrives, to whether they are proven to be genuine. If chosenBase is not zero, the
 // rounds after it and the acting committee may be a thief's, and are left out. A thief can also
 // sign a variant of any old round, so a header needs ancestry wherever the chain can be read.
+// Without chosenBase, the chain itself may be a thief's, and proves no committee.
 func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID) (map[round.Hash]bool, error) {
 	isGenuine := map[round.Hash]bool{}
-	committees := []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()}
 	var base, descendant *round.Header
 	if chosenBase.Number == 0 {
-		committees, descendant = append(committees, s.acting), s.findUndisputedHeader(ctx)
+		if descendant = s.findUndisputedHeader(ctx); s.acting != nil {
+			isGenuine[s.acting.Hash] = false
+		}
 	} else {
 		var err error
 		if base, err = s.readChosenHeader(ctx, chosenBase); err != nil {
 			return nil, err
 		}
 		descendant = base
-	}
-	for _, committee := range committees {
-		if committee != nil {
-			isGenuine[committee.Hash] = true
-		}
 	}
 	unproven := [][2]round.Number{{1, s.getNewestRound()}}
 	if descendant != nil {
@@ -57,6 +54,14 @@ func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID) (m
 		}
 		if base == nil {
 			unproven = append(unproven, [2]round.Number{descendant.Number, s.getNewestRound()})
+			for hash := range isGenuine {
+				isGenuine[hash] = false
+			}
+		}
+	}
+	for _, committee := range []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()} {
+		if committee != nil {
+			isGenuine[committee.Hash] = true
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)

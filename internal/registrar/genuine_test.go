@@ -25,13 +25,18 @@ func newTestUpdater(t *testing.T, base round.ID, unprovenCommittees string) *upd
 	}
 }
 
-// selectProvenCommittees returns the selection of KeepCommittees, and requires the same from the default mode.
-func selectProvenCommittees(t *testing.T, base round.ID, members *memberScan) []round.Hash {
+// selectProvenCommittees returns the selection of KeepCommittees, and requires the same from the default mode
+// in a directory that has recorded signed.
+func selectProvenCommittees(t *testing.T, base round.ID, members *memberScan, signed ...round.Hash) []round.Hash {
 	t.Helper()
 	kept, err := newTestUpdater(t, base, KeepCommittees).selectGenuineCommittees(t.Context(), members)
 	require.NoError(t, err)
-	proven, err := newTestUpdater(t, base, "").selectGenuineCommittees(t.Context(), members)
-	require.NoError(t, err, "the default mode refuses although the chain proves every committee")
+	u := newTestUpdater(t, base, "")
+	for _, hash := range signed {
+		require.NoError(t, u.recordSignedCommittee(&membership.Committee{Hash: hash}))
+	}
+	proven, err := u.selectGenuineCommittees(t.Context(), members)
+	require.NoError(t, err, "the default mode refuses although the base or the directory proves every committee")
 	require.Equal(t, kept, proven)
 	return kept
 }
@@ -51,13 +56,16 @@ func TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee(t *testing.T) {
 		return formed.Encode()
 	}
 	var genuine [][]byte
+	var signed []round.Hash
 	for index, roundCount := range []int{7, 1, 20, 3} {
 		committee := signCommittee(uint64(2 + index))
+		signed = append(signed, committee.Hash)
 		for range roundCount {
 			genuine = append(genuine, certifyHeader(n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: committee.Version, Committee: committee.Hash}), committee))
 		}
 	}
-	committees := selectProvenCommittees(t, round.ID{}, scanMocks(t, n))
+	committees := selectProvenCommittees(t, round.ID{}, scanMocks(t, n), signed...)
+	require.Equal(t, committees, selectProvenCommittees(t, n.GetNewestRound(), scanMocks(t, n)))
 	rotated, err := n.File.SignUpdate(n.RegistryKey, network.Change{
 		PublisherKey: identity.GetPublicKey(voter.PrivateKey), RegistryKey: identity.GetPublicKey(n.Nodes[1].PrivateKey),
 		HasBase: true, BaseHeader: n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: 9}).Encode(), GenuineCommittees: committees,
@@ -89,14 +97,35 @@ func TestChosenBaseLeavesOutTheCommitteeOfAThief(t *testing.T) {
 	require.NotContains(t, committees, stolen)
 }
 
+// One committee of the thief is that of an ancestor, and another is acting.
+func TestRotationWithoutABaseListsNoCommitteeOfAThief(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	signed, ancestor, acting := round.Hash{1}, round.Hash{2}, round.Hash{3}
+	for index, committee := range []round.Hash{n.GetFirstTerm().Committee, ancestor, signed} {
+		n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: uint64(1 + index), Committee: committee})
+	}
+	s := scanMocks(t, n)
+	s.acting = &membership.Committee{Hash: acting}
+	u := newTestUpdater(t, round.ID{}, "")
+	require.NoError(t, u.recordSignedCommittee(&membership.Committee{Hash: signed}))
+	_, err := u.selectGenuineCommittees(t.Context(), s)
+	require.ErrorContains(t, err, ancestor.String())
+	require.ErrorContains(t, err, acting.String())
+
+	u.UnprovenCommittees = RevokeCommittees
+	committees, err := u.selectGenuineCommittees(t.Context(), s)
+	require.NoError(t, err)
+	require.ElementsMatch(t, []round.Hash{n.GetFirstTerm().Committee, signed}, committees)
+}
+
 // The thief has signed another header for round 1, with a low term and a committee of his own.
 func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
 	term, stolen := round.Term{Counter: 2, Committee: round.Hash{1}}, round.Hash{2}
 	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
 	base := n.ReleaseInTerm(n.ReleaseInTerm(round.ID{}, term).ID, term)
-	for _, chosenBase := range []round.ID{base.ID, {}} {
-		committees := selectProvenCommittees(t, chosenBase, scanMocks(t, n))
+	for chosenBase, signed := range map[round.ID][]round.Hash{base.ID: nil, {}: {term.Committee}} {
+		committees := selectProvenCommittees(t, chosenBase, scanMocks(t, n), signed...)
 		require.NotContains(t, committees, stolen)
 	}
 }

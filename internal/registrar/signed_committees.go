@@ -41,7 +41,7 @@ func (r *Registrar) recordSignedCommittee(committee *membership.Committee) error
 	return vfs.WriteFile(vfs.OS, r.Network.GetSiblingPath(signedCommitteesFileName), []byte(text))
 }
 
-// selectGenuineCommittees returns network.Change.GenuineCommittees. A committee that neither the chain nor this
+// selectGenuineCommittees returns network.Change.GenuineCommittees. A committee that neither the chosen base nor this
 // directory proves may be a thief's, or that of acknowledged rounds, so the operator must decide.
 func (u *updater) selectGenuineCommittees(ctx context.Context, members *memberScan) ([]round.Hash, error) {
 	signed, err := u.readSignedCommittees()
@@ -62,7 +62,7 @@ func (u *updater) selectGenuineCommittees(ctx context.Context, members *memberSc
 		}
 	}
 	if len(unproven) > 0 && u.UnprovenCommittees != RevokeCommittees {
-		return nil, fmt.Errorf("headers without a proven descendant name the committees %s, which %s lacks; "+
+		return nil, fmt.Errorf("the network names the committees %s, which %s lacks and no --base-round proves; "+
 			"add --unproven-committees=%s if you may have signed them with an earlier release or from another directory, "+
 			"and otherwise --unproven-committees=%s, which invalidates their certificates for good once both keys are rotated",
 			unproven, signedCommitteesFileName, KeepCommittees, RevokeCommittees)
