@@ -58,6 +58,12 @@ func (m *linkMonitor) getTimes() (receivedAt, outageEndedAt time.Time) {
 	return m.receivedAt, m.outageEndedAt
 }
 
+// hasReceived reports whether any node has ever answered, and so has accepted this client's network file and version.
+func (m *linkMonitor) hasReceived() bool {
+	receivedAt, _ := m.getTimes()
+	return !receivedAt.IsZero()
+}
+
 // probeLink waits for the reply of any node, unless one has just arrived.
 func (r *Reader) probeLink(ctx context.Context) error {
 	if receivedAt, _ := r.link.getTimes(); r.scheduler.getTime().Sub(receivedAt) < minOutage/4 {

@@ -82,7 +82,7 @@ func (r *Reader) tryPeers(ctx context.Context, listPeers func() []*membership.Re
 			remaining, lastError, err = removeNode(remaining, sender), fmt.Errorf("node %.10s: %w", sender, err), nil
 		case len(r.listKnownNodes()) == 0:
 			err = fmt.Errorf("%w: the network file lists no bootstrap node", ErrUnavailable)
-		case r.client != nil && r.GetTransportStatus().ConnectionCount == 0 && r.GetTransportStatus().GetRefusal() != nil:
+		case r.client != nil && !r.link.hasReceived() && r.GetTransportStatus().ConnectionCount == 0 && r.GetTransportStatus().GetRefusal() != nil:
 			err = fmt.Errorf("%w: %w", ErrUnavailable, r.GetTransportStatus().GetRefusal())
 		default:
 			failureCount++
