@@ -26,9 +26,13 @@ The alternative was to accept such rounds only by ancestry from listed headers. 
 The file lacks what an earlier release or another directory has signed. For one retention window after the upgrade, an operator may therefore have to choose without evidence, and keeping is the earlier behavior.
 
 **Acting and ancestor committees.** Without `--base-round`, the acting committee and those of the newest round's ancestors still counted as proven, even if a thief had signed them. They now need the file too, unless they are the committee or the first committee of the operator's registry. `TestRotationWithoutABaseListsNoCommitteeOfAThief` failed before.
-The cost is one refusal for an operator who changed the committee twice with an earlier release or from another directory, until the rounds of the replaced committee have expired.
 
-**What remains.** A thief's committee is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either. The command has no further evidence, so no fix is possible.
+That rule alone broke three tests on real processes. Two refused an honest rotation, because the file lacks the committee with which a network is provisioned. In `TestBothKeysRotateWhileTheNetworkHasAThiefsRegistry`, the thief had only added one member, and `revoke` would have invalidated the honest certificates of acknowledged data.
+So an acting or ancestor committee also counts if each of its quorums needs at least two, and over a quarter, of the voters of the operator's registry (`TestUnrecordedCommitteeCountsOnlyIfItsQuorumsNeedTheRegistrysVoters`). A third would refuse once a registry has doubled, as in `TestRegistryKeyRotationKeepsTheActingCommittee`.
+
+The cost is a refusal if a committee that the file lacks has retained rounds, and has few voters in common with the registry's or no certificate for its last eight rounds.
+
+**What remains.** A thief who also controls over a quarter of the registry's voters can get a committee listed in which they form a quorum; `--base-round` excludes it. Any other committee that a thief controls is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either. The command has no further evidence, so no fix is possible.
 
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -40,14 +41,26 @@ func (s *memberScan) findUndisputedHeader(ctx context.Context) *round.Header {
 	return nil
 }
 
-// addAncestorCommittees adds the committees of header and its retained ancestors to isGenuine. It returns
+// committeeHeaders maps the hash of a committee to the first maxCommitteeHeaders of its headers that were added.
+type committeeHeaders map[round.Hash][]*round.Header
+
+// maxCommitteeHeaders allows for a committee whose last rounds have no certificate.
+const maxCommitteeHeaders = 8
+
+func (c committeeHeaders) addHeader(header *round.Header) {
+	if hash := header.Term.Committee; len(c[hash]) < maxCommitteeHeaders {
+		c[hash] = append(c[hash], header)
+	}
+}
+
+// addAncestorCommittees adds header and its retained ancestors to ancestors. It returns
 // the round of the first ancestor that it could not read, or 0. It skips to earlier rounds that the same
 // committee has certified, because no thief of the operator's keys can forge the receipts of genuine voters.
-func (s *memberScan) addAncestorCommittees(ctx context.Context, header *round.Header, isGenuine map[round.Hash]bool) (unread round.Number) {
+func (s *memberScan) addAncestorCommittees(ctx context.Context, header *round.Header, ancestors committeeHeaders) (unread round.Number) {
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	oldest := max(1, getMedian(slices.Collect(maps.Values(s.oldestRounds))))
-	isGenuine[header.Term.Committee] = true
+	ancestors.addHeader(header)
 	for step := uint64(ancestorPageRounds); header.Number > 1 && !header.Term.IsZero(); {
 		if step >= ancestorPageRounds && header.Number > oldest+step {
 			if earlier := s.readCertifiedHeader(ctx, header.Number-step, header.Term); earlier != nil {
@@ -72,7 +85,7 @@ func (s *memberScan) addAncestorCommittees(ctx context.Context, header *round.He
 		}
 		for index := slices.IndexFunc(page, isParent); index >= 0; index = slices.IndexFunc(page, isParent) {
 			header, parent = page[index], page[index].GetParentID()
-			isGenuine[header.Term.Committee] = true
+			ancestors.addHeader(header)
 		}
 	}
 	return 0
@@ -88,6 +101,16 @@ func (s *memberScan) readCertifiedHeader(ctx context.Context, number round.Numbe
 			if _, err := s.source.ReadCertificate(ctx, header); err == nil {
 				return header
 			}
+		}
+	}
+	return nil
+}
+
+// readCommittee returns the committee in the certificate of any of headers, or nil.
+func (s *memberScan) readCommittee(ctx context.Context, headers []*round.Header) *membership.Committee {
+	for _, header := range headers {
+		if found, err := s.source.ReadCertificate(ctx, header); err == nil {
+			return found.Committee
 		}
 	}
 	return nil

@@ -31,13 +31,13 @@ const (
 // a round before the update arrives, to whether they are proven to be genuine. If chosenBase is not zero, the
 // rounds after it and the acting committee may be a thief's, and are left out. A thief can also
 // sign a variant of any old round, so a header needs ancestry wherever the chain can be read.
-// Without chosenBase, the chain itself may be a thief's, and proves no committee.
-func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID) (map[round.Hash]bool, error) {
+// Without chosenBase, the chain itself may be a thief's, so its committees must pass isTrusted or needsRegistryVoters.
+func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID, isTrusted func(round.Hash) bool) (map[round.Hash]bool, error) {
 	isGenuine := map[round.Hash]bool{}
 	var base, descendant *round.Header
 	if chosenBase.Number == 0 {
 		if descendant = s.findUndisputedHeader(ctx); s.acting != nil {
-			isGenuine[s.acting.Hash] = false
+			isGenuine[s.acting.Hash] = s.needsRegistryVoters(s.acting)
 		}
 	} else {
 		var err error
@@ -46,22 +46,23 @@ func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID) (m
 		}
 		descendant = base
 	}
+	for _, committee := range []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()} {
+		if committee != nil {
+			isGenuine[committee.Hash] = true
+		}
+	}
 	unproven := [][2]round.Number{{1, s.getNewestRound()}}
 	if descendant != nil {
 		unproven = nil
-		if unread := s.addAncestorCommittees(ctx, descendant, isGenuine); unread > 0 {
+		ancestors := committeeHeaders{}
+		if unread := s.addAncestorCommittees(ctx, descendant, ancestors); unread > 0 {
 			unproven = [][2]round.Number{{1, unread + 1}} // The bisection converges on an end that is readable.
 		}
 		if base == nil {
 			unproven = append(unproven, [2]round.Number{descendant.Number, s.getNewestRound()})
-			for hash := range isGenuine {
-				isGenuine[hash] = false
-			}
 		}
-	}
-	for _, committee := range []*membership.Committee{s.registry.GetCommittee(), s.registry.GetFirstCommittee()} {
-		if committee != nil {
-			isGenuine[committee.Hash] = true
+		for hash, headers := range ancestors {
+			isGenuine[hash] = isGenuine[hash] || base != nil || isTrusted(hash) || s.needsRegistryVoters(s.readCommittee(ctx, headers))
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
@@ -81,6 +82,26 @@ func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID) (m
 		return nil, fmt.Errorf("read the committees of the retained rounds: %w", errors.Join(errs...))
 	}
 	return isGenuine, nil
+}
+
+// needsRegistryVoters reports whether each quorum of committee, which may be nil, has at least two and over a quarter of the
+// registry's voters. Even if a thief has signed it, stolen keys then forge none of its certificates, which may be of acknowledged rounds.
+func (s *memberScan) needsRegistryVoters(committee *membership.Committee) bool {
+	if committee == nil {
+		return false
+	}
+	registered := s.registry.GetCommittee()
+	voters := registered.ListVoters(s.directory)
+	sharedCount, foreignCount := 0, 0
+	for _, seat := range committee.Seats {
+		if slices.Contains(voters, seat) {
+			sharedCount++
+		} else if !registered.HasSeat(seat) {
+			foreignCount++
+		}
+	}
+	neededCount := membership.GetQuorum(sharedCount+foreignCount) - foreignCount
+	return neededCount > 1 && 4*neededCount > len(voters)
 }
 
 // searchCommittees adds the committees of a member's headers of rounds first to last to isGenuine, as unproven. Within a

@@ -3,6 +3,7 @@ package registrar
 import (
 	"io"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -118,6 +119,22 @@ func TestRotationWithoutABaseListsNoCommitteeOfAThief(t *testing.T) {
 	require.ElementsMatch(t, []round.Hash{n.GetFirstTerm().Committee, signed}, committees)
 }
 
+func TestUnrecordedCommitteeCountsOnlyIfItsQuorumsNeedTheRegistrysVoters(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{round.ColumnCount}, 8)...)
+	n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	s, seats := scanMocks(t, n), n.Registry.GetCommittee().Seats
+	foreign := []identity.NodeID{{1}, {2}, {3}, {4}, {5}}
+	for _, test := range []struct {
+		sharedCount, foreignCount int
+		isGenuine                 bool
+	}{{8, 1, true}, {6, 0, true}, {8, 5, false}, {3, 0, false}, {1, 0, false}, {0, 5, false}} {
+		s.acting = &membership.Committee{Hash: round.Hash{1}, Seats: slices.Concat(seats[:test.sharedCount], foreign[:test.foreignCount])}
+		committees, err := newTestUpdater(t, round.ID{}, RevokeCommittees).selectGenuineCommittees(t.Context(), s)
+		require.NoError(t, err)
+		require.Equal(t, test.isGenuine, slices.Contains(committees, s.acting.Hash), "%+v", test)
+	}
+}
+
 // The thief has signed another header for round 1, with a low term and a committee of his own.
 func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
@@ -210,7 +227,7 @@ func TestAncestryEndsAtTheRetentionWindow(t *testing.T) {
 			hideRound(n, newest)
 		}
 	}
-	require.Zero(t, scanMocks(t, n).addAncestorCommittees(t.Context(), newest, map[round.Hash]bool{}))
+	require.Zero(t, scanMocks(t, n).addAncestorCommittees(t.Context(), newest, committeeHeaders{}))
 }
 
 // Each round has its own committee. The ancestry ends at the last missing header, and the bisection covers the rest.

@@ -48,14 +48,17 @@ func (u *updater) selectGenuineCommittees(ctx context.Context, members *memberSc
 	if err != nil {
 		return nil, err
 	}
-	isProven, err := members.findCommittees(ctx, u.Base)
+	isTrusted := func(hash round.Hash) bool {
+		// The rounds of term 0 name no committee.
+		return hash == (round.Hash{}) || slices.Contains(signed, hash.String()) || u.UnprovenCommittees == KeepCommittees
+	}
+	isProven, err := members.findCommittees(ctx, u.Base, isTrusted)
 	if err != nil {
 		return nil, err
 	}
 	var genuine, unproven []round.Hash
 	for hash := range isProven {
-		// The rounds of term 0 name no committee.
-		if isProven[hash] || hash == (round.Hash{}) || slices.Contains(signed, hash.String()) || u.UnprovenCommittees == KeepCommittees {
+		if isProven[hash] || isTrusted(hash) {
 			genuine = append(genuine, hash)
 		} else {
 			unproven = append(unproven, hash)
