@@ -26,7 +26,19 @@ Peers that run 81e0f60 send no flag, so their replies still ended the check.
 
 **Tests.** `TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease` fails without the fix. `TestRecordCheckAmongPeersOfAnEarlierReleaseDoesNotWaitForTheSampleToGrow` covers the delay.
 
-## Open: a wiped majority
+## A wiped or restored majority
 
-A model tester wiped most members while the others were down. One confirmed 56 of its 58 columns, since no reachable disk had its record. Those nodes have the input of a new network.
-Keeping a node provisional until it knows a round may prevent that, but would change the start of every new network. It has not been tried.
+A model tester wiped most members while the others were down. One confirmed 56 of its 58 columns, since no reachable disk had its record.
+
+**Fix.** A first summary now says whether its sender is recovering from a new or copied store. A node that is recovering itself also needs most of a sample without that flag, or the seal of a round from after its start, or replies from its whole largest sample. If nobody knows a round, it needs a record of every registered member instead of those replies, so a new network whose members are all up starts as before.
+The first idea was to wait until the node knows a round. That would have missed restored nodes, which know old rounds.
+
+**Cost.** In a new network with absent members, `advertised_columns` is `null`, `missing_column_count` is 1 and a custody rise waits until the first round is sealed. After a loss of most disks, the same wait lasts until the other members return or a round is sealed. A network that seals rounds delays no check beyond its next seal, or the one after it if the node's clock is ahead.
+
+**Tests.** `TestRiseSurvivesTheLossOfMostDisks` fails without the fix. On real processes, 8 of 11 nodes were wiped, or restored from copies, after a rise from 24 to 48 columns. Without the fix, the member confirmed 24 in both runs. With it, the member showed no set until the others returned, and then 48.
+
+## What remains
+
+If the operator confirms a launch while every node with the record is down, the member confirms the lower count until one returns. The network then seals rounds, and the absent nodes may be gone for good, so promise 1 requires a member that never rose to accept with that count. A member that did rise has the same disk and gets the same messages. `TestRiseSurvivesALaunchWithoutItsRecord` runs both histories, and is expected to fail on the second.
+
+Peers of 81e0f60 send no flag, and a peer from a volume snapshot cannot know that it should. Both count as intact. Otherwise no new member could learn its columns in such a network while one member and the publisher are down.

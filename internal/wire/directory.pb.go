@@ -59,10 +59,12 @@ type DirectorySummary struct {
 	// Set until most of the sender's sample have replied since its start, and it has downloaded their
 	// newer records. The first summary without it carries receiver_record again. Earlier releases omit it.
 	IsDirectoryUnchecked bool `protobuf:"varint,15,opt,name=is_directory_unchecked,json=isDirectoryUnchecked,proto3" json:"is_directory_unchecked,omitempty"`
-	// Set while the sender's record check is unfinished. It asks for a summary once is_directory_unchecked ends.
+	// Set while the sender's record check lacks a majority. It asks for a summary once is_directory_unchecked ends.
 	IsRecordUnconfirmed bool `protobuf:"varint,16,opt,name=is_record_unconfirmed,json=isRecordUnconfirmed,proto3" json:"is_record_unconfirmed,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Set in a first summary if the sender's disk is new or restored, and its record check is unfinished.
+	IsRecovering  bool `protobuf:"varint,17,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DirectorySummary) Reset() {
@@ -203,6 +205,13 @@ func (x *DirectorySummary) GetIsDirectoryUnchecked() bool {
 func (x *DirectorySummary) GetIsRecordUnconfirmed() bool {
 	if x != nil {
 		return x.IsRecordUnconfirmed
+	}
+	return false
+}
+
+func (x *DirectorySummary) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
 	}
 	return false
 }
@@ -621,7 +630,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xbf\x05\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xe4\x05\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -639,7 +648,8 @@ const file_directory_proto_rawDesc = "" +
 	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\x121\n" +
 	"\x12stored_group_count\x18\x0e \x01(\rH\x00R\x10storedGroupCount\x88\x01\x01\x124\n" +
 	"\x16is_directory_unchecked\x18\x0f \x01(\bR\x14isDirectoryUnchecked\x122\n" +
-	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmedB\x15\n" +
+	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmed\x12#\n" +
+	"\ris_recovering\x18\x11 \x01(\bR\fisRecoveringB\x15\n" +
 	"\x13_stored_group_count\"M\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +

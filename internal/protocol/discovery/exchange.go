@@ -69,6 +69,8 @@ type peerState struct {
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
 	hasState bool
+	// wasRecovering is IsRecovering of the peer's first summary.
+	wasRecovering bool
 	// isDirectoryUnchecked and isRecordUnconfirmed are from the peer's last summary.
 	isDirectoryUnchecked, isRecordUnconfirmed bool
 	// hasSentUnchecked is IsDirectoryUnchecked of the last summary to the peer.
@@ -154,6 +156,8 @@ func (e *exchange) handleEvent(event core.Event) {
 	case core.DirectoryChanged:
 		e.dialer.selectNeighbors()
 		e.recordCheck.checkCompletion()
+	case core.RoundSealed:
+		e.recordCheck.observeSeal(event.Header)
 	case RegistryChanged:
 		e.recovery.checkCompletion()
 	case core.MessageReceived:
@@ -209,7 +213,7 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	summary := &wire.DirectorySummary{
 		RegistryHead: e.replica.registry.GetHead().Encode(), Digest: e.replica.getDigest(), ExpectsReply: expectsReply,
 		RecordCount: uint32(e.replica.recordCount), ConfigurationVersion: e.context.Config.GetConfigurationVersion(),
-		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(), IsRecordUnconfirmed: e.advertiser.stage != stageConfirmed,
+		ConfigurationHash: e.context.Config.Network.GetShortConfigurationHash(), IsRecordUnconfirmed: !e.recordCheck.hasCheckedMajority,
 		IsDirectoryUnchecked: !e.recordCheck.isDirectoryChecked,
 	}
 	if expectsReply {
@@ -235,6 +239,7 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 	if !remote.hasSentFirst {
 		remote.hasSentFirst, summary.IsFirst = true, true
 		summary.NewestRound = e.context.NewestRound
+		summary.IsRecovering = e.advertiser.stage != stageConfirmed && e.advertiser.durable.IsRecovering
 	}
 	if own := e.advertiser.durable.Record; own != remote.sentRecord {
 		remote.sentRecord, summary.SenderRecord = own, own.Encode()
@@ -277,7 +282,7 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 			return err
 		}
 		remote.isNode, remote.hasState = true, len(summary.SenderRecord)+len(summary.ReceiverRecord) > 0
-		remote.isDirectoryUnchecked = summary.IsDirectoryUnchecked
+		remote.isDirectoryUnchecked, remote.wasRecovering = summary.IsDirectoryUnchecked, summary.IsRecovering
 		e.recovery.checkCompletion()
 	}
 	if remote.nextRecordCheckAt <= e.context.Now {

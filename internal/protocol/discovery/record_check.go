@@ -1,11 +1,13 @@
 package discovery
 
 import (
+	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // sampleGrowthInterval is the time without a majority after which the sample has its next size.
@@ -29,10 +31,40 @@ type recordCheck struct {
 	// hasReplyMajority is set once hasReplied has most of a sample, and
 	// isDirectoryChecked once no peer has further records after that.
 	hasReplyMajority, isDirectoryChecked bool
+	// hasCheckedMajority is set once the check needs no further hasCheckedReply.
+	hasCheckedMajority bool
+	// hasIntactReply is the subset of hasReplied whose disks were not recovering.
+	hasIntactReply map[identity.NodeID]bool
+	// hasNewSeal is set once a round that was released after this node's start is sealed.
+	hasNewSeal bool
 }
 
 func newRecordCheck(e *exchange) recordCheck {
-	return recordCheck{exchange: e, sampleSize: minSampleSize, hasReplied: map[identity.NodeID]bool{}, hasCheckedReply: map[identity.NodeID]bool{}}
+	return recordCheck{
+		exchange: e, sampleSize: minSampleSize,
+		hasReplied: map[identity.NodeID]bool{}, hasCheckedReply: map[identity.NodeID]bool{}, hasIntactReply: map[identity.NodeID]bool{},
+	}
+}
+
+func (c *recordCheck) observeSeal(header *round.Header) {
+	c.hasNewSeal = c.hasNewSeal || c.context.Wall.Sub(header.ReleasedAt) <= c.context.Now
+	c.checkCompletion()
+}
+
+func (c *recordCheck) knowsRound() bool {
+	return max(c.context.NewestRound, c.advertiser.reportedRound) > 0
+}
+
+// awaitsIntactMembers reports whether this node and the members that replied may all have lost its record.
+// A new seal ends that wait, because it needs voters with intact disks, or the operator's confirmation of a launch.
+func (c *recordCheck) awaitsIntactMembers(members memberSample) bool {
+	if !c.advertiser.durable.IsRecovering || c.hasNewSeal || c.advertiser.hasSeenLiveRound || c.hasMajority(members, c.hasIntactReply) {
+		return false
+	}
+	if !c.knowsRound() { // The network is new, unless a member has not started since the others were wiped.
+		return c.replica.recordCount < len(c.registry.ListMembers())
+	}
+	return slices.ContainsFunc(members, func(id identity.NodeID) bool { return !c.hasReplied[id] })
 }
 
 // knowsStartedMembers reports whether a member without a record has never started: no peer has
@@ -56,6 +88,7 @@ func (c *recordCheck) collectReplies(members memberSample) {
 		if remote := c.peerStates[id]; remote != nil && remote.isNode {
 			isCheckedOrEarlier[id] = !remote.isDirectoryUnchecked
 			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || remote.hasCheckedDirectory()
+			c.hasIntactReply[id] = c.hasIntactReply[id] || !remote.wasRecovering
 		}
 	}
 	if c.hasMajority(members, isCheckedOrEarlier) { // Members of earlier releases will report no check.
@@ -110,9 +143,16 @@ func (c *recordCheck) checkCompletion() {
 	}
 	c.collectReplies(members)
 	if c.advertiser.stage == stageUnconfirmed && (c.hasMajority(members, c.hasCheckedReply) || members.hasMajority(maxSampleSize, c.hasReplied)) {
-		c.hasReplied, c.hasCheckedReply = nil, nil
-		c.advertiser.setStage(stageConfirmed)
-		return
+		c.hasCheckedMajority = true
+		if !c.awaitsIntactMembers(members) {
+			c.hasReplied, c.hasCheckedReply, c.hasIntactReply = nil, nil, nil
+			c.advertiser.setStage(stageConfirmed)
+			return
+		}
+		if !c.knowsRound() { // The awaited members have no record, so no dial can reach them.
+			c.grownAt = c.context.Now
+			return
+		}
 	}
 	for _, id := range members.getPrefix(c.sampleSize) {
 		if !c.hasCheckedReply[id] {
@@ -149,11 +189,11 @@ func (c *recordCheck) checkVoterQuorum() {
 	}
 }
 
-// listProblems leaves out a node without peers, which has another problem.
+// listProblems leaves out a node without peers, which has another problem, and one that only awaits the network's first round.
 func (c *recordCheck) listProblems() []health.Problem {
-	if !c.context.IsCustodyUnknown || c.context.IsCustodyProvisional || c.sampleSize < maxSampleSize {
+	if !c.context.IsCustodyUnknown || c.context.IsCustodyProvisional || c.sampleSize < maxSampleSize || c.hasReplyMajority && !c.knowsRound() {
 		return nil
 	}
 	return []health.Problem{health.CatchingUp.NewProblem("This node accepts no round yet, because its disk is new or restored, " +
-		"and too few members have answered which columns it has advertised.")}
+		"and too few members with intact disks have answered which columns it has advertised.")}
 }

@@ -1,0 +1,70 @@
+package discovery_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+)
+
+// sealRound reports the seal of a round that was released age ago.
+func (n *testNode) sealRound(age time.Duration) {
+	n.step(core.RoundSealed{Header: &round.Header{ReleasedAt: n.context.Wall.Add(-age)}})
+}
+
+// loseMajority gives n groupCount groups. Then 8 of 12 nodes, including n, run for
+// a minute from empty disks or from earlier copies. The others are returned as stopped.
+func loseMajority(t *testing.T, groupCount int, isWiped bool) (n *testNode, stopped []*testNode) {
+	c := startCluster(t, 12, 3)
+	c.releaseRound()
+	n, lost := c.nodes[7], c.nodes[:8]
+	var disks []*storetest.Memory
+	for _, node := range lost {
+		disks = append(disks, node.store.CopyFiles())
+	}
+	require.NoError(t, n.offerCustody(groupCount))
+	for _, node := range c.nodes {
+		node.stop()
+	}
+	for index, node := range lost {
+		if isWiped {
+			node.store = storetest.NewMemory()
+			node.storeRegistry(c.Registry)
+			startNodes(node)
+		} else {
+			node.restartWithDisk(disks[index])
+			node.activateRound(c.newestRound)
+		}
+	}
+	c.runFor(time.Minute)
+	return n, c.nodes[len(lost):]
+}
+
+func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {
+	for _, isWiped := range []bool{true, false} {
+		n, stopped := loseMajority(t, 24, isWiped)
+		n.sealRound(2 * time.Minute)
+		require.True(t, n.context.IsCustodyUnknown, "isWiped=%t: the node confirmed %d groups", isWiped, n.getPromisedCount())
+		startNodes(stopped...)
+		n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+		require.Equal(t, 24, n.getPromisedCount(), "isWiped=%t", isWiped)
+	}
+}
+
+// After a confirmed launch, no running node has the record, so the node's input is the same without the rise.
+func TestRiseSurvivesALaunchWithoutItsRecord(t *testing.T) {
+	getConfirmedCount := func(groupCount int) int {
+		n, _ := loseMajority(t, groupCount, true)
+		n.sealRound(0)
+		n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+		return n.getPromisedCount()
+	}
+	require.Equal(t, 8, getConfirmedCount(8))
+	confirmedCount := getConfirmedCount(24)
+	knownbug.ExpectFailure(t, "W79", func(t testing.TB) { require.Equal(t, 24, confirmedCount) })
+}
