@@ -99,8 +99,18 @@ func (p *pruner) recordPostdated(number round.Number) {
 
 // recordStorage rounds the time up, so that one step also covers the next rounds.
 func (p *pruner) recordStorage(number round.Number) {
-	if now := p.context.Wall.Round(0); p.ages.getStoredAt(number).Before(now) {
+	if now := p.syncer.GetCorrectedTime(); p.ages.getStoredAt(number).Before(now) {
 		p.ages, p.state = p.ages.addStep(number, now.Add(p.getWindow()/stepsPerWindow)), min(p.state, agesUnwritten)
+	}
+}
+
+// correctStorageTimes lowers the storage times that were recorded while the clock was ahead.
+func (p *pruner) correctStorageTimes() {
+	limit := p.syncer.GetCorrectedTime().Add(p.getWindow() / stepsPerWindow)
+	index := slices.IndexFunc(p.ages.Steps, func(step ageStep) bool { return step.StoredAt.After(limit) })
+	if index >= 0 && p.syncer.HasComparedClocks() {
+		p.ages.Steps = slices.Concat(p.ages.Steps[:index], []ageStep{{First: p.ages.Steps[index].First, StoredAt: limit}})
+		p.state = min(p.state, agesUnwritten)
 	}
 }
 
@@ -110,6 +120,7 @@ func (p *pruner) continueWork() {
 	if p.isBusy {
 		return
 	}
+	p.correctStorageTimes()
 	switch p.state {
 	case agesUnread:
 		var stored ages

@@ -71,6 +71,38 @@ func TestAgeOfLiveRoundsRunsFromStorageAcrossARestart(t *testing.T) {
 	}
 }
 
+func TestClockThatIsOrWasAheadDoesNotStopPruning(t *testing.T) {
+	for _, laterOffset := range []time.Duration{0, 1000 * time.Hour} {
+		network := newNetwork(t)
+		network.Run(5 * time.Second)
+		member := network.Members[0]
+		for _, offset := range []time.Duration{1000 * time.Hour, 0} {
+			for _, node := range network.Nodes {
+				node.ClockOffset = offset
+			}
+			protocoltest.RestartWithDisk(member, member.Store)
+			network.RunRounds(3, 1)
+		}
+		member.ClockOffset = laterOffset
+		network.RunRounds(windowRounds+6, 1)
+		require.GreaterOrEqual(t, getOldestRound(member), round.Number(10), "laterOffset=%v", laterOffset)
+	}
+}
+
+func TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * protocoltest.Interval)
+	for _, number := range []round.Number{1, 2 + windowRounds} {
+		pushHeader(network, signEmptyRound(t, network, number, engine.StartTime.Add(-1000*time.Hour)))
+	}
+	member := network.Members[0]
+	require.True(t, member.Machine.Headers.HasComparedClocks())
+	for _, member.ClockOffset = range []time.Duration{-1000 * time.Hour, 0} {
+		network.Run(2 * protocoltest.Interval)
+	}
+	require.EqualValues(t, 1, getOldestRound(member))
+}
+
 func TestChangeOfTheIntervalPrunesNothingEarlyEvenWithAFastClock(t *testing.T) {
 	for _, interval := range []time.Duration{protocoltest.Interval / 2, 5 * protocoltest.Interval} {
 		network := newNetwork(t)
