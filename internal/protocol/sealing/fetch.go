@@ -28,6 +28,8 @@ type missingSeal struct {
 	// renewedAt is when an event last named the round.
 	addedAt, renewedAt time.Duration
 	pollCount          int
+	// broadcastCount is the number of requests to all peers since the round was superseded.
+	broadcastCount int
 	// requestedAt is when this publisher last requested the round's attestations, or 0.
 	requestedAt time.Duration
 	element     *list.Element
@@ -58,9 +60,15 @@ func (m *missingSeals) removeRound(id round.ID) {
 	}
 }
 
+// mayBeAcceptedElsewhere reports whether a seal would make the missing columns of a superseded variant count.
+// A publisher of 81e0f60 seals without a quorum, so a few members may have one.
+func mayBeAcceptedElsewhere(variant store.Variant) bool {
+	return variant.IsSuperseded && variant.RowCount > 0 && !variant.IsSettled()
+}
+
 func (s *Service) inspectStoredRound(stored store.Round) {
 	for _, variant := range stored.Variants {
-		if !variant.SampledAt.IsZero() && !variant.IsSealed {
+		if !variant.SampledAt.IsZero() && !variant.IsSealed || mayBeAcceptedElsewhere(variant) {
 			s.awaitSeal(round.ID{Number: stored.Number, Hash: variant.Hash})
 		}
 	}
@@ -165,6 +173,7 @@ func (j *stateJob) Run(resources core.Resources) {
 // selectUnsealed removes the rounds of job that need no seal, and returns those to request.
 func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 	var known []seal.Seal
+	broadcast := &wire.SealRequest{}
 	for index, id := range job.ids {
 		entry, variant := s.missing.byID[id], job.variants[index]
 		if entry == nil {
@@ -175,6 +184,8 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 		case variant == nil && c != nil && c.isOwn && c.isWriteFailed:
 			unsealed = append(unsealed, entry)
 		case variant == nil && !isStale: // The listing may have failed.
+		case variant != nil && isStale && mayBeAcceptedElsewhere(*variant) && entry.broadcastCount < prefetchPollCount:
+			broadcast.AddRound(id)
 		case variant == nil || variant.IsSealed,
 			variant.SampledAt.IsZero() && !variant.IsAccepted && isStale &&
 				(variant.IsSuperseded || entry.pollCount >= prefetchPollCount):
@@ -188,7 +199,24 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 		}
 	}
 	s.table.AddSeals(known)
+	s.broadcastRequest(broadcast)
 	return unsealed
+}
+
+// broadcastRequest leaves out the publishers, because a request starts their own search, and two would ask each other forever.
+func (s *Service) broadcastRequest(request *wire.SealRequest) {
+	ids, isSent := request.ListRounds(), false
+	for _, peer := range s.context.Peers.List() {
+		if len(ids) > 0 && s.isResponsive(peer) && !peer.Record.IsPublisher {
+			s.context.Send(peer.ID, request)
+			isSent = true
+		}
+	}
+	if isSent {
+		for _, id := range ids {
+			s.missing.byID[id].broadcastCount++
+		}
+	}
 }
 
 // requestSeals asks one peer: a hub first, and in turn any member and the publisher.

@@ -1,0 +1,47 @@
+package sealing_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// A publisher of 81e0f60 seals without a quorum, so a failover can supersede an accepted round.
+func TestSupersededRoundIsMissingIfAnyPeerHasItsSeal(t *testing.T) {
+	for isSealed, expectedCount := range map[bool]int{true: round.ColumnCount, false: 0} {
+		network := protocoltest.NewNetwork(t, 3, 1)
+		publisher, hub := network.NewSigner(network.Publisher), network.FullNodes[0]
+		parent, superseded := publisher.ReleaseCertified(), publisher.SignRound(1).Header
+		config, term := publisher.Machine.Config, parent.Term
+		term.Counter++
+		successor, err := round.HeaderFields{NetworkID: parent.NetworkID, Parent: parent.ID, Term: term, ReleasedAt: superseded.ReleasedAt}.
+			Sign(config.PublisherPrivateKey)
+		require.NoError(t, err)
+		protocoltest.KillAll(network.Nodes...)
+		for _, node := range network.Nodes[1:] {
+			disk, batch := storetest.NewMemory(), store.Batch{Header: superseded}
+			if isSealed && node == network.Members[0] {
+				signed := seal.Sign(config.Parameters, config.PublisherPrivateKey, superseded.ID, false)
+				batch.Seal = signed[:]
+			}
+			require.NoError(t, disk.Commit(network.GetRound(parent).GetBatch(round.AllColumns()), batch, store.Batch{Header: successor}))
+			protocoltest.RestartWithDisk(node, disk)
+		}
+		network.Run(2 * time.Minute)
+		require.Equal(t, expectedCount, hub.Machine.Backfill.GetStatus().MissingColumnCount)
+
+		requests := collectSent[*wire.SealRequest](hub)
+		network.Run(time.Minute)
+		for _, request := range *requests {
+			require.NotContains(t, request.ListRounds(), superseded.ID)
+		}
+	}
+}
