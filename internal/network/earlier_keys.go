@@ -18,8 +18,9 @@ func deriveEncryptionKey(successor ed25519.PrivateKey) *[32]byte {
 	return (*[32]byte)(digest.Sum(nil))
 }
 
-// EncryptEarlierKey returns the Change.EncryptedEarlierKey of a rotation to successor, which must be a new key.
-func EncryptEarlierKey(earlier, successor ed25519.PrivateKey) []byte {
+// EncryptEarlierKey returns a Change.EncryptedEarlierKey for successor, which no update may have one for.
+// earlier is the concatenation of the keys that directly precede successor, newest first.
+func EncryptEarlierKey(earlier []byte, successor ed25519.PrivateKey) []byte {
 	return secretbox.Seal(nil, earlier, &[24]byte{}, deriveEncryptionKey(successor))
 }
 
@@ -33,7 +34,9 @@ func (f *File) DecryptEarlierKeys(key ed25519.PrivateKey) (earlierKeys []ed25519
 			continue
 		}
 		if earlier, isDecrypted := secretbox.Open(nil, update.encryptedEarlierKey, &[24]byte{}, deriveEncryptionKey(key)); isDecrypted {
-			key, earlierKeys = earlier, append(earlierKeys, earlier)
+			for key = range slices.Chunk(ed25519.PrivateKey(earlier), ed25519.PrivateKeySize) {
+				earlierKeys = append(earlierKeys, key)
+			}
 		}
 	}
 	return earlierKeys

@@ -17,6 +17,8 @@ type keyFile string
 
 func (f keyFile) getSuccessorPath() string { return string(f) + ".new" }
 
+func (f keyFile) getPredecessorPath() string { return string(f) + ".old" }
+
 // resolveKeyFile follows symbolic links, so that a new key stays on the volume of the old one.
 // The last target may be missing, as after an interrupted promotion.
 func resolveKeyFile(path string) keyFile {
@@ -55,7 +57,7 @@ func (f keyFile) promoteSuccessor(current ed25519.PublicKey) error {
 	if err != nil || !current.Equal(identity.GetPublicKey(successor)) {
 		return err
 	}
-	if err := os.Rename(string(f), string(f)+".old"); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Rename(string(f), f.getPredecessorPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return errors.Join(os.Rename(f.getSuccessorPath(), string(f)), vfs.OS.SyncDirectory(filepath.Dir(string(f))))

@@ -395,10 +395,9 @@ func (u *updater) prepareKeys() (ed25519.PrivateKey, error) {
 			return nil, err
 		}
 		u.Change.PublisherKey = identity.GetPublicKey(key)
-		// The rotation of a lost key must succeed too.
-		if earlier, err := u.Network.ReadPublisherKey(string(u.getPublisherKeyFile())); err == nil {
-			u.Change.EncryptedEarlierKey = network.EncryptEarlierKey(earlier, key)
-		}
+		u.Change.EncryptedEarlierKey = u.encryptEarlierKeys(key)
+	} else {
+		u.Change.EncryptedEarlierKey = u.encryptEarlierKeys(nil)
 	}
 	if !u.RotatesRegistryKey {
 		return u.key, nil
