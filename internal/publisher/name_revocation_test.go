@@ -158,5 +158,52 @@ func TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound(t *testing.T) {
 		})
 	}
 	require.ErrorIs(t, errs[true], tokens.ErrRevoked)
-	knownbug.ExpectFailure(t, "S32", func(t testing.TB) { require.ErrorIs(t, errs[false], tokens.ErrRevoked) })
+	require.ErrorIs(t, errs[false], tokens.ErrRevoked)
+}
+
+// The leader has the same inputs whether the standby replaced its token before or after the revocation.
+func TestRevocationOfDefaultCoversALostReplacement(t *testing.T) {
+	errs := map[string]error{}
+	for _, secret := range []string{"leaked", "new"} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby("first")
+			readableCount := len(h.network.listHeaders())
+			h.startWithStandby("leaked")
+			for _, header := range h.network.listHeaders()[readableCount:] {
+				h.network.unreadable.Store(header.Number, true)
+			}
+			h.stop()
+			h = h.newSuccessor()
+			h.startWithStandby("")
+			time.Sleep(publishing.LossTimeout + 2*interval)
+			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+			standby := signRecord(t, 2, testKey).NodeID
+			h.injectEvent(core.PeerConnected{Peer: standby})
+			h.announceToken(standby, secret)
+			time.Sleep(3 * interval)
+			errs[secret] = h.checkToken(secret)
+		})
+	}
+	require.NoError(t, errs["new"])
+	knownbug.ExpectFailure(t, "S32", func(t testing.TB) { require.ErrorIs(t, errs["leaked"], tokens.ErrRevoked) })
+}
+
+func TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby("")
+		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+		h.stop()
+		standby := h.newSuccessor()
+		standby.initial, standby.config.NodeID, standby.config.PrivateKey = h.initial, signRecord(t, 2, testKey).NodeID, newKey(2)
+		standby.operatorToken = newOperatorCredential("leaked")
+		standby.startPublisher()
+		time.Sleep(time.Second / 10)
+		require.True(t, standby.getStatus().IsReady)
+		require.ErrorIs(t, standby.checkToken("leaked"), tokens.ErrUnknown)
+		time.Sleep(2 * interval)
+		require.ErrorIs(t, standby.checkToken("leaked"), tokens.ErrRevoked)
+		standby.injectEvent(tokens.OperatorTokenReplaced{Credential: newOperatorCredential("new")})
+		time.Sleep(2 * interval)
+		require.NoError(t, standby.checkToken("new"))
+	})
 }

@@ -130,15 +130,16 @@ func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] }
 
 // FindToken returns the token of a credential.
 func (k *Keeper) FindToken(credential Credential) (Token, error) {
+	config := k.context.Config
 	token, isFound := k.table.findToken(HashSecret(credential.Secret))
 	switch {
 	case isFound && !token.IsOperator():
 	case k.operator.Secret != "" && subtle.ConstantTimeCompare([]byte(credential.Secret), []byte(k.operator.Secret)) == 1:
-		token, isFound = k.table.GetOwnToken(k.context.Config, k.operator), true
+		token, isFound = k.table.GetOwnToken(config, k.operator), !k.table.isRevokedByMarker(config.NodeID, k.operator.getHashes(config))
 	case credential.isGenerated() && credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
 		return Token{}, ErrOperatorHashRequired
 	default:
-		hashes := credential.getHashes(k.context.Config)
+		hashes := credential.getHashes(config)
 		token, isFound = k.table.findOperatorToken(hashes)
 		if isFound && !token.IsRevoked && k.isSuspended(hashes) || !isFound && k.mayBeRecordedUnderEarlierKey(credential) {
 			return Token{}, ErrSuspended

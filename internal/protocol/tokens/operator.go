@@ -1,7 +1,6 @@
 package tokens
 
 import (
-	"crypto/sha256"
 	"slices"
 	"time"
 
@@ -101,7 +100,8 @@ func (k *Keeper) listOperatorChanges() Table {
 			changes = append(changes, own.revokeTokens(func(token Token) bool {
 				return !hashes.hasHMAC(token.Hash) && !token.IsRevoked && !token.hasSameOwner(current)
 			})...)
-			current.IsRevoked = current.IsRevoked || k.isRevokedUnderEarlierKey(recorded, record.NodeID, hashes)
+			current.IsRevoked = current.IsRevoked || k.isRevokedUnderEarlierKey(recorded, record.NodeID, hashes) ||
+				recorded.isRevokedByMarker(record.NodeID, hashes)
 			addToken(current)
 		}
 		if current.IsRevoked {
@@ -114,7 +114,7 @@ func (k *Keeper) listOperatorChanges() Table {
 		}
 	}
 	for _, publisher := range k.listUnrecordedHolders(recorded) {
-		addToken(Token{Name: round.DefaultNamespace, Hash: sha256.Sum256(publisher[:]), IsRevoked: true, Publisher: publisher})
+		addToken(newMarker(publisher, sharingMarker))
 	}
 	return changes
 }

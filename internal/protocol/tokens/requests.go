@@ -56,6 +56,9 @@ func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout ti
 	}
 	added := &request{firstRound: nextRound, onFinished: onFinished}
 	known := k.table.mergeTable(append(k.listUndecided(), k.listOperatorChanges()...))
+	if change.Name == round.DefaultNamespace {
+		known = known.mergeTable(k.listRevocationMarkers(known))
+	}
 	added.tokens, added.refusal = known.listChangedTokens(change, NewChainTime(k.term, nextRound), k.context.Wall)
 	added.timer = k.context.After(timeout, func() {
 		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation",
