@@ -10,8 +10,14 @@
 
 **A record after the stored table.** The hour also applied if the publisher crashed before it applied a committed round with only a record, and that round was then lost on every node. The note that a reply was delivered makes such a round about a second after each acknowledgement, so 3 of 10 runs of W31's set-up under CPU load ended this way. Skipping the round would be wrong for a restored disk: the record can hold a retry key which that disk lacks, and nothing stored tells the two cases apart.
 
-Such a key can only name an earlier submission, whose digest is known. So after the two minutes, the publisher refuses only bytes that equal an earlier submission's and have an unknown key. It keeps probing the round, and reads it once it returns and the queue is empty. `TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission` failed without that.
+Such a key can only name an earlier submission, whose digest is known. So after the two minutes, the publisher refuses only bytes that equal an earlier submission's and have an unknown key. It keeps probing the round, and reads it once it returns. `TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission` failed without that.
 
 The hour stays for an unapplied round in which a submission ends, and for another publisher's round. Any bytes may repeat that submission, and a disk that crashed before the acknowledgement looks like one that was restored after it.
+
+**An attempt.** [`bug-h38-signed-digests.patch`](bug-h38-signed-digests.patch) stores each submission's digest and key when its last round is signed. After the two minutes, only those are refused. It passes the expected failure below and the publisher's other tests, and was not run on real processes. It is not applied, for three reasons:
+
+- Every round with data needs another `fsync` before it is stored.
+- It helps only if that write survives while the publisher's own copy of the round, which is the next write to the same volume, does not. A restored or full disk lacks both.
+- The publisher no longer reports a stall, so a standby that could answer the retry does not take over.
 
 **Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix. `TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData` shows the remaining hour and is expected to fail.

@@ -30,7 +30,9 @@ After a key rotation within that interval, the warnings of a snapshot still coun
 
 ## What remains
 
-A certificate's warning is still lost in that interval if the voters run 81e0f60 or have full disks. No exact fix is possible then, because no node but the wiped publisher has stored it. A publisher without a snapshot could warn on every retry of the last rounds. Clients treat a warning as an error, so that would fail sound retries after most failovers among such voters. It is not built. The bytes are safe, because their seals are full.
+A certificate's warning is still lost in that interval if the voters run 81e0f60 or have full disks. No exact fix is possible then, because no node but the wiped publisher has stored it. The bytes are safe, because their seals are full.
+
+A successor without a snapshot that warns on every retry of the last round with rows was built. It passes the test of this case, but gives a false warning after an ordinary failover: on real processes with members of 81e0f60, a submission was acknowledged with full durability, and its retry with reduced durability. Four other tests failed, among them `TestRetryIsPublishedOnceAfterAKillAtAnyTime`. Alt-DA treats the warning as an error by default, so the change was dropped.
 
 ## Test
 

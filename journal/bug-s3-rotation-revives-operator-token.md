@@ -32,16 +32,16 @@ The rotation's update now has the old key, encrypted under the new one. A publis
 
 The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current publisher key can now derive the revoked ones. Appending the old key to `publisher.key` needs no new field, but 81e0f60 refuses such a file.
 
+A rotation by 81e0f60 leaves the old key only in `publisher.key.old`. The next `network update` now carries it. On real processes, the restored token got 200 before this change and 401 after it, with a plain update and with a rotation. Only the current key's direct predecessor is taken, because a valid token's entry under a skipped key could not be found.
+
 ## What remains
 
-The same happens if the rotation lacks the old key: `publisher.key` was not beside the network file, or the command was that of 81e0f60.
-
-A model reviewer noted that a publisher, or the `publisher.key.old` that 81e0f60 leaves, may still have that key. A later update could carry it, which is not built.
+The same happens while no update has the old key: `publisher.key` was not beside the network file, 81e0f60 rotated twice, or no `network update` has followed its rotation.
 
 No fix is possible once every copy is gone. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
-The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. Only the creation times of the publisher's other entries differ, and a rule on them would revoke valid tokens if clocks disagree. That is not built.
+The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. A leader that suspends every such token was built and run on real processes. It gave 503 for the revoked token, but also for the standby's valid one, and the standby still admitted the revoked one after a failover. It was dropped. No change can fix this case, because 81e0f60 admits its own token file unless the chain revokes an HMAC that only the secret's holder can compute.
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey` and `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

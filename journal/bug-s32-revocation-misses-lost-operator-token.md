@@ -12,10 +12,18 @@ The fix for [S29](bug-s29-lost-token-outlives-revocation.md) gave a term and a r
 
 Operators' entries have them too, at about 13 bytes each.
 
-## Limits
+While the round stayed lost, the returning secret was still recorded as a new one. The revocation now writes a marker, a revoked entry of no secret, for each publisher that has no recorded secret. The first unknown secret of such a publisher is recorded as revoked, and it generates another. On real processes with members of 81e0f60, the token got 200 before this change and 401 after it, and its replacement got 200.
 
-If a publisher announces the secret while no node supplies its earlier entry, it is recorded as a new one, because nothing tells the two apart. It is revoked once the active publisher gets that entry, unless it is a chosen secret and the publisher key was rotated in between.
+## Cost
+
+A new secret that such a publisher was given while it was down is revoked too.
+
+## What remains
+
+The secret is still recorded as a new one if its publisher has an older, readable entry, or if its file is put on a new node. It is revoked once the active publisher gets the lost entry, unless it is a chosen secret and the publisher key was rotated in between.
+
+No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement in both of the first two tests below, as it would after every `token revoke default`, and was dropped.
 
 ## Test
 
-`TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound` fails without the fix. Its case in which the round stays lost is expected to fail.
+`TestRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound` and `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` fail without the fixes.

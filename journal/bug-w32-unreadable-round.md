@@ -41,7 +41,10 @@ The first case has no fix. These changes for the others were built and dropped. 
 | Every voter gets the table. | A round with rows costs 105 MB of snapshots instead of 1.25 MB, and a token change takes 1.5 s instead of 0.7 s. Below 70 Mbit/s, the snapshots alone would exceed the interval. |
 | Empty rounds carry a snapshot too. Only the sending was built. | Each costs 1.25 MB instead of nothing, and a second write at the voters. It helps only if one header is destroyed on every node. |
 
-Two larger designs are not built. Voters could keep a table apart from the snapshot, receive it only when it changes, and serve it on request. That shortens the last case to the time after a change, unless each confirmation waits for about 50 MB. A snapshot could also carry the record's cells with their proofs, which no thief can forge, at several KB for each voter and round.
+Two larger designs were built as prototypes, run once in simulation, and dropped.
+
+- **Voters keep the table apart from the snapshot**, which has only its hash. Each round with rows sends it to voters that lack it. With 24 members and a table of 418 KB, 3 voters had it five idle minutes after a token's creation, and the token was lost with their copies. After 8 further rounds with rows, 21 had it and the token survived. So the case stays open right after every change, unless each confirmation waits for about 50 MB at 255 voters. That gain did not justify a second stored state and two new message fields.
+- **A snapshot carries the records' cells with their proofs**, which no thief can forge. It needs those of every round that holds a part of the table. The token survived without a check of the signature. But with 1, 10 and 50 tokens from separate rounds, a snapshot had 4, 23 and 107 KB, and reached 60, 11 and 3 of 101 voters. The signed table has at most 2.6 KB, and reached at least 99. The design thus exchanges the case of a rotation for that of a few voters, at ordinary table sizes. Sending both forms, which was not built, would narrow the first case to those few voters at twice the traffic.
 
 ## Cost and limits
 
@@ -51,4 +54,10 @@ After such a loss, new data is refused for up to an hour. A round with rows cost
 
 `TestLostRoundHoldsBackSubmissionsUntilItReturns`, `TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk` and `TestLargestTokenTableGoesToFewVotersAndSurvivesALoss` fail without the fixes, and so does `TestSnapshotOfARoundWithALostHeaderRestoresItsTokens`. `TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens` fails if a count of voters admits an old key's tokens. `TestStaleOrForgedSnapshotRevivesNoToken` fails without the check of the round or of the signature.
 
-The tester's script expected an acknowledgement within 400 s of a permanent loss. It now checks for those 400 s that no reply is a second reference or a 401, then returns the round, and requires the first reference and a working token. The old program fails that version too.
+The tester's script expected an acknowledgement within 400 s of a permanent loss, which would be a second reference. Its replacement allows only the first reference or 503 while a retry is promised, and requires the token to be listed as valid within 400 s. It then requires an acknowledgement of the retry and of the token's submission in each of three cases. 81e0f60 fails all three.
+
+| Case | Deadline |
+|---|---|
+| The round returns after 400 s. The retry must get the first reference, and be listed once. | 90 s after the return |
+| The round never returns, and the retention window is 5 minutes. | 400 s |
+| The round never returns. | 400 s after the retry window |

@@ -26,9 +26,9 @@ The old rounds' indexes have each submission's digest. A submission with a calle
 
 ## What remains
 
-If the former leader's disk is gone, or the operator removes it from the registry without starting it, so are its last revocations, and the operator must repeat them. They cannot be recovered: no other node has them, and 0c6ec55 confirmed them without a second copy. Revoking every inherited token at the removal would refuse them, but also every valid customer. That is not built.
+If the former leader's disk is gone, or the operator removes it from the registry without starting it, so are its last revocations, and the operator must repeat them. They cannot be recovered: no other node has them, and 0c6ec55 confirmed them without a second copy. Revoking every inherited token at the removal was built. It refuses the revoked token, but also every valid one, which fails `TestCustomersTokensWaitForTheFormerLeader`. It does nothing for a lost disk, and was dropped.
 
-A model reviewer found by reading that no publisher waits if the last round of 0c6ec55 has expired before the first record is written. That was not reproduced.
+A publisher awaits nobody if it can read neither a record nor the header of the last round of 0c6ec55. An outage cannot cause that, because a round expires only after a whole window of later ones. On real processes with a window of 40 s, the wait survived 100 s without publishers, and a restart after another 100 s of rounds. A unit test showed the two ways that remain: every node loses that header, or a whole window of rounds stays uncommitted before a further publisher is upgraded. Revoking the stored tokens in those cases was built. It also revoked the valid tokens of the former leader itself, which cannot recognize its role either, and was dropped.
 
 ## Test
 
