@@ -65,12 +65,14 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 	devnettest.WaitUntil(t, "a launch is pending", func() bool { return waitForStatus(t, publisher).Publisher.PendingLaunch != nil })
 	for body, expectedMessage := range map[string]string{
 		`{"registry_version": 1}`: "configuration_version is missing", `{"registry_version": 1, "configuration_version": 2}`: refusal,
+		`{"registry_version": 1, "configuration_version": 0}`:                          `no update with launch_nonce ""`,
+		`{"registry_version": 1, "configuration_version": 0, "launch_nonce": "other"}`: `no update with launch_nonce "other"`,
 	} {
 		err := publisher.GetClient().Call(t.Context(), http.MethodPost, "/v1/publisher/launch", strings.NewReader(body), new(node.PublisherStatus))
 		require.ErrorContains(t, err, expectedMessage)
 	}
 
-	require.NoError(t, publisher.GetClient().ConfirmLaunch(t.Context(), 1, 0)) // Unlike the command, the route signs no update.
+	n.startNode(n.Nodes[8], executable) // With all members up, the publisher starts without a launch and its update.
 	published := n.requirePublication(1000)
 	const warning = "sending configuration 2 gives up"
 	requireFailure(t, warning, "registry", "send", "--network", n.operatorFile)
@@ -127,16 +129,22 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile), published.String())
 }
 
-// The HTTP route signs no update, and neither does a network that needs no launch.
-func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunchWithoutAnUpdate(t *testing.T) {
+// A wiped network whose registered members are all up needs no launch, so no command signs an update.
+func TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	n, publisher, returning := restoreToBeforeARotation(t)
-	devnettest.WaitUntil(t, "the launch is confirmed", func() bool { return publisher.GetClient().ConfirmLaunch(t.Context(), 1, 0) == nil })
+	n, _, returning := restoreToBeforeARotation(t)
+	directory := filepath.Join(returning.DataDirectory, node.StoreDirectoryName)
+	require.NoError(t, os.Rename(directory, directory+".backup"))
+	n.startNode(returning, executable)
+	n.startNode(n.Nodes[8], executable)
 	published := n.requirePublication(1001)
 	fetch := []string{"fetch", published.String(), "--network", n.clientFile, "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output")}
 	requireSuccess(t, fetch...)
 
+	n.stopNode(returning, syscall.SIGKILL)
+	require.NoError(t, os.RemoveAll(directory))
+	require.NoError(t, os.Rename(directory+".backup", directory))
 	n.startNode(returning, executable)
 	for _, described := range n.Nodes[:8] {
 		devnettest.WaitUntil(t, described.Name+" has the rotation", func() bool { return waitForStatus(t, described).ConfigurationVersion == 2 })

@@ -70,7 +70,7 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 		return err
 	}
 	signer := &registrar.Registrar{Network: file, KeyPath: f.keyPath, Progress: command.ErrOrStderr()}
-	confirmedDescription, isUpdateSigned := "", false
+	var confirmedDescription, launchNonce string
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {
 		pending, isActive, err := f.waitForPendingLaunch(ctx, deadline)
@@ -91,10 +91,11 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 				return errors.New("the launch is not confirmed; start the absent members, or add --yes")
 			}
 			confirmedDescription = description // The status is read again, because it may have changed during the prompt.
-		} else if !isActive && !isUpdateSigned { // An update would end an active term, and too few voters may be up for another.
-			isUpdateSigned, err = true, f.signUpdate(ctx, signer, pending.NewestRound)
+		} else if !isActive && launchNonce == "" { // An update would end an active term, and too few voters may be up for another.
+			err = f.signUpdate(ctx, signer, pending.NewestRound)
+			launchNonce = signer.Network.LaunchNonce
 		} else {
-			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion())
+			err = f.publisher.ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
 		}
 		if err != nil {
 			return err

@@ -2,11 +2,14 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 )
 
 const launchPath = "/v1/publisher/launch"
@@ -15,6 +18,8 @@ type launchRequest struct {
 	RegistryVersion uint64 `json:"registry_version"`
 	// ConfigurationVersion is a pointer, because 0 is valid and the field is required.
 	ConfigurationVersion *uint64 `json:"configuration_version"`
+	// LaunchNonce shows that the caller has signed an update for this launch; see registrar.SignLaunchUpdate.
+	LaunchNonce string `json:"launch_nonce,omitempty"`
 }
 
 func (s *Server) postLaunch(writer http.ResponseWriter, request *http.Request) error {
@@ -28,10 +33,24 @@ func (s *Server) postLaunch(writer http.ResponseWriter, request *http.Request) e
 	if body.ConfigurationVersion == nil {
 		return newBadRequest("configuration_version is missing, expected the version of the newest update, or 0 without one")
 	}
+	if err := s.checkLaunchUpdate(request.Context(), body); err != nil {
+		return err
+	}
 	if err := s.node.ConfirmLaunch(request.Context(), body.RegistryVersion, *body.ConfigurationVersion); err != nil {
 		return err
 	}
 	return s.getPublisher(writer, request)
+}
+
+// checkLaunchUpdate requires the nonce of the last launch update, unless the publisher is active and only readmits voters.
+func (s *Server) checkLaunchUpdate(ctx context.Context, body launchRequest) error {
+	file, nonce := s.node.GetNetwork(), body.LaunchNonce
+	status, err := s.node.GetPublisherStatus(ctx)
+	if err != nil || status.State == election.StateActive || nonce != "" && nonce == file.LaunchNonce {
+		return err
+	}
+	return cmp.Or(election.CheckConfigurationVersion(file.GetConfigurationVersion(), *body.ConfigurationVersion),
+		fmt.Errorf("%w: it has no update with launch_nonce %q; run 'colonnade network launch', which signs one", election.ErrLaunchRefused, nonce))
 }
 
 // GetPublisher returns the state of the node's publisher.
@@ -41,10 +60,11 @@ func (c Client) GetPublisher(ctx context.Context) (status node.PublisherStatus, 
 }
 
 // ConfirmLaunch confirms the publisher's pending launch, unless it has an older registry or configuration than these versions.
-func (c Client) ConfirmLaunch(ctx context.Context, registryVersion, configurationVersion uint64) error {
+// launchNonce may be empty only if the publisher is active.
+func (c Client) ConfirmLaunch(ctx context.Context, registryVersion, configurationVersion uint64, launchNonce string) error {
 	ctx, cancel := context.WithTimeout(ctx, clientTimeout)
 	defer cancel()
-	body, err := json.Marshal(launchRequest{RegistryVersion: registryVersion, ConfigurationVersion: &configurationVersion})
+	body, err := json.Marshal(launchRequest{RegistryVersion: registryVersion, ConfigurationVersion: &configurationVersion, LaunchNonce: launchNonce})
 	if err != nil {
 		return err
 	}

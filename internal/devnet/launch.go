@@ -2,12 +2,14 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/registrar"
 )
 
 // waitForElection returns once the publisher is active. Once all started nodes have answered
@@ -29,15 +31,26 @@ func (s *supervisor) waitForElection(ctx context.Context) error {
 		}
 		isStarted[status.NodeID] = true
 	}
+	signer, launchNonce := &registrar.Registrar{Network: file, Progress: s.Progress}, ""
+	var launchError error // The next poll repeats a failed step.
 	_, err = s.waitForStatus(ctx, 0, func(status node.Status) bool {
 		if status.Publisher == nil {
 			return false
 		}
-		pending := status.Publisher.PendingLaunch
-		if pending != nil && !slices.ContainsFunc(pending.SilentVoters, func(id identity.NodeID) bool { return isStarted[id] }) {
-			_ = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, file.GetConfigurationVersion()) // The next poll repeats it.
+		pending, isActive := status.Publisher.PendingLaunch, status.Publisher.State == election.StateActive
+		switch {
+		case pending == nil || slices.ContainsFunc(pending.SilentVoters, func(id identity.NodeID) bool { return isStarted[id] }):
+		case isActive || launchNonce != "":
+			launchError = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
+		default:
+			if launchError = signer.SignLaunchUpdate(ctx, status.ConfigurationVersion, pending.NewestRound); launchError == nil {
+				launchNonce = signer.Network.LaunchNonce
+			}
 		}
-		return status.Publisher.State == election.StateActive
+		return isActive
 	})
-	return err
+	if err != nil {
+		return errors.Join(err, launchError)
+	}
+	return nil
 }

@@ -53,6 +53,8 @@ type File struct {
 	IsSuspended          bool
 	Base                 Base
 	CommitteeReplacement CommitteeReplacement
+	// LaunchNonce is Change.LaunchNonce of the update LaunchVersion.
+	LaunchNonce string
 
 	// original is the file before its first update, or nil if it has none.
 	original *File

@@ -242,7 +242,7 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {
-		next.LaunchVersion = next.GetConfigurationVersion()
+		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
 	}
 	err = errors.Join(err, next.applyBase(body.Change), next.applyKeys(body.Change), next.applyLimits(body.Change), next.applyBootstrap(body.Change))
 	if err != nil {
