@@ -115,6 +115,9 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	})
 	requireSuccess(t, append(fetch, backupFile)...)
 
+	n.operatorFile = backupFile
+	n.requireRefusal("have updates that conflict with yours", "--max-blobs=3")
+
 	// Until this repair, a client without updates can adopt the rotation from the returning node.
 	n.stopNode(returning, syscall.SIGTERM)
 	require.NoError(t, os.RemoveAll(filepath.Join(returning.DataDirectory, node.StoreDirectoryName)))

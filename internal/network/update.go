@@ -172,6 +172,12 @@ func (f *File) GetShortHashOfVersion(version uint64) uint64 {
 	return binary.BigEndian.Uint64(f.updates[version-1].hash[:])
 }
 
+// HasOtherHash reports whether f has the update version, and shortHash is neither 0 nor that update's.
+func (f *File) HasOtherHash(version, shortHash uint64) bool {
+	own := f.GetShortHashOfVersion(version)
+	return own != 0 && shortHash != 0 && shortHash != own
+}
+
 // WithoutUpdates returns the file as it is before its first update.
 func (f *File) WithoutUpdates() *File { return f.getOriginal() }
 

@@ -1,13 +1,16 @@
 package reader
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -19,9 +22,13 @@ const (
 	confirmationLifetime = time.Minute
 )
 
+// errProvenConflict reports validly signed updates that conflict with those of Reader.GetNetwork.
+var errProvenConflict = fmt.Errorf("a signed %w", network.ErrConflictingUpdate)
+
 // ConfirmConfiguration precedes each read whose result rests on signatures alone. It adopts the updates of a
 // random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
 // It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
+// It fails if most answers prove that this client has adopted a conflicting update.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if r.isConfigurationConfirmed() {
 		return nil
@@ -29,10 +36,11 @@ func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if _, err := r.GetDirectory(ctx); err != nil {
 		return err
 	}
-	if answerCount := r.pollUpdates(ctx); ctx.Err() == nil && answerCount > 0 {
+	answerCount, err := r.pollUpdates(ctx)
+	if err = cmp.Or(context.Cause(ctx), err); err == nil && answerCount > 0 {
 		r.confirmedAt.Store(new(r.scheduler.getTime()))
 	}
-	return context.Cause(ctx)
+	return err
 }
 
 // RequireConfiguration is ConfirmConfiguration for a caller that reads nothing else, and so needs no directory. It
@@ -43,7 +51,11 @@ func (r *Reader) RequireConfiguration(ctx context.Context) error {
 		if err := r.downloadFromAny(ctx, nil, &progressClock{}, r.downloadHints); err != nil {
 			return err
 		}
-		isAnswered = r.pollUpdates(ctx) >= newestQuorum // A wiped node also answers, but knows no others.
+		answerCount, err := r.pollUpdates(ctx)
+		if err != nil {
+			return err
+		}
+		isAnswered = answerCount >= newestQuorum // A wiped node also answers, but knows no others.
 	}
 	err := r.ConfirmConfiguration(ctx)
 	switch {
@@ -61,15 +73,16 @@ func (r *Reader) isConfigurationConfirmed() bool {
 }
 
 // pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
-func (r *Reader) pollUpdates(ctx context.Context) int {
+func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 	nodes := r.listKnownNodes()
 	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
-	var answerCount atomic.Int64
+	var matchCount, conflictCount atomic.Int64
 	var isOverdue atomic.Bool
 	cancelIfSufficient := func() {
-		if count := int(answerCount.Load()); 2*count > len(order) || isOverdue.Load() && 4*count >= len(order) {
+		count := int(max(matchCount.Load(), conflictCount.Load()))
+		if 2*count > len(order) || isOverdue.Load() && 4*int(matchCount.Load()) >= len(order) && matchCount.Load() >= conflictCount.Load() {
 			cancel()
 		}
 	}
@@ -80,19 +93,57 @@ func (r *Reader) pollUpdates(ctx context.Context) int {
 	defer stopTimer()
 	// The only error is the end of pollContext.
 	_ = r.RunConcurrently(pollContext, len(order), len(order), func(ctx context.Context, index int) error {
-		if r.readUpdatesFrom(ctx, nodes[order[index]]) == nil {
-			answerCount.Add(1)
+		if hasConflict, err := r.readUpdatesFrom(ctx, nodes[order[index]]); err == nil {
+			if hasConflict {
+				conflictCount.Add(1)
+			} else {
+				matchCount.Add(1)
+			}
 			cancelIfSufficient()
 		}
 		return nil
 	})
-	return int(answerCount.Load())
+	answerCount := int(matchCount.Load() + conflictCount.Load())
+	if conflictCount.Load() > matchCount.Load() {
+		return 0, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
+			conflictCount.Load(), answerCount, network.UpdatesFileName, network.ErrConflictingUpdate)
+	}
+	return answerCount, nil
 }
 
-// readUpdatesFrom returns once GetNetwork has every update of node.
-func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) error {
+// ListConflictingMembers returns those of members that prove to have an update that conflicts with GetNetwork.
+func (r *Reader) ListConflictingMembers(ctx context.Context, members []*membership.Record) (conflicting []identity.NodeID, err error) {
+	hasConflict := make([]bool, len(members))
+	err = r.CheckMembers(ctx, members, auditWorkerCount, r.timeout, func(ctx context.Context, index int) bool {
+		ctx, cancel := r.withTimeoutCause(ctx, r.timeout, errNoReply)
+		defer cancel()
+		var err error
+		hasConflict[index], err = r.readUpdatesFrom(ctx, members[index])
+		return err == nil
+	})
+	for index, member := range members {
+		if hasConflict[index] {
+			conflicting = append(conflicting, member.NodeID)
+		}
+	}
+	return conflicting, err
+}
+
+// readUpdatesFrom returns once GetNetwork has every update of node, or node has proved that it has a conflicting one.
+func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (hasConflict bool, err error) {
+	if err := r.adoptUpdatesAfter(ctx, node, r.GetNetwork()); !errors.Is(err, network.ErrConflictingUpdate) {
+		return false, err
+	}
+	// Only the node's whole list shows whether the registry key signed it.
+	if err := r.adoptUpdatesAfter(ctx, node, r.GetNetwork().WithoutUpdates()); !errors.Is(err, errProvenConflict) {
+		return false, err
+	}
+	return true, nil
+}
+
+// adoptUpdatesAfter verifies the updates of node that follow those of known, and applies them to GetNetwork.
+func (r *Reader) adoptUpdatesAfter(ctx context.Context, node *membership.Record, known *network.File) error {
 	for {
-		known := r.GetNetwork()
 		message, err := r.Request(ctx, node, func(requestID uint64) wire.Control {
 			return &wire.UpdatesRequest{RequestId: requestID, KnownVersion: known.GetConfigurationVersion()}
 		})
@@ -100,14 +151,25 @@ func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) e
 			return err
 		}
 		reply, _ := message.(*wire.UpdatesReply)
+		if known.HasOtherHash(reply.GetNewestVersion(), reply.GetNewestHash()) {
+			return network.ErrConflictingUpdate
+		}
 		updated, err := known.ApplyUpdates(reply.GetUpdates())
 		if err != nil || updated == known {
 			return err
 		}
-		r.callEngine(func(engine *fetch.Engine) {
-			if host := engine.GetContext(); updated.GetConfigurationVersion() > host.Config.GetConfigurationVersion() {
-				host.SetNetwork(updated)
+		// A concurrent request may have adopted other updates.
+		isAdopted, err := inspectEngine(ctx, r, func(engine *fetch.Engine) bool {
+			host := engine.GetContext()
+			merged, err := host.Config.Network.ApplyUpdates(updated.EncodeUpdates())
+			if err == nil && merged != host.Config.Network {
+				host.SetNetwork(merged)
 			}
+			return err == nil
 		})
+		if !isAdopted {
+			return cmp.Or(err, errProvenConflict)
+		}
+		known = updated
 	}
 }

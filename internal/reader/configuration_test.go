@@ -66,3 +66,51 @@ func TestHintedMembersRevealARevocationWithoutTheDirectory(t *testing.T) {
 		require.EqualValues(t, 1, r.GetNetwork().GetConfigurationVersion())
 	})
 }
+
+// signBranch returns n.File with updateCount updates that conflict with those of another nonce.
+func (n *virtualNetwork) signBranch(nonce string, updateCount int) *network.File {
+	file := n.File
+	for range updateCount {
+		var err error
+		file, err = file.SignUpdate(n.RegistryKey, network.Change{LaunchNonce: nonce})
+		require.NoError(n.t, err)
+	}
+	return file
+}
+
+// setBranches gives first to the first firstCount nodes, and second to the others, which reply later.
+func (n *virtualNetwork) setBranches(first, second *network.File, firstCount int) {
+	for index, mock := range n.Mocks {
+		mock.Configuration.Store(first)
+		if index >= firstCount {
+			mock.Configuration.Store(second)
+			mock.ReplyDelay.Store(int64(100 * time.Millisecond))
+		}
+	}
+}
+
+func TestUpdatesThatConflictWithMostNodesAreNotConfirmed(t *testing.T) {
+	for updateCount := 1; updateCount <= 3; updateCount++ {
+		runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+			n.setBranches(n.signBranch("lost", 2), n.signBranch("launched", updateCount), 3)
+			r := n.openReader(3)
+			require.ErrorIs(t, r.RequireConfiguration(t.Context()), network.ErrConflictingUpdate)
+			for range 2 {
+				require.ErrorIs(t, r.ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate)
+			}
+		})
+	}
+}
+
+func TestFastMinorityWithConflictingUpdatesFailsNoClient(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		launched := n.signBranch("launched", 1)
+		n.setBranches(launched, launched, 0)
+		r := n.openReader(3)
+		require.NoError(t, r.ConfirmConfiguration(t.Context()))
+		n.setBranches(n.signBranch("lost", 2), launched, 7)
+		time.Sleep(2 * time.Minute)
+		require.NoError(t, r.ConfirmConfiguration(t.Context()))
+		require.Equal(t, launched.GetConfigurationHash(), r.GetNetwork().GetConfigurationHash())
+	})
+}

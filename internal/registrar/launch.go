@@ -27,3 +27,17 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 	}
 	return u.signUpdate(ctx, u.key, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
 }
+
+// confirmLostUpdates asks the operator while members have the updates that a launch has given up. Their headers
+// become valid when the network reaches their configuration version, and then supersede the launch's rounds.
+func (u *updater) confirmLostUpdates(ctx context.Context, members *memberScan) error {
+	if u.Network.LaunchVersion == 0 || u.Network.IsKeyRevoked(u.Network.LaunchVersion) {
+		return nil
+	}
+	conflicting, err := members.source.ListConflictingMembers(ctx, members.directory.ListRecords())
+	if err != nil || len(conflicting) == 0 {
+		return err
+	}
+	return u.confirmHazard("The members %s have updates that conflict with yours. After this update, their rounds can supersede "+
+		"all that were acknowledged since the launch. First stop or repair them; see \"Confirming a launch\" in docs/procedures.md.", formatNodeIDs(conflicting))
+}

@@ -129,6 +129,8 @@ type UpdatesReply struct {
 	Updates []byte `protobuf:"bytes,2,opt,name=updates,proto3" json:"updates,omitempty"`
 	// The sender's configuration version.
 	NewestVersion uint64 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	// The first 8 bytes of the hash of that update. It is 0 without an update, and from earlier releases.
+	NewestHash    uint64 `protobuf:"fixed64,4,opt,name=newest_hash,json=newestHash,proto3" json:"newest_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *UpdatesReply) GetNewestVersion() uint64 {
 	return 0
 }
 
+func (x *UpdatesReply) GetNewestHash() uint64 {
+	if x != nil {
+		return x.NewestHash
+	}
+	return 0
+}
+
 var File_upgrade_proto protoreflect.FileDescriptor
 
 const file_upgrade_proto_rawDesc = "" +
@@ -194,12 +203,14 @@ const file_upgrade_proto_rawDesc = "" +
 	"\x0eUpdatesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"n\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\x8f\x01\n" +
 	"\fUpdatesReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
 	"\aupdates\x18\x02 \x01(\fR\aupdates\x12%\n" +
-	"\x0enewest_version\x18\x03 \x01(\x04R\rnewestVersionB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\x0enewest_version\x18\x03 \x01(\x04R\rnewestVersion\x12\x1f\n" +
+	"\vnewest_hash\x18\x04 \x01(\x06R\n" +
+	"newestHashB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_upgrade_proto_rawDescOnce sync.Once

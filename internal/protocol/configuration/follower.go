@@ -25,7 +25,7 @@ const (
 
 // NewReply returns the answer to request from the updates of file.
 func NewReply(file *network.File, request *wire.UpdatesRequest) *wire.UpdatesReply {
-	reply := &wire.UpdatesReply{RequestId: request.RequestId, NewestVersion: file.GetConfigurationVersion()}
+	reply := &wire.UpdatesReply{RequestId: request.RequestId, NewestVersion: file.GetConfigurationVersion(), NewestHash: file.GetShortConfigurationHash()}
 	for _, update := range file.ListUpdatesAfter(request.KnownVersion) {
 		if len(reply.Updates) > 0 && len(reply.Updates)+len(update) > maxBatchBytes {
 			break

@@ -10,8 +10,7 @@ const minConflictCount = 2
 
 // conflictsWith reports whether the peer claims another update for a version that file has.
 func (p *peerState) conflictsWith(file *network.File) bool {
-	own := file.GetShortHashOfVersion(p.configurationVersion)
-	return own != 0 && p.configurationHash != 0 && p.configurationHash != own
+	return file.HasOtherHash(p.configurationVersion, p.configurationHash)
 }
 
 func (s *Service) listConflicts() []health.Problem {

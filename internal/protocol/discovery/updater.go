@@ -98,6 +98,7 @@ func (u *updater) answerRequest(peer identity.NodeID, request *wire.UpdatesReque
 	reply := configuration.NewReply(u.context.Config.Network, request)
 	// A key rotation takes this version as proof that the node signs no receipt of an earlier one.
 	reply.NewestVersion = min(reply.NewestVersion, u.durableVersion)
+	reply.NewestHash = u.context.Config.Network.GetShortHashOfVersion(reply.NewestVersion)
 	u.responder.scheduler.Enqueue(&upload.Item{Peer: peer, Class: upload.ClassBulk, Message: reply, OnSent: func() { delete(u.isServing, peer) }})
 }
 

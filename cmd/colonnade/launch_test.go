@@ -1,0 +1,44 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+)
+
+func TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt(t *testing.T) {
+	t.Parallel()
+	path, publisherID := createNetworkFile(t), identity.NodeID{1}
+	requireExit(t, 0, "", "registry", "add", "--network", path, "--offline", "--yes", publisherID.String())
+	var isElected atomic.Bool
+	routes := http.NewServeMux()
+	routes.HandleFunc("GET /v1/node", func(writer http.ResponseWriter, _ *http.Request) {
+		assert.NoError(t, json.NewEncoder(writer).Encode(map[string]any{"node_id": publisherID}))
+	})
+	routes.HandleFunc("GET /v1/publisher", func(writer http.ResponseWriter, _ *http.Request) {
+		status := node.PublisherStatus{State: election.StateActive}
+		if !isElected.Swap(true) {
+			status = node.PublisherStatus{State: election.StateElecting, PendingLaunch: &election.PendingLaunch{RegistryVersion: 2}}
+		}
+		assert.NoError(t, json.NewEncoder(writer).Encode(status))
+	})
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	tokenFile := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(tokenFile, []byte("token-of-the-mock-publisher"), 0o600))
+
+	requireExit(t, 0, "would start a new chain", "network", "launch", "--yes", "--network", path, "--api", server.URL, "--token-file", tokenFile)
+	require.NoFileExists(t, filepath.Join(filepath.Dir(path), network.UpdatesFileName))
+}
