@@ -75,8 +75,7 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		if !node.isHonest() || c.mayLackRecords(node, span{released.At, acceptedAt.Add(storageTime)}) {
 			stored = round.AllColumns()
 		}
-		// A publisher's commit of its own round has no record. The store refuses its sampling without it.
-		if node.Index == released.Node && node.getSamplingTime(released) <= acceptedAt.Add(c.getClockError()) {
+		if node.Index == released.Node && c.hasStoredOwnRound(released, acceptedAt.Add(c.getClockError())) {
 			stored = round.AllColumns()
 		} else if node.Index == released.Node && node.diskFull.hasOverlap(ownWrite) {
 			custody = round.ColumnSet{} // If its disk refused the round, it counts as down.
@@ -92,6 +91,15 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		c.addViolation(promiseRecovery, nil, released.Round, acceptedAt,
 			"accepted while most custodians of only %d columns had stored them", count)
 	}
+}
+
+// hasStoredOwnRound reports whether the publisher of released had stored it by until. Its sampling
+// proves that in a history without own commits, because the store refuses a sampling without the columns.
+func (m *model) hasStoredOwnRound(released *roundModel, until history.Time) bool {
+	return m.nodes[released.Node].getSamplingTime(released) <= until ||
+		slices.ContainsFunc(m.OwnCommits, func(commit history.Transition) bool {
+			return commit.Node == released.Node && commit.At <= until && released.findVariant(commit.HeaderHash) != nil
+		})
 }
 
 // checkSealQuorum verifies that most voters had stored a round at its first acceptance,

@@ -276,6 +276,29 @@ func TestStorageRules(t *testing.T) {
 	})
 }
 
+// The members' majority needs the publisher's copy, whose sampling a full disk refuses.
+func TestOwnCommitCountsAsThePublishersCopy(t *testing.T) {
+	const violation = "most custodians of only"
+	withOwnCommit := func(commits ...history.Transition) func(*fixture) {
+		return func(f *fixture) {
+			f.addFault(scenario.PublisherIndex, scenario.ActionFillDisk, 108.1)
+			f.addFault(scenario.PublisherIndex, scenario.ActionFreeDisk, 111)
+			f.delayNode(scenario.PublisherIndex, 112)
+			for _, node := range f.Nodes[fullIndex : memberIndex+8] {
+				f.delayNode(node.Index, 112)
+			}
+			f.OwnCommits = commits
+		}
+	}
+	runSealedCases(t, promiseRecovery, []historyCase{
+		{"commit before the disk filled up", "", withOwnCommit(newTransition(scenario.PublisherIndex, 107.9))},
+		{"no commit", violation, withOwnCommit()},
+		{"commit after the first acceptance", violation, withOwnCommit(newTransition(scenario.PublisherIndex, 111.5))},
+		{"commit of another node", violation, withOwnCommit(newTransition(fullIndex, 107.9))},
+		{"commit of another round", violation, withOwnCommit(*history.NewTransition(lastFixtureRound, scenario.PublisherIndex, convertSecond(95)))},
+	})
+}
+
 func TestSealedAcknowledgementRules(t *testing.T) {
 	runSealedCases(t, promiseAcknowledgement, []historyCase{
 		{"reply before the seal", "without a seal", func(f *fixture) {

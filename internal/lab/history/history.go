@@ -30,6 +30,7 @@ type History struct {
 	Listings      []Listing
 	Commits       []Commit
 	Decodables    []Transition
+	OwnCommits    []Transition
 	Samplings     []Transition
 	Seals         []Seal
 	Acceptances   []Acceptance
@@ -65,6 +66,7 @@ type Record struct {
 	Listing      *Listing               `json:"listing,omitempty"`
 	Commit       *Commit                `json:"commit,omitempty"`
 	Decodable    *Transition            `json:"decodable,omitempty"`
+	OwnCommit    *Transition            `json:"own_commit,omitempty"`
 	Sampling     *Transition            `json:"sampling,omitempty"`
 	Seal         *Seal                  `json:"seal,omitempty"`
 	Inventory    *Inventory             `json:"inventory,omitempty"`
@@ -152,6 +154,7 @@ func (h *History) getLists() []list {
 		newList(&h.Listings, func(r *Record) **Listing { return &r.Listing }, (*Listing).getKey),
 		newList(&h.Commits, func(r *Record) **Commit { return &r.Commit }, (*Commit).getKey),
 		newList(&h.Decodables, func(r *Record) **Transition { return &r.Decodable }, (*Transition).getKey),
+		newList(&h.OwnCommits, func(r *Record) **Transition { return &r.OwnCommit }, (*Transition).getKey),
 		newList(&h.Samplings, func(r *Record) **Transition { return &r.Sampling }, (*Transition).getKey),
 		newList(&h.Seals, func(r *Record) **Seal { return &r.Seal }, (*Seal).getKey),
 		newList(&h.Inventories, func(r *Record) **Inventory { return &r.Inventory }, (*Inventory).getKey),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -27,7 +28,8 @@ func (c *Columns) UnmarshalText(text []byte) error {
 
 // Transition is the moment at which one node's state of one round changed. The
 // field of Record that holds it names the new state. A round is decodable on a
-// full-custody node that has received 64 columns of every row.
+// full-custody node that has received 64 columns of every row. An own commit is
+// a publisher's commit of all columns of a round that it signed.
 type Transition struct {
 	At         Time         `json:"at"`
 	Node       int          `json:"node"`
@@ -89,6 +91,8 @@ func ConvertNotice(notice core.Event, node int, at Time) *Record {
 		if columns := notice.Batch.GetColumns(); !columns.IsEmpty() {
 			return &Record{Commit: &Commit{*NewTransition(notice.Batch.Header.ID, node, at), Columns{columns}}}
 		}
+	case publishing.OwnRoundStored:
+		return &Record{OwnCommit: NewTransition(notice.Round, node, at)}
 	case core.RoundSampled:
 		return &Record{Sampling: NewTransition(notice.Header.ID, node, at)}
 	case core.RoundSealed:

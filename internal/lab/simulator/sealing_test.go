@@ -99,3 +99,13 @@ func TestCustomerIsServedAcrossAPausedLeader(t *testing.T) {
 	require.Greater(t, len(followed), 10)
 	require.Greater(t, acknowledgementCount, len(followed), "some acknowledgements answer a retry")
 }
+
+func TestOnlyAStoredRoundHasAnOwnCommit(t *testing.T) {
+	t.Parallel()
+	result, err := RunText(t.Context(), smallScenario+`event = [{ action = "full_disk", class = "publisher", round = 1, offset = "3s", duration = "12s" }]`)
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+	require.Len(t, result.History.Releases, 2)
+	require.Len(t, result.History.OwnCommits, 1)
+	require.Equal(t, result.History.Releases[0].HeaderHash, result.History.OwnCommits[0].HeaderHash)
+}

@@ -71,6 +71,13 @@ func (p *producer) getCertifiedAncestors() (bitmap uint64) {
 	return bitmap
 }
 
+// OwnRoundStored is the notice that all columns of a round that this node signed
+// are durable in its store. It can precede the release, so it is only for drivers.
+type OwnRoundStored struct {
+	core.EventMarker
+	Round round.ID
+}
+
 // assembleRound builds the columns, stores them, and releases them on time. The
 // release does not wait for the store: acknowledgements rest on the members' disks,
 // so a full or failing disk at the publisher must not stop rounds.
@@ -100,7 +107,14 @@ func (p *producer) assembleRound(signed *signedRound, header *round.Header, rows
 		addSample(&p.assemblyTime)
 		storeRound := func() {
 			// Context.Commit would announce the round before its release.
-			startWrite(context, func(resources core.Resources) error { return resources.Store.Commit(newBatch(header, columns)) }, func() {
+			var commitErr error
+			startWrite(context, func(resources core.Resources) error {
+				commitErr = resources.Store.Commit(newBatch(header, columns))
+				return commitErr
+			}, func() {
+				if commitErr == nil {
+					context.Notify(OwnRoundStored{Round: header.ID})
+				}
 				addSample(&p.storeTime)
 				finishStep()
 			})
