@@ -27,7 +27,7 @@ func (r *Reader) tryRequest(ctx context.Context, request *fetch.Request) error {
 }
 
 // completeRequest is tryRequest with retries. They end when request is complete, or
-// when too many columns have no responsive source and none has arrived for the timeout.
+// when too many columns have no responsive source and no column of its flow has arrived for the timeout.
 func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -66,6 +66,10 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 			// Waiting for the downlink is no failure.
 			if request.Obtained != obtained || failureCount == 0 && request.Unsourced.IsEmpty() {
 				progressAt, obtained, failureCount, failed = loop.Now, request.Obtained, 0, round.ColumnSet{}
+			}
+			// A short outage leaves all parts of a download without a source, and then they wait for each other again.
+			if request.Flow != nil && request.Flow.ObtainedAt > progressAt {
+				progressAt, failed = request.Flow.ObtainedAt, round.ColumnSet{}
 			}
 			if loop.Now-progressAt >= r.timeout/2 {
 				failed = failed.Union(request.Unsourced)

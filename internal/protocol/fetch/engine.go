@@ -56,7 +56,11 @@ const (
 )
 
 // Flow groups the requests of one download. The flows of a priority share the downlink equally.
-type Flow struct{ position int64 }
+type Flow struct {
+	// ObtainedAt is when any of the requests last obtained a column.
+	ObtainedAt time.Duration
+	position   int64
+}
 
 // Call is an event that runs a function on the engine's event loop.
 type Call struct {

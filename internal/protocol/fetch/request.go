@@ -279,6 +279,9 @@ func (r *Request) addObtained(chunks []commitment.VerifiedChunk) {
 	column := chunks[0].Chunk().Column
 	r.Obtained.Add(column)
 	r.Unsourced.Remove(column)
+	if r.Flow != nil {
+		r.Flow.ObtainedAt = r.engine.context.Now
+	}
 	r.stopQueries(round.NewColumnSet(column))
 	if r.Mode != ModeExact || r.OnColumn == nil {
 		r.Chunks[column] = chunks
