@@ -121,7 +121,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return nil
 	}
 	// A host of a cluster may really lose power.
-	if err := syncTree(r.Directory); err != nil {
+	if err := syncTree(vfs.OS, r.Directory); err != nil {
 		return err
 	}
 	return vfs.WriteFile(vfs.OS, filepath.Join(r.Directory, markerFileName), []byte(r.describeRun()))
@@ -129,7 +129,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 
 // syncTree makes the files under directory durable. Unlike sync(2), it does not
 // wait for the writes of other programs.
-func syncTree(directory string) error {
+func syncTree(fileSystem vfs.FS, directory string) error {
 	var group errgroup.Group
 	group.SetLimit(diskConcurrency)
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
@@ -137,7 +137,10 @@ func syncTree(directory string) error {
 			return err
 		}
 		group.Go(func() error {
-			file, err := os.Open(filepath.Join(directory, path))
+			if entry.IsDir() {
+				return fileSystem.SyncDirectory(filepath.Join(directory, path))
+			}
+			file, err := fileSystem.OpenFile(filepath.Join(directory, path), os.O_RDONLY)
 			if err != nil {
 				return err
 			}
@@ -145,7 +148,7 @@ func syncTree(directory string) error {
 		})
 		return nil
 	})
-	return errors.Join(err, group.Wait(), vfs.OS.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
+	return errors.Join(err, group.Wait(), fileSystem.SyncDirectory(filepath.Dir(filepath.Clean(directory))))
 }
 
 func (r *run) writeNetwork() error {
