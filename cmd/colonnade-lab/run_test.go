@@ -52,8 +52,8 @@ func startProcessTest(t *testing.T) {
 }
 
 // countDeparturesBeforeAcceptance counts, for each round that a pause of its publisher interrupted,
-// the members that left over an interval after its release but before any node accepted it.
-// The report counts them as not accepting, although the pause kept the round unavailable.
+// the members that left over an interval after its release but within an interval of its first acceptance.
+// The report counts them as not accepting, although the round was available to them for less than an interval.
 func countDeparturesBeforeAcceptance(recorded *history.History) (count int) {
 	for _, release := range recorded.Releases {
 		var times []history.Time
@@ -75,7 +75,7 @@ func countDeparturesBeforeAcceptance(recorded *history.History) (count int) {
 		for _, fault := range recorded.Faults {
 			// A member can still accept during its shutdown.
 			isDeparture := fault.Cause == scenario.EventLeave && fault.Action == scenario.ActionStop && !acceptingNodes[fault.Node]
-			if isDeparture && release.At.Add(recorded.Run.Interval) < fault.At && fault.At < firstAcceptedAt {
+			if isDeparture && release.At.Add(recorded.Run.Interval) < fault.At && fault.At < firstAcceptedAt.Add(recorded.Run.Interval) {
 				count++
 			}
 		}

@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -42,6 +44,15 @@ func TestDamagedCertificateAndSealAreRepairedUnasked(t *testing.T) {
 	for name, item := range map[string][]byte{"certificate": encodedCertificate, "seal": encodedSeal} {
 		_, err = log.WriteAt([]byte{^item[0]}, int64(findItem(item)))
 		require.NoError(t, err)
-		devnettest.WaitUntil(t, "the log has the "+name+" again", func() bool { return findItem(item) >= 0 })
+		// A node that is short of CPU time suspends its scrub, so that time does not count.
+		for deadline := time.Now().Add(devnettest.Timeout); findItem(item) < 0; {
+			require.True(t, time.Now().Before(deadline), "timeout while waiting until the log has the %s again", name)
+			startedAt, isStarved := time.Now(), false
+			time.Sleep(25 * time.Millisecond)
+			require.NoError(t, full.Inspect(t.Context(), func(machine *protocol.Machine) { isStarved = machine.Load.IsStarved() }))
+			if isStarved {
+				deadline = deadline.Add(time.Since(startedAt))
+			}
+		}
 	}
 }

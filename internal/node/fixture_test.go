@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
+	"errors"
 	"flag"
 	"io/fs"
 	"net"
@@ -24,6 +25,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -189,9 +191,7 @@ func checkFixture(t *testing.T, directory string) {
 		confirmPendingLaunch(t, active)
 	}
 	if expected.IdempotencyKey != "" {
-		retried, err := active.Publish(t.Context(), publisher.Request{IdempotencyKey: expected.IdempotencyKey}, bytes.NewReader([]byte(publishedText)))
-		require.NoError(t, err)
-		require.Equal(t, expected.Reference, retried.Reference)
+		require.Equal(t, expected.Reference, publishWithRetries(t, active, expected.IdempotencyKey, publishedText))
 		usages, err := active.ListTokens()
 		require.NoError(t, err)
 		require.Equal(t, len(publishedText)+len(queuedText), int(usages[0].PublishedBytes+usages[0].QueuedBytes))
@@ -221,10 +221,22 @@ func checkFixture(t *testing.T, directory string) {
 
 	// The member of version 1 has too few columns to certify a round.
 	require.NoError(t, member.OfferGroupCount(t.Context(), fixtureGroupCount))
-	published, err := active.Publish(t.Context(), publisher.Request{}, bytes.NewReader([]byte("This text is new.")))
+	_, err = client.ReadBundle(t.Context(), publishWithRetries(t, active, "", "This text is new."))
 	require.NoError(t, err)
-	_, err = client.ReadBundle(t.Context(), published.Reference)
-	require.NoError(t, err)
+}
+
+// publishWithRetries repeats a submission after the one retryable error that a stalled network causes.
+func publishWithRetries(t *testing.T, active *daemon.Daemon, idempotencyKey, text string) (reference round.Reference) {
+	devnettest.WaitUntil(t, "the submission is acknowledged", func() bool {
+		published, err := active.Publish(t.Context(), publisher.Request{IdempotencyKey: idempotencyKey}, bytes.NewReader([]byte(text)))
+		if errors.Is(err, publishing.ErrNotCertified) {
+			return false
+		}
+		require.NoError(t, err)
+		reference = published.Reference
+		return true
+	})
+	return reference
 }
 
 // confirmPendingLaunch takes the operator's step in an upgrade from a version without terms.

@@ -92,8 +92,13 @@ func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
 		status := waitForProblem(t, observer, health.DataLost)
 		require.Equal(t, health.StateFailing, status.Health)
 		require.Contains(t, status.Problems[0].Message, fmt.Sprintf("that are up: %d.", publication.Round))
-		require.NoError(t, observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)),
-			"the node serves all other rounds")
+		// A stall of the starved network can make a node unready for a while, which the loss must not.
+		devnettest.WaitUntil(t, observer.Name+" serves all other rounds", func() bool {
+			return observer.GetClient().GetJSON(t.Context(), "/readyz", new(any)) == nil
+		})
+		status, err := observer.GetClient().GetNode(t.Context())
+		require.NoError(t, err)
+		require.True(t, health.HasProblem(status.Problems, health.DataLost.Code), "problems: %v", status.Problems)
 	}
 
 	network.StartNode(network.GetOptions(intactIndex))
