@@ -74,9 +74,8 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 			if loop.Now-progressAt >= r.timeout/2 {
 				failed = failed.Union(request.Unsourced)
 			}
-			canComplete := failed.IsEmpty() || request.Mode == fetch.ModeDecode && round.ColumnCount-failed.Len() >= round.DataColumnCount
 			awaitsDirectory := r.directory.firstProgress.getRemainingTime(r.timeout, r.scheduler.getTime()) > 0
-			if loop.Now-progressAt >= r.timeout && !canComplete && !awaitsDirectory {
+			if loop.Now-progressAt >= r.timeout && !canCompleteWithout(request, failed) && !awaitsDirectory {
 				stop()
 				close(finished)
 				return
@@ -96,6 +95,10 @@ func (r *Reader) completeRequest(ctx context.Context, request *fetch.Request) er
 		r.callEngine(func(*fetch.Engine) { stop() })
 	}
 	return err
+}
+
+func canCompleteWithout(request *fetch.Request, failed round.ColumnSet) bool {
+	return failed.IsEmpty() || request.Mode == fetch.ModeDecode && round.ColumnCount-failed.Len() >= round.DataColumnCount
 }
 
 // ReadColumnFrom asks peer for non-empty rows of a column, and returns the status of
