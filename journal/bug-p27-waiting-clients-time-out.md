@@ -10,4 +10,4 @@ A model found this bug through a failing test.
 
 **Cost.** Each waiting client gets one small packet every 12 s.
 
-**Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix.
+**Test.** `TestSlowUplinkLeavesCapacityForRetransmissions` failed before the fix. `TestWaitingClientsKeepTheirConnectionsOnASlowerUplink` shows the remainder at 150 kbit/s, and is expected to fail.

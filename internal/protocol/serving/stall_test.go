@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -21,7 +22,7 @@ const groupBudgetBytes = 12 << 20
 
 // checkReplies waits until client has the results for columns of rounds 1 to
 // roundCount, and checks that it received exactly the given rows of each, in order.
-func checkReplies(t *testing.T, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange, timeout time.Duration) {
+func checkReplies(t testing.TB, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange, timeout time.Duration) {
 	t.Helper()
 	resultCount := roundCount * columns.Len()
 	network.RunUntil(timeout, func() bool { return len(client.Results) >= resultCount || client.IsDisconnected })
@@ -84,8 +85,16 @@ func TestSlowUplinkLeavesCapacityForRetransmissions(t *testing.T) {
 	checkReadsFromSlowNode(t, 8, 250e3, 100*time.Millisecond, 9*time.Minute)
 }
 
+func TestWaitingClientsKeepTheirConnectionsOnASlowerUplink(t *testing.T) {
+	knownbug.ExpectFailure(t, "P27", func(t testing.TB) {
+		for _, uplinkBitsPerSecond := range []int64{150e3, 135e3, 120e3} {
+			checkReadsFromSlowNode(t, 8, uplinkBitsPerSecond, 100*time.Millisecond, time.Hour)
+		}
+	})
+}
+
 // checkReadsFromSlowNode has 124 clients read one column each from a node with the given link.
-func checkReadsFromSlowNode(t *testing.T, stripeRows int, uplinkBitsPerSecond int64, queueDelay, timeout time.Duration) {
+func checkReadsFromSlowNode(t testing.TB, stripeRows int, uplinkBitsPerSecond int64, queueDelay, timeout time.Duration) {
 	t.Helper()
 	network := protocoltest.NewNetwork(t, 1, 0, func(o *engine.Options) { o.Parameters.StripeRows = stripeRows })
 	options := engine.NewNodeOptions(8)
