@@ -17,7 +17,7 @@ I rejected requiring losses at most active peers: between rounds, three peers th
 
 ## Uplinks of up to 5 Mbit/s
 
-The check leaves these out, because its pings would add to a real overflow. I simulated it on every uplink, with one run of each scenario:
+The first version of the check left these out, because its pings would add to a real overflow. I simulated it on every uplink, with one run of each scenario:
 
 | Scenario | p99 of acceptance, before and after | Uplink estimates within 30%, before and after |
 |---|---|---|
@@ -26,7 +26,20 @@ The check leaves these out, because its pings would add to a real overflow. I si
 | `congested-uplink` | 9.2 s, 12.5 s | 88 to 94%, 81 to 88% |
 | `reads-on-slow-links` | 5.2 s, 5.9 s | 79 to 88%, 75 to 88% |
 
-The two scenarios with the slowest uplinks got worse without any hostile member, so I did not keep the change. With a threshold of 1 Mbit/s, the tests of the simulator pass, but I did not measure these scenarios. That variant is left to try.
+The two scenarios with the slowest uplinks got worse without any hostile member, so I did not keep the change.
+
+I then simulated a threshold of 1 Mbit/s with seeds 1 to 8, and kept it. It added no violation of a promise.
+
+| Scenario | Median p99 of acceptance, before and after | Uplink estimates within 30%, before and after |
+|---|---|---|
+| `all-links-fall` | 9.5 s, 9.4 s | 87%, 87% |
+| `slow-uplinks` | 2.0 s, 2.0 s | 100%, 100% |
+| `congested-uplink` | 12.1 s, 12.1 s | 82%, 82% |
+| `reads-on-slow-links` | 5.1 s (3.6 to 8.4), 5.5 s (3.6 to 7.6) | 87%, 84% |
+
+## A false claim of a 64th column
+
+Such a claim made a member download 63 columns at doubling intervals. After one failed gathering, a member now gathers one random row first, and the other rows only if that one is recoverable. With 16 rows, five minutes of false claims cost 75 columns instead of 361 (`TestFalseClaimCausesOnlyOneDownloadOfAllRows`). A repeated gathering starts later by the time of that probe. The first has none, so the usual recovery is not delayed.
 
 ## Memory of `gossipsub`
 
@@ -35,7 +48,7 @@ Every release speaks 1.3, so nodes now serve no other version. `TestOnlyVersions
 
 ## Still open
 
-- Three members can lower an estimate of up to 5 Mbit/s, one that is not yet measured, or that of a node with fewer than eight member peers. On the first, the check delays honest members, as measured above. On the last, three members are enough to fail it. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
-- A false claim of a 64th column causes a few downloads, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
+- Three members can lower an estimate of up to 1 Mbit/s, one that is not yet measured, or that of a node with fewer than eight member peers. On the first, the check delays honest members, as measured above. On the last, three members are enough to fail it. The first test marks this as a known bug. A faster uplink can still be lowered by a first report, or while a round delays the pings.
+- A false claim of a 64th column causes one download. If the claimant has that column and serves only the probes, it causes a few, at doubling intervals (`TestFalseClaimCausesOnlyAFewDownloadsOfAWithheldRound`). A member can also overstate its rates until its children leave it. In both cases the claimant can pass any probe and then stall, so only the real transfer disproves it.
 
 One lead was left unchanged: the shaper writes to the socket under its mutex. It is paced to under 5 Mbit/s, and I found no way for a peer to block that write.

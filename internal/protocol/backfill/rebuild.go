@@ -93,9 +93,14 @@ func (b *Backfiller) isGatheringDue(s *survey, t *task) bool {
 
 // startGathering replaces the requests for stripes by a download of 64 columns from their claimants.
 func (b *Backfiller) startGathering(s *survey, t *task) {
-	count := s.gatherings[t.round.Header.Hash].count
+	previous := s.gatherings[t.round.Header.Hash]
+	count := previous.count
 	delay := b.context.Config.GetVerdictTimeout() / 2 << min(count, maxGatheringDoublings)
 	s.gatherings[t.round.Header.Hash] = gatheringBackoff{count: count + 1, retryAt: b.context.Now + delay}
+	if count > 0 && !previous.isRowRecoverable {
+		b.probeRow(s, t, count)
+		return
+	}
 	t.rebuild.Cancel()
 	t.rebuild = &rebuild.Request{
 		Header: t.round.Header, Columns: t.round.GetMissingColumns(), Priority: t.getPriority(),
@@ -105,6 +110,24 @@ func (b *Backfiller) startGathering(s *survey, t *task) {
 	t.gathering = t.rebuild
 	b.rebuilder.RebuildRound(t.rebuild)
 	b.applyPriority(t)
+}
+
+// probeRow gathers one random row, and makes the gathering of all rows due if that succeeds. The
+// earlier gatheringCount gatherings have failed, so the claims may be false.
+func (b *Backfiller) probeRow(s *survey, t *task, gatheringCount int) {
+	header := t.round.Header
+	request := &fetch.Request{
+		Header: header, Columns: t.round.GetMissingColumns(), Priority: t.getPriority(), Mode: fetch.ModeDecode,
+		Rows:        round.RowRange{First: b.context.Random.IntN(header.RowCount()), Count: 1},
+		ListSources: func(column int, _ fetch.Sources) fetch.Sources { return b.listClaimants(s, column) },
+	}
+	request.OnFinished = func() {
+		if request.IsComplete() && b.findSurvey(s.number) == s {
+			s.gatherings[header.Hash] = gatheringBackoff{count: gatheringCount, isRowRecoverable: true}
+			b.retryRound(s.number)
+		}
+	}
+	b.engine.Start(request)
 }
 
 // mayRequestStripes is false if this node is cut off or still joining, if the columns are probably only

@@ -53,6 +53,8 @@ type probe struct {
 type gatheringBackoff struct {
 	count   int
 	retryAt time.Duration
+	// isRowRecoverable is set from the success of probeRow until the next gathering.
+	isRowRecoverable bool
 }
 
 func (b *Backfiller) findSurvey(number round.Number) *survey {

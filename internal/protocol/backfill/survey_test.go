@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -21,13 +22,18 @@ import (
 // 63 columns. Its last result is a further column that has a custodian.
 func storeFirstColumns(t *testing.T) (*protocoltest.Network, engine.Round, round.ColumnSet) {
 	t.Helper()
+	return storeFirstColumnsOfRows(t, 2)
+}
+
+func storeFirstColumnsOfRows(t *testing.T, rowCount int) (*protocoltest.Network, engine.Round, round.ColumnSet) {
+	t.Helper()
 	network := protocoltest.NewNetwork(t, 24, 0)
 	network.Publisher.Kill()
 	var covered round.ColumnSet
 	for _, member := range network.Members {
 		covered = covered.Union(custody.GetColumns(member.ID, member.GroupCount))
 	}
-	built := network.AppendRound(2)
+	built := network.AppendRound(rowCount)
 	network.StoreColumns(built, round.NewColumnSet(covered.List()[:63]...), network.Members...)
 	return network, built, round.NewColumnSet(covered.List()[63])
 }
@@ -189,4 +195,28 @@ func TestAnnouncedColumnsDoNotWaitForAGathering(t *testing.T) {
 		return protocoltest.IsAwaitingSeal(member, built.Header.ID)
 	}))
 	require.Less(t, countColumns(), 40)
+}
+
+func TestFalseClaimCausesOnlyOneDownloadOfAllRows(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const rowCount = 16
+	network, built, last := storeFirstColumnsOfRows(t, rowCount)
+	member, liar := network.Members[0], network.Members[1]
+	restartWithOneFetcher(member, network.Members)
+	network.Run(time.Minute)
+	claim := &wire.ColumnsAvailable{Round: built.Header.Number}
+	claim.AddRound(built.Header.Number, last)
+	for range 300 {
+		member.Inject(core.MessageReceived{Peer: liar.ID, Message: claim})
+		network.Run(time.Second)
+	}
+	columnCount := int(member.Machine.Backfill.GetStatus().ReceivedBytes) / member.Machine.Config.GetChunkBytes(rowCount)
+	require.Less(t, columnCount, 2*round.DataColumnCount)
+
+	holder := network.GetNode(network.Directory.ListCustodians(last.List()[0])[0].NodeID)
+	require.NotSame(t, member, holder)
+	holder.Kill()
+	network.StoreColumns(built, last, holder)
+	holder.Start()
+	require.True(t, network.RunUntil(10*time.Minute, func() bool { return protocoltest.IsAwaitingSeal(member, built.Header.ID) }))
 }

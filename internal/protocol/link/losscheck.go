@@ -11,6 +11,9 @@ import (
 // A check pings maxLossCheckCount members, and needs minLossCheckCount.
 const minLossCheckCount, maxLossCheckCount = 8, 16
 
+// A check needs an uplink above minLossCheckUplink bits per second. On slower ones, its pings delay rounds.
+const minLossCheckUplink = 1e6
+
 // lossCheck tests reported losses at random members, because a few peers can invent
 // them. An uplink that overflows has a full queue, which delays the pings to all.
 type lossCheck struct {
@@ -30,7 +33,7 @@ func (l *lossCheck) isLossRefuted() bool { return l.context.Now < l.refutedUntil
 func (l *lossCheck) startCheck() {
 	c, members := l.context, listMembers(l.context)
 	l.deadlines, l.refutedUntil = map[identity.NodeID]time.Duration{}, 0
-	if c.Link.GetUplink() <= maxShapingRate || !c.Link.IsUplinkKnown() || len(members) < minLossCheckCount {
+	if c.Link.GetUplink() <= minLossCheckUplink || !c.Link.IsUplinkKnown() || len(members) < minLossCheckCount {
 		return
 	}
 	l.nonce = c.AllocateID()

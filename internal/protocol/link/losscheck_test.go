@@ -80,6 +80,8 @@ func TestReportedLossesLowerTheUplinkOnlyIfOtherMembersConfirmThem(t *testing.T)
 	}
 	require.EqualValues(t, 1e9, getUplink(1e9, 20*time.Millisecond))
 	require.Less(t, getUplink(1e9, 200*time.Millisecond), int64(100e6))
-	slowUplink := getUplink(4e6, 20*time.Millisecond)
-	knownbug.ExpectFailure(t, "S19", func(t testing.TB) { require.EqualValues(t, 4e6, slowUplink) })
+	require.EqualValues(t, 4e6, getUplink(4e6, 20*time.Millisecond))
+	require.Less(t, getUplink(4e6, 200*time.Millisecond), int64(4e6))
+	slowUplink := getUplink(1e6, 20*time.Millisecond)
+	knownbug.ExpectFailure(t, "S19", func(t testing.TB) { require.EqualValues(t, 1e6, slowUplink) })
 }
