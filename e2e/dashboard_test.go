@@ -19,6 +19,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
@@ -45,6 +46,7 @@ func formatColumns(columns []int) string {
 }
 
 func TestDashboardStatesTheHealthOfNodeAndNetwork(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const observerIndex = 2
 	network := devnettest.Create(t, 1, 4)
@@ -132,6 +134,7 @@ func TestDashboardOpensRoundsByKeyboardAndTouch(t *testing.T) {
 }
 
 func TestDashboardWithFixedReplies(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const markup = `<b id="injected">&amp;</b>`
 	network := devnettest.Create(t, 1, 1)

@@ -18,6 +18,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -158,6 +159,7 @@ func readPeakResidentMiB(t *testing.T, described devnet.Node) int {
 }
 
 func TestFloodsFromNonMembersLeaveConfirmationAndMemoryIntact(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const (
 		floodedRoundCount = 6
 		// maxGrowthMiB allows each of 128 clients its receive window, event queue and unsent replies.

@@ -61,6 +61,7 @@ func hasAddressAt(status node.Status, host *netnstest.Host) bool {
 }
 
 func TestMemberBehindSymmetricNATAndVPNServesEveryClient(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := createHomeNetwork(t)
 	member := network.addNode(netnstest.SymmetricNAT, nil, "--group-count=128")
 	member.host.SetInterfaceMTU(1280)
@@ -81,6 +82,7 @@ func TestMemberBehindSymmetricNATAndVPNServesEveryClient(t *testing.T) {
 }
 
 func TestMemberFollowsAChangeOfAddress(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, nat := range map[string]netnstest.NAT{"router": netnstest.PortRestrictedNAT, "interface": netnstest.NoNAT} {
 		t.Run(name, func(t *testing.T) {
 			network := createHomeNetwork(t)

@@ -97,6 +97,7 @@ func restoreToBeforeARotation(t *testing.T) (n *operatedNetwork, publisher, retu
 
 // The operator's directory is restored together with the nodes.
 func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n, publisher, returning := restoreToBeforeARotation(t)
 	backupFile := filepath.Join(t.TempDir(), network.FileName)

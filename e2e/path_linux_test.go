@@ -40,6 +40,7 @@ func TestIPv4OnlyPublisherUsesIPv6OnlyVoters(t *testing.T) {
 }
 
 func TestPublishingContinuesAfterThePathMTUFalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := createHomeNetwork(t)
 	network.addNode(netnstest.NoNAT, nil, "--group-count=128")
 	network.startNodes(network.public)

@@ -202,6 +202,7 @@ func TestRecoveryFromAMisusedRegistryKey(t *testing.T) {
 }
 
 func TestReplacementOfALostCommittee(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)

@@ -48,6 +48,7 @@ func checkLiveReplacement(t *testing.T, n *operatedNetwork) {
 }
 
 func TestKeyRotationWaitsForVotersWithIntactDisks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, time.Second)
 	informed, wiped, stale := n.Nodes[1:4], n.Nodes[4], n.Nodes[5:8]
 	n.requirePublication(1000)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/coverage"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -45,6 +46,7 @@ func TestAuditNamesEachKindOfFailure(t *testing.T) {
 }
 
 func TestAuditThresholds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startMockNetwork(t)
 	arguments := []string{"audit", "--network", n.File.Path}
 	beforeData := runForJSON[reader.Audit](t, "", append(arguments, "--json")...)
@@ -101,6 +103,7 @@ func TestAuditNamesAnUnrecoverableRoundAfterTheNewestCheckpoint(t *testing.T) {
 }
 
 func TestAuditCallsASealedRoundLostWithoutItsCheckpoint(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startMockNetwork(t)
 	committed := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
 	sealed := n.ReleaseInTerm(committed.ID, n.GetFirstTerm(), []byte("data")...)

@@ -18,6 +18,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -25,6 +26,7 @@ import (
 )
 
 func TestAcknowledgedDataOutlivesThePublisherAndTheFullCustodyNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 1, 28) // So many members cover every column.
 	stops := network.StartAll()

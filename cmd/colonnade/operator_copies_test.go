@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/registrar"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -144,6 +145,7 @@ func TestOnlyOneSideOfAPartitionAcceptsAnUpdate(t *testing.T) {
 }
 
 func TestDirectoryRestoredWithoutItsUpdatesWorksAfterARegistryKeyRotation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	paths := startNetworkWithOperators(t)
 	requireExit(t, 0, "", "network", "update", "--network", paths[0], "--rotate-registry-key")

@@ -11,11 +11,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/registrar"
 )
 
 func TestCommitteeFollowsTheMembersThatAreUp(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	nodes := devnettest.Create(t, 1, 5)
 	stops := nodes.StartAll()

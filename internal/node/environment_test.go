@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -22,6 +23,7 @@ func (m *observedMember) checkAcceptsNewRound() {
 }
 
 func TestWrongClockIsReportedUntilItIsCorrected(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, initialOffset := range map[string]time.Duration{"1970": -time.Since(time.Unix(0, 0)), "ahead": 2 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			var offset atomic.Int64

@@ -57,6 +57,7 @@ func eraseCells(t *testing.T, described devnet.Node, cells [][]byte) {
 }
 
 func TestLostRoundIsReportedUntilACopyReturns(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const intactIndex = 1
 	network := devnettest.Create(t, 2, 3)
@@ -156,6 +157,7 @@ func TestRestartKeepsTheForecastAndThePublishersOutage(t *testing.T) {
 }
 
 func TestTooFewColumnsWithACustodianAreALoss(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 1, 2)
 	member, stops := network.Nodes[2], network.StartAll()

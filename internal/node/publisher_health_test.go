@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -49,6 +50,7 @@ func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
 
 // The test is not parallel, because a full-custody node that other networks starve really stalls the publisher.
 func TestPublisherStaysReadyDuringALongSubmission(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := devnettest.Create(t, 1, 1)
 	network.StartAll()
 	publisher := network.Nodes[0]
@@ -82,6 +84,7 @@ func (d messageDropper) Step(clock core.Clock, event core.Event) []core.Action {
 }
 
 func TestPublisherNamesTheStepThatLacksSignatures(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for cause, dropped := range map[string]wire.Message{"has 0 receipts": &wire.Receipt{},
 		"has 0 votes": &wire.CheckpointVote{}} {

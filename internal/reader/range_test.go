@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestFetchRangeAtEveryBoundary(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const largeRoundBytes = 60 * rowBytes
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256", MaxRows: 60}, 128, 128)

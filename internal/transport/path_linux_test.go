@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -83,6 +84,7 @@ func TestIPv4ClientReachesAnIPv6OnlyMember(t *testing.T) {
 }
 
 func TestSessionCarriesDataOrEndsAfterThePathMTUFalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	internet := netnstest.NewInternet(t)
 	senderHost, receiverHost := internet.AddHost(netnstest.NoNAT), internet.AddHost(netnstest.NoNAT)

@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/commitment/kzg/g1"
 	"github.com/cobalt-relay/colonnade/internal/commitment/kzg/g1/g1test"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -175,6 +176,7 @@ func TestMutatedBatchesAgreeWithReference(t *testing.T) {
 
 // A process selects its backend at its start.
 func TestMutatedBatchesOnOtherBackends(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if runtime.GOARCH != "amd64" {
 		t.Skip("only amd64 has several backends")
 	}

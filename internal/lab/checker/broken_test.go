@@ -25,6 +25,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/runner"
 	"github.com/cobalt-relay/colonnade/internal/lab/worker"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
@@ -189,6 +190,7 @@ reads_per_node = 16
 }
 
 func TestNetworkThatLosesAcceptedRoundsIsDetected(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	recorded := runBrokenNetwork(t, `
 rounds = 1
 preloaded_rounds = 2

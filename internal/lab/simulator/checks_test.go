@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
@@ -71,6 +72,7 @@ func hideChunks(node *nodeState, end time.Duration, isHidden func(*wire.Chunk) b
 }
 
 func TestEachCheckFiresOnABrokenNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const forever = 24 * time.Hour
 	const clients = "[[clients]]\nprotocol = \"peer\"\ncount = 2\nrate = 20\n"
 	for expected, test := range map[string]struct {

@@ -4,9 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 func TestCustodyAfterPartitionsKeepsThePromises(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, name := range []string{
 		"wiped-custody-count", "deposed-publisher-side", "unobtainable-round", "late-rounds-after-partition",
 	} {

@@ -95,6 +95,7 @@ func TestCheckerCatchesAPublisherThatAcceptsAtTheRelease(t *testing.T) {
 }
 
 func TestStalePublisherSupersedesOnlyUncertifiedRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, action := range []string{"old_disk", "wipe_disk"} {
 		t.Run(action, func(t *testing.T) {
 			// An election takes more than three fifths of the voters.
@@ -114,6 +115,7 @@ func TestStalePublisherSupersedesOnlyUncertifiedRounds(t *testing.T) {
 }
 
 func TestStaleMajorityBelowThreeFifthsElectsNobody(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, action := range []string{"old_disk", "wipe_disk"} {
 		t.Run(action, func(t *testing.T) {
 			text := strings.Replace(readScenario(t, "stale-majority"), "old_disk", action, 1)
@@ -145,6 +147,7 @@ func TestPublisherThatDiesAtAGrantIsElectedAgain(t *testing.T) {
 }
 
 func TestStarvedRoundIsSampledBySomeButNeverAcceptedOrCertified(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, classes := range map[string]string{"honest committee": "", "lying minority": `class = [{ name = "liar", share = 0.2, behavior = "lie" }]`} {
 		t.Run(name, func(t *testing.T) {
 			result := simulateWithoutViolation(t, smallScenario+classes+"\nsettle = \"36s\"\nrelease = [{ rounds = [1], behavior = \"starve\" }]")

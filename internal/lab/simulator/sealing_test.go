@@ -45,6 +45,7 @@ func TestSmallNetworkWithoutAMajorityAcceptsOnceItsFullCustodyNodesReturn(t *tes
 }
 
 func TestNextTermSealsAnInterruptedRound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	recorded := simulateWithoutViolation(t, readScenario(t, "failover-before-seal")).History
 	require.Zero(t, countNodes(recorded.Acceptances, 2, findFaultTime(recorded, scenario.ActionStart)))
 	require.Equal(t, len(recorded.Nodes), countNodes(recorded.Acceptances, 2, recorded.Inventories[0].At))
@@ -69,6 +70,7 @@ func TestMinorityWithThePublisherSamplesButNeverAccepts(t *testing.T) {
 }
 
 func TestStartIsRecordedWhenItSucceeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	recorded := simulateWithoutViolation(t, readScenario(t, "empty-and-full-disk")).History
 	freedAt := findFaultTime(recorded, scenario.ActionFreeDisk)
 	require.GreaterOrEqual(t, findFaultTime(recorded, scenario.ActionStart), freedAt)

@@ -64,6 +64,7 @@ func TestHealthyNetworkAcceptsAndIsTraced(t *testing.T) {
 }
 
 func TestResultDependsOnlyOnTheSeed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const faults = `
 [[event]]

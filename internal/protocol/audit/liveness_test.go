@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 )
@@ -35,6 +36,7 @@ func TestPublisherIsNotLiveTwoMinutesAfterItsDeath(t *testing.T) {
 }
 
 func TestLossOfMembersIsReportedBeforeTheQuorumIsLost(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := createNetwork(t, 40, 1000)
 	observer, killed := network.Nodes[2], network.Nodes[3:19]
 	network.Run(30 * time.Second)
@@ -86,6 +88,7 @@ func TestOwnOutageIsNoLoss(t *testing.T) {
 }
 
 func TestLossOfMostCustodiansIsReportedWithoutAWatcher(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := protocoltest.NewNetwork(t, 20, 1)
 	network.RunRounds(30, 48)

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -36,6 +37,7 @@ func (f announcementFilter) Step(clock core.Clock, event core.Event) []core.Acti
 }
 
 func TestRebuiltRoundReachesCustodiansBehindManyFailingRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, testCase := range []struct {
 		name          string
 		withheldCount int

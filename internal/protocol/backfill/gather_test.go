@@ -9,6 +9,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -17,6 +18,7 @@ import (
 )
 
 func TestGatheringTakesOneRoundBehindThousandsOfWithheldRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, hasStallingNode := range map[string]bool{"honest members": false, "a node that announces everything and stalls": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

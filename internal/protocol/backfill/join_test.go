@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -58,6 +59,7 @@ func TestOldRoundsAreRebuiltWithoutADelayForEachSurvey(t *testing.T) {
 }
 
 func TestUnrecoverableRoundsDoNotBlockTheRebuildOfOlderOnes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 16, 0)
 	network.PreloadAll(400, 1)
 	for range 10 {

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -14,6 +15,7 @@ import (
 )
 
 func TestAnnouncementsOfAnotherVariantAreRetriedWithBackoff(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 16, 2)
 	publisher, member := network.NewSigner(network.Publisher), network.Members[0]
 	publisher.ReleaseCertified()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -26,6 +27,7 @@ func measureBackfill(t *testing.T, variantCount int) time.Duration {
 }
 
 func TestUnobtainableVariantsDoNotDoubleTheTimeOfABackfill(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	require.Less(t, measureBackfill(t, 10), 2*measureBackfill(t, 0))
 }

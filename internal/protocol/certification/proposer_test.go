@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -177,6 +178,7 @@ func TestOlderRoundsThatCompleteDoNotRestartTheGiveUpDelay(t *testing.T) {
 
 // Each skipped round number causes a gap, as a restart does.
 func TestFrequentGapsDisplaceNoRetainedRound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network, publisher := newNetwork(t, 0, 1)
 	first := publisher.ReleaseCommitted()
 	for index := range checkpoint.MaxGapCount + 1 {

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -80,6 +81,7 @@ func countRebuildJobs(node *engine.Node) *int {
 }
 
 func TestEveryNodeAcceptsRoundsOfAnySize(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, design := range []core.Design{core.DesignForest, core.DesignPull} {
 		for _, fullCount := range []int{0, 2} {
 			network := newNetwork(t, design, fullCount)
@@ -113,6 +115,7 @@ func TestForestDeliversEachNeededChunkOnceAndStoresNoSample(t *testing.T) {
 }
 
 func TestSurvivorsAcceptWhenNodesDieAtTheRelease(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, listVictims := range map[string]func(*protocoltest.Network) []*engine.Node{
 		"a third of the members": func(n *protocoltest.Network) []*engine.Node { return n.Members[:memberCount/3] },
 		"every hub":              func(n *protocoltest.Network) []*engine.Node { return n.FullNodes },
@@ -147,6 +150,7 @@ func TestOnlySendersOfBadChunksAreBanned(t *testing.T) {
 }
 
 func TestStallingParentLosesItsPosition(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := newNetwork(t, core.DesignForest, 2)
 	staller := network.Members[0]
 	staller.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {

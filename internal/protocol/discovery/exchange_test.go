@@ -379,6 +379,7 @@ func TestIsolatedJoinerNoticesTheEndOfALongOutage(t *testing.T) {
 }
 
 func TestColdStartOnSlowLinksAvoidsBusySources(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	c := newCluster(t, 250, 4)
 	for _, n := range c.nodes {
 		n.config.UplinkBitsPerSecond = 200_000
@@ -516,6 +517,7 @@ func TestNodesThatConnectedBeforeTheFirstRegistrySignRecords(t *testing.T) {
 }
 
 func TestSimultaneousJoinersSpreadTheirDialsToBootstrapNodes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const memberCount, bootstrapCount = 200, 2
 	c := newCluster(t, memberCount, bootstrapCount)
 	dialCounts := map[time.Duration]int{}

@@ -10,6 +10,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -93,6 +94,7 @@ func TestVotersWithEmptyDisksCannotHideACertifiedRound(t *testing.T) {
 }
 
 func TestVotersWithCopiedFilesCannotHideACertifiedRound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for voterCount, restoredCount := range map[int]int{3: 1, 7: 3, 20: 10} {
 		network, publisher := newNetwork(t, voterCount)
 		checkLostDisks(t, network, publisher, restoredCount, (*storetest.Memory).CopyFiles)

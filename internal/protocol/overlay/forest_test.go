@@ -58,6 +58,7 @@ func TestEveryTreeIsRootedAtThePublisher(t *testing.T) {
 }
 
 func TestTreesAreRepairedAfterMembersAndHubsDie(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := startNetwork(t, core.DesignForest, 3)
 	protocoltest.KillAll(network.Members[:25]...)
 	protocoltest.KillAll(network.FullNodes[:2]...)
@@ -84,6 +85,7 @@ func TestDeadHubsStayLostAfterTheirConnectionsClose(t *testing.T) {
 }
 
 func TestTreeRootsMoveToASurvivingHubAndNotToThePublisher(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const hubCount = 20
 	network := protocoltest.NewCustomNetwork(t, 130, hubCount, func(index int, node *engine.NodeOptions) {
 		if index >= 1 && index <= hubCount {

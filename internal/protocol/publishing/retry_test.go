@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -101,6 +102,7 @@ func (h *host) requirePublished(key byte) round.Reference {
 
 // The kills cover the time from the release to the acknowledgement.
 func TestRetryIsPublishedOnceAfterAKillAtAnyTime(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, hasFailover := range []bool{false, true} {
 		recoveredCount, repeatedCount := 0, 0
 		for delay, isAcknowledged := time.Duration(0), false; !isAcknowledged; delay += 20 * time.Millisecond {

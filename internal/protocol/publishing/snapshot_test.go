@@ -13,6 +13,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -84,6 +85,7 @@ func newToken(name string) tokens.Token {
 }
 
 func TestTokenSurvivesTheLossOfItsRoundAndOfEveryPublishersDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, stored := range map[string]tokens.Table{"empty disk": nil, "old disk": {newToken("old"), newToken("revoked"), newToken("unlisted")}} {
 		t.Run(name, func(t *testing.T) {
 			h := startPublisher(t)

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -47,6 +48,7 @@ func waitForAcceptance(t *testing.T, network *protocoltest.Network, timeout time
 }
 
 func TestNewRoundIsCompletedFromHalfItsColumns(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, design := range []core.Design{core.DesignPull, core.DesignForest} {
 		for _, fullCount := range []int{0, 1} {
 			t.Run(fmt.Sprintf("%s with %d full-custody nodes", design, fullCount), func(t *testing.T) {

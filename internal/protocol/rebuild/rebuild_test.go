@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
@@ -57,6 +58,7 @@ func TestFullCustodyNodeRebuildsOnceAndTheCustodiansGetTheResult(t *testing.T) {
 }
 
 func TestFullCustodyNodeGathersTheLastColumnWhenItAppears(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network, built := newNetworkWithOldRound(t, 32, 1)
 	full, released := network.FullNodes[0], listEvenColumns()
 	released.Remove(0)
@@ -85,6 +87,7 @@ func TestNothingIsRebuiltWhenTheColumnsCanBeDownloaded(t *testing.T) {
 }
 
 func TestMembersRebuildOneStripeEach(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, deadCount := range map[string]int{"all members up": 0, "a quarter of the members down": 32} {
 		t.Run(name, func(t *testing.T) {
 			network, built := newNetworkWithOldRound(t, 128, 1)

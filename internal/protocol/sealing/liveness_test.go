@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -36,6 +37,7 @@ func collectSent[T wire.Control](node *engine.Node) *[]T {
 }
 
 func TestRoundsOfALongOutageAreSealedWhenTheMajorityReturns(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 24, 1)
 	protocoltest.KillAll(n.Members[6:]...)
 	var headers []*round.Header
@@ -95,6 +97,7 @@ func TestStandbySealsTheRoundOfADeadPublisherWithItsOwnFirstRound(t *testing.T) 
 }
 
 func TestPublisherWithAnEmptyDiskSealsRoundsThatItNeverSampled(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 24, 1)
 	var headers []*round.Header
 	for range 20 {
@@ -187,6 +190,7 @@ func TestPublisherWhoseDiskRefusesItsRoundStillSealsIt(t *testing.T) {
 }
 
 func TestAttestationsReachThePublisherThroughOtherNodes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, fullCount := range map[string]int{"hubs": 3, "members": 0} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 160, fullCount)

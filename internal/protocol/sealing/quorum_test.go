@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -97,6 +98,7 @@ func TestUnsealedRoundsOfSeveralEarlierTermsAreSealedWithTheirDescendant(t *test
 }
 
 func TestPublisherSealsNothingWhileVotersKnowCustodiansThatItMisses(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, addCustodians := range map[string]func(testNetwork) []*engine.Node{
 		"higher counts": testNetwork.raiseCustody,
 		"new members": func(n testNetwork) (added []*engine.Node) {

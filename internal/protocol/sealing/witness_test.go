@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -91,6 +92,7 @@ func TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses(t *testing.T) {
 }
 
 func TestMemberWithoutTheColumnsDoesNotRepeatItsPoll(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startDenseNetwork(t)
 	member, config := n.Members[0], n.Publisher.Machine.Config
 	header := n.releaseInPartition()
@@ -142,6 +144,7 @@ func TestWitnessRequestsNameTheHeader(t *testing.T) {
 
 // The hubs reply that they store nothing. With only three of them in each attempt, the timeouts add up to several intervals.
 func TestManyHubsWithFullDisksDoNotHoldBackAcceptance(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 32, 24)
 	for _, node := range n.Members {
 		node.Inject(discovery.CustodyOffered{GroupCount: 120})
