@@ -61,7 +61,11 @@ func (p Publisher) submitWithFailover(ctx context.Context, source io.ReadSeeker,
 			return Publication{}, err
 		}
 		published, successor, err := p.submitUntilReplaced(ctx, target, source, options)
-		if !isRetryable(err) || ctx.Err() != nil {
+		if isQueueFull(err) { // A publisher that is cut off still claims its term, and its queue never drains.
+			if successor = p.findSuccessor(ctx, target); successor == nil {
+				return published, err
+			}
+		} else if !isRetryable(err) || ctx.Err() != nil {
 			return published, err
 		}
 		if isNewTerm {
@@ -97,9 +101,27 @@ func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublis
 	return published, successor, err
 }
 
+func isQueueFull(err error) bool {
+	refusal, isRefusal := errors.AsType[*APIError](err)
+	return isRefusal && refusal.Code == "queue_full"
+}
+
+// findSuccessor asks each other publisher once, and returns one with a higher term than previous, or nil.
+func (p Publisher) findSuccessor(ctx context.Context, previous *activePublisher) *activePublisher {
+	for _, url := range append([]string{p.URL}, p.StandbyURLs...) {
+		if url == previous.url {
+			continue
+		}
+		if term, err := p.getTerm(ctx, url); err == nil && term.Compare(previous.term) > 0 {
+			return &activePublisher{url, term}
+		}
+	}
+	return nil
+}
+
 func isRetryable(err error) bool {
 	if refusal, ok := errors.AsType[*APIError](err); ok {
-		return refusal.StatusCode > http.StatusNotImplemented && refusal.Code != "queue_full"
+		return refusal.StatusCode > http.StatusNotImplemented
 	}
 	return err != nil && !errors.Is(err, errSource) && !errors.Is(err, ErrNoActivePublisher)
 }

@@ -59,6 +59,7 @@ func TestSubmitFollowsAFailover(t *testing.T) {
 		"killed":  func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 		"frozen":  func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() },
 		"cut off": newRefusal(http.StatusServiceUnavailable, "not_certified"),
+		"full":    newRefusal(http.StatusServiceUnavailable, "queue_full"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
