@@ -504,16 +504,23 @@ func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record,
 			check.unanswered = header
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		case outcome == coverage.OutcomeBackfilling && !a.isObtainable(ctx, header):
-		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(header):
+		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(ctx, header):
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		}
 	}
 	return finding
 }
 
-func (a *auditRun) mayHaveExpired(header *round.Header) bool {
+func (a *auditRun) mayHaveExpired(ctx context.Context, header *round.Header) bool {
 	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / a.GetNetwork().Interval)
-	return a.getAuditableWindow(a.newestRound+elapsedCount).HasExpired(header.Number, header.ReleasedAt)
+	window := a.getAuditableWindow(a.newestRound + elapsedCount)
+	if header.Number >= window.FirstRound {
+		return false
+	}
+	// Members prune a postdated round by the time at which they stored it. Most do so within an interval of the first.
+	isPrunedByMost := func() bool { return a.checkExpiry(ctx, header.Number) != nil }
+	return window.HasExpired(header.Number, header.ReleasedAt) || isPrunedByMost() ||
+		a.Sleep(ctx, min(a.GetNetwork().Interval, maxReleaseWait)) == nil && isPrunedByMost()
 }
 
 // isObtainable reports whether one row of a round can be read. No custodian answers

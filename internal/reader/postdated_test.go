@@ -1,0 +1,28 @@
+package reader_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/reader"
+)
+
+// The first 50 rounds are below the window by their numbers, and postdated by a day.
+func TestAuditBlamesOnlyForPostdatedRoundsWhoseNumbersAreRetained(t *testing.T) {
+	for prunedCount, expectedFailedCount := range map[int]int{50: 0, 100: 2} {
+		runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+			for index := range 50 + retentionRounds {
+				if index < prunedCount {
+					n.hideRound(n.commitEntry(n.GetNewestRound(), time.Now().Add(24*time.Hour)), 1, 2)
+				} else {
+					n.commitEntry(n.GetNewestRound(), time.Now())
+				}
+			}
+			result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 8})
+			require.NoError(t, err)
+			require.Equal(t, expectedFailedCount, result.Members.Failed, "%d pruned rounds", prunedCount)
+		})
+	}
+}

@@ -1,0 +1,11 @@
+# W103: `audit` blamed members for postdated rounds that had expired
+
+**Found by** a model tester on real processes (`postdated_rounds.py`). The publisher's clock was a year ahead for 30 s. While those rounds expired, `audit` said that six of eight healthy nodes had failed a check.
+
+**Cause.** Members prune such a round by the time at which they stored it. The audit went by the signed release time, so it expected the round from all while any node still supplied its header.
+
+**Fix.** A refusal of a round whose number has left the window counts against nobody if most members have pruned it. The audit checks that at once and after one interval, because members do not prune at the same instant.
+
+**Cost.** The check of a member that alone has pruned such a round takes one interval longer.
+
+**Test.** `TestAuditBlamesOnlyForPostdatedRoundsWhoseNumbersAreRetained` fails without the fix.
