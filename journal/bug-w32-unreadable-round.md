@@ -12,7 +12,7 @@ Until that round's retry window has passed, the publisher refuses every submissi
 
 ## Tokens
 
-The token table was lost with its rounds and the publishers' disks. Each proposal that counts a round with rows now carries a **snapshot**: the table as of that round, signed by the publisher key. A voter stores it beside its vote, and returns it with its grant. A new publisher merges the snapshot that names the newest counted round with rows, by number and hash.
+The token table was lost with its rounds and the publishers' disks. Each proposal that counts a round now carries a **snapshot**: the table as of that round, signed by the publisher key. A voter stores it beside its vote, and returns it with its grant. A new publisher merges the snapshot that names the newest counted round with rows or a later one, by number and hash.
 
 - It needs no count of replies. A snapshot of that round has every change, including the revocations in lost rounds. Any other is ignored, so a restored or lying voter can only withhold it.
 - The electors share voters with the quorum that committed the round, so no timeout is involved.
@@ -28,7 +28,6 @@ Without a usable snapshot, the token must be created again. That needs the same 
 
 - The last publisher, or all electors that voted for it, ran 81e0f60.
 - The publisher key is rotated before a successor has read the snapshot. The old key's thief could sign one with tokens of his own, and nothing tells it from the real one.
-- Every node has lost the header of a later, empty round, so nothing shows that it changed no token. If only the snapshot's own header is lost, its child names the round, and the snapshot counts.
 - The table exceeds 1 KB, and the voters that got it are down. It goes to 256 KiB worth of voters, and at least to 3. Sending the largest table to 255 voters would add 140 MB to each round.
 
 `TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot` is expected to fail.
@@ -39,7 +38,8 @@ The first case has no fix. These changes for the others were built and dropped. 
 |---|---|
 | A snapshot of the old key counts if more than three fifths of the voters report it. | It admits a thief's token. He needs no lying voter: with the key he wins a term, and honest voters store his snapshot unread, also for a round before `--base-round`. |
 | Every voter gets the table. | A round with rows costs 105 MB of snapshots instead of 1.25 MB, and a token change takes 1.5 s instead of 0.7 s. Below 70 Mbit/s, the snapshots alone would exceed the interval. |
-| Empty rounds carry a snapshot too. Only the sending was built. | Each costs 1.25 MB instead of nothing, and a second write at the voters. It helps only if one header is destroyed on every node. |
+
+Snapshots in empty rounds were dropped at first for their cost, and added for [W102](bug-w102-tokens-expire-without-commits.md). They also cover a later, empty round whose header every node has lost.
 
 Two larger designs were built as prototypes, run once in simulation, and dropped.
 
@@ -48,7 +48,7 @@ Two larger designs were built as prototypes, run once in simulation, and dropped
 
 ## Cost and limits
 
-After such a loss, new data is refused for up to an hour. A round with rows costs the publisher one snapshot for each voter, which is about 300 bytes with one publisher and no customers.
+After such a loss, new data is refused for up to an hour. A round costs the publisher one snapshot for each voter, which is about 300 bytes with one publisher and no customers.
 
 ## Test
 

@@ -73,3 +73,41 @@ func TestSnapshotOfARoundWithALostHeaderRestoresItsTokens(t *testing.T) {
 		})
 	}
 }
+
+func TestSnapshotRestoresTokensAfterAllCountedRoundsHaveExpired(t *testing.T) {
+	for _, isStale := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			const retentionRounds = 20
+			h.config.RetentionRounds = retentionRounds
+			h.startPublisher()
+			h.createToken("rollup")
+			time.Sleep(2 * interval)
+			described := h.network.getCheckpoint().Round
+			if isStale {
+				require.NoError(t, h.changeToken(tokens.Change{Name: "rollup"}))
+			}
+			h.network.delayCommits(never)
+			time.Sleep(2 * retentionRounds * interval)
+			h.stop()
+			h = h.newSuccessor()
+			h.config.RetentionRounds = retentionRounds
+			h.startWithSnapshot(described, &wire.PublisherSnapshot{Tokens: encodeToken("rollup")})
+			time.Sleep(time.Second)
+			require.Equal(t, isStale, h.checkToken("rollup") != nil)
+		})
+	}
+}
+
+func TestSnapshotOfAnEmptyRoundRestoresTokensBehindALostHeader(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.createToken("rollup")
+		h.network.lostHeader = h.network.getCheckpoint().Round.Number + 1
+		time.Sleep(4 * interval)
+		h.stop()
+		h = h.newSuccessor()
+		h.startWithSnapshot(h.network.getCheckpoint().Round, &wire.PublisherSnapshot{Tokens: encodeToken("rollup")})
+		time.Sleep(publishing.LossTimeout + 2*interval)
+		require.NoError(t, h.checkToken("rollup"))
+	})
+}

@@ -207,7 +207,7 @@ func (x *InheritedKey) GetHasUnsealedWarning() bool {
 // Voters store it without reading it, followed by the publisher key's signature as "snapshot".
 type PublisherSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The newest round with rows that the proposed checkpoint counts.
+	// The last round of the proposed checkpoint.
 	Round      uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	HeaderHash []byte `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	// The whole token table as of that round, or nothing.

@@ -25,8 +25,8 @@ const snapshotBudgetBytes, minSnapshotVoterCount = 256 << 10, 3
 
 // SnapshotSource supplies wire.CheckpointProposal.Snapshot.
 type SnapshotSource interface {
-	// SignSnapshots describes dataRound, the last round with rows in proposed, with and without the tokens. Either may be nil.
-	SignSnapshots(proposed checkpoint.Contents, dataRound round.ID) (full, short []byte)
+	// SignSnapshots describes proposed.Round, with and without the tokens. Either may be nil.
+	SignSnapshots(proposed checkpoint.Contents) (full, short []byte)
 }
 
 // sentSnapshots describes the snapshots that a voter was sent on its present connection.
@@ -210,7 +210,7 @@ func (p *Proposer) proposeRounds() {
 		return
 	}
 	contents, next, decidedCount := p.committed.Contents, &proposal{mayCountData: p.lacksMajority}, 0
-	overdueIndex, dataRound := p.findLastOverdueRound(), round.ID{}
+	overdueIndex := p.findLastOverdueRound()
 	for index, current := range p.undecided {
 		if current.completedAt == 0 || !contents.CanAddRound(p.context.Config.Parameters, current.id.Number) {
 			continue
@@ -221,14 +221,9 @@ func (p *Proposer) proposeRounds() {
 		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
 		next.releasedAt, next.mayCountData = current.releasedAt, next.mayCountData || current.hasRows
 		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
-		if current.hasRows {
-			dataRound = current.id
-		}
-	}
-	if dataRound.Number > 0 {
-		next.fullSnapshot, next.shortSnapshot = p.snapshots.SignSnapshots(contents, dataRound)
 	}
 	if decidedCount > 0 {
+		next.fullSnapshot, next.shortSnapshot = p.snapshots.SignSnapshots(contents)
 		p.undecided = slices.Delete(p.undecided, 0, decidedCount)
 		p.proposeContents(contents, next)
 	}

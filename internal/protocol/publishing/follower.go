@@ -34,8 +34,8 @@ type follower struct {
 	hasRestoredTokens bool
 	lostRounds        []lostRound
 	isProbing         bool
-	// dataRound is the newest counted round with rows or a lost header that a scan has reached, or zero. No later round is unread.
-	dataRound round.ID
+	// snapshotRounds holds the counted rounds after which the scans have found only empty ones, newest first.
+	snapshotRounds []round.ID
 	// dataConfiguration is the configuration version of the newest scanned round with rows.
 	dataConfiguration uint64
 	snapshots         reportedSnapshots
@@ -95,11 +95,7 @@ func (f *follower) applyScan() {
 		f.lostRounds = nil
 	}
 	f.lostRounds = append(f.lostRounds, scan.timedOutRounds...)
-	if index := slices.IndexFunc(scan.rounds, func(counted *countedRound) bool { return counted.hasRows }); index >= 0 {
-		f.dataRound, f.dataConfiguration = scan.rounds[index].id, scan.rounds[index].term.Configuration
-	} else if scan.base == (round.ID{}) || max(scan.lostRound, scan.getUnscannedRound()) > 0 {
-		f.dataRound = scan.lostHeader
-	}
+	f.updateSnapshotRounds(scan)
 	f.applyTokens(scan)
 	f.applySubmissions(scan)
 	f.scan, f.applied, f.isReconciled = nil, scan.target, false

@@ -24,12 +24,12 @@ func getSnapshotMessage(networkID round.Hash, body []byte) []byte {
 
 // SignSnapshots implements certification.SnapshotSource. A voter stores the result with its vote,
 // so it is as durable as the commit itself, whereas a round may be on the full-custody nodes alone.
-func (p *Publisher) SignSnapshots(proposed checkpoint.Contents, dataRound round.ID) (full, short []byte) {
+func (p *Publisher) SignSnapshots(proposed checkpoint.Contents) (full, short []byte) {
 	if !p.isReady() {
 		return nil, nil
 	}
 	config := p.context.Config
-	snapshot := &wire.PublisherSnapshot{Round: dataRound.Number, HeaderHash: dataRound.Hash[:], Warnings: p.queue.listWarnings(proposed)}
+	snapshot := &wire.PublisherSnapshot{Round: proposed.Round.Number, HeaderHash: proposed.Round.Hash[:], Warnings: p.queue.listWarnings(proposed)}
 	signSnapshot := func(fallback []byte) []byte {
 		body, _ := proto.Marshal(snapshot) // Only a name that is not UTF-8 could fail.
 		if len(snapshot.Tokens)+len(snapshot.Warnings) == 0 || len(body)+ed25519.SignatureSize > wire.MaxSnapshotBytes {
@@ -74,14 +74,14 @@ func (t *retryTable) mergeWarnings(listed []*wire.InheritedKey) {
 // reportedSnapshots holds each voter's unverified snapshot, from an election until the chain is read.
 type reportedSnapshots map[identity.NodeID][]byte
 
-// findSnapshot returns the longest snapshot of dataRound that key has signed, or nil.
-func (r reportedSnapshots) findSnapshot(networkID round.Hash, key ed25519.PublicKey, dataRound round.ID) *wire.PublisherSnapshot {
+// findSnapshot returns the longest snapshot of one of rounds that key has signed, or nil.
+func (r reportedSnapshots) findSnapshot(networkID round.Hash, key ed25519.PublicKey, rounds []round.ID) *wire.PublisherSnapshot {
 	sorted := slices.SortedFunc(maps.Values(r), func(a, b []byte) int { return cmp.Or(len(b)-len(a), bytes.Compare(a, b)) })
 	for _, signed := range slices.CompactFunc(sorted, bytes.Equal) {
 		bodyBytes, snapshot := len(signed)-ed25519.SignatureSize, &wire.PublisherSnapshot{}
 		if bodyBytes > 0 && signature.Verify(key, getSnapshotMessage(networkID, signed[:bodyBytes]), signed[bodyBytes:]) &&
 			proto.Unmarshal(signed[:bodyBytes], snapshot) == nil && snapshot.Validate() == nil &&
-			dataRound == (round.ID{Number: snapshot.Round, Hash: round.Hash(snapshot.HeaderHash)}) {
+			slices.Contains(rounds, round.ID{Number: snapshot.Round, Hash: round.Hash(snapshot.HeaderHash)}) {
 			return snapshot
 		}
 	}
@@ -92,10 +92,26 @@ func (r reportedSnapshots) findSnapshot(networkID round.Hash, key ed25519.Public
 // snapshot only the warnings count. Its thief could have had every voter store tokens of his own.
 func (f *follower) selectSnapshot() *wire.PublisherSnapshot {
 	config := f.context.Config
-	snapshot := f.snapshots.findSnapshot(config.NetworkID, config.PublisherKey, f.dataRound)
+	snapshot := f.snapshots.findSnapshot(config.NetworkID, config.PublisherKey, f.snapshotRounds)
 	if snapshot != nil || !config.IsKeyRevoked(f.dataConfiguration) {
 		return snapshot
 	}
 	revokedKey := config.EarlierConfigurations[f.dataConfiguration].PublisherKey
-	return &wire.PublisherSnapshot{Warnings: f.snapshots.findSnapshot(config.NetworkID, revokedKey, f.dataRound).GetWarnings()}
+	return &wire.PublisherSnapshot{Warnings: f.snapshots.findSnapshot(config.NetworkID, revokedKey, f.snapshotRounds).GetWarnings()}
+}
+
+// updateSnapshotRounds applies a finished scan to snapshotRounds and dataConfiguration.
+func (f *follower) updateSnapshotRounds(scan *chainScan) {
+	var scanned []round.ID
+	for _, counted := range scan.rounds {
+		if scanned = append(scanned, counted.id); counted.hasRows {
+			f.snapshotRounds, f.dataConfiguration = scanned, counted.term.Configuration
+			return
+		}
+	}
+	if scan.base == (round.ID{}) || max(scan.lostRound, scan.getUnscannedRound()) > 0 {
+		f.snapshotRounds = []round.ID{cmp.Or(scan.lostHeader, scan.next)}
+	}
+	scanned = append(scanned, f.snapshotRounds...)
+	f.snapshotRounds = scanned[:min(len(scanned), maxIdleRoundCount)]
 }

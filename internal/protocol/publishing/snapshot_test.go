@@ -274,3 +274,17 @@ func retryAfterCertificateWarning(t *testing.T, hasSnapshots bool) publishing.Ac
 	require.Equal(t, (*certified)[0].Header.ID, retry.Reference.Round)
 	return retry
 }
+
+func TestProposalOfAnEmptyRoundHasASnapshotOfThatRound(t *testing.T) {
+	h := startPublisher(t)
+	proposals := h.collectProposals()
+	h.changeToken("rollup", false)
+	createdRound := h.committed.Round.Number
+	require.True(t, h.network.RunUntil(3*protocoltest.Interval, func() bool { return h.committed.Round.Number > createdRound }))
+	signed, snapshot := (*proposals)[len(*proposals)-1].Snapshot, &wire.PublisherSnapshot{}
+	require.NoError(t, proto.Unmarshal(signed[:len(signed)-ed25519.SignatureSize], snapshot))
+	require.Equal(t, h.committed.Round.Number, snapshot.Round)
+	h.loseRounds(h.released, nil)
+	h.waitForLossTimeout()
+	require.NoError(t, h.checkToken("rollup"))
+}
