@@ -16,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -58,6 +59,23 @@ func TestFalseSealOfThePublisherDoesNotMakeAMemberAccept(t *testing.T) {
 	n.waitForAcceptance(3*protocoltest.Interval, header, n.Nodes...)
 }
 
+// The full-custody nodes stand for the publisher's further identities.
+func TestThreeFalseWitnessesDoNotMakeAMemberOfALargeNetworkAccept(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	n := startNetwork(t, 192, 2)
+	member := n.Members[0]
+	header := n.releaseInPartition(member, n.FullNodes[0], n.FullNodes[1])
+	n.forgeSeal(header, member)
+	n.requireAwaitingSeal(header, member)
+
+	// The member returns after the hubs and half of the members have failed.
+	protocoltest.SetPartition(0, n.Publisher, n.FullNodes[0], n.FullNodes[1])
+	n.waitForAcceptance(3*protocoltest.Interval, header, n.Members[1:]...)
+	protocoltest.KillAll(slices.Concat([]*engine.Node{n.Publisher}, n.FullNodes, n.Members[96:])...)
+	protocoltest.SetPartition(0, member)
+	n.waitForAcceptance(3*protocoltest.Interval, header, member)
+}
+
 func TestTermWithoutSealsDoesNotAvoidTheWitnesses(t *testing.T) {
 	n := startDenseNetwork(t)
 	member := n.Members[0]
@@ -78,6 +96,49 @@ func TestFalseSealDoesNotMakeAMemberOfASmallNetworkAccept(t *testing.T) {
 	header := n.releaseInPartition(member)
 	n.forgeSeal(header, member)
 	knownbug.ExpectFailure(t, "W44", func(t testing.TB) { require.False(t, member.HasAccepted(header.ID)) })
+}
+
+// Full disks stand for custodians that the publisher starves, and the full-custody nodes for its further identities.
+func TestConnectedCustodiansOutnumberFalseWitnessesInASmallNetwork(t *testing.T) {
+	for name, fullCount := range map[string]int{"one identity": 0, "three identities": 2} {
+		t.Run(name, func(t *testing.T) {
+			n := startNetwork(t, 24, fullCount)
+			member, starved := n.Members[0], n.Members[1:]
+			for _, node := range starved {
+				node.Inject(discovery.CustodyOffered{GroupCount: 8 + 8*fullCount})
+			}
+			n.Run(2 * protocoltest.Interval)
+			for _, node := range starved {
+				node.Store.SetWriteError(errors.New("disk is full"))
+			}
+			header := n.publisher.Release(1)
+			n.Run(protocoltest.Interval)
+			n.forgeSeal(header, member)
+			n.Run(5 * protocoltest.Interval)
+			n.requireAwaitingSeal(header, member)
+
+			for _, node := range starved {
+				node.Store.SetWriteError(nil)
+			}
+			n.waitForAcceptance(3*protocoltest.Interval, header, n.Members...)
+		})
+	}
+}
+
+func TestPublisherWithAFullDiskIsNotAwaitedAsAWitness(t *testing.T) {
+	n := startNetwork(t, 16, 0)
+	returning := n.Members[0]
+	returning.Kill()
+	header := n.publisher.Release(1)
+	n.waitForAcceptance(2*protocoltest.Interval, header, n.Members[1:]...)
+	n.Publisher.Kill()
+	disk := storetest.NewMemory()
+	protocoltest.RestartWithDisk(n.Publisher, disk)
+	n.Run(time.Millisecond)
+	disk.SetWriteError(errors.New("disk is full"))
+	returning.Start()
+	n.waitForAcceptance(3*protocoltest.Interval, header, returning)
+	require.NotNil(t, returning.Machine.Peers.Get(n.Publisher.ID))
 }
 
 func TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses(t *testing.T) {

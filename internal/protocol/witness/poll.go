@@ -24,8 +24,11 @@ const maxUnansweredCount = 2 * maxAttemptCount
 // After timelyAttemptCount attempts, a poll may dial beyond the handshake budget.
 const timelyAttemptCount = 2
 
+// After silentAttemptCount attempts, a poll stops counting the peers that have not replied.
+const silentAttemptCount = 4
+
 // missingCounts holds the number of further witnesses that each column needs.
-type missingCounts [round.ColumnCount]int8
+type missingCounts [round.ColumnCount]int16
 
 // addWitness reports whether any of columns needed a witness.
 func (m *missingCounts) addWitness(columns round.ColumnSet) (isNeeded bool) {
@@ -57,6 +60,8 @@ type poll struct {
 	reported      map[identity.NodeID]round.ColumnSet
 	requestCounts map[identity.NodeID]int
 	missing       missingCounts
+	// surveyed holds the randomly drawn ordinary members, in the order of their draw.
+	surveyed []identity.NodeID
 	// isHubLate is set once a hub has replied without enough columns. A seal does not wait for the
 	// hubs, so all of them may lack the round, while most ordinary custodians store it.
 	isHubLate           bool
@@ -82,8 +87,9 @@ func (p *poll) countMissing() {
 			p.reported[peer.ID] = peer.Record.GetColumns(p.id.Number)
 		}
 	}
+	majorities := p.countConnectedMajorities()
 	for column := range p.missing {
-		var custodianCount int8
+		var custodianCount int16
 		for _, record := range p.context.Directory.ListCustodians(column) {
 			if custodianCount == 2*maxWitnessCount {
 				break
@@ -92,11 +98,45 @@ func (p *poll) countMissing() {
 				custodianCount++
 			}
 		}
-		p.missing[column] = max(1, (custodianCount+1)/2)
+		p.missing[column] = max(majorities[column], (custodianCount+1)/2)
 	}
 	for _, columns := range p.reported {
 		p.missing.addWitness(columns)
 	}
+}
+
+// countConnectedMajorities returns, for each column, a majority of its custodians among the witnesses and the
+// responsive peers. A true seal implies that many witnesses. With a survey, maxWitnessCount of them suffice.
+func (p *poll) countConnectedMajorities() (counts missingCounts) {
+	addCustodian := func(columns round.ColumnSet) {
+		for column := range columns.All() {
+			counts[column]++
+		}
+	}
+	for _, columns := range p.reported {
+		addCustodian(columns)
+	}
+	for _, peer := range p.context.Peers.List() {
+		if peer.Record != nil && p.isCountedCustodian(peer) {
+			addCustodian(p.getUnreportedColumns(peer.Record))
+		}
+	}
+	hasSurvey := needsSurvey(p.context.Directory)
+	for column, count := range counts {
+		if counts[column] = count/2 + 1; hasSurvey {
+			counts[column] = min(counts[column], maxWitnessCount)
+		}
+	}
+	return counts
+}
+
+// isCountedCustodian reports whether the columns that peer has not reported raise the majorities.
+// A publisher may have failed to store its round, and a peer whose disk hangs never replies.
+func (p *poll) isCountedCustodian(peer *core.Peer) bool {
+	if _, hasReplied := p.reported[peer.ID]; hasReplied {
+		return !peer.Record.IsPublisher
+	}
+	return !peer.IsSuspect && p.startedAttemptCount < silentAttemptCount
 }
 
 func (p *poll) getUnreportedColumns(record *membership.Record) round.ColumnSet {
@@ -108,6 +148,9 @@ func (p *poll) addReply(sender identity.NodeID, reply *wire.InventoryReply) {
 		added := round.DecodeColumnSet(reply.Runs[0].Columns).Intersect(p.getUnreportedColumns(record))
 		p.reported[sender] = p.reported[sender].Union(added)
 		p.missing.addWitness(added)
+		if record.IsPublisher {
+			p.countMissing()
+		}
 		p.isHubLate = p.isHubLate || record.IsFullCustody() && p.reported[sender].Len() < round.DataColumnCount
 	}
 }
@@ -140,24 +183,21 @@ func (p *poll) listCandidates() []*core.Peer {
 // It adds its requests to unansweredCounts.
 func (p *poll) askCustodians(unansweredCounts map[identity.NodeID]int) {
 	expected, expectedOfNew := p.missing, p.missing
+	// A seal implies only a bare majority, so any smaller choice of peers would often need another attempt.
+	asksAll := slices.Max(p.missing[:]) > maxWitnessCount || p.startedAttemptCount > 0 && !needsSurvey(p.context.Directory)
 	for _, peer := range p.listCandidates() {
-		record := peer.Record
-		if expected.countSatisfied() >= round.DataColumnCount+spareColumnCount {
+		if !asksAll && expected.countSatisfied() >= round.DataColumnCount+spareColumnCount {
 			break
 		}
-		if unansweredCounts[peer.ID] >= maxUnansweredCount || !expected.addWitness(p.getUnreportedColumns(record)) {
+		unreported := p.getUnreportedColumns(peer.Record)
+		if unansweredCounts[peer.ID] >= maxUnansweredCount || unreported.IsEmpty() || !expected.addWitness(unreported) && !asksAll {
 			continue
 		}
-		unansweredCounts[peer.ID]++
-		if p.requestCounts[record.NodeID]++; p.requestCounts[record.NodeID] == 1 {
+		if p.sendRequest(peer.ID, unansweredCounts); p.requestCounts[peer.ID] == 1 {
 			expectedOfNew = expected
 		}
-		p.context.Send(record.NodeID, &wire.InventoryRequest{
-			RequestId: p.requestID, FirstRound: p.id.Number, RoundCount: 1, HeaderHash: p.id.Hash[:],
-		})
 	}
 	peers, records := p.context.Peers, p.context.Directory.ListRecords()
-	isOverdue := p.startedAttemptCount >= timelyAttemptCount
 	start := p.context.Random.IntN(max(1, len(records)))
 	for offset := 0; offset < len(records) && !expectedOfNew.isSatisfied(); offset++ {
 		record := records[(start+offset)%len(records)]
@@ -165,11 +205,26 @@ func (p *poll) askCustodians(unansweredCounts map[identity.NodeID]int) {
 		if peers.Get(id) != nil || !peers.IsReachable(id) || !expectedOfNew.addWitness(p.getUnreportedColumns(record)) || peers.IsDialing(id) {
 			continue
 		}
-		if !peers.HasSpareDialCapacity() && (!isOverdue || !peers.TrySpendExtraDial(id)) {
+		if !p.tryDial(record) {
 			return
 		}
-		if peers.TrySpendDial() {
-			peers.Connect(record)
-		}
 	}
+}
+
+func (p *poll) sendRequest(id identity.NodeID, unansweredCounts map[identity.NodeID]int) {
+	unansweredCounts[id]++
+	p.requestCounts[id]++
+	p.context.Send(id, &wire.InventoryRequest{RequestId: p.requestID, FirstRound: p.id.Number, RoundCount: 1, HeaderHash: p.id.Hash[:]})
+}
+
+// tryDial returns false if the handshake budget is used up.
+func (p *poll) tryDial(record *membership.Record) bool {
+	peers, isOverdue := p.context.Peers, p.startedAttemptCount >= timelyAttemptCount
+	if !peers.HasSpareDialCapacity() && (!isOverdue || !peers.TrySpendExtraDial(record.NodeID)) {
+		return false
+	}
+	if peers.TrySpendDial() {
+		peers.Connect(record)
+	}
+	return true
 }

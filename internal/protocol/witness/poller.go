@@ -4,6 +4,8 @@
 // A round is confirmed once 64 columns each have enough witnesses: half as many as the column has
 // ordinary custodians, at least one and at most maxWitnessCount. Any custodian is a witness, the node
 // itself included. A true seal implies that many, and backfill restores them after half of the custodians fail.
+// A large network also needs a survey of random ordinary members, which a few false witnesses cannot pass.
+// In any other network, the witnesses must be most of the column's custodians that the node is connected to.
 package witness
 
 import (
@@ -138,6 +140,7 @@ func (p *Poller) startAttempt(current *poll) {
 	context := p.context
 	p.byRequestID[current.requestID] = current
 	current.askCustodians(p.unansweredCounts)
+	current.surveyMembers(p.unansweredCounts)
 	current.timeout = max(minTimeout, min(2*current.timeout, context.Config.Interval/4))
 	p.attemptCount++
 	current.startedAttemptCount++
@@ -153,7 +156,7 @@ func (p *Poller) startAttempt(current *poll) {
 }
 
 func (p *Poller) finishIfConfirmed(current *poll) (isConfirmed bool) {
-	if !current.missing.isSatisfied() {
+	if !current.missing.isSatisfied() || !current.isSurveySatisfied() {
 		return false
 	}
 	p.RemoveRound(current.id)
