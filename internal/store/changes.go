@@ -23,11 +23,6 @@ func (c *changeLog) countDamage() {
 	c.damageCount++
 }
 
-func (c *changeLog) recordDamage(changed Range) {
-	c.countDamage()
-	c.recordChange(changed)
-}
-
 func (c *changeLog) recordChange(changed Range) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -222,6 +222,7 @@ func TestTransientReadErrorsLoseNothing(t *testing.T) {
 			_, err := s.ReadColumn(batch.Header.ID, 3)
 			require.ErrorIs(t, err, failure)
 		}
+		require.Equal(t, kind == faultfs.KindRead, s.GetDamageCount() > 0, "failure=%v", failure)
 		s.fileSystem.SetHook(nil)
 		s.reopen()
 		requireStored(t, s, s.batches...)

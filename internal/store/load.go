@@ -74,7 +74,7 @@ func (s *segment) load() error {
 	s.mutex.Unlock()
 	_ = s.setFailure(nil)
 	if l.hasLoss {
-		s.reportDamage(s.getRange())
+		s.reportDamage(s.getRange(), nil)
 	}
 	if err != nil {
 		return fmt.Errorf("repair %s: %w", s.pathStem, err)

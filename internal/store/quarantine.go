@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"path/filepath"
-	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -25,7 +24,7 @@ func (d *Disk) quarantineSegment(failed *segment) {
 		return
 	}
 	err := failed.load()
-	if failed.getFailure() == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+	if failed.getFailure() == nil || isResourceExhaustion(err) {
 		return
 	}
 	target := d.quarantine.acquire(failed.first, true)

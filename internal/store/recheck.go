@@ -98,8 +98,8 @@ func (s *segment) getFailure() error {
 func (s *segment) setFailure(err error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err != nil && s.failure == nil {
-		s.reportDamage(s.getRange())
+	if err != nil && (s.failure == nil || isResourceExhaustion(s.failure) && !isResourceExhaustion(err)) {
+		s.reportDamage(s.getRange(), err)
 	} else if err == nil && s.failure != nil {
 		s.failedCheckCount.Store(0)
 		s.changes.recordChange(s.getRange())

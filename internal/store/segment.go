@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -77,10 +78,20 @@ func (s *segment) getRange() Range {
 	return Range{s.first, s.first + min(s.roundCount-1, math.MaxUint64-s.first)}
 }
 
-func (s *segment) reportDamage(changed Range) {
-	if !s.isRemoved.Load() {
-		s.changes.recordDamage(changed)
+// isResourceExhaustion reports whether err is a limit of the process or the system, which says nothing about a file.
+func isResourceExhaustion(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+}
+
+// reportDamage reports that items of changed were withdrawn. cause may be nil.
+func (s *segment) reportDamage(changed Range, cause error) {
+	if s.isRemoved.Load() {
+		return
 	}
+	if !isResourceExhaustion(cause) {
+		s.changes.countDamage()
+	}
+	s.changes.recordChange(changed)
 }
 
 func (s *segment) getTail() *descriptor {
@@ -212,7 +223,7 @@ func (s *segment) readItem(item location, tombstone *descriptor, decode func([]b
 		return nil
 	}
 	s.applyEntries(*tombstone)
-	s.reportDamage(Range{tombstone.id.Number, tombstone.id.Number})
+	s.reportDamage(Range{tombstone.id.Number, tombstone.id.Number}, err)
 	return fmt.Errorf("%w: %s%s at offset %d: %w", ErrDamaged, s.pathStem, logSuffix, item.offset, errors.Join(err, s.reloadIfReplaced()))
 }
 
