@@ -28,3 +28,11 @@
 
 The verdict thus waits for downloads, as in [P2](bug-p2-slow-link-deadlines.md), and faster dials did not help. Accepting with the 8 columns would bring back W26, because they were chosen before the member knew its count.
 `TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline` runs the seed as a known bug.
+
+## Dials to members that are down
+
+A model's simulation restarted a tenth of the members on uplinks of 0.3 Mbit/s while others were killed. A record check dialed its sample in a fixed order, so repeated dials to the first members that were down kept the few dial slots.
+
+**Fix.** Members without a failed dial go first. In one run each, the longest wait fell from 54 s to 21 s with 150 members and a third killed, and from 113 s to 43 s with 244 members and 40% killed. The second is still above the limit of 36 s; it was not traced, but a majority of a large sample takes that long at one dial a second.
+
+**Test.** `TestFailedDialsDoNotStarveTheRecordCheckOnASlowUplink` fails without the fix.

@@ -154,9 +154,12 @@ func (c *recordCheck) checkCompletion() {
 			return
 		}
 	}
-	for _, id := range members.getPrefix(c.sampleSize) {
-		if !c.hasCheckedReply[id] {
-			c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
+	// Dials to members that are down would otherwise keep all dial slots of a slow uplink.
+	for _, hasFailedDial := range []bool{false, true} {
+		for _, id := range members.getPrefix(c.sampleSize) {
+			if !c.hasCheckedReply[id] && c.context.Peers.HasFailedDial(id) == hasFailedDial {
+				c.dialer.dialSampleMember(id, c.sampleSize > minSampleSize)
+			}
 		}
 	}
 	c.checkVoterQuorum()

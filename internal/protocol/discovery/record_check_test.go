@@ -121,6 +121,17 @@ func TestRecordIsConfirmedWithoutSpareDialCapacity(t *testing.T) {
 	})
 }
 
+func TestFailedDialsDoNotStarveTheRecordCheckOnASlowUplink(t *testing.T) {
+	c := startCluster(t, 60, 3)
+	n := c.nodes[59]
+	for _, other := range n.listOthersByRank()[:20] {
+		other.stop()
+	}
+	n.config.UplinkBitsPerSecond = 100_000
+	n.restart()
+	c.waitUntil("the confirmation", func() bool { return !n.context.IsCustodyUnconfirmed })
+}
+
 // Some nodes have no live majority in their smallest sample.
 func TestRecordIsConfirmedWhileTheRegistryKeepsChanging(t *testing.T) {
 	c := startCluster(t, 30, 3)

@@ -118,14 +118,19 @@ func TestDiskFromTheMiddleOfARiseShowsNoSmallerSetAsConfirmed(t *testing.T) {
 	c.waitUntil("the confirmation", func() bool { return !n.service.GetStatus().IsCustodyUnconfirmed })
 }
 
-// restoreSmallestSample raises n's custody to 24 groups. Then n and 8 of the 15 members of its smallest sample run
-// for a minute from disks that predate the rise. The other 51 members are down, and are returned as stopped.
-func (n *testNode) restoreSmallestSample(t *testing.T) (stopped []*testNode) {
-	c := n.cluster
-	others := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool { return node == n })
+// listOthersByRank returns the other nodes in the order of n's samples.
+func (n *testNode) listOthersByRank() []*testNode {
+	others := slices.DeleteFunc(slices.Clone(n.cluster.nodes), func(node *testNode) bool { return node == n })
 	getPrefix := func(node *testNode) uint64 { return binary.BigEndian.Uint64(node.config.NodeID[:]) }
 	multiplier := getPrefix(n) | 1
 	slices.SortFunc(others, func(a, b *testNode) int { return cmp.Compare(getPrefix(a)*multiplier, getPrefix(b)*multiplier) })
+	return others
+}
+
+// restoreSmallestSample raises n's custody to 24 groups. Then n and 8 of the 15 members of its smallest sample run
+// for a minute from disks that predate the rise. The other 51 members are down, and are returned as stopped.
+func (n *testNode) restoreSmallestSample(t *testing.T) (stopped []*testNode) {
+	c, others := n.cluster, n.listOthersByRank()
 	restored, disks := slices.Concat(others[:8], []*testNode{n}), map[*testNode]*storetest.Memory{}
 	for _, node := range restored {
 		disks[node] = node.copyState()
