@@ -99,6 +99,9 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 		impact.addHazard("Only %d members answered and get a seat. Check this machine's connection.", after.VoterCount)
 	case before.ColumnCount >= round.DataColumnCount && after.ColumnCount < round.DataColumnCount:
 		impact.addHazard("The voters keep only %d columns and a certificate needs %d, so acknowledgements stop.", after.ColumnCount, round.DataColumnCount)
+	case a.directory != nil && committee.After.IsList() && after.ColumnCount < round.DataColumnCount:
+		impact.Warnings = append(impact.Warnings, fmt.Sprintf("The voters keep only %d columns and a certificate needs %d. A new member gets no seat, "+
+			"so run 'colonnade registry committee --reseat' once it is up.", after.ColumnCount, round.DataColumnCount))
 	case a.directory != nil && after.ElectionMargin < 0:
 		impact.Warnings = append(impact.Warnings, "Too few voters have started for a quorum, so the new committee cannot take over. "+
 			"Start them, or run 'colonnade registry committee --reseat'.")

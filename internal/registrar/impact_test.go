@@ -106,3 +106,14 @@ func TestSeatOfARemovedPublisherCountsAsAVoter(t *testing.T) {
 	counts := assessment{directory: generated.NewDirectory()}.countConsent(generated.Registry.GetCommittee(), members)
 	require.Equal(t, consent{voterCount: nodeCount, liveCount: nodeCount - 1}, counts)
 }
+
+func TestMemberThatGetsNoSeatInACommitteeWithTooFewColumnsCausesAWarning(t *testing.T) {
+	generated := generateNetwork(t, 1)
+	seats := []identity.NodeID{generated.Nodes[memberIndex].NodeID}
+	var err error
+	generated.Registry, err = membership.SignSeatedRegistry(generated.RegistryKey, generated.File.NetworkID, 2, Stakes{seats[0]: 0}.listMembers(), seats, generated.Registry)
+	require.NoError(t, err)
+	impact := assessEdit(t, generated, func(a *assessment) { a.after[identity.NodeID{2}] = 0 })
+	require.Equal(t, Comparison[int]{1, 1}, impact.VoterCount)
+	require.Contains(t, strings.Join(impact.Warnings, "\n"), "--reseat")
+}
