@@ -61,7 +61,7 @@ type Change struct {
 	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
 	// LaunchNonce is random, so that two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
-	// EncryptedEarlierKey is the private key that PublisherKey revokes, unless it was lost; see EncryptEarlierKey.
+	// EncryptedEarlierKey has the revoked private keys that earlier updates lack, unless they were lost; see EncryptEarlierKey.
 	EncryptedEarlierKey []byte `json:"encrypted_earlier_key,omitempty"`
 }
 

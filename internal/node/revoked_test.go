@@ -53,3 +53,42 @@ func TestStoredHeaderIsRefusedOnceARotationRevokesIt(t *testing.T) {
 	_, err = member.ReadHeader(t.Context(), forged.ID)
 	require.ErrorIs(t, err, node.ErrBackfilling)
 }
+
+// The hub misses a rotation that revokes round 2, and a second one whose base is above that number.
+func TestRevokedRoundBelowALaterBaseIsNotServedByNumber(t *testing.T) {
+	t.Parallel()
+	n := devnettest.Create(t, 1, 1)
+	_, stopPublisher := n.StartNode(n.GetOptions(0))
+	_, stopMember := n.StartNode(n.GetOptions(2))
+	options := n.GetOptions(1)
+	hub, stopHub := n.StartNode(options)
+	devnettest.WaitForAcceptance(t, n.Nodes[1], 1)
+	devnettest.WaitForAcceptance(t, n.Nodes[1], 2)
+	base, err := hub.ReadHeader(t.Context(), round.ID{Number: 1})
+	require.NoError(t, err)
+	file, kept := hub.GetNetwork(), base.ID
+	stopPublisher()
+	stopMember()
+	stopHub()
+
+	registryKey, err := identity.ReadKeyFile(file.GetSiblingPath(network.RegistryKeyFileName))
+	require.NoError(t, err)
+	for range 2 {
+		publicKey, key, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		file, err = file.SignUpdate(registryKey, network.Change{NewestRound: base.Number, PublisherKey: publicKey, HasBase: true, BaseHeader: base.Encode()})
+		require.NoError(t, err)
+		term := round.Term{Configuration: file.GetConfigurationVersion(), Counter: 1}
+		base, err = round.HeaderFields{NetworkID: file.NetworkID, Parent: round.ID{Number: 100, Hash: round.Hash{1}}, ReleasedAt: time.Now(), Term: term}.Sign(key)
+		require.NoError(t, err)
+	}
+	require.NoError(t, file.SaveUpdates())
+	hub, _ = n.StartNode(options)
+	_, err = hub.GetRound(t.Context(), 2)
+	require.ErrorIs(t, err, node.ErrBackfilling)
+	_, err = hub.ReadColumn(t.Context(), round.ID{Number: 2}, 0)
+	require.ErrorIs(t, err, node.ErrBackfilling)
+	column, err := hub.ReadColumn(t.Context(), round.ID{Number: 1}, 0)
+	require.NoError(t, err)
+	require.Equal(t, kept, column.Round)
+}

@@ -87,7 +87,7 @@ func (n *Node) readRoundState(view serving.View, number round.Number) (RoundStat
 	// A header can be lost or restored during the listing. A quarantined round can be above view.NewestRound.
 	mayHaveVerdict := n.disk.MayHaveVerdict(number)
 	stored, err := n.findRound(view, number)
-	variant, isStored := view.SelectVariant(stored, round.Hash{})
+	variant, isStored := view.SelectVariant(n.Store, stored, round.Hash{})
 	if !isStored {
 		unproven, _ := serving.SelectVariant(stored, round.Hash{})
 		mayHaveVerdict = mayHaveVerdict || unproven.IsAccepted
@@ -174,7 +174,7 @@ func (n *Node) ReadHeader(ctx context.Context, id round.ID) (*round.Header, erro
 		return nil, err
 	}
 	refusal := refusals[view.ClassifyMissingHeader(id.Number)]
-	if variant, isStored := view.SelectVariant(stored, id.Hash); isStored {
+	if variant, isStored := view.SelectVariant(n.Store, stored, id.Hash); isStored {
 		header, err := n.Store.ReadHeader(round.ID{Number: id.Number, Hash: variant.Hash})
 		if err != nil {
 			return nil, n.refuseUnreadRound(id.Number, err)

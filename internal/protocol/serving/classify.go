@@ -30,6 +30,8 @@ type View struct {
 
 	// columns caches the custody columns for the count that is its length.
 	columns round.ColumnSet
+	// parameters identify the headers that were stored before their key was revoked.
+	parameters round.Parameters
 }
 
 // RepairNeeded is an event that makes the machine compare a round with its
@@ -65,10 +67,15 @@ func SelectVariant(stored store.Round, hash round.Hash) (selected store.Variant,
 	return selected, isFound
 }
 
-// SelectVariant is the function of that name, but the zero hash selects nothing in UnprovenRounds.
-func (v View) SelectVariant(stored store.Round, hash round.Hash) (selected store.Variant, isFound bool) {
+// SelectVariant is the function of that name, but the zero hash selects no revoked header, and nothing in UnprovenRounds.
+func (v View) SelectVariant(source store.Store, stored store.Round, hash round.Hash) (selected store.Variant, isFound bool) {
 	if hash == (round.Hash{}) && slices.ContainsFunc(v.UnprovenRounds, func(r store.Range) bool { return r.Contains(stored.Number) }) {
 		return store.Variant{}, false
+	}
+	if hash == (round.Hash{}) && v.parameters.IsKeyRevoked(0) {
+		stored.Variants = slices.DeleteFunc(slices.Clone(stored.Variants), func(variant store.Variant) bool {
+			return store.GetVariantState(source, v.parameters, stored.Number, variant) == store.VariantRevoked
+		})
 	}
 	return SelectVariant(stored, hash)
 }
@@ -88,7 +95,7 @@ func (v View) ReadColumn(source store.Store, id round.ID, column int) Result {
 		rounds, err = source.ListRounds(id.Number, id.Number)
 	}
 	if err == nil && len(rounds) > 0 {
-		variant, isStored := v.SelectVariant(rounds[0], id.Hash)
+		variant, isStored := v.SelectVariant(source, rounds[0], id.Hash)
 		result.Round.Hash = variant.Hash
 		if variant.RowCount > 0 && variant.Columns.Has(column) {
 			result.Column, err = source.ReadColumn(result.Round, column)

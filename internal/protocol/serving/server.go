@@ -82,8 +82,8 @@ func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *heade
 // GetView returns the current state for classifying reads.
 func (s *Server) GetView() View {
 	return View{
-		columns: s.getAdvertisedColumns(),
-		NodeID:  s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed,
+		columns: s.getAdvertisedColumns(), parameters: s.context.Config.Parameters,
+		NodeID: s.context.Config.NodeID, Custody: s.context.Custody, IsCustodyUnconfirmed: s.context.IsCustodyUnconfirmed,
 		UnprovenRounds: s.syncer.ListUnprovenRounds(), FloorRound: s.syncer.GetFloorRound(), NewestRound: s.context.NewestRound,
 	}
 }
