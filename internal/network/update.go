@@ -178,6 +178,13 @@ func (f *File) HasOtherHash(version, shortHash uint64) bool {
 	return own != 0 && shortHash != 0 && shortHash != own
 }
 
+// AcceptsRoundsOf reports whether f reads the newest rounds as other does, although their updates may conflict.
+func (f *File) AcceptsRoundsOf(other *File) bool {
+	return f.GetConfigurationVersion() == other.GetConfigurationVersion() && f.RegistryKey.Equal(other.RegistryKey) &&
+		f.GetShortHashOfVersion(f.Base.Version) == other.GetShortHashOfVersion(other.Base.Version) && // A new publisher key needs a base.
+		f.Interval == other.Interval && f.MaxRows >= other.MaxRows
+}
+
 // WithoutUpdates returns the file as it is before its first update.
 func (f *File) WithoutUpdates() *File { return f.getOriginal() }
 

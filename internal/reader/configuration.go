@@ -22,13 +22,10 @@ const (
 	confirmationLifetime = time.Minute
 )
 
-// errProvenConflict reports validly signed updates that conflict with those of Reader.GetNetwork.
-var errProvenConflict = fmt.Errorf("a signed %w", network.ErrConflictingUpdate)
-
 // ConfirmConfiguration precedes each read whose result rests on signatures alone. It adopts the updates of a
 // random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
 // It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
-// It fails if most answers prove that this client has adopted a conflicting update.
+// It fails if most answers prove that this client has adopted a conflicting update that hides their rounds.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if r.isConfigurationConfirmed() {
 		return nil
@@ -93,8 +90,8 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 	defer stopTimer()
 	// The only error is the end of pollContext.
 	_ = r.RunConcurrently(pollContext, len(order), len(order), func(ctx context.Context, index int) error {
-		if hasConflict, err := r.readUpdatesFrom(ctx, nodes[order[index]]); err == nil {
-			if hasConflict {
+		if conflicting, err := r.readUpdatesFrom(ctx, nodes[order[index]]); err == nil {
+			if conflicting != nil && !r.GetNetwork().AcceptsRoundsOf(conflicting) {
 				conflictCount.Add(1)
 			} else {
 				matchCount.Add(1)
@@ -117,8 +114,8 @@ func (r *Reader) ListConflictingMembers(ctx context.Context, members []*membersh
 	err = r.CheckMembers(ctx, members, auditWorkerCount, r.timeout, func(ctx context.Context, index int) bool {
 		ctx, cancel := r.withTimeoutCause(ctx, r.timeout, errNoReply)
 		defer cancel()
-		var err error
-		hasConflict[index], err = r.readUpdatesFrom(ctx, members[index])
+		other, err := r.readUpdatesFrom(ctx, members[index])
+		hasConflict[index] = other != nil
 		return err == nil
 	})
 	for index, member := range members {
@@ -129,34 +126,32 @@ func (r *Reader) ListConflictingMembers(ctx context.Context, members []*membersh
 	return conflicting, err
 }
 
-// readUpdatesFrom returns once GetNetwork has every update of node, or node has proved that it has a conflicting one.
-func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (hasConflict bool, err error) {
-	if err := r.adoptUpdatesAfter(ctx, node, r.GetNetwork()); !errors.Is(err, network.ErrConflictingUpdate) {
-		return false, err
+// readUpdatesFrom returns nil once GetNetwork has every update of node, or else the node's conflicting configuration.
+func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (*network.File, error) {
+	conflicting, err := r.adoptUpdatesAfter(ctx, node, r.GetNetwork())
+	if !errors.Is(err, network.ErrConflictingUpdate) {
+		return conflicting, err
 	}
 	// Only the node's whole list shows whether the registry key signed it.
-	if err := r.adoptUpdatesAfter(ctx, node, r.GetNetwork().WithoutUpdates()); !errors.Is(err, errProvenConflict) {
-		return false, err
-	}
-	return true, nil
+	return r.adoptUpdatesAfter(ctx, node, r.GetNetwork().WithoutUpdates())
 }
 
-// adoptUpdatesAfter verifies the updates of node that follow those of known, and applies them to GetNetwork.
-func (r *Reader) adoptUpdatesAfter(ctx context.Context, node *membership.Record, known *network.File) error {
+// adoptUpdatesAfter is readUpdatesFrom for a node that has the updates of known, or a prefix of them.
+func (r *Reader) adoptUpdatesAfter(ctx context.Context, node *membership.Record, known *network.File) (conflicting *network.File, err error) {
 	for {
 		message, err := r.Request(ctx, node, func(requestID uint64) wire.Control {
 			return &wire.UpdatesRequest{RequestId: requestID, KnownVersion: known.GetConfigurationVersion()}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		reply, _ := message.(*wire.UpdatesReply)
 		if known.HasOtherHash(reply.GetNewestVersion(), reply.GetNewestHash()) {
-			return network.ErrConflictingUpdate
+			return nil, network.ErrConflictingUpdate
 		}
 		updated, err := known.ApplyUpdates(reply.GetUpdates())
 		if err != nil || updated == known {
-			return err
+			return conflicting, err
 		}
 		// A concurrent request may have adopted other updates.
 		isAdopted, err := inspectEngine(ctx, r, func(engine *fetch.Engine) bool {
@@ -167,9 +162,11 @@ func (r *Reader) adoptUpdatesAfter(ctx context.Context, node *membership.Record,
 			}
 			return err == nil
 		})
-		if !isAdopted {
-			return cmp.Or(err, errProvenConflict)
+		if err != nil {
+			return nil, err
 		}
-		known = updated
+		if known = updated; !isAdopted {
+			conflicting = updated
+		}
 	}
 }

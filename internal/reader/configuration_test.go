@@ -92,7 +92,9 @@ func (n *virtualNetwork) setBranches(first, second *network.File, firstCount int
 func TestUpdatesThatConflictWithMostNodesAreNotConfirmed(t *testing.T) {
 	for updateCount := 1; updateCount <= 3; updateCount++ {
 		runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
-			n.setBranches(n.signBranch("lost", 2), n.signBranch("launched", updateCount), 3)
+			lost, err := n.signBranch("lost", 1).SignUpdate(n.RegistryKey, network.Change{HasBase: true})
+			require.NoError(t, err)
+			n.setBranches(lost, n.signBranch("launched", updateCount), 3)
 			r := n.openReader(3)
 			require.ErrorIs(t, r.RequireConfiguration(t.Context()), network.ErrConflictingUpdate)
 			for range 2 {
@@ -112,5 +114,12 @@ func TestFastMinorityWithConflictingUpdatesFailsNoClient(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		require.NoError(t, r.ConfirmConfiguration(t.Context()))
 		require.Equal(t, launched.GetConfigurationHash(), r.GetNetwork().GetConfigurationHash())
+	})
+}
+
+func TestConflictThatHidesNoRoundFailsNoClient(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		n.setBranches(n.signBranch("lost", 1), n.signBranch("launched", 1), 3)
+		require.NoError(t, n.openReader(3).ConfirmConfiguration(t.Context()))
 	})
 }
