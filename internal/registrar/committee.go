@@ -103,8 +103,8 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 		impact.Warnings = append(impact.Warnings, fmt.Sprintf("The voters keep only %d columns and a certificate needs %d. A new member gets no seat, "+
 			"so run 'colonnade registry committee --reseat' once it is up.", after.ColumnCount, round.DataColumnCount))
 	case a.directory != nil && after.ElectionMargin < 0:
-		impact.Warnings = append(impact.Warnings, "Too few voters have started for a quorum, so the new committee cannot take over. "+
-			"Start them, or run 'colonnade registry committee --reseat'.")
+		impact.Warnings = append(impact.Warnings, "Too few voters have joined for a quorum, so the new committee takes over only once more have. "+
+			"A new member that is running joins by itself. Start the others, or run 'colonnade registry committee --reseat'.")
 	case a.directory != nil && after.VoterCount-after.LiveCount > before.VoterCount-before.LiveCount && 2*after.ElectionMargin < before.ElectionMargin:
 		impact.Warnings = append(impact.Warnings, fmt.Sprintf("Voters that have not started lower the failures that an election tolerates from %d to %d. "+
 			"Start them, or run 'colonnade registry committee --reseat'.", before.ElectionMargin, after.ElectionMargin))
