@@ -25,14 +25,27 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 
 **Cost of that fix.** The launch needs the registry key and a bootstrap node. After a later restore to before it, `network update` must send that update again. Two launches from one backup of the operator's directory conflict.
 
-**Limits.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it: a client without updates that asks it first adopts the rotation, and refuses the new rounds.
-If no launch is pending, because every member of an old registry is wiped and up, or if the HTTP route confirms it, no update is signed and a lost rotation still spreads. A model tester showed the first case on real processes; no command runs there that could sign. It also saw one `list` without updates omit an entry after a lost committee replacement, which was not investigated.
-`network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict.
-
 **Regressions.** A model tester found three on real processes:
 
-- After two lost updates, which now include launches, one update after the launch reached the returning node's configuration version. It restarted the counter, so that node's terms superseded the acknowledged rounds. Updates now continue a launch's counter, unless they revoke its key. That restores the order of terms that the model requires (`launchReusesTerms`), and `TestUpdateKeepsTheCounterOfALaunch` fails without it. By reading, a node that is up and unrepaired during that update can still supersede the rounds. Only a hash of the configuration in each term would prevent that, and released clients could not verify such headers.
+- After two lost updates, which now include launches, one update after the launch reached the returning node's configuration version. It restarted the counter, so that node's terms superseded the acknowledged rounds. Updates now continue a launch's counter, unless they revoke its key. That restores the order of terms that the model requires (`launchReusesTerms`), and `TestUpdateKeepsTheCounterOfALaunch` fails without it.
 - The command signed its update although a publisher had been elected during the prompt. It now reads the status again.
 - Given-up rounds without seals counted as lost, because the store looked for a launch only within one configuration.
 
-**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunchWithoutAnUpdate` is expected to fail.
+**Third fix.** Each of these showed on networks of real processes.
+
+| How it showed | Fix | Test that fails without it |
+|---|---|---|
+| A launch over HTTP signed no update, so a lost rotation spread. | No release has the route. Unless the publisher is active, it now requires the nonce of the launch's update. The devnet signs one too. | `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` |
+| An update raised the network to the returning node's configuration version. Its headers became valid and superseded the launch's rounds. | After a launch, and until the publisher key is rotated, `network update` asks every member for its updates. It names those that prove a conflict, and asks. It cannot refuse outright, because a thief of the registry key could then prevent a rotation. | `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` |
+| A client without updates adopted the lost ones. `list` then omitted an acknowledged entry in 6 of 60 calls after a lost rotation, and in 5 of 20 after a lost committee replacement. | `UpdatesReply` carries a hash. A client fails if most answers of its sample prove a conflict. With that, 0 of 120 calls omitted the entry, and 29 failed with the advice to get `updates.bin`. | `TestUpdatesThatConflictWithMostNodesAreNotConfirmed` |
+
+A model tester found that the last fix also failed clients after a lost rise of `--max-blobs`, which hides no round. `File.AcceptsRoundsOf` now exempts such a conflict (`TestConflictThatHidesNoRoundFailsNoClient`).
+The client does not switch to the majority's updates, because a replaced registry key could then undo a rotation that the client has learned. Nodes of 81e0f60 send no hash, so a client notices their conflict only if they have more updates than it has.
+
+**What remains.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict. Two cases still lose rounds:
+
+1. *The node is down during the next update, and returns before the first round of that configuration.* Silence proves no conflict, so the command cannot name it; nor can it ask a node that the directory lacks. A patch made `VerifyHeader` refuse a term that is above the launch's configuration and lacks a launch counter. On real processes it kept the launch's entry, but publishing did not resume within 20 s. It also lost data: after a rollback and an update, a publisher of 81e0f60 acknowledged a round in term 2.1, the same numbers as the lost term's, and the patched nodes could not serve that round. Only a hash of the configuration in each term would tell the two apart, and released programs neither sign nor verify one.
+2. *Every member of an old registry is wiped and up, so the network starts without a launch.* Nodes and directory then equal those of a new network, which 81e0f60 documents to start without a command, so nothing can sign an update. Nodes could refuse the lost rotation only on the evidence of the old key's signatures. To a client they would then look like stale nodes that hide a revocation ([S18](bug-s18-client-trusts-revoked-key.md)), so it must adopt the rotation and refuse the rounds.
+
+**Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt` without the second read of the status.
+`TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.

@@ -34,8 +34,8 @@ Backfill scans its waiting rounds again when the term of its commits or the conf
 
 **Cost.** If a given-up round's columns return after the first attempt, a node fetches about one such round in an interval. A failover can supersede an accepted round under earlier releases, or if more voters than tolerated forgot their votes. After the next launch, or update with a base that does not list it as an anchor, nodes still backfill such a round, but no longer report its loss.
 
-**A launch over HTTP** signs no update, so only the counters show it. Later configurations continue its counter, and `HasLaunchSince` compares across them. The fix of L27 had limited that to one configuration, and `TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration` failed.
+**A launch over HTTP** signed no update, so only the counters showed it. Later configurations continue its counter, and `HasLaunchSince` compares across them. The fix of L27 had limited that to one configuration, and `TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration` failed.
 
-**What remains.** A model tester confirmed a launch over HTTP, let a holder of the given-up rounds return, and rotated the publisher key. In 4 of 8 runs, nodes counted those rounds as missing again; 3 runs with `network launch` passed. By reading, the rotation lists them as anchors and restarts the counter, so nothing shows the launch. Leaving such rounds out of the anchors is left to try. No test shows this case yet.
+A model tester then confirmed a launch over HTTP, let a holder of the given-up rounds return, and rotated the publisher key. In 4 of 8 runs, nodes counted those rounds as missing again; 3 runs with `network launch` passed. By reading, the rotation lists them as anchors and restarts the counter, so nothing shows the launch. The route now refuses a launch without an update; see [L27](bug-l27-launch-without-updates.md). The tester's script can no longer launch over HTTP, and passes with `network launch`.
 
 **Columns of a revoked round.** Nodes still serve them by header hash. That breaks no promise: they match the commitment that the request names (promise 2), and they were advertised (promise 3). A refusal would have to be `backfilling`, which would be untrue. Clients that know the rotation refuse the header.
