@@ -20,6 +20,7 @@ import (
 )
 
 func TestEveryNodeAcceptsEveryRoundInEachDesign(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, design := range []string{"gossipsub", "pull", "forest"} {
 		t.Run(design, func(t *testing.T) {
 			t.Parallel()

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/transport"
 	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
@@ -13,6 +14,7 @@ import (
 // public member holds 8 columns, so once the publisher and the full-custody node
 // stop, the data can come only from members behind NAT, to a client behind NAT.
 func TestMembersBehindNAT(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := createHostedNetwork(t, "--round-interval=2s")
 	publisher := network.addNode(netnstest.NoNAT, nil, "--publisher-key-file", filepath.Join(network.directory, "publisher.key"))

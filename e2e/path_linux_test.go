@@ -23,6 +23,7 @@ func TestMemberBehindAnAddressDependentFirewallServesNewClients(t *testing.T) {
 }
 
 func TestIPv4OnlyPublisherUsesIPv6OnlyVoters(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := createHomeNetwork(t)
 	for _, dualStack := range []*hostedNode{network.public, network.addNode(netnstest.NoNAT, nil, "--group-count=128")} {
 		requireSuccess(t, "network", "add-bootstrap", "--network", network.file, "--public-key", dualStack.PublicKey,

@@ -221,6 +221,7 @@ func TestReplacementOfALostCommittee(t *testing.T) {
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	upgraded := filepath.Join(t.TempDir(), "colonnade")
 	require.NoError(t, buildExecutable(upgraded, "-ldflags", "-s -X github.com/cobalt-relay/colonnade/internal/version.release=v99.0.0"))

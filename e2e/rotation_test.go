@@ -20,6 +20,7 @@ import (
 )
 
 func TestReplacementOfALiveCommitteeSupersedesNoAcknowledgedRound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	checkLiveReplacement(t, startOperatedNetwork(t, 500*time.Millisecond))
 }
 
@@ -175,6 +176,7 @@ func TestRotationThatWasSignedButNotSentCanBeRepeated(t *testing.T) {
 }
 
 func TestBothKeysRotateWhileTheNetworkHasAThiefsRegistry(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
 	requireSuccess(t, "registry", "add", identity.NodeID{1}.String(), "--network", n.NetworkFile, "--yes")

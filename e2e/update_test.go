@@ -67,6 +67,7 @@ func TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing(t *testin
 }
 
 func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)

@@ -24,6 +24,7 @@ func releaseEmptyRounds(n *readertest.Network, roundCount int) {
 }
 
 func TestAuditNamesEachKindOfFailure(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256", MaxRows: 1}, slices.Repeat([]int{round.ColumnCount}, 7)...)
 	releaseEmptyRounds(n, 200)
 	n.Publish(0, []byte(strings.Repeat("0123456789abcde", round.RowPayloadBytes/15)))

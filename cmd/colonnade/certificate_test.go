@@ -129,6 +129,7 @@ func TestSampleRefusesAWrongDigestInTermZero(t *testing.T) {
 }
 
 func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
 	reference := round.Reference{Round: round.ID{Number: 1}, Length: 1, Digest: sha256.Sum256([]byte{0})}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -57,6 +58,7 @@ func TestResentBootstrapUpdateReachesTheNetworkFile(t *testing.T) {
 }
 
 func TestRotationDoesNotReuseTheKeyOfAFailedOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	path := startNetworkWithOperators(t)[0]
 	leaked := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))

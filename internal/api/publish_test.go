@@ -14,6 +14,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 )
@@ -86,6 +87,7 @@ func readRefusal(t *testing.T, conn net.Conn) string {
 }
 
 func TestPublisherWithoutPeersAcknowledgesNothingAndBoundsItsQueue(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 1, 0)
 	network.StartNode(network.GetOptions(0))

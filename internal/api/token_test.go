@@ -14,9 +14,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 func TestRevokedOperatorTokensAreRefusedAndReplacedAlsoAfterARestore(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.CreateLayout(t, devnet.Layout{
 		HasStandby: true, FullCount: 1, Scheme: "sha256", Interval: time.Second, Retention: time.Hour, MaxRows: 16,

@@ -20,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -87,6 +88,7 @@ func (m *observedMember) hasReported(kind health.Kind, cause string) bool {
 }
 
 func TestNodeWithRoundsAndNoPeersIsNotReady(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	member := startObservedMember(t, func(*node.Options) {})
 	for _, stop := range member.stopOthers {
 		stop()
@@ -131,6 +133,7 @@ func blockSyncs(disk *faultfs.FS) (release func()) {
 }
 
 func TestSyncThatNeverReturnsIsReported(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	disk := faultfs.New()
 	member := startObservedMember(t, func(options *node.Options) { options.FS = disk })
 	release := blockSyncs(disk)
@@ -155,6 +158,7 @@ func (d chunkDropper) Step(clock core.Clock, event core.Event) []core.Action {
 }
 
 func TestHeadersWithoutColumnsAreReported(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var isDropping atomic.Bool
 	network := devnettest.CreateLayout(t, devnet.Layout{FullCount: 2, MemberCount: 1, Scheme: "sha256", Interval: time.Second, Retention: 24 * time.Hour, MaxRows: 1})

@@ -133,6 +133,7 @@ func TestLossEndsWithoutAReadOnceItsRoundIsGivenUp(t *testing.T) {
 }
 
 func TestRestartKeepsTheForecastAndThePublishersOutage(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 2, 1)
 	member, stops := network.Nodes[3], network.StartAll()

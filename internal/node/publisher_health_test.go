@@ -17,6 +17,7 @@ import (
 )
 
 func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const fullIndex = 1
 	network, disk := devnettest.Create(t, 1, 3), faultfs.New()

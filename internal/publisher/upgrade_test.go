@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -18,6 +19,7 @@ import (
 
 // A former leader that still runs 0c6ec55 has the key of a round only on its disk, and sends nothing.
 func TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, isUpgraded := range []bool{false, true} {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.startPublisher()
@@ -114,6 +116,7 @@ func TestFormerLeaderIsNotAwaitedOnceItHasCommittedItsTable(t *testing.T) {
 
 // The new leader has the same inputs whether or not the former one has revoked the token.
 func TestCustomersTokensWaitForTheFormerLeader(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, isUpgraded := range []bool{true, false} {
 		runOnHost(t, func(t *testing.T, former *host) {
 			rollup := tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")}

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -179,6 +180,7 @@ func TestAuditCoversAMemberThatTheBootstrapNodeOmits(t *testing.T) {
 }
 
 func TestAuditCoversRoundsThatAreRetainedByTheirReleaseTime(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, skippedCount := range []uint64{0, 1 << 60} {
 		runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
 			retained := n.commitDenseHistory(skippedCount)

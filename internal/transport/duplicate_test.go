@@ -8,6 +8,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 
@@ -21,6 +22,7 @@ func dialUntilClosed(t *testing.T, dialer, target *Transport) {
 }
 
 func TestOlderOfTwoProcessesWithOneIdentityKeepsItsSession(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, keys := range map[string][2]int{"first key order": {1, 2}, "second key order": {2, 1}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -73,6 +74,7 @@ func TestEveryDialerReachesAMemberBehindEveryNAT(t *testing.T) {
 }
 
 func TestClientReconnectsThroughTheOtherRelay(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	member, relays := openRelayedMember(t, access.NATSymmetric, relayCount)
 	client := openBehindNAT(t, 1, access.NATSymmetric, Options{IsDialOnly: true})

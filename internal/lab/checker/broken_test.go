@@ -156,6 +156,7 @@ func assertViolation(t *testing.T, violations []history.Violation, promise int, 
 }
 
 func TestBrokenAPIsAreDetected(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	defects := map[string]defect{
 		"member-0": defectSkippedSample, "member-1": defectFlippedBit, "member-2": defectLoadShedding, "member-3": defectMissingColumns,
 	}

@@ -35,6 +35,7 @@ func runWithDelays(t *testing.T, plan *scenario.Plan, hosts HostLayout) func(tes
 }
 
 func TestReadsAreAnsweredAfterUplinksFall(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	knownbug.AllowFailure(t, "P1", runWithDelays(t, loadLinkPlan(t, "reads-on-slow-links"), HostLayout{}))
 }

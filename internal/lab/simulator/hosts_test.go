@@ -9,9 +9,11 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/report"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 func TestSharedHostsDelayAcceptanceAndReportTheirLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	simulate := func(layout HostLayout) *report.Report {
 		result, err := Run(t.Context(), resolvePlan(t, smallScenario), Options{Hosts: layout})

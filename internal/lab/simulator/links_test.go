@@ -4,9 +4,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
 func TestUnconfiguredNodesRunOnScheduledLinks(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	s, err := newSimulation(resolvePlan(t, smallScenario+`configure_rates = false
 [link.home]

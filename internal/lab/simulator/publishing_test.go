@@ -218,6 +218,7 @@ func TestSubmissionWithAnotherLengthIsNotARetry(t *testing.T) {
 }
 
 func TestEndingCoversAnAcknowledgementDuringTheFinalReads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	s, err := newSimulation(resolvePlan(t, readScenario(t, "late-acknowledgement")), Options{WorkerCount: 1})
 	require.NoError(t, err)

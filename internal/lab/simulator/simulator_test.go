@@ -182,6 +182,7 @@ func TestScheduleWithACustomerReachesItsFaultsAndKeepsThePromises(t *testing.T) 
 }
 
 func TestShortScenariosKeepThePromises(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	paths, err := filepath.Glob("../../../scenarios/ci/*.toml")
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -251,6 +252,7 @@ func TestBackfillCompletesAmongHostileAndDeadSources(t *testing.T) {
 // TestBackfillUsesTheSpareDownlink asserts on virtual time, which does not depend
 // on the host.
 func TestBackfillUsesTheSpareDownlink(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 48, 2)
 	network.PreloadAll(400, 48)
 	network.Run(5 * time.Second)
@@ -293,6 +295,7 @@ func TestTemporaryCustodiansReplaceDeadCustodians(t *testing.T) {
 }
 
 func TestDownlinkSettingFarTooHighDegradesGently(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 48, 2)
 	network.PreloadAll(400, 48)
 	member := network.Members[0]

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestMemberBehindAFullQueueSamplesAtHubsUntilTheQueueDrains(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const hubCount = 2
 	idle := access.Conditions{Uplink: access.Load{BitsPerSecond: 25e6}, Downlink: access.Load{BitsPerSecond: 25e6}}
 	uploading := idle
@@ -130,6 +132,7 @@ func TestChunksForASlowDownlinkDoNotOverlap(t *testing.T) {
 }
 
 func TestNoTemporaryCustodyWhileHubsRespond(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const thinColumn = 5
 	network := protocoltest.NewCustomNetwork(t, memberCount, 2, func(index int, node *engine.NodeOptions) {
 		if index <= 2 && !node.IsPublisher {

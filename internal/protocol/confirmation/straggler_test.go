@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -18,6 +19,7 @@ import (
 )
 
 func TestRelaysReplaceAStalledHubWithoutAPull(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := newNetwork(t, core.DesignForest, 11)
 	options := engine.NewNodeOptions(round.ColumnCount)
 	options.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -102,6 +103,7 @@ func TestStalledPublisherWithoutAStandbyKeepsItsTerm(t *testing.T) {
 }
 
 func TestSimultaneousCandidatesSettleOnOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(8) {
 		network, first := newNetwork(t, 4, func(options *engine.Options) { *options = engine.NewOptions(seed) })
 		second := network.StartStandby()

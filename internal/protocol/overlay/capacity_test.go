@@ -37,6 +37,7 @@ func TestRestartedHubGetsItsChildrenBack(t *testing.T) {
 }
 
 func TestMemberShedsChildrenWhenItsUplinkFalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	network := protocoltest.NewNetwork(t, 64, 0)
 	network.Run(settleTime)
 	member := network.Members[0]

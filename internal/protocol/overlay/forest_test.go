@@ -52,6 +52,7 @@ func requireRootedTrees(t *testing.T, network *protocoltest.Network) {
 }
 
 func TestEveryTreeIsRootedAtThePublisher(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, fullCount := range []int{0, 3} {
 		requireRootedTrees(t, startNetwork(t, core.DesignForest, fullCount))
 	}
