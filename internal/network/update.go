@@ -135,7 +135,7 @@ func (f *File) CheckCommittee(term round.Term) error {
 	later := f.updates[term.Configuration:]
 	index := slices.IndexFunc(later, func(update appliedUpdate) bool { return len(update.genuineCommittees) > 0 })
 	if index >= 0 && !slices.Contains(later[index].genuineCommittees, term.Committee) {
-		return fmt.Errorf("committee %s %w and it had no retained round at the rotation", term.Committee, round.ErrRevokedKey)
+		return fmt.Errorf("committee %s %w and the rotation did not list it as genuine", term.Committee, round.ErrRevokedKey)
 	}
 	return nil
 }
