@@ -12,6 +12,8 @@ After the loss timeout, the token table is stored as complete. The next process 
 
 An unreadable round with only a record is always awaited. A stored table that covers it only saves the loss timeout.
 
+A model tester then showed a regression: if one lost record returned shortly before another, the second was given up after one read, and the first one's valid token was revoked. A scan that finds an unknown token before a round that it skipped is now repeated with the loss timeout.
+
 Storing the table as incomplete was not built. It would repeat the two minutes and the revocation of unconfirmed tokens at every start.
 
 ## Cost
@@ -20,4 +22,4 @@ A publisher that did apply the record, and restarts after it is lost on every no
 
 ## Test
 
-`TestLostRecordIsAwaitedAfterASecondRestart` fails without the fix.
+`TestLostRecordIsAwaitedAfterASecondRestart` and `TestReturnedTokenAwaitsALaterLostRecordAfterASecondRestart` fail without the fixes.

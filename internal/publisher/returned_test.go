@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -114,4 +115,56 @@ func TestScanForAReturnedRecordKeepsAReleasedSubmission(t *testing.T) {
 		h.network.unreadable.Delete(lostRounds[1])
 		h.requirePublished(second, content)
 	})
+}
+
+func TestReturnedTokenAwaitsALaterLostRecordAfterASecondRestart(t *testing.T) {
+	for _, isBackAtStart := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			lostRounds := h.loseTokenRounds("first", "second")
+			h.stop()
+			if isBackAtStart {
+				h.network.unreadable.Delete(lostRounds[0])
+			}
+			h.startPublisher()
+			time.Sleep(interval)
+			h.network.unreadable.Delete(lostRounds[0])
+			time.Sleep(publishing.LossTimeout / 2)
+			h.network.unreadable.Clear()
+			time.Sleep(interval)
+			require.NoError(t, h.checkToken("first"))
+		})
+	}
+}
+
+func TestRecordFromAfterALossConfirmsNoReturningToken(t *testing.T) {
+	for name, test := range map[string]struct{ hasLaterRecord, hasFailover bool }{
+		"one record": {}, "two records": {hasLaterRecord: true}, "successor": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h.startPublisher()
+				h.createToken("unrelated")
+				require.NoError(t, h.changeToken(tokens.Change{Name: "unrelated"}))
+				h.createToken("other")
+				h.createToken("former")
+				creationRound := h.network.getCheckpoint().Round.Number
+				h.network.unreadable.Store(creationRound, true)
+				require.NoError(t, h.changeToken(tokens.Change{Name: "former"}))
+				h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
+				h = h.failOver()
+				time.Sleep(2 * publishing.LossTimeout)
+				if test.hasLaterRecord {
+					h.createToken("later")
+				}
+				if test.hasFailover {
+					h = h.failOver()
+				}
+				h.network.unreadable.Delete(creationRound)
+				time.Sleep(2 * publishing.LossTimeout)
+				require.ErrorIs(t, h.checkToken("former"), tokens.ErrRevoked)
+				require.Equal(t, test.hasLaterRecord, h.checkToken("later") == nil)
+			})
+		})
+	}
 }

@@ -89,6 +89,11 @@ func (f *follower) startScan() {
 
 func (f *follower) applyScan() {
 	scan := f.scan
+	if f.hasSkippedTooEarly(scan) {
+		f.scan, f.stored.isTableIncomplete = nil, true
+		f.startScan()
+		return
+	}
 	if scan.base == (round.ID{}) {
 		f.tokens.ForgetRounds()
 		f.queue.retries.forgetRounds()

@@ -33,6 +33,8 @@ type storedRounds struct {
 	firstRounds map[round.ID]bool
 	starts      map[position]bool
 	tokensRound round.Number
+	// isTableIncomplete is set once a round up to tokensRound has shown a token that the table lacks.
+	isTableIncomplete bool
 	// nonEmptyTable is the position of the stored token table, or zero if that is empty.
 	nonEmptyTable tokens.Position
 }
@@ -55,6 +57,11 @@ func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds
 // hasTokens reports whether the stored token table has the changes of header's round.
 func (s storedRounds) hasTokens(header *round.Header) bool { return header.Number <= s.tokensRound }
 
+// needsLossTimeout reports whether a token may depend on header's round.
+func (s storedRounds) needsLossTimeout(header *round.Header) bool {
+	return s.isTableIncomplete || !s.hasTokens(header)
+}
+
 // hasKeys reports whether the disk has the acknowledgement of each submission that ends in header's
 // round. Those of one round are stored together, and after those of earlier rounds.
 func (s storedRounds) hasKeys(header *round.Header) bool {
@@ -73,6 +80,13 @@ func (s storedRounds) hasOnlyRecord(header *round.Header) bool {
 // hasRecordIndexSize reports whether header's index has the size of a record's entry, which every index has once a token exists.
 func hasRecordIndexSize(header *round.Header) bool {
 	return header.IndexBytes == round.GetIndexEntryBytes(round.ReservedNamespace)
+}
+
+// hasSkippedTooEarly reports whether scan has found an unknown token before a round that it gave up without LossTimeout.
+func (f *follower) hasSkippedTooEarly(scan *chainScan) bool {
+	return !scan.hasTimedOut && !f.stored.isTableIncomplete && slices.ContainsFunc(scan.rounds, func(counted *countedRound) bool {
+		return counted.id.Number < min(scan.lostRound, f.stored.tokensRound) && f.tokens.LacksAny(tokens.DecodeEntries(counted.record.GetTokens()))
+	})
 }
 
 // checkLostRounds returns ErrNotReady while a lost round is awaited.

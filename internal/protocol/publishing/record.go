@@ -53,7 +53,7 @@ func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedByt
 	awaited, isAwaitedChanged := tables.tokens.EncodeAwaitedPublisher(packed)
 	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 || isAwaitedChanged {
 		record.Tokens, record.FirstTokenRound, record.AwaitedPublisher = packed.EncodeEntries(), firstRound, awaited
-		record.RevokedCount = uint32(tables.tokens.CountRevoked())
+		record.RevokedCount = uint32(tables.tokens.CountRevoked(firstRound))
 	}
 	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.
 	if len(encoded) > 0 {

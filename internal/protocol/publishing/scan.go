@@ -275,9 +275,9 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	case s.isCanceled:
 	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):
 		s.lostRound = max(s.lostRound, number)
-	case header != nil && s.stored.hasKeys(header) && (s.stored.hasTokens(header) || s.hasTimedOut):
+	case header != nil && s.stored.hasKeys(header) && (!s.stored.needsLossTimeout(header) || s.hasTimedOut):
 		s.skipRound(number, err)
-	case s.hasTimedOut, failed.hasOnlyRecord && s.stored.hasTokens(header): // The table may have been stored after an earlier timeout.
+	case s.hasTimedOut, failed.hasOnlyRecord && !s.stored.needsLossTimeout(header): // The table may have been stored after an earlier timeout.
 		s.timedOutRounds = append(s.timedOutRounds, failed)
 		s.skipRound(number, err)
 	default:

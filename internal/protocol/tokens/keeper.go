@@ -71,6 +71,8 @@ type Keeper struct {
 	stored Position
 	// unreadRound is 0, or else the rounds up to it may hold a revocation that table lacks.
 	unreadRound round.Number
+	// lastSkippedRound is the highest argument of MarkUnread. The whole table is written again after it.
+	lastSkippedRound round.Number
 	// writtenRounds has the newest counted round that holds each token as table has it.
 	writtenRounds map[round.Hash]round.Number
 	// outdated holds the tokens that were revoked after their entry in writtenRounds.
@@ -128,6 +130,9 @@ func (k *Keeper) SetTerm(term round.Term) { k.term = term }
 // IsRevoked reports whether the table revokes the token with this ID.
 func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] }
 
+// LacksAny reports whether the table lacks one of tokens.
+func (k *Keeper) LacksAny(tokens Table) bool { return len(k.table.mergeTable(tokens)) > len(k.table) }
+
 // FindToken returns the token of a credential.
 func (k *Keeper) FindToken(credential Credential) (Token, error) {
 	config := k.context.Config
@@ -166,7 +171,7 @@ func (k *Keeper) getQuarterWindow() uint64 {
 // listDue returns what round number should hold: the changes, and then the tokens that
 // its epoch lacks, the least recently written first.
 func (k *Keeper) listDue(number round.Number) Table {
-	epochStart := max(1, number-number%min(MaxEpochRounds, k.getQuarterWindow()))
+	epochStart := max(k.lastSkippedRound+1, number-number%min(MaxEpochRounds, k.getQuarterWindow()))
 	unwritten := k.table.selectTokens(func(token Token) bool {
 		return k.writtenRounds[token.Hash] < epochStart || k.outdated[token.Hash]
 	})
@@ -285,6 +290,7 @@ func (k *Keeper) AddRound(number round.Number, added Table) {
 // ForgetRounds undoes every AddRound, after the chain was cut back. The table stays,
 // and so is written again.
 func (k *Keeper) ForgetRounds() {
+	k.lastSkippedRound = 0
 	clear(k.writtenRounds)
 	clear(k.newestValid)
 	clear(k.isFollowed)

@@ -15,8 +15,12 @@ type RevokedAfterLoss struct {
 	Tokens    Table
 }
 
-// CountRevoked returns wire.ReservedRecord.RevokedCount for the round that was packed last.
-func (k *Keeper) CountRevoked() int {
+// CountRevoked returns wire.ReservedRecord.RevokedCount for the round that was packed last. If the table starts at or before
+// an unread round, that may have revoked an unknown token, so the result is one that no table with a valid token reaches.
+func (k *Keeper) CountRevoked(firstRound round.Number) int {
+	if 0 < firstRound && firstRound <= k.lastSkippedRound {
+		return wire.MaxTokenEntries
+	}
 	known := k.table
 	for _, undecided := range k.packed {
 		known = known.mergeTable(undecided.tokens.selectRevoked())
@@ -26,6 +30,7 @@ func (k *Keeper) CountRevoked() int {
 
 // MarkUnread records that some counted rounds up to number were not read, because they are lost, expired or old.
 func (k *Keeper) MarkUnread(number round.Number) {
+	k.lastSkippedRound = max(k.lastSkippedRound, number)
 	if number > k.stored.CompleteRound {
 		k.unreadRound = max(k.unreadRound, number)
 	}
