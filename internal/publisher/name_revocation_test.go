@@ -12,7 +12,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // setSecret creates a token of the name "rollup", or revokes that name if secret is empty.
@@ -199,11 +201,31 @@ func TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver(t *testing.
 		standby.startPublisher()
 		time.Sleep(time.Second / 10)
 		require.True(t, standby.getStatus().IsReady)
-		require.ErrorIs(t, standby.checkToken("leaked"), tokens.ErrUnknown)
+		id := standby.GetTokens().GetOwnToken(&standby.config, standby.operatorToken).GetID()
+		submission := standby.startRequest(t.Context(), publisher.Request{TokenID: id}, []byte{1})
+		require.ErrorIs(t, standby.changeToken(tokens.Change{Name: "intruder", Hash: round.Hash{1}, RequesterID: id}), tokens.ErrRevoked)
+		require.ErrorIs(t, (<-submission).err, tokens.ErrRevoked)
 		time.Sleep(2 * interval)
 		require.ErrorIs(t, standby.checkToken("leaked"), tokens.ErrRevoked)
 		standby.injectEvent(tokens.OperatorTokenReplaced{Credential: newOperatorCredential("new")})
 		time.Sleep(2 * interval)
 		require.NoError(t, standby.checkToken("new"))
+	})
+}
+
+func TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby("")
+		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+		standby := signRecord(t, 2, testKey).NodeID
+		h.injectEvent(core.PeerConnected{Peer: standby})
+		checkAnnounced := func(secret string) error {
+			hash := h.getKeyedHash(secret)
+			h.injectEvent(core.MessageReceived{Peer: standby, Message: &wire.OperatorToken{Hash: hash[:]}})
+			time.Sleep(2 * interval)
+			return h.checkToken(secret)
+		}
+		require.ErrorIs(t, checkAnnounced("leaked"), tokens.ErrRevoked)
+		require.NoError(t, checkAnnounced("new"))
 	})
 }

@@ -65,6 +65,8 @@ type Keeper struct {
 	table   Table
 	// revoked holds the tokens that table revokes.
 	revoked map[ID]bool
+	// markedID is 0, or this publisher's token while only a marker revokes it.
+	markedID ID
 	// term is the last one of this publisher.
 	term round.Term
 	// stored describes the stored table.
@@ -111,8 +113,12 @@ func (k *Keeper) setTable(table Table) {
 	for _, token := range table.selectRevoked() {
 		k.revoked[token.GetID()] = true
 	}
-	if own := table.GetOwnToken(k.context.Config, k.operator); own.IsRevoked {
+	config := k.context.Config
+	k.markedID = 0
+	if own := table.GetOwnToken(config, k.operator); own.IsRevoked {
 		k.revoked[own.GetID()] = true
+	} else if table.isRevokedByMarker(config.NodeID, k.operator.getHashes(config)) {
+		k.markedID = own.GetID()
 	}
 }
 
@@ -128,7 +134,7 @@ func (k *Keeper) updateTable(merged Table) {
 func (k *Keeper) SetTerm(term round.Term) { k.term = term }
 
 // IsRevoked reports whether the table revokes the token with this ID.
-func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] }
+func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] || id != 0 && id == k.markedID }
 
 // LacksAny reports whether the table lacks one of tokens.
 func (k *Keeper) LacksAny(tokens Table) bool { return len(k.table.mergeTable(tokens)) > len(k.table) }
@@ -140,7 +146,7 @@ func (k *Keeper) FindToken(credential Credential) (Token, error) {
 	switch {
 	case isFound && !token.IsOperator():
 	case k.operator.Secret != "" && subtle.ConstantTimeCompare([]byte(credential.Secret), []byte(k.operator.Secret)) == 1:
-		token, isFound = k.table.GetOwnToken(config, k.operator), !k.table.isRevokedByMarker(config.NodeID, k.operator.getHashes(config))
+		token, isFound = k.table.GetOwnToken(config, k.operator), true
 	case credential.isGenerated() && credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
 		return Token{}, ErrOperatorHashRequired
 	default:

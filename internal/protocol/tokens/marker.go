@@ -28,10 +28,7 @@ func newMarker(publisher identity.NodeID, kind markerKind) Token {
 func (k *Keeper) listRevocationMarkers(known Table) (markers Table) {
 	for _, record := range k.context.Directory.ListRecords() {
 		id := record.NodeID
-		if record.IsCountersigned() && id != k.context.Config.NodeID &&
-			!slices.ContainsFunc(known, func(token Token) bool {
-				return token.Publisher == id && token.Hash != newMarker(id, sharingMarker).Hash
-			}) {
+		if record.IsCountersigned() && id != k.context.Config.NodeID && !known.hasSecretOf(id) {
 			marker := newMarker(id, revocationMarker)
 			marker.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
 			markers = append(markers, marker)
@@ -43,5 +40,12 @@ func (k *Keeper) listRevocationMarkers(known Table) (markers Table) {
 // isRevokedByMarker reports whether hashes is the first secret that publisher announces after its revocationMarker.
 func (t Table) isRevokedByMarker(publisher identity.NodeID, hashes operatorHashes) bool {
 	_, hasMarker := t.findToken(newMarker(publisher, revocationMarker).Hash)
-	return hasMarker && t.mayRevokeUnderEarlierKey(publisher, hashes)
+	_, isFound := t.findOperatorToken(hashes)
+	return hasMarker && !isFound && !t.hasSecretOf(publisher)
+}
+
+// hasSecretOf reports whether publisher has an entry that is no marker.
+func (t Table) hasSecretOf(publisher identity.NodeID) bool {
+	markers := []round.Hash{newMarker(publisher, sharingMarker).Hash, newMarker(publisher, revocationMarker).Hash}
+	return slices.ContainsFunc(t, func(token Token) bool { return token.Publisher == publisher && !slices.Contains(markers, token.Hash) })
 }

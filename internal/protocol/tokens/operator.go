@@ -89,6 +89,7 @@ func (k *Keeper) listOperatorChanges() Table {
 		keyed := Token{Name: round.DefaultNamespace, Hash: hashes.keyed, Publisher: record.NodeID}
 		if hashes.isOfFormatVersion3() {
 			changes = append(changes, recorded.listReplaced(own, hashes.keyed)...)
+			keyed.IsRevoked = recorded.isRevokedByMarker(record.NodeID, hashes)
 			// After a key rotation, the HMAC of a revoked secret is unknown too.
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
 				addToken(keyed)
