@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
@@ -138,8 +139,8 @@ func TestReturnedTokenAwaitsALaterLostRecordAfterASecondRestart(t *testing.T) {
 }
 
 func TestRecordFromAfterALossConfirmsNoReturningToken(t *testing.T) {
-	for name, test := range map[string]struct{ hasLaterRecord, hasFailover bool }{
-		"one record": {}, "two records": {hasLaterRecord: true}, "successor": {true, true},
+	for name, test := range map[string]struct{ hasLaterRecord, hasFailover, hasStaleTable bool }{
+		"one record": {}, "two records": {hasLaterRecord: true}, "successor": {true, true, false}, "stale standby": {true, true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnHost(t, func(t *testing.T, h *host) {
@@ -148,7 +149,12 @@ func TestRecordFromAfterALossConfirmsNoReturningToken(t *testing.T) {
 				require.NoError(t, h.changeToken(tokens.Change{Name: "unrelated"}))
 				h.createToken("other")
 				h.createToken("former")
-				creationRound := h.network.getCheckpoint().Round.Number
+				creationRound, standby := h.network.getCheckpoint().Round.Number, h.newSuccessor()
+				if test.hasStaleTable {
+					require.NoError(t, standby.openPublisher())
+					standby.learnCheckpoint(h.network.getCheckpoint())
+					standby.stop()
+				}
 				h.network.unreadable.Store(creationRound, true)
 				require.NoError(t, h.changeToken(tokens.Change{Name: "former"}))
 				h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
@@ -158,7 +164,9 @@ func TestRecordFromAfterALossConfirmsNoReturningToken(t *testing.T) {
 					h.createToken("later")
 				}
 				if test.hasFailover {
-					h = h.failOver()
+					h.stop()
+					h = standby
+					h.startPublisher()
 				}
 				h.network.unreadable.Delete(creationRound)
 				time.Sleep(2 * publishing.LossTimeout)
@@ -167,4 +175,22 @@ func TestRecordFromAfterALossConfirmsNoReturningToken(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSubmissionThatIsCommittedDuringAScanHasASnapshot(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		lostRounds := h.loseTokenRounds("lost", "rollup")
+		h.network.delayCommits(4 * interval)
+		h.startSubmission([]byte{1})
+		time.Sleep(2 * interval)
+		h.network.unreadable.Delete(lostRounds[1])
+		time.Sleep(interval / 2)
+		require.False(t, h.getStatus().IsReady)
+		var snapshot []byte
+		h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) {
+			snapshot, _ = component.SignSnapshots(h.network.getCheckpoint().Contents)
+		})
+		require.NotEmpty(t, snapshot)
+	})
 }

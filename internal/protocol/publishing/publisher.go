@@ -114,7 +114,7 @@ func (p *Publisher) HandleEvent(event core.Event) {
 			p.follower.markApplied(event.Checkpoint)
 			p.producer.applyCheckpoint(event)
 		} else {
-			if p.producer != nil && p.queue.hasSignedBytes() && event.Checkpoint.IsNewerThan(p.follower.target) {
+			if p.awaitsCommit() && event.Checkpoint.IsNewerThan(p.follower.target) {
 				p.producer.applyCheckpoint(event) // The scan would take their submission for another publisher's.
 			}
 			p.followCheckpoint(event.Checkpoint, true)
@@ -182,6 +182,9 @@ func (p *Publisher) followCheckpoint(committed *checkpoint.Checkpoint, isOwn boo
 
 // isReady reports whether the publisher may pack submissions and tokens.
 func (p *Publisher) isReady() bool { return p.producer != nil && p.follower.isCurrent(p.grant.Term) }
+
+// awaitsCommit reports whether a commit may acknowledge a submission, even during a scan.
+func (p *Publisher) awaitsCommit() bool { return p.producer != nil && p.queue.hasSignedBytes() }
 
 func (p *Publisher) advanceProducer() {
 	if p.producer != nil {

@@ -25,7 +25,7 @@ func getSnapshotMessage(networkID round.Hash, body []byte) []byte {
 // SignSnapshots implements certification.SnapshotSource. A voter stores the result with its vote,
 // so it is as durable as the commit itself, whereas a round may be on the full-custody nodes alone.
 func (p *Publisher) SignSnapshots(proposed checkpoint.Contents) (full, short []byte) {
-	if !p.isReady() {
+	if !p.isReady() && !p.awaitsCommit() {
 		return nil, nil
 	}
 	config := p.context.Config
