@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -28,16 +29,20 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 	return u.signUpdate(ctx, u.key, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
 }
 
-// confirmLostUpdates asks the operator while members have the updates that a launch has given up. Their headers
-// become valid when the network reaches their configuration version, and then supersede the launch's rounds.
-func (u *updater) confirmLostUpdates(ctx context.Context, members *memberScan) error {
-	if u.Network.LaunchVersion == 0 || u.Network.IsKeyRevoked(u.Network.LaunchVersion) {
+// confirmLostUpdates asks the operator while members have conflicting updates, as after a restore has lost those. Their
+// headers become valid when the network reaches their configuration version, and can then supersede its rounds.
+func (u *updater) confirmLostUpdates(ctx context.Context, source *reader.Reader) error {
+	if u.Network.GetConfigurationVersion() == 0 {
 		return nil
 	}
-	conflicting, err := members.source.ListConflictingMembers(ctx, members.directory.ListRecords())
+	directory, err := source.GetDirectory(ctx)
+	if err != nil {
+		return err
+	}
+	conflicting, err := source.ListConflictingMembers(ctx, directory.ListRecords())
 	if err != nil || len(conflicting) == 0 {
 		return err
 	}
 	return u.confirmHazard("The members %s have updates that conflict with yours. After this update, their rounds can supersede "+
-		"all that were acknowledged since the launch. First stop or repair them; see \"Confirming a launch\" in docs/procedures.md.", formatNodeIDs(conflicting))
+		"acknowledged ones. First stop or repair them; see \"Confirming a launch\" in docs/procedures.md.", formatNodeIDs(conflicting))
 }

@@ -220,6 +220,9 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 		return err
 	}
 	defer source.Close()
+	if err := u.confirmLostUpdates(ctx, source); err != nil {
+		return err
+	}
 	members, err := newMemberScan(ctx, source, u.Network, u.registry)
 	if err != nil {
 		return err
@@ -258,9 +261,6 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 // checkUpdate refuses, or asks about, an update that may lose rounds or stop publishing.
 // It returns the seats of the next registry, or nil if they do not change.
 func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats []identity.NodeID, err error) {
-	if err := u.confirmLostUpdates(ctx, members); err != nil {
-		return nil, err
-	}
 	// A longer interval means a window of fewer rounds, so a NewestRound that is too low would prune early.
 	if u.Change.Interval > u.Network.Interval && !u.needsBase() {
 		for _, committee := range members.listConsentingCommittees() {
