@@ -144,18 +144,25 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch(t *testi
 	require.NoError(t, os.Rename(directory, directory+".backup"))
 	n.startNode(returning, executable)
 	n.startNode(n.Nodes[8], executable)
+	rotated, err := network.Load(n.operatorFile)
+	require.NoError(t, err)
+	// Below the base, the random nonces of the terms decide whether a round is revoked.
 	published := n.requirePublication(1001)
-	fetch := []string{"fetch", published.String(), "--network", n.clientFile, "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output")}
-	requireSuccess(t, fetch...)
+	for published.Round.Number <= rotated.Base.Header.Number {
+		published = n.requirePublication(1001)
+	}
+	// Unlike fetch, sample adopts the members' updates before it reads.
+	sample := []string{"sample", published.String(), "--network", n.clientFile}
+	requireSuccess(t, sample...)
 
 	n.stopNode(returning, syscall.SIGKILL)
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.Rename(directory+".backup", directory))
 	n.startNode(returning, executable)
-	for _, described := range n.Nodes[:8] {
+	for _, described := range n.Nodes {
 		devnettest.WaitUntil(t, described.Name+" has the rotation", func() bool { return waitForStatus(t, described).ConfigurationVersion == 2 })
 	}
-	result := runCommand(t, fetch...)
+	result := runCommand(t, append(sample, "--timeout=5s")...)
 	knownbug.ExpectFailure(t, "L27", func(t testing.TB) { require.Zero(t, result.exitCode, result.stderr) })
 }
 

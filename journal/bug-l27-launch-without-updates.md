@@ -40,6 +40,7 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 | A client without updates adopted the lost ones. `list` then omitted an acknowledged entry in 6 of 60 calls after a lost rotation, and in 5 of 20 after a lost committee replacement. | `UpdatesReply` carries a hash. A client fails if most answers of its sample prove a conflict. With that, 0 of 120 calls omitted the entry, and 29 failed with the advice to get `updates.bin`. | `TestUpdatesThatConflictWithMostNodesAreNotConfirmed` |
 
 A model tester found that the last fix also failed clients after a lost rise of `--max-blobs`, which hides no round. `File.AcceptsRoundsOf` now exempts such a conflict (`TestConflictThatHidesNoRoundFailsNoClient`).
+A client with more updates than the network still fails, although most of its reads would be right: the given-up headers are valid for it, and have the highest terms.
 The client does not switch to the majority's updates, because a replaced registry key could then undo a rotation that the client has learned. Nodes of 81e0f60 send no hash, so a client notices their conflict only if they have more updates than it has.
 
 **What remains.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict. Two cases still lose rounds:
