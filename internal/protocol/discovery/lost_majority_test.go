@@ -12,15 +12,17 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
-// sealRound reports the seal of a round that was released age ago.
-func (n *testNode) sealRound(age time.Duration) {
-	n.step(core.RoundSealed{Header: &round.Header{ReleasedAt: n.context.Wall.Add(-age)}})
+// sealRound reports the seal of the newest round, whose release time is the present by n's clock.
+func (n *testNode) sealRound(number round.Number) {
+	n.context.NewestRound = number
+	n.step(core.RoundSealed{Header: &round.Header{ID: round.ID{Number: number}, ReleasedAt: n.context.Wall}})
 }
 
 // loseMajority gives n groupCount groups. Then 8 of 12 nodes, including n, run for
 // a minute from empty disks or from earlier copies. The others are returned as stopped.
 func loseMajority(t *testing.T, groupCount int, isWiped bool) (n *testNode, stopped []*testNode) {
 	c := startCluster(t, 12, 3)
+	c.releaseRound()
 	c.releaseRound()
 	n, lost := c.nodes[7], c.nodes[:8]
 	var disks []*storetest.Memory
@@ -48,7 +50,7 @@ func loseMajority(t *testing.T, groupCount int, isWiped bool) (n *testNode, stop
 func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
 		n, stopped := loseMajority(t, 24, isWiped)
-		n.sealRound(2 * time.Minute)
+		n.sealRound(n.cluster.newestRound) // A clock that is behind makes an old round look new.
 		require.True(t, n.context.IsCustodyUnknown, "isWiped=%t: the node confirmed %d groups", isWiped, n.getPromisedCount())
 		startNodes(stopped...)
 		n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
@@ -60,7 +62,7 @@ func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {
 func TestRiseSurvivesALaunchWithoutItsRecord(t *testing.T) {
 	getConfirmedCount := func(groupCount int) int {
 		n, _ := loseMajority(t, groupCount, true)
-		n.sealRound(0)
+		n.sealRound(1)
 		n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
 		return n.getPromisedCount()
 	}

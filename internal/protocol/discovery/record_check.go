@@ -35,8 +35,9 @@ type recordCheck struct {
 	hasCheckedMajority bool
 	// hasIntactReply is the subset of hasReplied whose disks were not recovering.
 	hasIntactReply map[identity.NodeID]bool
-	// hasNewSeal is set once a round that was released after this node's start is sealed.
-	hasNewSeal bool
+	// nextRound follows the highest round that peers had reported when hasCheckedMajority was set.
+	// sealedRound is the last round that was sealed as the newest, with a release time after this node's start.
+	nextRound, sealedRound round.Number
 }
 
 func newRecordCheck(e *exchange) recordCheck {
@@ -47,7 +48,9 @@ func newRecordCheck(e *exchange) recordCheck {
 }
 
 func (c *recordCheck) observeSeal(header *round.Header) {
-	c.hasNewSeal = c.hasNewSeal || c.context.Wall.Sub(header.ReleasedAt) <= c.context.Now
+	if header.Number == c.context.NewestRound && c.context.Wall.Sub(header.ReleasedAt) <= c.context.Now {
+		c.sealedRound = header.Number
+	}
 	c.checkCompletion()
 }
 
@@ -58,7 +61,8 @@ func (c *recordCheck) knowsRound() bool {
 // awaitsIntactMembers reports whether this node and the members that replied may all have lost its record.
 // A new seal ends that wait, because it needs voters with intact disks, or the operator's confirmation of a launch.
 func (c *recordCheck) awaitsIntactMembers(members memberSample) bool {
-	if !c.advertiser.durable.IsRecovering || c.hasNewSeal || c.advertiser.hasSeenLiveRound || c.hasMajority(members, c.hasIntactReply) {
+	hasNewSeal := c.sealedRound == c.nextRound || c.advertiser.hasSeenLiveRound
+	if !c.advertiser.durable.IsRecovering || hasNewSeal || c.hasMajority(members, c.hasIntactReply) {
 		return false
 	}
 	if !c.knowsRound() { // The network is new, unless a member has not started since the others were wiped.
@@ -143,7 +147,9 @@ func (c *recordCheck) checkCompletion() {
 	}
 	c.collectReplies(members)
 	if c.advertiser.stage == stageUnconfirmed && (c.hasMajority(members, c.hasCheckedReply) || members.hasMajority(maxSampleSize, c.hasReplied)) {
-		c.hasCheckedMajority = true
+		if !c.hasCheckedMajority {
+			c.hasCheckedMajority, c.nextRound = true, c.advertiser.reportedRound+1
+		}
 		if !c.awaitsIntactMembers(members) {
 			c.hasReplied, c.hasCheckedReply, c.hasIntactReply = nil, nil, nil
 			c.advertiser.setStage(stageConfirmed)

@@ -100,7 +100,7 @@ func TestRecordIsConfirmedAlthoughMostMembersNeverStarted(t *testing.T) {
 		require.True(t, n.context.IsCustodyUnconfirmed, "wiped nodes that know no round look the same")
 		committee.Seats = append(committee.Seats, n.config.NodeID)
 		n.context.NewestHeader, n.context.Proof = &round.Header{}, &checkpoint.Proof{Electorate: certificate.Electorate{Committee: committee}}
-		n.sealRound(0)
+		n.sealRound(1)
 	}
 	c.waitUntil("every confirmation", func() bool {
 		return !slices.ContainsFunc(started, func(n *testNode) bool { return n.context.IsCustodyUnconfirmed })
