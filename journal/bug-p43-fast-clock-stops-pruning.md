@@ -6,8 +6,10 @@
 
 **Cause.** A round's age runs from its storage time, and one stored time covers all later rounds until the clock passes it. Nothing lowered a time in the future.
 
-**Fix.** Storage times now come from the local clock unless most of the compared clocks contradict it, and then from their median. Once it has compared clocks, a node lowers every later storage time to that time, which also repairs existing stores. The local clock alone must not decide that: if it were set back for a while, a backdated round would be pruned early.
+**A first fix lost data.** It lowered the stored times to the present. A model tester set most clocks back for 5 s, which lowered all of them for good. Postdated rounds age by that time alone, so after a change of the interval, 7 of 8 nodes pruned an acknowledged round early.
 
-**Cost.** A clock that is wrong at a start, before the comparison, keeps a round until one window after the comparison. Among members of 81e0f60, which report no time, only the local clock decides, as in [L18](bug-l18-fast-clock-prunes-early.md).
+**Fix.** No stored time is lowered. While a round's storage time is in the future, its release time decides, and such a time is dropped once pruning has passed its first round. The present is the local time, or the median if most compared clocks contradict it.
 
-**Tests.** `TestClockThatIsOrWasAheadDoesNotStopPruning` fails without the fix. `TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound` covers the other direction.
+**Limits.** A step of less than a window still delays pruning by its size, because that time is no longer in the future when the round expires. After a larger step, one window of that node's rounds has no storage times, so a publisher that backdates them and signs a far higher number makes that node prune early, as in [L18](bug-l18-fast-clock-prunes-early.md). Lowering the times avoided both, and failed as described above.
+
+**Tests.** `TestClockThatIsOrWasAheadDoesNotStopPruning` fails without a fix, and `TestClocksThatWereAllBehindDoNotHastenThePruningOfAPostdatedRound` with the first one. `TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound` covers one slow clock.

@@ -78,9 +78,13 @@ func (a ages) addPostdated(number round.Number) ages {
 	return a
 }
 
-// dropBefore returns ages without the entries that only concern rounds below oldest.
-func (a ages) dropBefore(oldest round.Number) ages {
+// dropBefore returns ages without the entries that only concern rounds below oldest. It also drops a step after
+// storageLimit that pruning has passed, which would stop pruning for a window once the clock reaches it.
+func (a ages) dropBefore(oldest round.Number, storageLimit time.Time) ages {
 	for len(a.Steps) > 1 && a.Steps[1].First <= oldest {
+		a.Steps = a.Steps[1:]
+	}
+	if len(a.Steps) > 0 && a.Steps[0].First < oldest && a.Steps[0].StoredAt.After(storageLimit) {
 		a.Steps = a.Steps[1:]
 	}
 	for len(a.Postdated) > 0 && a.Postdated[0].Last < oldest {

@@ -99,18 +99,8 @@ func (p *pruner) recordPostdated(number round.Number) {
 
 // recordStorage rounds the time up, so that one step also covers the next rounds.
 func (p *pruner) recordStorage(number round.Number) {
-	if now := p.syncer.GetCorrectedTime(); p.ages.getStoredAt(number).Before(now) {
+	if now := p.context.Wall.Round(0); p.ages.getStoredAt(number).Before(now) {
 		p.ages, p.state = p.ages.addStep(number, now.Add(p.getWindow()/stepsPerWindow)), min(p.state, agesUnwritten)
-	}
-}
-
-// correctStorageTimes lowers the storage times that were recorded while the clock was ahead.
-func (p *pruner) correctStorageTimes() {
-	limit := p.syncer.GetCorrectedTime().Add(p.getWindow() / stepsPerWindow)
-	index := slices.IndexFunc(p.ages.Steps, func(step ageStep) bool { return step.StoredAt.After(limit) })
-	if index >= 0 && p.syncer.HasComparedClocks() {
-		p.ages.Steps = slices.Concat(p.ages.Steps[:index], []ageStep{{First: p.ages.Steps[index].First, StoredAt: limit}})
-		p.state = min(p.state, agesUnwritten)
 	}
 }
 
@@ -120,7 +110,6 @@ func (p *pruner) continueWork() {
 	if p.isBusy {
 		return
 	}
-	p.correctStorageTimes()
 	switch p.state {
 	case agesUnread:
 		var stored ages
@@ -159,7 +148,7 @@ func (p *pruner) pruneRounds() {
 	}
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
-		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(),
+		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: p.syncer.GetCorrectedTime().Add(p.getWindow() / stepsPerWindow),
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {
@@ -175,7 +164,7 @@ func (p *pruner) pruneRounds() {
 			p.recordPostdated(number)
 		}
 		if hasAdvanced {
-			p.ages = p.ages.dropBefore(job.oldest)
+			p.ages = p.ages.dropBefore(job.oldest, job.storageLimit)
 			p.context.Notify(RoundsPruned{})
 			p.pruneRounds()
 		}
@@ -188,6 +177,8 @@ type pruneJob struct {
 	ages                        ages
 	lastCandidate, expiredBelow round.Number
 	cutoff, postdatedLimit      time.Time
+	// A storage time after storageLimit is from a clock that was ahead, so the release time decides instead.
+	storageLimit time.Time
 
 	oldest round.Number
 	// postdated lists the rounds with a release time in the future that ages lacks.
@@ -221,9 +212,13 @@ func (j *pruneJob) listOldestRounds(source store.Store) (rounds []store.Round, l
 func (j *pruneJob) findBound(rounds []store.Round, last round.Number) round.Number {
 	bound, firstRetained := j.oldest, last+1
 	for _, stored := range rounds {
-		isExpired := j.ages.getStoredAt(stored.Number).Before(j.cutoff)
+		storedAt := j.ages.getStoredAt(stored.Number)
+		releasedAt := slices.MaxFunc(stored.Variants, func(a, b store.Variant) int { return a.ReleasedAt.Compare(b.ReleasedAt) }).ReleasedAt
+		if storedAt.After(j.storageLimit) {
+			storedAt = releasedAt
+		}
+		isExpired := storedAt.Before(j.cutoff)
 		if !j.ages.isPostdated(stored.Number) {
-			releasedAt := slices.MaxFunc(stored.Variants, func(a, b store.Variant) int { return a.ReleasedAt.Compare(b.ReleasedAt) }).ReleasedAt
 			isExpired = isExpired && releasedAt.Before(j.cutoff)
 			if releasedAt.After(j.postdatedLimit) {
 				j.postdated = append(j.postdated, stored.Number)

@@ -103,6 +103,25 @@ func TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound(t *testing.T
 	require.EqualValues(t, 1, getOldestRound(member))
 }
 
+func TestClocksThatWereAllBehindDoNotHastenThePruningOfAPostdatedRound(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	for _, number := range []round.Number{1, 2 + windowRounds} {
+		pushHeader(network, signEmptyRound(t, network, number, engine.StartTime.Add(time.Minute)))
+	}
+	member := network.Members[0]
+	network.Run(protocoltest.Interval)
+	for _, offset := range []time.Duration{-1000 * time.Hour, 0} {
+		for _, node := range network.Nodes {
+			node.ClockOffset = offset
+		}
+		protocoltest.RestartWithDisk(member, member.Store)
+		network.Run(3 * protocoltest.Interval)
+		require.True(t, member.Machine.Headers.HasComparedClocks())
+	}
+	require.EqualValues(t, 1, getOldestRound(member))
+}
+
 func TestChangeOfTheIntervalPrunesNothingEarlyEvenWithAFastClock(t *testing.T) {
 	for _, interval := range []time.Duration{protocoltest.Interval / 2, 5 * protocoltest.Interval} {
 		network := newNetwork(t)
