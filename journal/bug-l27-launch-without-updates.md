@@ -36,7 +36,7 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 | How it showed | Fix | Test that fails without it |
 |---|---|---|
 | A launch over HTTP signed no update, so a lost rotation spread. | No release has the route. Unless the publisher is active, it now requires the nonce of the launch's update. The devnet signs one too. | `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` |
-| An update raised the network to the returning node's configuration version. Its headers became valid and superseded the launch's rounds. | Once the network has an update, `network update` asks every member for its updates; a model tester showed that the harm needs no launch. It names those that prove a conflict, and asks. It cannot refuse outright, because a thief of the registry key could then prevent a rotation. | `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` |
+| An update raised the network to the returning node's configuration version. Its headers became valid and superseded the launch's rounds. | Once the network has an update, `network update` asks every member for its updates, for at most 30 s; a model tester showed that the harm needs no launch. It names those that prove a conflict, and asks. It cannot refuse outright, because a thief of the registry key could then prevent a rotation. | `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` |
 | A client without updates adopted the lost ones. `list` then omitted an acknowledged entry in 6 of 60 calls after a lost rotation, and in 5 of 20 after a lost committee replacement. | `UpdatesReply` carries a hash. A client fails if most answers of its sample prove a conflict. With that, 0 of 120 calls omitted the entry, and 29 failed with the advice to get `updates.bin`. | `TestUpdatesThatConflictWithMostNodesAreNotConfirmed` |
 
 A model tester found that the last fix also failed clients after a lost rise of `--max-blobs`, which hides no round. `File.AcceptsRoundsOf` now exempts such a conflict (`TestConflictThatHidesNoRoundFailsNoClient`).

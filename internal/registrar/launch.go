@@ -39,9 +39,12 @@ func (u *updater) confirmLostUpdates(ctx context.Context, source *reader.Reader)
 	if err != nil {
 		return err
 	}
-	conflicting, err := source.ListConflictingMembers(ctx, directory.ListRecords())
-	if err != nil || len(conflicting) == 0 {
-		return err
+	// Thousands of members that are down must not delay a key rotation by minutes.
+	checkContext, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	conflicting, _ := source.ListConflictingMembers(checkContext, directory.ListRecords()) // The only error is the end of checkContext.
+	if ctx.Err() != nil || len(conflicting) == 0 {
+		return ctx.Err()
 	}
 	return u.confirmHazard("The members %s have updates that conflict with yours. After this update, their rounds can supersede "+
 		"acknowledged ones. First stop or repair them; see \"Confirming a launch\" in docs/procedures.md.", formatNodeIDs(conflicting))
