@@ -91,7 +91,7 @@ func runWithPowerLoss(t *testing.T, h *host, contents [][]byte, faultIndex int64
 func TestNothingIsAcknowledgedOrDeletedWithoutACertificate(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		quorumReturnsAt := time.Now().Add(4 * interval)
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return time.Until(quorumReturnsAt) }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return time.Until(quorumReturnsAt) })
 		require.NoError(t, h.openPublisher())
 		submittedAt, submission := time.Now(), h.startSubmission([]byte{1})
 		h.startTerm()
@@ -154,9 +154,9 @@ func TestReplacementOfASupersededRoundIsNotStoredBeforeItsRelease(t *testing.T) 
 
 func TestOnlyTheSubmissionsOfAnAbandonedRoundArePublishedAgain(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 			return map[round.Number]time.Duration{1: never}[header.Number]
-		}
+		})
 		require.NoError(t, h.openPublisher())
 		first := h.startSubmission([]byte{1})
 		h.startTerm()

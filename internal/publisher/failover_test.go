@@ -102,9 +102,9 @@ func TestRetryWindowDoesNotDependOnThePublishersClocks(t *testing.T) {
 
 func TestKeyOfASubmissionThatDoesNotCountIsNoRetry(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 			return map[round.Number]time.Duration{1: never}[header.Number]
-		}
+		})
 		require.NoError(t, h.openPublisher())
 		content := generateContent(1, roundBytes+1)
 		h.startKeyedSubmission("key", content)
@@ -119,7 +119,7 @@ func TestKeyOfASubmissionThatDoesNotCountIsNoRetry(t *testing.T) {
 
 func TestCertificateAloneAcknowledgesNothing(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		require.NoError(t, h.openPublisher())
 		submission := h.startSubmission([]byte{1})
 		h.startTerm()
@@ -252,13 +252,13 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 	runOnHost(t, func(t *testing.T, old *host) {
 		old.startPublisher()
 		answered, certified := old.publishKeyed("", 1), old.publishKeyed("", 2)
-		old.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		old.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		old.startSubmission([]byte{3})
 		time.Sleep(interval)
 		old.stop()
 		uncertified := old.network.listReferences(round.DefaultNamespace)[2]
 		old.network.committed.FirstSealedRound = uncertified.Round.Number + 1
-		old.network.getCertificateDelay = func(*round.Header) time.Duration { return 0 }
+		old.network.setCertificateDelay(func(*round.Header) time.Duration { return 0 })
 
 		h := old.newSuccessor()
 		require.NoError(t, os.Mkdir(h.options.Directory, 0o700))

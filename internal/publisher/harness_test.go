@@ -57,12 +57,10 @@ var (
 // network grants terms, and records what publishers release as the members would
 // see it. Tests run in a synctest bubble, so their time is virtual.
 type network struct {
-	t testing.TB
-	// getCertificateDelay returns the time from a release to its certificate.
-	getCertificateDelay func(*round.Header) time.Duration
-	discardsPayloads    bool
-	isPruningDisabled   bool
-	registry            *membership.Registry
+	t                 testing.TB
+	discardsPayloads  bool
+	isPruningDisabled bool
+	registry          *membership.Registry
 
 	mutex        sync.Mutex
 	term         round.Term
@@ -71,11 +69,27 @@ type network struct {
 	releaseTimes []time.Time
 	isCertified  map[round.ID]bool
 	committed    checkpoint.Contents
+	computeDelay func(*round.Header) time.Duration
 	// unreadable holds the numbers of the rounds whose payload no member supplies.
 	unreadable sync.Map
 	// lostHeader is 0, or the number of a round whose header no member supplies.
 	lostHeader round.Number
 	readCount  atomic.Int64
+}
+
+// getCertificateDelay returns the time from the release of header to its certificate.
+func (n *network) getCertificateDelay(header *round.Header) time.Duration {
+	n.mutex.Lock()
+	computeDelay := n.computeDelay
+	n.mutex.Unlock()
+	return computeDelay(header)
+}
+
+// setCertificateDelay may be called while a machine is running.
+func (n *network) setCertificateDelay(computeDelay func(*round.Header) time.Duration) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.computeDelay = computeDelay
 }
 
 // certifyRound returns the notices for a certificate. As in package certification, a round
@@ -426,7 +440,7 @@ func runOnHost(t *testing.T, test func(t *testing.T, h *host)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, newHost(t, &network{
 			t: t, isCertified: map[round.ID]bool{}, committed: checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1},
-			getCertificateDelay: func(*round.Header) time.Duration { return 800 * time.Millisecond },
+			computeDelay: func(*round.Header) time.Duration { return 800 * time.Millisecond },
 		}))
 	})
 }

@@ -16,9 +16,9 @@ func TestSubmissionsKeepTheirOrderWhicheverRoundLacksACertificate(t *testing.T) 
 	for uncertified := round.Number(1); uncertified <= 5; uncertified++ {
 		for _, changesTerm := range []bool{false, true} {
 			runOnHost(t, func(t *testing.T, h *host) {
-				h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+				h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 					return map[round.Number]time.Duration{uncertified: never}[header.Number]
-				}
+				})
 				h.startPublisher()
 				var contents [][]byte
 				for _, byteCount := range []int{1, 2, 2 * roundBytes, 3, roundBytes, 4} {

@@ -111,7 +111,7 @@ func TestFullRoundsEverySecondOnEightCores(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.MaxRows, h.config.Interval, h.config.CoreCount = 48, time.Second, 8
 		h.codec.Scheme = &slowScheme{Scheme: h.codec.Scheme, rowTime: 135 * time.Millisecond}
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return 1100 * time.Millisecond }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return 1100 * time.Millisecond })
 		h.startPublisher()
 		content := generateContent(1, 9*48*round.RowPayloadBytes)
 		h.requirePublished(h.startSubmission(content), content)
@@ -129,7 +129,7 @@ func TestRoundsShrinkWhileSamplingLags(t *testing.T) {
 		// Up to round 30, the links carry 5 rows a second.
 		var idleAt time.Time
 		var worstDelay time.Duration
-		h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 			delay := 300 * time.Millisecond
 			if header.Number <= 30 {
 				delay = max(0, time.Until(idleAt)) + time.Duration(header.RowCount())*time.Second/5
@@ -138,7 +138,7 @@ func TestRoundsShrinkWhileSamplingLags(t *testing.T) {
 			report := &wire.SamplingReport{RowCount: uint32(header.RowCount()), Milliseconds: uint32(delay.Milliseconds())}
 			time.AfterFunc(delay, func() { h.injectEvent(core.MessageReceived{Peer: member.NodeID, Message: report}) })
 			return delay
-		}
+		})
 		h.startPublisher()
 		h.injectEvent(core.PeerConnected{Peer: member.NodeID})
 		content := generateContent(1, 200*round.RowPayloadBytes)

@@ -16,9 +16,9 @@ func TestSubmissionsOfOneUncertifiedRoundArePublishedAgainInOrder(t *testing.T) 
 		"same term": func(*host) { time.Sleep((giveUpRoundCount + 1) * interval) },
 	} {
 		runOnHost(t, func(t *testing.T, h *host) {
-			h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+			h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 				return map[round.Number]time.Duration{1: never}[header.Number]
-			}
+			})
 			require.NoError(t, h.openPublisher())
 			contents := [][]byte{[]byte("a"), []byte("b"), []byte("c")}
 			for _, content := range contents {
@@ -39,7 +39,7 @@ func TestSubmissionsOfOneUncertifiedRoundArePublishedAgainInOrder(t *testing.T) 
 
 func TestNoSubmissionStartsWhileItsPredecessorIsBeingEncoded(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		h.codec.Scheme = &slowScheme{Scheme: h.codec.Scheme, rowTime: interval / 2}
 		require.NoError(t, h.openPublisher())
 		time.Sleep(10 * interval)

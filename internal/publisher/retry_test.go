@@ -77,7 +77,7 @@ func TestIdempotencyKeyBelongsToItsBytesAndNamespaceUntilItExpires(t *testing.T)
 
 func TestReducedDurabilityOfAnyRoundIsReported(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		require.NoError(t, h.openPublisher())
 		submission := h.startSubmission(generateContent(1, roundBytes+1))
 		h.startTerm()

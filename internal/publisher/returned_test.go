@@ -77,7 +77,7 @@ func TestScanForAReturnedRecordPublishesEachSubmissionOnce(t *testing.T) {
 			request := publisher.Request{Namespace: "earlier", IdempotencyKey: "first"}
 			h.requirePublished(h.startRequest(t.Context(), request, []byte{1}), []byte{1})
 			lostRounds := h.loseTokenRounds("lost", "rollup")
-			h.network.getCertificateDelay = func(*round.Header) time.Duration { return interval / 2 }
+			h.network.setCertificateDelay(func(*round.Header) time.Duration { return interval / 2 })
 			content := generateContent(1, roundBytes*5/8)
 			submissions := []<-chan result{h.startKeyedSubmission("second", content), h.startKeyedSubmission("third", content)}
 			time.Sleep(delay)
@@ -107,7 +107,7 @@ func TestScanForAReturnedRecordKeepsAReleasedSubmission(t *testing.T) {
 		lostRounds := h.loseTokenRounds("lost", "rollup")
 		h.startPublisher() // Its scans give the lost rounds up at once.
 		time.Sleep(interval)
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return interval / 2 }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return interval / 2 })
 		content := generateContent(1, roundBytes*5/8)
 		first, second := h.startKeyedSubmission("first", content), h.startKeyedSubmission("second", content)
 		h.requirePublished(first, content)

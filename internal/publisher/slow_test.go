@@ -12,7 +12,7 @@ import (
 func TestSlowRoundIsNotPublishedAgainAtAShortInterval(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.Interval = 100 * time.Millisecond
-		h.network.getCertificateDelay = func(header *round.Header) time.Duration { return time.Duration(header.RowCount()) * 5 * time.Second }
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration { return time.Duration(header.RowCount()) * 5 * time.Second })
 		h.startPublisher()
 		submission := h.startSubmission([]byte{1})
 		time.Sleep(10 * time.Second)

@@ -64,7 +64,7 @@ func TestOversizedSubmissionDoesNotStallThePublisher(t *testing.T) {
 
 func TestUndecidedRoundStallsOnlyAPublisherWithQueuedData(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(*round.Header) time.Duration { return never }
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		h.startPublisher()
 		time.Sleep(4 * interval)
 		require.Equal(t, publishing.StallNotSealed, h.getStatus().Stall)

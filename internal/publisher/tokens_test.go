@@ -149,9 +149,9 @@ func TestTokenChangeTakesAnExtraRoundAndKeepsTheSchedule(t *testing.T) {
 
 func TestNoTokenChangeIsConfirmedAndNoTokenRefusedWithoutCommits(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.getCertificateDelay = func(header *round.Header) time.Duration {
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
 			return time.Duration(max(header.Number, 2)-2) * never
-		}
+		})
 		h.startPublisher()
 		h.createToken("rollup")
 		require.ErrorIs(t, h.changeToken(tokens.Change{Name: "rollup"}), tokens.ErrNotCommitted)

@@ -15,9 +15,9 @@ import (
 // delayCommits commits the rounds that are released within duration at its end, in order.
 func (n *network) delayCommits(duration time.Duration) {
 	endsAt := time.Now().Add(duration)
-	n.getCertificateDelay = func(header *round.Header) time.Duration {
+	n.setCertificateDelay(func(header *round.Header) time.Duration {
 		return max(0, time.Until(endsAt)) + time.Duration(header.Number)*time.Millisecond
-	}
+	})
 }
 
 func TestBacklogOfCommitsDoesNotEndTheLossTimeout(t *testing.T) {
