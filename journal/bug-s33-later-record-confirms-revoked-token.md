@@ -18,4 +18,4 @@ A lost round costs one further copy of the table. A record that 81e0f60 wrote af
 
 ## Test
 
-`TestRecordFromAfterALossConfirmsNoReturningToken` fails without the fix.
+`TestRecordFromAfterALossConfirmsNoReturningToken` fails without the fix. `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` is the expected failure for a record of 81e0f60.
