@@ -10,4 +10,4 @@
 
 **Test.** `TestLargestBaseFitsAnUpdateAndItsReply` fails with the old limit.
 
-The reproducer waited for 2,080 gaps, which the spacing of [W35](bug-w35-gap-overflow.md) prevents. It now also goes on after 200 restarts at that limit.
+The [reproducer](reproducers.md) uses a short retention, so that the spacing of [W35](bug-w35-gap-overflow.md) lets it reach 2,080 gaps.

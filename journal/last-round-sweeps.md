@@ -69,7 +69,38 @@ Sweeps from 930,000 and 1,920,000 were interrupted, and have no result. The seco
 | Late custody | 920066, 921622 | [P5](bug-p5-publisher-dies-without-hubs.md). |
 | `backfilling` for a stored column | 921889 | It passes with the fix of [P32](bug-p32-shared-round-refused-by-number.md). |
 | No accepted round | 920997 | No bug. 53 of 97 voters answered, and an election needs 59. |
-| No accepted round | 940699 | A third of the voters joined late, and the publisher restarted before its first term. By reading, that ended the launch's confirmation, and the lab repeats it only if no voter is silent, but ten always were. This is the documented wait of L2's fix; 81e0f60 publishes in that schedule. |
-| Accepted with too few copies | 1940194 | A gap in the checker, not fixed. The publisher's disk filled up after it had stored its round, but before it could record the sampling, which is the checker's only evidence. A logging build showed that it attested all 128 columns from its store, and that 120 were held. |
-| Late custody or sampling | 14 slow-link seeds | Not traced. The symptoms are those of P2 and P3. 1940369 has 39 violations. |
-| A read timed out | 1940012, 1940027 | Not traced. The symptom is that of P1. |
+| No accepted round | 940699 | A third of the voters joined late, and the publisher restarted before its first term. A logging build shows a pending launch with at least ten silent voters until the end, and the lab confirms only without any. It passes if the lab confirms despite them. This is the documented wait of L2's fix; 81e0f60 publishes in that schedule. |
+| Accepted with too few copies | 1940194 | A false alarm, [T8](bug-t8-publishers-own-commit.md). Fixed. |
+| Late custody or sampling | 14 slow-link seeds | See below. |
+| A read timed out | 1940012, 1940027 | See below. |
+
+## The 16 delays from seed 1,940,000 on
+
+A model read their histories, at the commits of the sweep. Every violation is a missed deadline or a timeout, and none is a wrong answer or a loss.
+Every member caught up by itself, except that one round of 1940775 expired first, under a retention of four rounds.
+
+The table describes the first late member. "Transfer" is the time of its due columns at the whole downlink, whereas a deadline leaves at least 12 s. "Late" is the worst of all violations.
+The last column is what the history shows; no experiment confirmed it as the cause.
+
+| Seed | Down; up, in Mbit/s | Transfer | Late | Circumstances |
+|---|---|---|---|---|
+| 1940012 | 0.56; 0.56 | 0.1 s | One read | Other traffic had 2.7 times the downlink's rate for 4 of the read's 10 s, as in P1. |
+| 1940027 | 3.1; 3.1 | 0.04 s | Two reads | Sixteen members had just joined. The member estimated its idle uplink at 0.74. |
+| 1940043 | 0.75; 3.1 | 1.2 s | 1.7 s | After a partition, 26 columns of later rounds came first. |
+| 1940081 | 1.5 beside TCP; 0.19 | 0.6 s | 0.2 s | A joiner stored 26 columns of other rounds meanwhile. |
+| 1940125 | 1.5; 3.1 | 2.3 s | 21 s | After a partition, the round got one column in 47 s, although live rounds took under a quarter of the link. The next round was withheld. |
+| 1940143 | 0.75; 3.1 | 1.2 s | 4.7 s | One of 24 joiners, without a hub |
+| 1940251 | 0.75; 3.1 | 3.5 s | 1.5 s | After a partition, 20 columns of earlier rounds arrived meanwhile. |
+| 1940290 | 3.0 beside TCP; 0.19 | 0.3 s | 3.2 s | Both hubs were paused, and the publisher was wiped. |
+| 1940328 | 1.5 beside TCP; 0.31 | 7 s | 22 s | Three rounds of 24 columns after a partition, without a hub |
+| 1940339 | 3.0 beside TCP; 0.19 | 1.2 s | 2.5 s | A rise to 24 columns, a restored disk and a partition. Then 32 members died. |
+| 1940369 | 0.75; 0.75 | 9.3 s for 64 columns | 22 s | The publisher released 100 columns and died, without a hub. The members rebuilt the others, as in P5. |
+| 1940429 | 0.49; 0.49 | 1.8 s | 0.8 s | A wiped member had just started. |
+| 1940775 | 1.5; 0.19 beside TCP | 2.7 s | 11 s, or expiry | A restored disk and a rise to 32 columns. A later round was sampled first. |
+| 1940849 | 1.5 with bursts; 0.19 | 0.6 s | 1.1 s | After a failover, the member fetched two rounds with one number. |
+| 1940895 | 1.5 beside TCP; 0.19 | 2.3 s | 4.6 s | The next round's 32 columns arrived meanwhile. |
+| 1940952 | 1.5; 0.75 | 0.6 s | 1.0 s | 58 of 96 members were cut off, and the publisher stopped, without a hub. |
+
+So the links could have carried all cases except perhaps 1940012 and 1940369, and none belongs to P3. The order of work was not changed: later rounds delay some of these members and earlier rounds others, and P2's attempts fixed no seed.
+The best lead is 1940125. Recent rounds are served newest first, so the retries for a withheld round may hold back the round before it.
+At 42e65fc, eight still fail: 1940043, 1940125, 1940143, 1940251, 1940290, 1940339, 1940369 and 1940895. The others pass, presumably by chance.

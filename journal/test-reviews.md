@@ -451,3 +451,17 @@ Another model, which wrote none of these changes, reviewed them and injected def
 | The other tests of d6ef96c | They fail without witnesses, without them in terms that have no seals, with two witnesses, if a repeated reply counts again, if a poll is always or never repeated, and if the server ignores the hash. They missed two defects: a poll that needs only 63 or 16 columns, and a request without the hash. `TestPollNeedsEveryWitnessOfEnoughColumnsToRecoverTheRound` and `TestWitnessRequestsNameTheHeader` now fail with those. |
 | H21's script ends its restarts at the spacing limit, and requires the last acknowledgement only below it. | It exits 1 at 81e0f60 and 0 at d6ef96c. **Weaker at that limit,** which the fixed product always reaches: the main case then requires no acknowledgement. Its 2,046 gaps still give an update of about 131,900 bytes, by extrapolation, which exceeds the old limit of 131,072. |
 | P10's script checks the logs, and needs over 240 rounds with a row instead of 400. | Stricter than the original, with the same deadline. Two rebuilds a second restore about 230 rounds within its 115 s, so the minimum is sufficient, but has little margin. |
+
+## The order of CI, three expected failures, and the reproducers of W32 and L4
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `.ci/run` runs `cmd/colonnade-lab` first (c09d5b4). | As strict. No test changed, and a failure sets the status even if the package then passes among all others. The tests no longer meet the load of the other packages, which none of them specifies. |
+| The expected failure of W74 (1f4e034) | As strict: it only adds an assertion. No auditor can meet that one, because the three voters never answer. A fix would show in the lines before it, which require today's verdict. |
+| That of S17 (e8f448e) | As strict. The setup and the genuine committee are asserted outside the expected failure. |
+| That of L27 (e8f448e) | As strict: the older test keeps every step. The fetch must succeed before the node returns. Afterwards any failure of it counts as the bug, even a timeout. A fix that stops the rotation from spreading would fail the wait before it. |
+| The expected failure in `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound` became an assertion. | Stricter. |
+| W32's script has three cases. | Stricter than the original for replies, the token list and the bytes, and a permanent refusal fails it. The deadline of 400 s remains at a short retention. **At the default retention it is an hour longer,** which is the cost of that fix. |
+| L4's script ignores rounds that were accepted before the partition. | As strict: it compares hashes, and the final read is unchanged. It was run, and exits 1 at 81e0f60. |
