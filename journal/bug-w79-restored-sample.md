@@ -33,6 +33,7 @@ A model tester wiped most members while the others were down. One confirmed 56 o
 **Fix.** A first summary now says whether its sender is recovering from a new or copied store. A node that is recovering itself also needs most of a sample without that flag, or the seal of a round from after its start, or replies from its whole largest sample. If nobody knows a round, it needs a record of every registered member instead of those replies, so a new network whose members are all up starts as before.
 The first idea was to wait until the node knows a round. That would have missed restored nodes, which know old rounds.
 A first version judged a round as new by its release time alone. A model tester defeated it with a clock that was behind. The round must now also be the next after those that the peers reported, unless two rounds have arrived live.
+The same tester saw a `missing_column_count` of 0 during the wait. It is now at least 1 while the custody is unknown (`TestWipedMemberAcceptsOnlyWithItsAdvertisedColumns`).
 
 **Cost.** In a new network with absent members, `advertised_columns` is `null`, `missing_column_count` is 1 and a custody rise waits until the first round is sealed. After a loss of most disks, the same wait lasts until the other members return or a round is sealed. A network that seals rounds delays no check by more than about two intervals.
 

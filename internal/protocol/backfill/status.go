@@ -75,7 +75,7 @@ func (b *Backfiller) GetStatus() Status {
 	status := Status{
 		CompletedBytes: b.progress.completedBytes, ReceivedBytes: b.engine.GetStatus().RepairBytes,
 		JoinedRound: b.table.GetJoinedRound(), StoreError: b.schedule.storeError,
-		IsScanning: b.inventory.isUncounted || b.mayBeStale(),
+		IsScanning: b.inventory.isUncounted || b.mayBeStale() || b.context.IsCustodyUnknown,
 	}
 	var cellCount, sizedColumnCount int64
 	for _, p := range b.inventory.pages {

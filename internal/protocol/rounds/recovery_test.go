@@ -243,6 +243,9 @@ func checkLostRise(t testing.TB, backUp func(*storetest.Memory) *storetest.Memor
 	require.False(t, protocoltest.ListStoredColumns(member, header.ID).IsEmpty())
 	require.Empty(t, *accepted)
 	require.True(t, health.HasProblem(member.Machine.CollectProblems(), problem.Code))
+	if member.Machine.IsCustodyUnknown {
+		require.Positive(t, member.Machine.Backfill.GetStatus().MissingColumnCount)
+	}
 
 	protocoltest.SetPartition(0, member, stale)
 	require.True(t, network.RunUntil(2*time.Minute, func() bool { return len(*accepted) > 0 }))
