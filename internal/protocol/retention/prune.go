@@ -2,6 +2,7 @@ package retention
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ type pruner struct {
 	isBusy   bool
 	// retainedRound is the lowest retained round below the floor that awaits lowerBound, or 0.
 	retainedRound round.Number
+	// agesPlausibleAt is the last monotonic time at which no storage time was in the future.
+	agesPlausibleAt time.Duration
 }
 
 // agesState relates pruner.ages to the store.
@@ -138,17 +141,30 @@ func (p *pruner) continueWork() {
 	}
 }
 
+// updateStorageLimit returns the latest storage time that counts. One in the future counts until it has
+// been there for a window by the monotonic clock, because the wall clocks may only be behind.
+func (p *pruner) updateStorageLimit() time.Time {
+	limit, latest := p.syncer.GetCorrectedTime().Add(p.getWindow()/stepsPerWindow), p.ages.getStoredAt(math.MaxUint64)
+	if !latest.After(limit) {
+		p.agesPlausibleAt = p.context.Now
+	}
+	if p.context.Now-p.agesPlausibleAt <= p.getWindow()+p.context.Config.Interval {
+		return latest
+	}
+	return limit
+}
+
 // pruneRounds waits until the node has reached a member, whose handshake shows
 // that the window in the network file is the network's.
 func (p *pruner) pruneRounds() {
-	window := p.syncer.GetWindow()
+	window, storageLimit := p.syncer.GetWindow(), p.updateStorageLimit()
 	lastCandidate := window.FirstRound - 1
 	if lastCandidate < p.status.OldestRound || p.context.IsCustodyProvisional || !p.syncer.HasComparedClocks() {
 		return
 	}
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
-		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: p.syncer.GetCorrectedTime().Add(p.getWindow() / stepsPerWindow),
+		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: storageLimit,
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {

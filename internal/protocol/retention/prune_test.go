@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -87,6 +88,17 @@ func TestClockThatIsOrWasAheadDoesNotStopPruning(t *testing.T) {
 		network.RunRounds(windowRounds+6, 1)
 		require.GreaterOrEqual(t, getOldestRound(member), round.Number(10), "laterOffset=%v", laterOffset)
 	}
+}
+
+func TestRestartsAfterAClockStepDoNotStopPruning(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	member := network.Members[0]
+	for _, member.ClockOffset = range []time.Duration{1000 * time.Hour, 0, 0} {
+		protocoltest.RestartWithDisk(member, member.Store)
+		network.RunRounds(windowRounds/2, 1)
+	}
+	knownbug.ExpectFailure(t, "P43", func(t testing.TB) { require.Greater(t, getOldestRound(member), round.Number(1)) })
 }
 
 func TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound(t *testing.T) {
