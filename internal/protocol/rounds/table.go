@@ -58,7 +58,7 @@ func NewTable(context *core.Context, syncer *headers.Syncer) *Table {
 		isStoringSeal: map[round.ID]bool{}, awaitsRecovery: map[round.ID]bool{}, awaitsWitnesses: map[round.ID]bool{},
 		liveWriter: writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
 	}
-	t.witnesses = witness.NewPoller(context, t.lacksOnlyWitnesses, t.handleWitnesses)
+	t.witnesses = witness.NewPoller(context, t.lacksOnlyWitnesses, t.handleWitnesses, t.GetJoinedRound)
 	return t
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
@@ -139,6 +140,26 @@ func TestPublisherWithAFullDiskIsNotAwaitedAsAWitness(t *testing.T) {
 	returning.Start()
 	n.waitForAcceptance(3*protocoltest.Interval, header, returning)
 	require.NotNil(t, returning.Machine.Peers.Get(n.Publisher.ID))
+}
+
+// Full disks stand for a backfill that takes days.
+func TestVerdictOfAnEarlierRoundDoesNotWaitForOtherJoiners(t *testing.T) {
+	n := startNetwork(t, 4, 2)
+	header := n.publisher.Release(1)
+	for range 4 {
+		n.Run(protocoltest.Interval)
+		n.publisher.Release(0)
+	}
+	for range 5 {
+		joiner := n.StartMember(120)
+		n.Run(time.Millisecond)
+		joiner.Store.SetWriteError(errors.New("disk is full"))
+	}
+	member := n.StartMember(8)
+	n.Run(protocoltest.Interval)
+	require.False(t, member.HasAccepted(header.ID))
+	member.Inject(backfill.VerdictRequested{Number: header.Number})
+	n.waitForAcceptance(2*protocoltest.Interval, header, member)
 }
 
 func TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses(t *testing.T) {

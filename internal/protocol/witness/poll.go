@@ -60,6 +60,9 @@ type poll struct {
 	reported      map[identity.NodeID]round.ColumnSet
 	requestCounts map[identity.NodeID]int
 	missing       missingCounts
+	// isBeforeJoining omits the survey and the majorities for a round from before this node joined.
+	// Peers that have joined or raised their custody may take days to backfill such a round.
+	isBeforeJoining bool
 	// surveyed holds the randomly drawn ordinary members, in the order of their draw.
 	surveyed []identity.NodeID
 	// isHubLate is set once a hub has replied without enough columns. A seal does not wait for the
@@ -123,8 +126,13 @@ func (p *poll) countConnectedMajorities() (counts missingCounts) {
 	}
 	hasSurvey := needsSurvey(p.context.Directory)
 	for column, count := range counts {
-		if counts[column] = count/2 + 1; hasSurvey {
-			counts[column] = min(counts[column], maxWitnessCount)
+		switch {
+		case p.isBeforeJoining:
+			counts[column] = 1
+		case hasSurvey:
+			counts[column] = min(count/2+1, maxWitnessCount)
+		default:
+			counts[column] = count/2 + 1
 		}
 	}
 	return counts

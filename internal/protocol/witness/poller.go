@@ -40,13 +40,14 @@ type Poller struct {
 	attemptCount int
 	// unansweredCounts holds each connected peer's requests without a reply, also those of ended polls.
 	unansweredCounts map[identity.NodeID]int
+	getJoinedRound   func() round.Number
 }
 
 // NewPoller returns a poller that calls onConfirmed when a poll succeeds, but never from within StartPoll.
 // After a failed attempt, it ends a poll unless isAwaited returns true.
-func NewPoller(context *core.Context, isAwaited func(round.ID) bool, onConfirmed func(round.ID)) *Poller {
+func NewPoller(context *core.Context, isAwaited func(round.ID) bool, onConfirmed func(round.ID), getJoinedRound func() round.Number) *Poller {
 	return &Poller{
-		context: context, isAwaited: isAwaited, onConfirmed: onConfirmed,
+		context: context, isAwaited: isAwaited, onConfirmed: onConfirmed, getJoinedRound: getJoinedRound,
 		polls: map[round.ID]*poll{}, byRequestID: map[uint64]*poll{}, isConfirmed: map[round.ID]bool{},
 		unansweredCounts: map[identity.NodeID]int{},
 	}
@@ -134,6 +135,7 @@ func (p *Poller) startAttempt(current *poll) {
 	if p.polls[current.id] != current {
 		return
 	}
+	current.isBeforeJoining = current.id.Number < p.getJoinedRound()
 	if current.countMissing(); p.finishIfConfirmed(current) {
 		return
 	}

@@ -23,7 +23,8 @@ func TestOverduePollDialsAtABoundedRateWithoutSpareCapacity(t *testing.T) {
 	}
 	config := &core.Config{Parameters: round.Parameters{Interval: 12 * time.Second}, UplinkBitsPerSecond: 300_000, DownlinkBitsPerSecond: 300_000}
 	context := core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(records), Custody: custody.NewHistory(8)})
-	poller := NewPoller(context, func(round.ID) bool { return true }, func(round.ID) { require.Fail(t, "no witness has replied") })
+	poller := NewPoller(context, func(round.ID) bool { return true }, func(round.ID) { require.Fail(t, "no witness has replied") },
+		func() round.Number { return 1 })
 	var dialed []identity.NodeID
 	runStep := func(now time.Duration, event core.Event) {
 		for _, action := range context.Step(core.Clock{Now: now}, event) {

@@ -29,7 +29,7 @@ func needsSurvey(directory *membership.Directory) bool {
 // isSurveySatisfied reports whether enough of the first surveyed members store their columns, or no survey applies.
 func (p *poll) isSurveySatisfied() bool {
 	directory := p.context.Directory
-	if !needsSurvey(directory) {
+	if p.isBeforeJoining || !needsSurvey(directory) {
 		return true
 	}
 	completeCount := 0
