@@ -94,11 +94,11 @@ func TestRestartsAfterAClockStepDoNotStopPruning(t *testing.T) {
 	network := newNetwork(t)
 	network.Run(5 * time.Second)
 	member := network.Members[0]
-	for _, member.ClockOffset = range []time.Duration{1000 * time.Hour, 0, 0} {
+	for _, member.ClockOffset = range []time.Duration{1000 * time.Hour, 0, 0, 0} {
 		protocoltest.RestartWithDisk(member, member.Store)
 		network.RunRounds(windowRounds/2, 1)
 	}
-	knownbug.ExpectFailure(t, "P43", func(t testing.TB) { require.Greater(t, getOldestRound(member), round.Number(1)) })
+	knownbug.ExpectFailure(t, "P43", func(t testing.TB) { require.InDelta(t, getOldestRound(network.Members[1]), getOldestRound(member), 1) })
 }
 
 func TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound(t *testing.T) {

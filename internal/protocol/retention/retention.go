@@ -48,6 +48,7 @@ func (k *Keeper) GetStatus() Status { return k.status }
 func (k *Keeper) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
+		k.pruner.agesPlausibleAt = k.context.Now
 		// A random start covers all rounds even if the node restarts often.
 		k.scrubCursor = k.status.OldestRound + k.context.Random.Uint64N(max(k.context.NewestRound, k.status.OldestRound)-k.status.OldestRound+1)
 		k.context.Repeat(func() time.Duration { return k.context.Config.Interval }, k.pruner.continueWork)
