@@ -40,6 +40,15 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | stress | On a link of 1 Mbit/s, `audit` fails healthy members, and `registry add` seats fewer. | Run | The first showed. Both are fixed as [W83](bug-w83-audit-on-a-slow-link.md). |
 | later | A key rotation right after all members restart chooses a base below a committed round. | Run, read | It did not show in 16 rotations of 11 nodes under load, half of them with outdated bootstrap nodes that started first. A member's answer counts only after it has read its newest header, the base needs an election quorum of such answers during the suspension, and a reported proof above it makes the command fail. |
 | later | A rotation fails during its suspension if the newest round is uncertified and the header 32 rounds before it is lost. | Run | A model tester showed it in 2 of 4 runs. It is fixed as [H61](bug-h61-rotation-needs-lost-header.md). |
+| later | After the fix of H60, a queued submission keeps new ones refused. | Run | It showed, and is fixed as [H62](bug-h62-large-submission-blocks-others.md). |
+| later | A second restart ends the wait for a lost record. | Run | It showed, and is fixed as [W99](bug-w99-second-restart-forgets-lost-record.md). |
+| later | No publisher awaits the former leader once the last round of 0c6ec55 has expired. | Run | It did not show after an outage of 2.5 windows, nor after 2.5 windows of rounds. A unit test showed two rarer ways, which stay open in [W6](bug-w6-upgrade-loses-retry-keys.md). |
+| later | A client that lacks CPU time takes a healthy node for silent. | Run | A mock showed it. It is fixed with [W98](bug-w98-skip-lost-on-a-congested-link.md). |
+| later | After a lost `--replace-committee`, `list` without `updates.bin` omits an entry. | Run | It showed in 11 of 80 calls, and is part of [L27](bug-l27-launch-without-updates.md). |
+| later | A node serves a revoked round by its number. | Run | It showed, and is fixed as [W104](bug-w104-revoked-round-by-number.md). |
+| later | A full-custody node does not count a round that 81e0f60 superseded. | Run | It showed, and is fixed as [W100](bug-w100-seal-of-a-superseded-round.md). |
+| later | A wiped publisher backfills only one round a second. | Run | It did not show: 50 rounds took about 8 s on busy cores. |
+| later | `--dry-run` does not predict a refusal for unproven committees. | Run | It holds. The flag promises only limits and disk use, and the refusal precedes any signature. Not changed. |
 | clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
 
 The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.
@@ -48,11 +57,10 @@ The reports' lists of untested areas, such as `kzg` or lists of over 4,096 round
 
 Models found these by reading, or saw them once.
 
-- A client that lacks CPU time may take a healthy node for silent, and report a loss. 55 runs of repeatedly paused clients did not show it.
-- After a lost `--replace-committee`, `list` without `updates.bin` omitted an acknowledged entry in 1 of 17 calls.
-- After the fix of H60, a queued submission that cannot finish may keep new ones refused.
-- A second restart of a publisher ends its wait for a lost record, and its guard against equal bytes.
-- Publishers may not await the former leader once the last round of 0c6ec55 has expired.
-- A node may serve a revoked round below a base by its number, until the chain's header arrives.
-- A wiped publisher backfilled only about one round a second, twice, on saturated cores.
-- `--dry-run` does not predict a refusal for unproven committees.
+- After its two relays were killed, a member behind symmetric NAT stayed unreachable for 70 s. Eight further runs recovered within 42 s.
+- Beside 60 stalled readers, a read of 12 MB took about 30 s on saturated cores.
+- Without a password, `alt-da` was 2.6 times slower with 100 callers, perhaps because it reads the socket tables for each request.
+- `list` from the oldest round failed twice with `expired` while the publisher's clock was wrong.
+- After a longer interval, the pause of W35 keeps the old window's round count, so it may exceed 26 minutes.
+- With outages of 2 s on a slow link, mock nodes served four times the bytes of a fetch.
+- In seed 1,940,125, a withheld round may hold back the backfill of the round before it.
