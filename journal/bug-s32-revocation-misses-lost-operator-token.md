@@ -16,6 +16,8 @@ While the round stayed lost, the returning secret was still recorded as a new on
 
 A model tester then showed two gaps. A marked publisher that took over admitted its own token for one round, because the API checks that token only by its ID. A standby of 81e0f60 ignored the marker. Both now get 401.
 
+That change caused a bug, which a model tester showed on real processes. A standby of 81e0f60 that shares its secret has no entry, so its marker stayed in effect and revoked its next secret. The leader now records the announcement of the shared secret with a further marker.
+
 ## Cost
 
 A new secret that such a publisher was given while it was down is revoked too. A standby of 81e0f60 generates no other, so the operator must replace its token file.
@@ -28,4 +30,4 @@ No exact fix is possible, because the leader has the same inputs as for a token 
 
 ## Test
 
-`TestRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes.
+`TestRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.

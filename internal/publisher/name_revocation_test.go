@@ -229,3 +229,28 @@ func TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3(t *testing
 		require.NoError(t, checkAnnounced("new"))
 	})
 }
+
+// The entry of a shared secret names another publisher, so the standby has none.
+func TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken(t *testing.T) {
+	for _, isAnnouncedFirst := range []bool{true, false} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby("")
+			announceSecret := func(secret string) {
+				standby, hash := signRecord(t, 2, testKey).NodeID, h.getKeyedHash(secret)
+				h.injectEvent(core.MessageReceived{Peer: standby, Message: &wire.OperatorToken{Hash: hash[:]}})
+				time.Sleep(2 * interval)
+			}
+			h.injectEvent(core.PeerConnected{Peer: signRecord(t, 2, testKey).NodeID})
+			if isAnnouncedFirst {
+				announceSecret("own")
+			}
+			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+			if !isAnnouncedFirst {
+				announceSecret("own")
+			}
+			announceSecret("new")
+			require.ErrorIs(t, h.checkToken("own"), tokens.ErrRevoked)
+			require.NoError(t, h.checkToken("new"))
+		})
+	}
+}

@@ -17,6 +17,8 @@ const (
 	sharingMarker markerKind = ""
 	// revocationMarker is for a publisher that had no entry when all operators' tokens were revoked.
 	revocationMarker markerKind = "revocation"
+	// announcementMarker ends the effect of a revocationMarker, if the announced secret's only entry names another publisher.
+	announcementMarker markerKind = "announcement"
 )
 
 // newMarker returns a revoked entry of no secret.
@@ -39,12 +41,17 @@ func (k *Keeper) listRevocationMarkers(known Table) (markers Table) {
 
 // isRevokedByMarker reports whether hashes is the first secret that publisher announces after its revocationMarker.
 func (t Table) isRevokedByMarker(publisher identity.NodeID, hashes operatorHashes) bool {
-	_, hasMarker := t.findToken(newMarker(publisher, revocationMarker).Hash)
 	_, isFound := t.findOperatorToken(hashes)
-	return hasMarker && !isFound && !t.hasSecretOf(publisher)
+	return !isFound && t.hasPendingMarker(publisher)
 }
 
-// hasSecretOf reports whether publisher has an entry that is no marker.
+// hasPendingMarker reports whether publisher has a revocationMarker, and no announcement of it is recorded.
+func (t Table) hasPendingMarker(publisher identity.NodeID) bool {
+	_, hasMarker := t.findToken(newMarker(publisher, revocationMarker).Hash)
+	return hasMarker && !t.hasSecretOf(publisher)
+}
+
+// hasSecretOf reports whether publisher has the entry of a secret, or an announcementMarker in its place.
 func (t Table) hasSecretOf(publisher identity.NodeID) bool {
 	markers := []round.Hash{newMarker(publisher, sharingMarker).Hash, newMarker(publisher, revocationMarker).Hash}
 	return slices.ContainsFunc(t, func(token Token) bool { return token.Publisher == publisher && !slices.Contains(markers, token.Hash) })

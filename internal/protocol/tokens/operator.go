@@ -90,6 +90,9 @@ func (k *Keeper) listOperatorChanges() Table {
 		if hashes.isOfFormatVersion3() {
 			changes = append(changes, recorded.listReplaced(own, hashes.keyed)...)
 			keyed.IsRevoked = recorded.isRevokedByMarker(record.NodeID, hashes)
+			if !keyed.IsRevoked && recorded.hasPendingMarker(record.NodeID) {
+				addToken(newMarker(record.NodeID, announcementMarker))
+			}
 			// After a key rotation, the HMAC of a revoked secret is unknown too.
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
 				addToken(keyed)
