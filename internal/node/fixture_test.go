@@ -192,9 +192,13 @@ func checkFixture(t *testing.T, directory string) {
 	}
 	if expected.IdempotencyKey != "" {
 		require.Equal(t, expected.Reference, publishWithRetries(t, active, expected.IdempotencyKey, publishedText))
-		usages, err := active.ListTokens()
-		require.NoError(t, err)
-		require.Equal(t, len(publishedText)+len(queuedText), int(usages[0].PublishedBytes+usages[0].QueuedBytes))
+		// The retry's upload counts as queued until its deletion, which can follow the reply.
+		devnettest.WaitUntil(t, "the usage counts each text once", func() bool {
+			usages, err := active.ListTokens()
+			require.NoError(t, err)
+			require.LessOrEqual(t, int(usages[0].PublishedBytes), len(publishedText)+len(queuedText))
+			return int(usages[0].PublishedBytes+usages[0].QueuedBytes) == len(publishedText)+len(queuedText)
+		})
 	}
 
 	// The queued text is the only payload of the first later round that has rows.
@@ -225,11 +229,17 @@ func checkFixture(t *testing.T, directory string) {
 	require.NoError(t, err)
 }
 
-// publishWithRetries repeats a submission after the one retryable error that a stalled network causes.
+// publishWithRetries repeats a submission after ErrNotCertified, but only if this process was short of CPU time.
 func publishWithRetries(t *testing.T, active *daemon.Daemon, idempotencyKey, text string) (reference round.Reference) {
+	startedAt := time.Now()
 	devnettest.WaitUntil(t, "the submission is acknowledged", func() bool {
 		published, err := active.Publish(t.Context(), publisher.Request{IdempotencyKey: idempotencyKey}, bytes.NewReader([]byte(text)))
 		if errors.Is(err, publishing.ErrNotCertified) {
+			wasOverloaded := false
+			require.NoError(t, active.Inspect(t.Context(), func(machine *protocol.Machine) {
+				wasOverloaded = machine.Load.WasOverloadedWithin(time.Since(startedAt))
+			}))
+			require.True(t, wasOverloaded, "the submission failed without an overload: %v", err)
 			return false
 		}
 		require.NoError(t, err)

@@ -86,7 +86,13 @@ func TestListNamesNoLossWhileASilentCustodianVotes(t *testing.T) {
 	require.ErrorIs(t, err, reader.ErrSlowNodes)
 }
 
-// The client receives the same messages as if the custodian were dead.
+func TestListSkipsTheRoundOfAStoppedCustodian(t *testing.T) {
+	_, lost, err := listWithOneCustodian(t, func(_ *virtualNetwork, custodian *readertest.Node) { custodian.Stop() })
+	require.NoError(t, err)
+	require.Contains(t, lost, round.Number(2))
+}
+
+// The custodian keeps its connection, but sends no message.
 func TestListNamesNoLossWhileACustodianIsSilent(t *testing.T) {
 	_, lost, _ := listWithOneCustodian(t, func(_ *virtualNetwork, custodian *readertest.Node) { custodian.SetFault(readertest.FaultSilent) })
 	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Empty(t, lost) })

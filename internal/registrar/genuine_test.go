@@ -135,6 +135,37 @@ func TestUnrecordedCommitteeCountsOnlyIfItsQuorumsNeedTheRegistrysVoters(t *test
 	}
 }
 
+// Neither a base nor committees.txt proves the ancestors' committees, whose last rounds have no certificate.
+func TestUnrecordedAncestorCommitteeCountsOnlyWithTheRegistrysVoters(t *testing.T) {
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{round.ColumnCount}, 3)...)
+	releaseRounds := func(version uint64, voterCount int) round.Hash {
+		stakes := Stakes{}
+		for _, voter := range n.Nodes[:voterCount] {
+			stakes[voter.NodeID] = 0
+		}
+		registry, err := membership.SignRegistry(n.RegistryKey, n.File.NetworkID, version, stakes.listMembers())
+		require.NoError(t, err)
+		term := round.Term{Counter: version, Committee: registry.GetCommittee().Hash}
+		formed := certificate.Certificate{Header: n.ReleaseInTerm(n.GetNewestRound(), term), Committee: registry.GetCommittee()}
+		for _, voter := range n.Nodes[:voterCount] {
+			formed.Receipts = append(formed.Receipts, certificate.SignReceipt(voter.PrivateKey, formed.Header, round.AllColumns()))
+		}
+		for _, node := range n.Mocks {
+			node.Certificates.Store(formed.Header.Hash, formed.Encode())
+		}
+		n.ReleaseInTerm(formed.Header.ID, term)
+		return term.Committee
+	}
+	genuine, term := releaseRounds(2, 3), n.GetFirstTerm()
+	releaseRounds(3, 1) // One voter alone forms a quorum of this committee.
+	term.Counter = 4
+	n.ReleaseInTerm(n.GetNewestRound(), term)
+	committees, err := newTestUpdater(t, round.ID{}, RevokeCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []round.Hash{genuine, term.Committee}, committees)
+}
+
 // The thief has signed another header for round 1, with a low term and a committee of his own.
 func TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)

@@ -22,7 +22,7 @@ const groupBudgetBytes = 12 << 20
 
 // checkReplies waits until client has the results for columns of rounds 1 to
 // roundCount, and checks that it received exactly the given rows of each, in order.
-func checkReplies(t testing.TB, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange, timeout time.Duration) {
+func checkReplies(t *testing.T, network *protocoltest.Network, client *protocoltest.Client, roundCount int, columns round.ColumnSet, rows round.RowRange, timeout time.Duration) {
 	t.Helper()
 	resultCount := roundCount * columns.Len()
 	network.RunUntil(timeout, func() bool { return len(client.Results) >= resultCount || client.IsDisconnected })
@@ -86,15 +86,28 @@ func TestSlowUplinkLeavesCapacityForRetransmissions(t *testing.T) {
 }
 
 func TestWaitingClientsKeepTheirConnectionsOnASlowerUplink(t *testing.T) {
-	knownbug.ExpectFailure(t, "P27", func(t testing.TB) {
-		for _, uplinkBitsPerSecond := range []int64{150e3, 135e3, 120e3} {
-			checkReadsFromSlowNode(t, 8, uplinkBitsPerSecond, 100*time.Millisecond, time.Hour)
-		}
+	hasDisconnection := slices.ContainsFunc([]int64{150e3, 135e3, 120e3}, func(uplinkBitsPerSecond int64) bool {
+		network, clients, _ := startReadsFromSlowNode(t, 8, uplinkBitsPerSecond, 100*time.Millisecond)
+		return slices.ContainsFunc(clients, func(client *protocoltest.Client) bool {
+			require.True(t, network.RunUntil(time.Hour, func() bool { return len(client.Results) > 0 || client.IsDisconnected }))
+			return len(client.Results) == 0
+		})
 	})
+	knownbug.ExpectFailure(t, "P27", func(t testing.TB) { require.False(t, hasDisconnection) })
 }
 
-// checkReadsFromSlowNode has 124 clients read one column each from a node with the given link.
-func checkReadsFromSlowNode(t testing.TB, stripeRows int, uplinkBitsPerSecond int64, queueDelay, timeout time.Duration) {
+func checkReadsFromSlowNode(t *testing.T, stripeRows int, uplinkBitsPerSecond int64, queueDelay, timeout time.Duration) {
+	t.Helper()
+	network, clients, columns := startReadsFromSlowNode(t, stripeRows, uplinkBitsPerSecond, queueDelay)
+	for _, client := range clients {
+		checkReplies(t, network, client, 1, columns, round.RowRange{Count: 48}, timeout)
+	}
+}
+
+// startReadsFromSlowNode has 124 clients request one column each from a node with the given link.
+func startReadsFromSlowNode(
+	t *testing.T, stripeRows int, uplinkBitsPerSecond int64, queueDelay time.Duration,
+) (*protocoltest.Network, []*protocoltest.Client, round.ColumnSet) {
 	t.Helper()
 	network := protocoltest.NewNetwork(t, 1, 0, func(o *engine.Options) { o.Parameters.StripeRows = stripeRows })
 	options := engine.NewNodeOptions(8)
@@ -111,9 +124,7 @@ func checkReadsFromSlowNode(t testing.TB, stripeRows int, uplinkBitsPerSecond in
 	for _, client := range clients {
 		client.RequestColumns(1, 1, columns)
 	}
-	for _, client := range clients {
-		checkReplies(t, network, client, 1, columns, round.RowRange{Count: 48}, timeout)
-	}
+	return network, clients, columns
 }
 
 func TestSuspendedReadersResumeAtTheFirstUnsentReply(t *testing.T) {
