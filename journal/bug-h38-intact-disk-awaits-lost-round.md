@@ -20,4 +20,6 @@ The hour stays for an unapplied round in which a submission ends, and for anothe
 - It helps only if that write survives while the publisher's own copy of the round, which is the next write to the same volume, does not. A restored or full disk lacks both.
 - The publisher no longer reports a stall, so a standby that could answer the retry does not take over.
 
+A further model's review found that this attempt was rejected for its cost and has not failed, so applying the patch while keeping the stall report is left to try.
+
 **Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix. `TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData` shows the remaining hour and is expected to fail.

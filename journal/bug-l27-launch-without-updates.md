@@ -49,5 +49,7 @@ A second `network launch` does not check for conflicting members. On real proces
 1. *The node is down during the next update, and returns before the first round of that configuration.* Silence proves no conflict, so the command cannot name it; nor can it ask a node that the directory lacks. A patch made `VerifyHeader` refuse a term that is above the launch's configuration and lacks a launch counter. On real processes it kept the launch's entry, but publishing did not resume within 20 s. It also lost data: after a rollback and an update, a publisher of 81e0f60 acknowledged a round in term 2.1, the same numbers as the lost term's, and the patched nodes could not serve that round. Only a hash of the configuration in each term would tell the two apart, and released programs neither sign nor verify one.
 2. *Every member of an old registry is wiped and up, so the network starts without a launch.* Nodes and directory then equal those of a new network, which 81e0f60 documents to start without a command, so nothing can sign an update. Nodes could refuse the lost rotation only on the evidence of the old key's signatures. To a client they would then look like stale nodes that hide a revocation ([S18](bug-s18-client-trusts-revoked-key.md)), so it must adopt the rotation and refuse the rounds.
 
+A further model's review found that the failed attempt on the first case and the argument for the second hold.
+
 **Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt` without the second read of the status.
 `TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.

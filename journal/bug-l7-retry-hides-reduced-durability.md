@@ -34,6 +34,8 @@ A certificate's warning is still lost in that interval if the voters run 81e0f60
 
 A successor without a snapshot that warns on every retry of the last round with rows was built. It passes the test of this case, but gives a false warning after an ordinary failover: on real processes with members of 81e0f60, a submission was acknowledged with full durability, and its retry with reduced durability. Four other tests failed, among them `TestRetryIsPublishedOnceAfterAKillAtAnyTime`. Alt-DA treats the warning as an error by default, so the change was dropped.
 
+A further model's review found a fix left to try: a successor without a snapshot could distribute the round's certificate again before it answers a retry, and warn by that result.
+
 ## Test
 
 `TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal` and `TestRetryWithoutAnObtainableSealReportsReducedDurability` fail without the fix. `TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas` covers the inherited key, and `TestCertificateWarningSurvivesAWipeBeforeTheReply` and `TestWarningSurvivesAWipeBeforeTheNextRound` the next two changes. `TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens` covers the rotation.

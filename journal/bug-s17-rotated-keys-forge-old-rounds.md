@@ -34,5 +34,7 @@ The cost is a refusal if a committee that the file lacks has retained rounds, an
 
 **What remains.** A thief who also controls over a quarter of the registry's voters can get a committee listed in which they form a quorum; `--base-round` excludes it. Any other committee that a thief controls is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either. The command has no further evidence, so no fix is possible.
 
+A further model's review found a fix left to try: `needsRegistryVoters` could also prove the committees that only the bisection finds, so that a genuine one no longer forces the `keep` that admits a thief's.
+
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

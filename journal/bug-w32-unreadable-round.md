@@ -46,6 +46,8 @@ Two larger designs were built as prototypes, run once in simulation, and dropped
 - **Voters keep the table apart from the snapshot**, which has only its hash. Each round with rows sends it to voters that lack it. With 24 members and a table of 418 KB, 3 voters had it five idle minutes after a token's creation, and the token was lost with their copies. After 8 further rounds with rows, 21 had it and the token survived. So the case stays open right after every change, unless each confirmation waits for about 50 MB at 255 voters. That gain did not justify a second stored state and two new message fields.
 - **A snapshot carries the records' cells with their proofs**, which no thief can forge. It needs those of every round that holds a part of the table. The token survived without a check of the signature. But with 1, 10 and 50 tokens from separate rounds, a snapshot had 4, 23 and 107 KB, and reached 60, 11 and 3 of 101 voters. The signed table has at most 2.6 KB, and reached at least 99. The design thus exchanges the case of a rotation for that of a few voters, at ordinary table sizes. Sending both forms, which was not built, would narrow the first case to those few voters at twice the traffic.
 
+A further model's review found that the argument for 81e0f60 holds, and that sending both forms is left to try, as is the separate table, which worked and was dropped for its cost.
+
 ## Cost and limits
 
 After such a loss, new data is refused for up to an hour. A round costs the publisher one snapshot for each voter, which is about 300 bytes with one publisher and no customers.

@@ -28,4 +28,6 @@ The first version asked each node once. `TestListSkipsALostRoundDespiteOneSlowAn
 
 **What remains.** A custodian that sends the client nothing for the timeout, and is in no new checkpoint that reaches it, counts as down. The client receives the same messages as if that node were dead. Any rule that waits for it also refuses to skip the rounds of dead custodians, which is the purpose of `--skip-lost`, so no fix is possible. The message says "lost, or its custodians are down".
 
+A further model's review found that this holds only for a custodian without a connection, so a fix is left to try: with a connected one counted as up, the expected failure passed and a stopped custodian's round was still skipped, but the silent nodes of `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` blocked its skip.
+
 **Tests.** Those in `poll_test.go` fail without the poll. `TestListNamesNoLossWhileACustodianIsSilent` shows the remainder. The first two tests above now also require the list's error.

@@ -465,3 +465,21 @@ A model that wrote none of these changes read them.
 | The expected failure in `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound` became an assertion. | Stricter. |
 | W32's script has three cases. | Stricter than the original for replies, the token list and the bytes, and a permanent refusal fails it. The deadline of 400 s remains at a short retention. **At the default retention it is an hour longer,** which is the cost of that fix. |
 | L4's script ignores rounds that were accepted before the partition. | As strict: it compares hashes, and the final read is unchanged. It was run, and exits 1 at 81e0f60. |
+
+## Tests that changed after f83c197
+
+Another model, which wrote none of these changes, read them and injected defects.
+
+| Change | Verdict |
+|---|---|
+| Two tests of S17 record the genuine committees if they have no base. | The weaker setup is justified: without the record, it is S17's attack. They still fail without the ancestry, or if a base proves nothing. **The registrar's tests missed three defects:** an ancestor's committee that counts with any certificate, one whose voters are ignored, and a search of only its last round. `TestUnrecordedAncestorCommitteeCountsOnlyWithTheRegistrysVoters` now fails with each. |
+| `TestDataDirectoriesOfEarlierVersions` retries after `ErrNotCertified` (6220613). | **Weaker, and tightened.** It passed with a publisher that refused its first submission. It now retries only after an overload, and fails with that defect. In 3 of 7 runs with pauses, the usage still counted the retry's upload as queued. The test now waits for the sum, and fails at once if too many bytes are published. |
+| `TestDamagedCertificateAndSealAreRepairedUnasked` does not count starved time (6220613). | As strict on a node with spare CPU time. It fails without the scrub. |
+| `TestLostRoundIsReportedUntilACopyReturns` waits for readiness (6220613). | It now tolerates a brief lack of readiness, but the loss must still be reported afterwards. It fails if a loss makes the node unready. |
+| The lab's tests excuse a member that leaves within an interval of a paused round's first acceptance (6220613). | Weaker by that interval, and justified: the report allows the same after an ordinary release. The count must still be exact, and the checker's deadlines are unchanged. It was only read. |
+| The checker counts the publisher's own commit (6db5385). | As strict. Its tests fail if the node, the time or the round is ignored, or if a failed commit is recorded. |
+| 94 tests moved to the long set. | None has another change but those listed here, and `.ci/run` runs them from 4 cores on. **A plain `go test ./...` is weaker:** it lacks, among others, the rolling upgrade and the tests that show that the checker detects broken nodes. |
+| Two tests of L27 start without the HTTP launch, and one uses `sample`. | As strict. The old trigger is now refused, which is asserted. |
+| The mock of a launched network delivers a seal in `TestRecordIsConfirmedAlthoughMostMembersNeverStarted`. | Weaker by the documented cost of W79. The assertions are unchanged. |
+| The congested lists, the endless directory, the loss check at 4 Mbit/s, transient read errors, the failover after `queue_full`, and the mutex in the publisher's harness | As strict or stricter. |
+| The new expected failures of L27 (two), P27, P37, S19, S32, W79 and W98 | Each failed for its bug's reason in all of at least five runs. That of P27 would have taken any failure for the bug, even one of its setup, and now requires a disconnection. That of P37 shows only the cause. W98's silent custodian keeps its connection, so `TestListSkipsTheRoundOfAStoppedCustodian` now covers a dead one. |
