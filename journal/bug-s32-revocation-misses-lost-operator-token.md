@@ -28,6 +28,8 @@ The secret is still recorded as a new one if its publisher has an older, readabl
 
 No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement in the first two tests below, as it would after every `token revoke default`, and was dropped.
 
+A further model's review found that no exact fix is possible, but that a safe one is left to try: a revocation could mark every publisher only while a round is unread.
+
 ## Test
 
 `TestRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.

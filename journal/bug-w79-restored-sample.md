@@ -44,3 +44,5 @@ The same tester saw a `missing_column_count` of 0 during the wait. It is now at 
 If the operator confirms a launch while every node with the record is down, the member confirms the lower count until one returns. The network then seals rounds, and the absent nodes may be gone for good, so promise 1 requires a member that never rose to accept with that count. A member that did rise has the same disk and gets the same messages. `TestRiseSurvivesALaunchWithoutItsRecord` runs both histories, and is expected to fail on the second.
 
 Peers of 81e0f60 send no flag, and a peer from a volume snapshot cannot know that it should. Both count as intact. Otherwise no new member could learn its columns in such a network while one member and the publisher are down.
+
+A further model's review found that both arguments hold.
