@@ -51,13 +51,14 @@ The sweep's networks are too small for a survey, so seeds 950,000 to 950,011 wer
 
 **Tests.** `TestThreeFalseWitnessesDoNotMakeAMemberOfALargeNetworkAccept` and `TestConnectedCustodiansOutnumberFalseWitnessesInASmallNetwork` fail without the fixes. `TestPublisherWithAFullDiskIsNotAwaitedAsAWitness` covers liveness.
 
-**A regression.** A model tester let 12 members join 8. A new member's verdict of an old round then waited for their backfill. Both fixes now apply only to rounds since the node joined (`TestVerdictOfAnEarlierRoundDoesNotWaitForOtherJoiners`). Limiting them to recent rounds would let a publisher avoid them by delaying the seal. A round that a member missed in an outage can still wait until most of its connected custodians have backfilled it, or have disk space for it.
+**A regression.** A model tester let 12 members join 8. A new member's verdict of an old round then waited for their backfill. Both fixes now apply only to rounds since the node joined (`TestVerdictOfAnEarlierRoundDoesNotWaitForOtherJoiners`). Limiting them to recent rounds would let a publisher avoid them by delaying the seal. [H64](bug-h64-missed-round-waits-for-backfill.md) covers the rounds that a member missed in an outage.
 
 ## What remains
 
 - For a round from before a member joined, three false witnesses suffice, and fewer in a small network.
 - A member that hears from no honest custodian accepts on the word of the publisher's identities: one to three of them, and four in a network with a survey. In a small network no rule can prevent that. Promise 5 lets half of a column's custodians fail for good, and a member cannot tell the survivors from as many false witnesses.
 - Identities that are most of a column's connected custodians, or a quarter of a survey, need no partition. Honest members whose custody lies within the 63 columns count toward that quarter, so near 192 members a survey can also pass by chance.
+- Since the fix for H64, an honest peer whose first 8 columns lie within the 63 is not counted against a round. A publisher can choose the 63 to achieve that for at least seven peers, hubs included.
 - During an upgrade, witnesses of 81e0f60 ignore the hash and may describe another variant. Connected members of older releases cannot be asked, and count as witnesses.
 
 | Attempt, built and run in the simulator | Result |

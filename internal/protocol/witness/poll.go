@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -60,8 +61,11 @@ type poll struct {
 	reported      map[identity.NodeID]round.ColumnSet
 	requestCounts map[identity.NodeID]int
 	missing       missingCounts
+	// lacksOnlyAdded is set for a peer that reported the columns of the minimum custody, but not all others.
+	// A record does not show when its custody rose, so a seal does not imply that the peer stores those.
+	lacksOnlyAdded map[identity.NodeID]bool
 	// isBeforeJoining omits the survey and the majorities for a round from before this node joined.
-	// Peers that have joined or raised their custody may take days to backfill such a round.
+	// Peers that have joined since may take days to backfill such a round.
 	isBeforeJoining bool
 	// surveyed holds the randomly drawn ordinary members, in the order of their draw.
 	surveyed []identity.NodeID
@@ -77,6 +81,7 @@ type poll struct {
 func newPoll(context *core.Context, id round.ID) *poll {
 	return &poll{
 		context: context, id: id, requestID: context.AllocateID(), requestCounts: map[identity.NodeID]int{},
+		lacksOnlyAdded: map[identity.NodeID]bool{},
 		// The verdict needs these columns anyway.
 		reported: map[identity.NodeID]round.ColumnSet{context.Config.NodeID: context.GetCustodyColumns(id.Number)},
 	}
@@ -97,7 +102,7 @@ func (p *poll) countMissing() {
 			if custodianCount == 2*maxWitnessCount {
 				break
 			}
-			if record.GetColumns(p.id.Number).Has(column) {
+			if p.getExpectedColumns(record).Has(column) {
 				custodianCount++
 			}
 		}
@@ -142,9 +147,17 @@ func (p *poll) countConnectedMajorities() (counts missingCounts) {
 // A publisher may have failed to store its round, and a peer whose disk hangs never replies.
 func (p *poll) isCountedCustodian(peer *core.Peer) bool {
 	if _, hasReplied := p.reported[peer.ID]; hasReplied {
-		return !peer.Record.IsPublisher
+		return !peer.Record.IsPublisher && !p.lacksOnlyAdded[peer.ID]
 	}
 	return !peer.IsSuspect && p.startedAttemptCount < silentAttemptCount
+}
+
+// getExpectedColumns returns the advertised columns of record, without those that it may be backfilling after a custody rise.
+func (p *poll) getExpectedColumns(record *membership.Record) round.ColumnSet {
+	if p.lacksOnlyAdded[record.NodeID] {
+		return p.reported[record.NodeID]
+	}
+	return record.GetColumns(p.id.Number)
 }
 
 func (p *poll) getUnreportedColumns(record *membership.Record) round.ColumnSet {
@@ -156,7 +169,9 @@ func (p *poll) addReply(sender identity.NodeID, reply *wire.InventoryReply) {
 		added := round.DecodeColumnSet(reply.Runs[0].Columns).Intersect(p.getUnreportedColumns(record))
 		p.reported[sender] = p.reported[sender].Union(added)
 		p.missing.addWitness(added)
-		if record.IsPublisher {
+		lackedOnlyAdded := p.lacksOnlyAdded[sender]
+		p.lacksOnlyAdded[sender] = !p.getUnreportedColumns(record).IsEmpty() && p.reported[sender].Contains(custody.GetColumns(sender, custody.MinGroupCount))
+		if record.IsPublisher || lackedOnlyAdded || p.lacksOnlyAdded[sender] {
 			p.countMissing()
 		}
 		p.isHubLate = p.isHubLate || record.IsFullCustody() && p.reported[sender].Len() < round.DataColumnCount

@@ -10,7 +10,7 @@ import (
 const (
 	// Each attempt adds surveyStepCount members to a survey, up to maxSurveyCount.
 	surveyStepCount, maxSurveyCount = 16, 64
-	// One in surveyRatio of them must store all its columns.
+	// One in surveyRatio of them must store all its expected columns.
 	surveyRatio = 4
 	// A survey needs membersPerHub ordinary members for each hub and publisher.
 	// With fewer, a true seal does not imply that enough of them are up.
@@ -34,7 +34,7 @@ func (p *poll) isSurveySatisfied() bool {
 	}
 	completeCount := 0
 	for index, id := range p.surveyed {
-		if record := directory.GetRecord(id); record != nil && p.getUnreportedColumns(record).Len() == 0 {
+		if record := directory.GetRecord(id); record != nil && p.reported[id].Contains(p.getExpectedColumns(record)) {
 			completeCount++
 		}
 		if surveyRatio*completeCount >= max(surveyStepCount, index+1) {
