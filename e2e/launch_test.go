@@ -20,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -33,9 +34,7 @@ func TestRestoredNetworkContinuesAfterTheLaunchCommand(t *testing.T) {
 	n.requirePublication(1000)
 	for _, described := range n.Nodes {
 		n.stopNode(described, syscall.SIGKILL)
-		directory := filepath.Join(described.DataDirectory, node.StoreDirectoryName)
-		require.NoError(t, os.Rename(directory, directory+".backup"))
-		require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".backup")))
+		replaceStoreWithCopy(t, described)
 	}
 	for _, described := range n.Nodes {
 		n.startNode(described, executable)
@@ -211,6 +210,68 @@ func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	})
 }
 
+// A conflicting voter keeps a launch from becoming pending, but a member without a seat does not.
+func TestSecondLaunchRefusesWhileAMemberHasConflictingUpdates(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
+		t.Skip("the file system provides no file IDs")
+	}
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	publisher, returning, restored := n.Nodes[0], n.Nodes[7], n.Nodes[:7]
+	n.waitForAllRecords(restored)
+	n.stopNode(n.Nodes[8], syscall.SIGTERM)
+	n.requirePublication(1000)
+	firstCommittee := waitForStatus(t, publisher).Publisher.Term.Committee
+	n.stopNode(returning, syscall.SIGTERM)
+	requireSuccess(t, "registry", "committee", "--reseat", "--network", n.operatorFile)
+	devnettest.WaitUntil(t, "the new committee acts", func() bool {
+		status := waitForStatus(t, publisher).Publisher
+		return status.State == election.StateActive && status.Term.Committee != firstCommittee
+	})
+	n.requirePublication(1000)
+	n.restartNodes(nil, nil)
+	for _, described := range restored {
+		require.NoError(t, os.CopyFS(filepath.Join(described.DataDirectory, "backup"), os.DirFS(filepath.Join(described.DataDirectory, node.StoreDirectoryName))))
+	}
+	n.restartNodes(n.Nodes[:8], nil)
+	for _, flag := range []string{"--max-blobs=3", "--max-blobs=4"} {
+		requireSuccess(t, "network", "update", "--network", n.operatorFile, flag)
+	}
+	devnettest.WaitForAcceptance(t, returning, n.requirePublication(1001).Round.Number)
+	n.restartNodes(nil, restored)
+	for _, described := range restored {
+		require.NoError(t, os.Rename(filepath.Join(described.DataDirectory, "backup"), filepath.Join(described.DataDirectory, node.StoreDirectoryName)))
+	}
+	n.restartNodes(restored, nil)
+	require.NoError(t, os.Remove(getSiblingPath(n.operatorFile, network.UpdatesFileName)))
+	launch := []string{"network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile}
+	requireSuccess(t, launch...)
+	published := n.requirePublication(1002)
+
+	for _, described := range restored {
+		n.stopNode(described, syscall.SIGTERM)
+		replaceStoreWithCopy(t, described)
+	}
+	n.restartNodes(restored, nil)
+	n.startNode(returning, executable)
+	waitForStatus(t, returning)
+	requireFailure(t, "have updates that conflict with yours", launch...)
+	require.EqualValues(t, 1, waitForStatus(t, publisher).ConfigurationVersion)
+
+	n.stopNode(returning, syscall.SIGTERM)
+	requireSuccess(t, launch...)
+	n.requirePublication(1003)
+	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.operatorFile), published.String())
+}
+
+// replaceStoreWithCopy makes a stopped node count as restored.
+func replaceStoreWithCopy(t *testing.T, described devnet.Node) {
+	directory := filepath.Join(described.DataDirectory, node.StoreDirectoryName)
+	require.NoError(t, os.Rename(directory, directory+".backup"))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".backup")))
+}
+
 func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
@@ -228,9 +289,7 @@ func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
 		n.stopNode(described, syscall.SIGTERM)
 	}
 	for _, described := range voters {
-		directory := filepath.Join(described.DataDirectory, node.StoreDirectoryName)
-		require.NoError(t, os.Rename(directory, directory+".backup"))
-		require.NoError(t, os.CopyFS(directory, os.DirFS(directory+".backup")))
+		replaceStoreWithCopy(t, described)
 	}
 	n.restartNodes(voters, nil)
 	n.requireRefusal("Later rounds that only those members know become invalid for good", "--rotate-publisher-key")

@@ -43,8 +43,11 @@ A model tester found that the last fix also failed clients after a lost rise of 
 A client with more updates than the network still fails, although most of its reads would be right: the given-up headers are valid for it, and have the highest terms.
 The client does not switch to the majority's updates, because a replaced registry key could then undo a rotation that the client has learned. Nodes of 81e0f60 send no hash, so a client notices their conflict only if they have more updates than it has.
 
+**A second launch.** Its update also raised the network to the returning node's version. A conflicting voter keeps that launch from becoming pending, but a member without a seat does not: on real processes, `list` then omitted an acknowledged entry and publishing stopped, in 2 of 2 runs.
+A prompt like that of `network update` still lost the entry under `--yes`, which every launch without a terminal needs. The launch therefore refuses until the member is stopped, repaired or removed from the registry (`TestSecondLaunchRefusesWhileAMemberHasConflictingUpdates`).
+
 **What remains.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict.
-A second `network launch` does not check for conflicting members. On real processes, a conflicting voter kept that launch from becoming pending, and no entry was lost; a conflicting member without a seat was not tried. Two cases still lose rounds:
+Two cases still lose rounds:
 
 1. *The node is down during the next update, and returns before the first round of that configuration.* Silence proves no conflict, so the command cannot name it; nor can it ask a node that the directory lacks. A patch made `VerifyHeader` refuse a term that is above the launch's configuration and lacks a launch counter. On real processes it kept the launch's entry, but publishing did not resume within 20 s. It also lost data: after a rollback and an update, a publisher of 81e0f60 acknowledged a round in term 2.1, the same numbers as the lost term's, and the patched nodes could not serve that round. Only a hash of the configuration in each term would tell the two apart, and released programs neither sign nor verify one.
 2. *Every member of an old registry is wiped and up, so the network starts without a launch.* Nodes and directory then equal those of a new network, which 81e0f60 documents to start without a command, so nothing can sign an update. Nodes could refuse the lost rotation only on the evidence of the old key's signatures. To a client they would then look like stale nodes that hide a revocation ([S18](bug-s18-client-trusts-revoked-key.md)), so it must adopt the rotation and refuse the rounds.

@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -26,26 +27,44 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 		return fmt.Errorf("the publisher has configuration %d, but the bootstrap nodes and %s end at %d; repeat the command once they agree",
 			publisherVersion, network.UpdatesFileName, version)
 	}
+	source, err := openReader(ctx, u.getContacts(), pollTimeout)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	// No confirmation overrides this check, because every launch without a terminal has --yes.
+	if warning, err := u.describeLostUpdates(ctx, source); err != nil || warning != "" {
+		return cmp.Or(err, fmt.Errorf("the launch's update was not signed. %s", warning))
+	}
 	return u.signUpdate(ctx, u.key, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
 }
 
-// confirmLostUpdates asks the operator while members have conflicting updates, as after a restore has lost those. Their
+// describeLostUpdates returns a warning if members have conflicting updates, as after a restore has lost those. Their
 // headers become valid when the network reaches their configuration version, and can then supersede its rounds.
-func (u *updater) confirmLostUpdates(ctx context.Context, source *reader.Reader) error {
+func (u *updater) describeLostUpdates(ctx context.Context, source *reader.Reader) (warning string, _ error) {
 	if u.Network.GetConfigurationVersion() == 0 {
-		return nil
+		return "", nil
 	}
 	directory, err := source.GetDirectory(ctx)
 	if err != nil {
-		return err
+		return "", err
 	}
 	// Thousands of members that are down must not delay a key rotation by minutes.
 	checkContext, cancel := context.WithTimeout(ctx, quorumTimeout)
 	defer cancel()
 	conflicting, _ := source.ListConflictingMembers(checkContext, directory.ListRecords()) // The only error is the end of checkContext.
 	if ctx.Err() != nil || len(conflicting) == 0 {
-		return ctx.Err()
+		return "", ctx.Err()
 	}
-	return u.confirmHazard("The members %s have updates that conflict with yours. After this update, their rounds can supersede "+
-		"acknowledged ones. First stop or repair them; see \"Confirming a launch\" in docs/procedures.md.", formatNodeIDs(conflicting))
+	return fmt.Sprintf("The members %s have updates that conflict with yours. After this update, their rounds can supersede "+
+		"acknowledged ones. First stop or repair them; see \"Confirming a launch\" in docs/procedures.md.", formatNodeIDs(conflicting)), nil
+}
+
+// confirmLostUpdates lets the operator override describeLostUpdates, so that a thief of the registry key cannot prevent a rotation.
+func (u *updater) confirmLostUpdates(ctx context.Context, source *reader.Reader) error {
+	warning, err := u.describeLostUpdates(ctx, source)
+	if warning == "" {
+		return err
+	}
+	return u.confirmHazard("%s", warning)
 }
