@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -107,11 +108,20 @@ func (s *memberScan) readCertifiedHeader(ctx context.Context, number round.Numbe
 }
 
 // readCommittee returns the committee in the certificate of any of headers, or nil.
-func (s *memberScan) readCommittee(ctx context.Context, headers []*round.Header) *membership.Committee {
+// It fails if a node that is up may have one, because the caller takes nil for a reason to revoke the committee.
+func (s *memberScan) readCommittee(ctx context.Context, headers []*round.Header) (*membership.Committee, error) {
 	for _, header := range headers {
 		if found, err := s.source.ReadCertificate(ctx, header); err == nil {
-			return found.Committee
+			return found.Committee, nil
 		}
 	}
-	return nil
+	for _, header := range headers {
+		found, err := s.source.PollCertificate(ctx, header, certificate.ErrNotCertified)
+		if err == nil {
+			return found.Committee, nil
+		} else if !errors.Is(err, certificate.ErrNotCertified) {
+			return nil, err
+		}
+	}
+	return nil, nil
 }

@@ -62,7 +62,14 @@ func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID, is
 			unproven = append(unproven, [2]round.Number{descendant.Number, s.getNewestRound()})
 		}
 		for hash, headers := range ancestors {
-			isGenuine[hash] = isGenuine[hash] || base != nil || isTrusted(hash) || s.needsRegistryVoters(s.readCommittee(ctx, headers))
+			if isGenuine[hash] = isGenuine[hash] || base != nil || isTrusted(hash); isGenuine[hash] {
+				continue
+			}
+			committee, err := s.readCommittee(ctx, headers)
+			if err != nil {
+				return nil, fmt.Errorf("read the committee %s: %w; repeat the command, remove nodes that stay slow, or name the last genuine round with --base-round", hash, err)
+			}
+			isGenuine[hash] = s.needsRegistryVoters(committee)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, searchTimeout)

@@ -12,8 +12,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -164,6 +166,30 @@ func TestUnrecordedAncestorCommitteeCountsOnlyWithTheRegistrysVoters(t *testing.
 	committees, err := newTestUpdater(t, round.ID{}, RevokeCommittees).selectGenuineCommittees(t.Context(), scanMocks(t, n))
 	require.NoError(t, err)
 	require.ElementsMatch(t, []round.Hash{genuine, term.Committee}, committees)
+}
+
+// scanWithNewerRegistry returns a scan whose registry has the voters of n in another committee.
+func scanWithNewerRegistry(t *testing.T, n *readertest.Network) *memberScan {
+	registry, err := membership.SignRegistry(n.RegistryKey, n.File.NetworkID, 2, n.Registry.ListMembers())
+	require.NoError(t, err)
+	s := scanMocks(t, n)
+	s.registry = registry
+	return s
+}
+
+func TestSlowHolderOfACertificateRevokesNoCommittee(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{round.ColumnCount}, 3)...)
+	n.StoreCertificate(n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())) // Only the first node stores it.
+	s := scanWithNewerRegistry(t, n)
+	n.Mocks[0].ReplyLatency.Store(int64(6 * time.Second))
+	committees, err := newTestUpdater(t, round.ID{}, RevokeCommittees).selectGenuineCommittees(t.Context(), s)
+	if err != nil {
+		require.ErrorIs(t, err, reader.ErrSlowNodes)
+	} else {
+		require.Contains(t, committees, n.GetFirstTerm().Committee)
+	}
 }
 
 // The thief has signed another header for round 1, with a low term and a committee of his own.
