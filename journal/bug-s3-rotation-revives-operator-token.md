@@ -24,6 +24,8 @@ A token that 81e0f60 had revoked came back if its publisher stayed down until af
 
 A publisher that shared the secret under 81e0f60 has no entry of its own, so that rule missed it. The leader now writes a revoked entry of no secret for each silent publisher without one, unless it first ran with a rotated key. On real processes, the shared token got 200 before this change, and 401 after it. A publisher whose token was never recorded, and which is down during a rotation, may thus get a new token.
 
+A model tester then showed that a publisher which took over right after its upgrade admitted such a token of its own for one round, until its revoked entry was committed. The token could create a customer's token in that time. The publisher now applies the same rule to requests as to the entry. On real processes, a submission and a creation got 200 before this change, and 401 after it.
+
 ## Token files that return after a rotation
 
 A token file of 81e0f60 still worked if it was put on a new publisher, or restored on one that had had a valid token since. The chain has only the secret's HMAC under the old key, which the rotation overwrote.
@@ -46,4 +48,4 @@ A further model's review found that both arguments hold, and a fix left to try w
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

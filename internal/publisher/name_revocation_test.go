@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -251,6 +252,27 @@ func TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken(t *testing.T) {
 			announceSecret("new")
 			require.ErrorIs(t, h.checkToken("own"), tokens.ErrRevoked)
 			require.NoError(t, h.checkToken("new"))
+		})
+	}
+}
+
+func TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation(t *testing.T) {
+	for isRevoked, expected := range map[bool]error{false: nil, true: tokens.ErrRevoked} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.storeTokenOfFormatVersion3(2, isRevoked)
+			h.revokeKey()
+			own := signRecord(t, 2, testKey)
+			h.config.NodeID, h.config.PrivateKey, h.operatorToken = own.NodeID, newKey(2), newOperatorCredential("standby")
+			require.NoError(t, h.openPublisher())
+			time.Sleep(time.Second)
+			h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory([]*membership.Record{signRecord(t, 1, testKey), own})})
+			h.startTerm()
+			time.Sleep(time.Second / 10)
+			require.True(t, h.getStatus().IsReady)
+			id := h.GetTokens().GetOwnToken(&h.config, h.operatorToken).GetID()
+			submission := h.startRequest(t.Context(), publisher.Request{TokenID: id}, []byte{1})
+			require.ErrorIs(t, h.changeToken(tokens.Change{Name: "rollup", Hash: round.Hash{1}, RequesterID: id}), expected)
+			require.ErrorIs(t, (<-submission).err, expected)
 		})
 	}
 }

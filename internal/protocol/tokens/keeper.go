@@ -65,7 +65,7 @@ type Keeper struct {
 	table   Table
 	// revoked holds the tokens that table revokes.
 	revoked map[ID]bool
-	// markedID is 0, or this publisher's token while only a marker revokes it.
+	// markedID is 0, or this publisher's token while it has no entry, and will be recorded as revoked.
 	markedID ID
 	// term is the last one of this publisher.
 	term round.Term
@@ -117,7 +117,7 @@ func (k *Keeper) setTable(table Table) {
 	k.markedID = 0
 	if own := table.GetOwnToken(config, k.operator); own.IsRevoked {
 		k.revoked[own.GetID()] = true
-	} else if table.isRevokedByMarker(config.NodeID, k.operator.getHashes(config)) {
+	} else if k.isPresumedRevoked(table, config.NodeID, k.operator.getHashes(config)) {
 		k.markedID = own.GetID()
 	}
 }

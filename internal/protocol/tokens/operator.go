@@ -29,6 +29,8 @@ func (k *Keeper) HandleEvent(event core.Event) {
 	case OperatorTokenReplaced:
 		k.operator = event.Credential
 		k.setTable(k.table)
+	case core.DirectoryChanged, core.ConfigurationChanged:
+		k.setTable(k.table) // markedID depends on both.
 	case core.PeerDisconnected:
 		delete(k.operatorHashes, event.Peer)
 	case core.MessageReceived:
@@ -104,8 +106,7 @@ func (k *Keeper) listOperatorChanges() Table {
 			changes = append(changes, own.revokeTokens(func(token Token) bool {
 				return !hashes.hasHMAC(token.Hash) && !token.IsRevoked && !token.hasSameOwner(current)
 			})...)
-			current.IsRevoked = current.IsRevoked || k.isRevokedUnderEarlierKey(recorded, record.NodeID, hashes) ||
-				recorded.isRevokedByMarker(record.NodeID, hashes)
+			current.IsRevoked = current.IsRevoked || k.isPresumedRevoked(recorded, record.NodeID, hashes)
 			addToken(current)
 		}
 		if current.IsRevoked {
@@ -121,6 +122,11 @@ func (k *Keeper) listOperatorChanges() Table {
 		addToken(newMarker(publisher, sharingMarker))
 	}
 	return changes
+}
+
+// isPresumedRevoked reports whether a secret of publisher has no entry, and must be recorded as revoked.
+func (k *Keeper) isPresumedRevoked(recorded Table, publisher identity.NodeID, hashes operatorHashes) bool {
+	return k.isRevokedUnderEarlierKey(recorded, publisher, hashes) || recorded.isRevokedByMarker(publisher, hashes)
 }
 
 // isRevokedUnderEarlierKey reports whether a secret without an entry counts as one that was revoked before a key rotation.
