@@ -4,8 +4,10 @@
 
 **Cause.** Members prune such a round by the time at which they stored it. The audit went by the signed release time, so it expected the round from all while any node still supplied its header.
 
-**Fix.** A refusal of a round whose number has left the window counts against nobody if most members have pruned it. The audit checks that at once and after one interval, because members do not prune at the same instant.
+**Fix.** A refusal of a round whose number has left the window counts against nobody if its release time is in the future and most members have pruned it. The audit checks that at once and after one interval, because members do not prune at the same instant.
+
+**A regression.** The first version ignored the release time. A model tester showed that it excused six of eight nodes that had pruned early because of their fast clocks.
 
 **Cost.** The check of a member that alone has pruned such a round takes one interval longer.
 
-**Test.** `TestAuditBlamesOnlyForPostdatedRoundsWhoseNumbersAreRetained` fails without the fix.
+**Test.** `TestAuditBlamesOnlyForPostdatedRoundsWhoseNumbersAreRetained` fails without the fix, and `TestAuditBlamesAMajorityForPruningRoundsThatTheirTimeRetains` with its first version.

@@ -514,13 +514,12 @@ func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record,
 func (a *auditRun) mayHaveExpired(ctx context.Context, header *round.Header) bool {
 	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / a.GetNetwork().Interval)
 	window := a.getAuditableWindow(a.newestRound + elapsedCount)
-	if header.Number >= window.FirstRound {
-		return false
+	if header.Number >= window.FirstRound || !header.ReleasedAt.After(a.scheduler.getTime()) {
+		return window.HasExpired(header.Number, header.ReleasedAt)
 	}
 	// Members prune a postdated round by the time at which they stored it. Most do so within an interval of the first.
 	isPrunedByMost := func() bool { return a.checkExpiry(ctx, header.Number) != nil }
-	return window.HasExpired(header.Number, header.ReleasedAt) || isPrunedByMost() ||
-		a.Sleep(ctx, min(a.GetNetwork().Interval, maxReleaseWait)) == nil && isPrunedByMost()
+	return isPrunedByMost() || a.Sleep(ctx, min(a.GetNetwork().Interval, maxReleaseWait)) == nil && isPrunedByMost()
 }
 
 // isObtainable reports whether one row of a round can be read. No custodian answers

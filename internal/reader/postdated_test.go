@@ -26,3 +26,17 @@ func TestAuditBlamesOnlyForPostdatedRoundsWhoseNumbersAreRetained(t *testing.T) 
 		})
 	}
 }
+
+// The first 50 rounds are below the window by their numbers, but their release times retain them.
+func TestAuditBlamesAMajorityForPruningRoundsThatTheirTimeRetains(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		for index := range 50 + retentionRounds {
+			if committed := n.commitEntry(n.GetNewestRound(), time.Now()); index < 50 {
+				n.hideRound(committed, 1, 2)
+			}
+		}
+		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 8})
+		require.NoError(t, err)
+		require.Equal(t, 2, result.Members.Failed)
+	})
+}

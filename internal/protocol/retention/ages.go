@@ -26,7 +26,7 @@ type ages struct {
 	// Steps ascend in both fields.
 	Steps []ageStep
 	// Postdated holds the rounds whose release time was in the future when they were
-	// stored. Their release times are ignored, so that they cannot stop pruning.
+	// stored. Their release times are ignored while they are in the future, so that they cannot stop pruning.
 	Postdated []roundRange
 }
 

@@ -164,7 +164,7 @@ func (p *pruner) pruneRounds() {
 	}
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
-		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: storageLimit,
+		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: storageLimit, now: p.syncer.GetCorrectedTime(),
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {
@@ -193,6 +193,8 @@ type pruneJob struct {
 	ages                        ages
 	lastCandidate, expiredBelow round.Number
 	cutoff, postdatedLimit      time.Time
+	// A release time up to now counts even for a postdated round, which a slow clock may have stored.
+	now time.Time
 	// A storage time after storageLimit is from a clock that was ahead, so the release time decides instead.
 	storageLimit time.Time
 
@@ -234,7 +236,7 @@ func (j *pruneJob) findBound(rounds []store.Round, last round.Number) round.Numb
 			storedAt = releasedAt
 		}
 		isExpired := storedAt.Before(j.cutoff)
-		if !j.ages.isPostdated(stored.Number) {
+		if storedAt.IsZero() || !j.ages.isPostdated(stored.Number) || !releasedAt.After(j.now) {
 			isExpired = isExpired && releasedAt.Before(j.cutoff)
 			if releasedAt.After(j.postdatedLimit) {
 				j.postdated = append(j.postdated, stored.Number)

@@ -216,3 +216,21 @@ func TestOnlyKnownMemberCannotRaiseTheFloorOfALargerRegistry(t *testing.T) {
 	require.Positive(t, replyCount)
 	require.EqualValues(t, 1, member.Machine.Headers.GetFloorRound())
 }
+
+// Round 1 looks postdated, and gets a storage time that is over a window old once the clock is corrected.
+func TestRoundStoredWithASlowClockIsKeptByItsReleaseTime(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	member := network.Members[0]
+	member.ClockOffset = -1000 * time.Hour
+	for _, number := range []round.Number{1, 2 + windowRounds} {
+		pushHeader(network, signEmptyRound(t, network, number, engine.StartTime))
+	}
+	network.Run(protocoltest.Interval)
+	member.ClockOffset = 0
+	network.Run(5 * protocoltest.Interval)
+	require.True(t, member.Machine.Headers.HasComparedClocks())
+	require.EqualValues(t, 1, getOldestRound(member))
+	network.Run(windowRounds * protocoltest.Interval)
+	require.EqualValues(t, 2, getOldestRound(member))
+}

@@ -1,0 +1,13 @@
+# L31: rounds stored with a slow clock were pruned early
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** The members' clocks were an hour behind for one window of 120 s, and were then corrected. A longer interval reached the publisher late, so round numbers no longer protected the newest rounds. Seven of eight nodes pruned an acknowledged round at an age of 27 s.
+
+**Cause.** To a slow clock, every round looks postdated. Such a round aged only by its storage time, which the same clock had put into the past.
+
+**Fix.** A release time is ignored only while it is in the future. A postdated round without a storage time gets one before it can expire. That also ends a regression of [P43](bug-p43-fast-clock-stops-pruning.md), whose fix drops storage times.
+
+**Cost.** A round that is postdated by less than a window is kept that much longer, and so are the later ones.
+
+**Tests.** `TestRoundStoredWithASlowClockIsKeptByItsReleaseTime` and `TestPostdatedRoundWithoutAStorageTimeGetsOneBeforeItIsPruned` fail without the fix.
