@@ -46,3 +46,5 @@ If the operator confirms a launch while every node with the record is down, the 
 Peers of 81e0f60 send no flag, and a peer from a volume snapshot cannot know that it should. Both count as intact. Otherwise no new member could learn its columns in such a network while one member and the publisher are down.
 
 A further model's review found that both arguments hold.
+
+A model tester found one more case. The member's clock is behind, and a restored peer whose backup is exactly one round newer starts after the others. The member takes that round for a new one. Raising the expected round on that peer's first summary did not help in two runs on real processes.
