@@ -65,3 +65,5 @@ The sweep's networks are too small for a survey, so seeds 950,000 to 950,011 wer
 |---|---|
 | The member downloads the columns itself, as further samples. | It still accepted in the small network's test, with all 128 columns downloaded and 8 stored: the publisher answers those requests as it answers samples. The median with 24 members rose from 1.07 s to 4.36 s. Keeping 64 columns would take eight times the disk, and leave the round on one node. |
 | Without a survey, the witnesses must be half of all ordinary custodians, with no cap of three. | Restarted members must dial much of the network. With 244 members, six hubs, 40% of the others killed and a tenth restarting on 0.3 Mbit/s, the p99 rose from 13 s to 37 s, and the rounds that stayed `pending` for too long from 3 to 7. |
+
+A further model's review found that the argument holds for small networks, and a fix left to try for large ones: a survey drawn from the whole directory, in which unreachable members count against the round instead of being replaced.

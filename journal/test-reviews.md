@@ -482,5 +482,5 @@ Another model, which wrote none of these changes, read them and injected defects
 | Two tests of L27 start without the HTTP launch, and one uses `sample`. | As strict. The old trigger is now refused, which is asserted. |
 | The mock of a launched network delivers a seal in `TestRecordIsConfirmedAlthoughMostMembersNeverStarted`. | Weaker by the documented cost of W79. The assertions are unchanged. |
 | The congested lists, the endless directory, the loss check at 4 Mbit/s, transient read errors, the failover after `queue_full`, and the mutex in the publisher's harness | As strict or stricter. |
-| The new expected failures of L27 (two), P27, P37, P43, S19, S32, S33, W79 and W98 | Each failed for its bug's reason in all of at least five runs. That of P27 would have taken any failure for the bug, even one of its setup, and now requires a disconnection. That of P37 shows only the cause. W98's silent custodian keeps its connection, so `TestListSkipsTheRoundOfAStoppedCustodian` now covers a dead one. |
+| The new expected failures of H64, L27 (two), P27, P37, P43, S19, S32, S33, W79 and W98 | Each failed for its bug's reason in all of at least five runs. That of P27 would have taken any failure for the bug, even one of its setup, and now requires a disconnection. That of P37 shows only the cause. W98's silent custodian keeps its connection, so `TestListSkipsTheRoundOfAStoppedCustodian` now covers a dead one. |
 | H21's script has a retention of 60 minutes, an interval of 100 ms and a paused voter. | Stricter than its last version: it again reaches 2,080 gaps, and requires both acknowledgements. **Their timeouts are 37 s longer,** and the default retention would need 26 minutes, which is the cost of W35. It was only read. |
