@@ -16,6 +16,8 @@ After an unread round, the publisher writes the whole table again. Until the tab
 
 A lost round costs one further copy of the table. A record that 81e0f60 wrote after a loss still confirms such a token until this version writes one, because nothing in it shows the loss.
 
+A model tester showed a second way on real processes with members of 81e0f60. If the round that holds the new copy of the table is lost too, a later record confirms the returning token, because the reader compares the table's start only with the newest lost round.
+
 ## Test
 
-`TestRecordFromAfterALossConfirmsNoReturningToken` fails without the fix. `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` is the expected failure for a record of 81e0f60.
+`TestRecordFromAfterALossConfirmsNoReturningToken` fails without the fix. `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` is the expected failure for a record of 81e0f60, and `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` that for a second loss.

@@ -24,3 +24,15 @@ func TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken(t *testi
 	err := checkReturningToken(1) // 81e0f60 counts the revocations that it knows.
 	knownbug.ExpectFailure(t, "S33", func(t testing.TB) { require.ErrorIs(t, err, ErrRevoked) })
 }
+
+// The author of round 5 has given up rounds 2 and 3, and has written its table again in round 4, which is lost too.
+func TestRecordFromAfterTwoLossesConfirmsNoReturningToken(t *testing.T) {
+	keeper := newMixedNetwork(t).newKeeper(0)
+	scanRound(keeper, 2, Token{Name: "former", Hash: HashSecret("former")})
+	keeper.MarkUnread(3)
+	keeper.MarkUnread(4)
+	keeper.CheckRecord(5, &wire.ReservedRecord{FirstTokenRound: 4})
+	keeper.RevokeUnconfirmed(nil)
+	err := checkSecret(keeper, "former")
+	knownbug.ExpectFailure(t, "S33", func(t testing.TB) { require.ErrorIs(t, err, ErrRevoked) })
+}
