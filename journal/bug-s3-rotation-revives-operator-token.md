@@ -32,6 +32,8 @@ A token file of 81e0f60 still worked if it was put on a new publisher, or restor
 
 The rotation's update now has the old key, encrypted under the new one. A publisher announces its secret's HMAC under each earlier key too, and a secret that was revoked under one of them stays revoked if the entry's publisher has another token or is no longer a publisher. A valid entry of an earlier key admits nobody, because the key's thief may have added it. On real processes, with members of 81e0f60 and two rotations, the restored token got 200 before this change and 401 after it.
 
+A model tester showed that a chosen token still worked again on the replacement of a lost publisher, after a rotation and `token revoke default`, because the lost one had no other token and was still registered. Once this version has revoked `default`, a revoked entry under an earlier key now suffices. Cost: if a sole publisher later returns to 81e0f60 and rotates the key, its chosen token can be replaced at the next upgrade.
+
 The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current publisher key can now derive the revoked ones. Appending the old key to `publisher.key` needs no new field, but 81e0f60 refuses such a file.
 
 A rotation by 81e0f60 leaves the old key only in `publisher.key.old`. The next `network update` now carries it. On real processes, the restored token got 200 before this change and 401 after it, with a plain update and with a rotation. Only the current key's direct predecessor is taken, because a valid token's entry under a skipped key could not be found.
@@ -48,4 +50,4 @@ A further model's review found that both arguments hold, and a fix left to try w
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

@@ -142,8 +142,8 @@ func (t Table) hasValidOperatorToken(publisher identity.NodeID) bool {
 }
 
 // findEarlierRevocation returns a revoked entry of format version 3 that has the secret under an earlier key. A rotation may revoke that
-// of a valid secret too, so the secret must have no valid entry, and hasDroppedSecret must hold for the entry's publisher.
-// A valid entry is not returned, because the key's thief may have added it.
+// of a valid secret too, so the secret must have no valid entry, and hasDroppedSecret must hold for the entry's publisher
+// unless a request has revoked all operators' tokens. A valid entry is not returned, because the key's thief may have added it.
 func (t Table) findEarlierRevocation(hashes operatorHashes, hasDroppedSecret func(identity.NodeID) bool) (found Token, isFound bool) {
 	for earlier := range slices.Chunk(hashes.earlier, len(round.Hash{})) {
 		hash := round.Hash(earlier)
@@ -152,7 +152,8 @@ func (t Table) findEarlierRevocation(hashes operatorHashes, hasDroppedSecret fun
 		}) {
 			return Token{}, false
 		}
-		if keyed, _ := t.findToken(hash); keyed.IsRevoked && hasDroppedSecret(keyed.Publisher) {
+		if keyed, _ := t.findToken(hash); keyed.IsRevoked &&
+			(hasDroppedSecret(keyed.Publisher) || !t.getRevocationTimes()[round.DefaultNamespace].isZero()) {
 			found, isFound = keyed, true
 		}
 	}
