@@ -164,7 +164,7 @@ func (p *pruner) pruneRounds() {
 	}
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
-		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: storageLimit, now: p.syncer.GetCorrectedTime(),
+		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: storageLimit, now: window.Cutoff.Add(p.getWindow()),
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {

@@ -234,3 +234,27 @@ func TestRoundStoredWithASlowClockIsKeptByItsReleaseTime(t *testing.T) {
 	network.Run(windowRounds * protocoltest.Interval)
 	require.EqualValues(t, 2, getOldestRound(member))
 }
+
+func TestClockThatStaysBehindDoesNotStopPruning(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	member := network.Members[0]
+	member.ClockOffset = -1000 * time.Hour
+	network.RunRounds(windowRounds+10, 1)
+	require.Greater(t, getOldestRound(member), round.Number(5))
+}
+
+// Each release time passes before the preceding one is a window old.
+func TestStaggeredReleaseTimesDoNotStopPruning(t *testing.T) {
+	const staggeredCount, window = 8, windowRounds * protocoltest.Interval
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	for number := round.Number(1); number <= staggeredCount; number++ {
+		pushHeader(network, signEmptyRound(t, network, number, engine.StartTime.Add(time.Duration(number)*window*3/4)))
+	}
+	pushHeader(network, signEmptyRound(t, network, staggeredCount+1+windowRounds, engine.StartTime))
+	network.Run(4 * window)
+	knownbug.ExpectFailure(t, "S34", func(t testing.TB) {
+		require.Greater(t, getOldestRound(network.Members[0]), round.Number(staggeredCount))
+	})
+}

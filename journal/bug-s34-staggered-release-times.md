@@ -1,0 +1,9 @@
+# S34: staggered release times delay pruning without limit (open)
+
+**Found by** a model that read the fix of [L31](bug-l31-slow-clocks-prune-early.md), which causes it. In the simulator, eight rounds delayed pruning by seven windows.
+
+**Cause.** A release time counts once it has passed. A hostile publisher can postdate each round so that its time passes just before the preceding round expires.
+
+**Attempt.** A variant with a bounded delay passed L31's scripts, but still pruned early after a clock that was over a window behind. The present rule stays, because a full disk loses no data.
+
+**Test.** `TestStaggeredReleaseTimesDoNotStopPruning` is expected to fail.
