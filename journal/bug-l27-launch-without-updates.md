@@ -56,3 +56,5 @@ A further model's review found that the failed attempt on the first case and the
 
 **Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt` without the second read of the status.
 `TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.
+
+A model tester later showed that a conflicting member that was down or unreachable during the update also supersedes rounds if it returns after the next acknowledgement (5 of 5 runs).

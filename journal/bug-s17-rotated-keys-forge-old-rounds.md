@@ -34,7 +34,7 @@ The cost is a refusal if a committee that the file lacks has retained rounds, an
 
 A model's review showed with mock nodes that a timeout counted as a missing certificate, so `revoke` left out an honest committee whose only holder replied after 6 s. The command now polls every possible holder, and fails if one is up but does not answer (`TestSlowHolderOfACertificateRevokesNoCommittee`). A rotation with `--base-round` makes no such poll, so a thief's node cannot block it.
 
-**What remains.** A thief who also controls over a quarter of the registry's voters can get a committee listed in which they form a quorum; `--base-round` excludes it. Any other committee that a thief controls is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either. The command has no further evidence, so no fix is possible.
+**What remains.** A thief who also controls over a quarter of the registry's voters can get a committee listed in which they form a quorum; `--base-round` excludes it. Any other committee that a thief controls is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either.
 
 A further model's review found a fix left to try: `needsRegistryVoters` could also prove the committees that only the bisection finds, so that a genuine one no longer forces the `keep` that admits a thief's.
 

@@ -26,7 +26,7 @@ The first version asked each node once. `TestListSkipsALostRoundDespiteOneSlowAn
 
 **Cost.** Each poll dials every member, 32 at a time, and a dead one takes 8 s. With 3,000 dead members that computes to 13 minutes for a lost page of headers or a batch of indexes. A member that claims columns falsely can end a list at a lost round; `--from-round` passes it.
 
-**What remains.** A custodian that sends the client nothing for the timeout, and is in no new checkpoint that reaches it, counts as down. The client receives the same messages as if that node were dead. Any rule that waits for it also refuses to skip the rounds of dead custodians, which is the purpose of `--skip-lost`, so no fix is possible. The message says "lost, or its custodians are down".
+**What remains.** A custodian that sends the client nothing for the timeout, and is in no new checkpoint that reaches it, counts as down. The client receives the same messages as if that node were dead. Any rule that waits for it also refuses to skip the rounds of dead custodians, which is the purpose of `--skip-lost`. The message says "lost, or its custodians are down".
 
 A further model's review found that this holds only for a custodian without a connection, so a fix is left to try: with a connected one counted as up, the expected failure passed and a stopped custodian's round was still skipped, but the silent nodes of `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` blocked its skip.
 
