@@ -10,7 +10,7 @@
 
 A first version took the present from the members' clocks and the cutoff from the local one. A model tester showed that a member whose clock stayed behind then stopped pruning (`TestClockThatStaysBehindDoesNotStopPruning`).
 
-**Remainder.** The tester still pruned early with three faults: the late interval, wrong clocks of the members, and a publisher clock that was an hour wrong in the other direction. No correct time is recorded then. The case with fast members needs P43's fix, and neither has a test.
+**Remainder.** The tester still pruned early with three faults: the late interval, wrong clocks of the members, and a publisher clock that was an hour wrong in the other direction. No correct time is recorded then. The case with fast members is caused by P43's fix. `TestPostdatedRoundStoredWithASlowClockIsNotPrunedEarly` shows the other, and is expected to fail.
 
 **Cost.** A round that is postdated by less than a window is kept that much longer, and so are the later ones. A hostile publisher can [repeat that](bug-s34-staggered-release-times.md).
 

@@ -8,7 +8,7 @@
 
 **A regression.** The first version ignored the release time. A model tester showed that it excused six of eight nodes that had pruned early because of their fast clocks.
 
-**Remainder.** With a clock that was ahead by just over a window, the release time passes after the members have pruned. If a wiped member still supplies the header, the audit blames them, as in 4 of 18 calls of a model tester. That case has no test yet.
+**Remainder.** With a clock that was ahead by just over a window, the release time passes after the members have pruned. If a wiped member still supplies the header, the audit blames them, as in 4 of 18 calls of a model tester. `TestAuditBlamesNobodyForPostdatedRoundsWhoseTimeHasPassed` is expected to fail.
 
 **Cost.** The check of a member that alone has pruned such a round takes one interval longer.
 

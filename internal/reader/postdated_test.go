@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 )
 
@@ -38,5 +39,20 @@ func TestAuditBlamesAMajorityForPruningRoundsThatTheirTimeRetains(t *testing.T) 
 		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 8})
 		require.NoError(t, err)
 		require.Equal(t, 2, result.Members.Failed)
+	})
+}
+
+// The release times of the first 50 rounds have passed, but are after those of the later rounds.
+func TestAuditBlamesNobodyForPostdatedRoundsWhoseTimeHasPassed(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		for range 50 {
+			n.hideRound(n.commitEntry(n.GetNewestRound(), time.Now()), 1, 2)
+		}
+		for range retentionRounds {
+			n.commitEntry(n.GetNewestRound(), time.Now().Add(-time.Second))
+		}
+		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 8})
+		require.NoError(t, err)
+		knownbug.ExpectFailure(t, "W103", func(t testing.TB) { require.Zero(t, result.Members.Failed) })
 	})
 }

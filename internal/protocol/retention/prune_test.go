@@ -258,3 +258,17 @@ func TestStaggeredReleaseTimesDoNotStopPruning(t *testing.T) {
 		require.Greater(t, getOldestRound(network.Members[0]), round.Number(staggeredCount))
 	})
 }
+
+func TestPostdatedRoundStoredWithASlowClockIsNotPrunedEarly(t *testing.T) {
+	network := newNetwork(t)
+	network.Run(5 * time.Second)
+	member := network.Members[0]
+	member.ClockOffset = -1000 * time.Hour
+	for _, number := range []round.Number{1, 2 + windowRounds} {
+		pushHeader(network, signEmptyRound(t, network, number, engine.StartTime.Add(1000*time.Hour)))
+	}
+	network.Run(protocoltest.Interval)
+	member.ClockOffset = 0
+	network.Run(5 * protocoltest.Interval)
+	knownbug.ExpectFailure(t, "L31", func(t testing.TB) { require.EqualValues(t, 1, getOldestRound(member)) })
+}
