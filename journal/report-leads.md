@@ -68,3 +68,5 @@ Models found these by reading, or saw them once.
 - Creating 4,000 tokens with 200 concurrent requests timed out on overloaded cores, mostly in the linear search of `Keeper.isUnwritten`.
 - In a network of 204, one member left a requested old round unsampled for 7 minutes, including 60 s after its link limit had ended.
 - A node without peers serves a revoked round by its reference.
+- A chosen token that was revoked may work on a replacement node if the rotation lacked the old `publisher.key`.
+- Before a launch, nodes of a network without rounds report that they backfill one column.
