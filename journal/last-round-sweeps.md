@@ -104,3 +104,7 @@ The last column is what the history shows; no experiment confirmed it as the cau
 So the links could have carried all cases except perhaps 1940012 and 1940369, and none belongs to P3. The order of work was not changed: later rounds delay some of these members and earlier rounds others, and P2's attempts fixed no seed.
 The best lead is 1940125. Recent rounds are served newest first, so the retries for a withheld round may hold back the round before it.
 At 42e65fc, eight still fail: 1940043, 1940125, 1940143, 1940251, 1940290, 1940339, 1940369 and 1940895. The others pass, presumably by chance.
+
+## After the survey of W44
+
+At d36c057, seeds 950,000 to 950,499 had no violation. At 1e342e7, one of seeds 952,000 to 952,249 failed: 952070 accepts no live round, also at f83c197. Its schedule kills 40% of the members for good from the first round on, which probably leaves no quorum. It was not traced further.

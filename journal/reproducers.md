@@ -36,6 +36,8 @@ The runs used 12 jobs or more on 7 cores of a saturated machine, and those of al
 | 133 cases at 5c41e0a | 130 exit 0. S18 exits 1, because that bug was open. W23 and P10 are described below. |
 | 133 cases at 378a9af | 130 exit 0, including S18. W38 exits 1, because that bug is open. On the saturated cores, one script of W23 exits 1 as described below, and the other exits 2, because its setup timed out. |
 | 133 cases at 83d9099 | 132 exit 0, including both of W23. W38 exits 1. |
+| 134 cases at 969dd33 | 133 exit 0. W38 exits 1. |
+| W15 and 133 controls at f83c197 | W15 and 131 controls exit 0. One of W23 exits 1 as described below, and L4's counted a round from before its partition, which it now ignores. |
 | W15 and H21 at f2ed532 | Both exit 0. |
 | 133 controls at 44550c1 | All exit 0. That run preceded the check of P10's logs. |
 | The adapted scripts at 81e0f60 | Each exits 1. W31 ran with its new assertion and another way to lose the round. |
