@@ -48,6 +48,19 @@ func TestRestoredNetworkContinuesAfterTheLaunchCommand(t *testing.T) {
 	n.verifyAcknowledged()
 }
 
+func TestLaunchThatWasSignedButNotSentCanBeRepeated(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.restartNodes(n.Nodes[:8], n.Nodes) // The absent standby makes the publisher wait for a launch.
+	n.saveUpdate(network.Change{LaunchNonce: "interrupted"})
+	publisher := n.Nodes[0]
+	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile)
+	require.EqualValues(t, 2, waitForStatus(t, publisher).ConfigurationVersion, "the launch has signed no update with a new nonce")
+	n.requirePublication(1001)
+}
+
 func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

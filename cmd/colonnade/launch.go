@@ -66,10 +66,10 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 	if !registry.HasMember(status.NodeID) {
 		return fmt.Errorf("%s is missing, or does not list the publisher %s", file.GetSiblingPath(network.RegistryFileName), status.NodeID)
 	}
-	if err := election.CheckConfigurationVersion(status.ConfigurationVersion, file.GetConfigurationVersion()); err != nil {
+	signer := &registrar.Registrar{Network: file, KeyPath: f.keyPath, Progress: command.ErrOrStderr()}
+	if err := election.CheckConfigurationVersion(status.ConfigurationVersion, signer.GetMinLaunchVersion()); err != nil {
 		return err
 	}
-	signer := &registrar.Registrar{Network: file, KeyPath: f.keyPath, Progress: command.ErrOrStderr()}
 	var confirmedDescription, launchNonce string
 	// A publisher that learns a newer checkpoint drops the confirmation, so it may be needed again.
 	for deadline := time.Now().Add(launchTimeout); ; {
@@ -113,12 +113,13 @@ func (f *launchFlags) signUpdate(ctx context.Context, signer *registrar.Registra
 	if err := signer.SignLaunchUpdate(ctx, before.ConfigurationVersion, newestRound); err != nil {
 		return err
 	}
+	version := signer.Network.GetConfigurationVersion()
 	for deadline := time.Now().Add(launchTimeout); time.Now().Before(deadline); time.Sleep(launchPollInterval) {
-		if status, err := f.publisher.GetNode(ctx); err != nil || status.ConfigurationVersion > before.ConfigurationVersion {
+		if status, err := f.publisher.GetNode(ctx); err != nil || status.ConfigurationVersion >= version {
 			return err
 		}
 	}
-	return fmt.Errorf("the publisher has not received configuration %d from the bootstrap nodes after %s", before.ConfigurationVersion+1, launchTimeout)
+	return fmt.Errorf("the publisher has not received configuration %d from the bootstrap nodes after %s", version, launchTimeout)
 }
 
 // waitForPendingLaunch returns nil once a publisher is active and awaits no confirmation.

@@ -11,7 +11,17 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// SignLaunchUpdate signs and sends an update without a change, which follows publisherVersion. A key rotation
+// GetMinLaunchVersion returns the configuration version that a publisher needs before a launch. It may lack
+// the update of an interrupted launch, which changes nothing, and which SignLaunchUpdate sends.
+func (r *Registrar) GetMinLaunchVersion() uint64 {
+	version := r.Network.GetConfigurationVersion()
+	if version > 0 && version == r.Network.LaunchVersion {
+		return version - 1
+	}
+	return version
+}
+
+// SignLaunchUpdate signs and sends an update without a change, for a publisher at publisherVersion. A key rotation
 // that a restore has lost then conflicts with it, and so cannot spread and revoke the rounds after newestRound.
 func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, newestRound round.Number) error {
 	lock, err := r.lockRegistry()
@@ -23,7 +33,7 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 	if err := u.loadState(ctx); err != nil {
 		return err
 	}
-	if version := r.Network.GetConfigurationVersion(); version != publisherVersion {
+	if version := r.Network.GetConfigurationVersion(); publisherVersion < r.GetMinLaunchVersion() || publisherVersion > version {
 		return fmt.Errorf("the publisher has configuration %d, but the bootstrap nodes and %s end at %d; repeat the command once they agree",
 			publisherVersion, network.UpdatesFileName, version)
 	}
@@ -35,6 +45,12 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 	// No confirmation overrides this check, because every launch without a terminal has --yes.
 	if warning, err := u.describeLostUpdates(ctx, source); err != nil || warning != "" {
 		return cmp.Or(err, fmt.Errorf("the launch's update was not signed. %s", warning))
+	}
+	// The earlier update is not reused, because a backup may end with it, and a lost rotation follow it.
+	if publisherVersion < r.Network.GetConfigurationVersion() {
+		if err := u.sendUpdate(ctx); err != nil {
+			return err
+		}
 	}
 	return u.signUpdate(ctx, u.key, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
 }
