@@ -34,9 +34,11 @@ The cost is a refusal if a committee that the file lacks has retained rounds, an
 
 A model's review showed with mock nodes that a timeout counted as a missing certificate, so `revoke` left out an honest committee whose only holder replied after 6 s. The command now polls every possible holder, and fails if one is up but does not answer (`TestSlowHolderOfACertificateRevokesNoCommittee`). A rotation with `--base-round` makes no such poll, so a thief's node cannot block it.
 
-**What remains.** A thief who also controls over a quarter of the registry's voters can get a committee listed in which they form a quorum; `--base-round` excludes it. Any other committee that a thief controls is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either.
+**Committees that only the bisection finds.** A second model noted that these never got the check of their voters. An honest one that the file lacks then forced `keep`, which also listed the thief's. Without `--base-round` they now get that check, so `revoke` lists the honest one alone (`TestUnrecordedCommitteeBeforeALostRoundCountsWithTheRegistrysVoters`, with mock nodes).
 
-A further model's review found a fix left to try: `needsRegistryVoters` could also prove the committees that only the bisection finds, so that a genuine one no longer forces the `keep` that admits a thief's.
+The same check was built for rotations with `--base-round`, and not kept. It listed the committee without a refusal, and so would list that of a thief who controls over a quarter of the voters. No option would then exclude that thief. The second half of that test fails with it.
+
+**What remains.** A thief who also controls over a quarter of the registry's voters can get a committee listed in which they form a quorum; `--base-round` excludes it. Any other committee that a thief controls is listed only if the operator vouches for it: with `keep`, with a `--base-round` that descends from its rounds, or by adopting the thief's registry. The thief's committee and a genuine one that the file lacks have the same signature, and the thief can produce every other message of either. Apart from their voters, the command has no evidence to tell them apart.
 
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.

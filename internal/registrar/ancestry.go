@@ -49,7 +49,8 @@ type committeeHeaders map[round.Hash][]*round.Header
 const maxCommitteeHeaders = 8
 
 func (c committeeHeaders) addHeader(header *round.Header) {
-	if hash := header.Term.Committee; len(c[hash]) < maxCommitteeHeaders {
+	isSame := func(other *round.Header) bool { return other.ID == header.ID }
+	if hash := header.Term.Committee; len(c[hash]) < maxCommitteeHeaders && !slices.ContainsFunc(c[hash], isSame) {
 		c[hash] = append(c[hash], header)
 	}
 }

@@ -31,7 +31,8 @@ const (
 // a round before the update arrives, to whether they are proven to be genuine. If chosenBase is not zero, the
 // rounds after it and the acting committee may be a thief's, and are left out. A thief can also
 // sign a variant of any old round, so a header needs ancestry wherever the chain can be read.
-// Without chosenBase, the chain itself may be a thief's, so its committees must pass isTrusted or needsRegistryVoters.
+// Without chosenBase, the chain itself may be a thief's, so each committee must pass isTrusted or needsRegistryVoters.
+// With it, needsRegistryVoters proves nothing, so that a base also excludes a thief who controls voters.
 func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID, isTrusted func(round.Hash) bool) (map[round.Hash]bool, error) {
 	isGenuine := map[round.Hash]bool{}
 	var base, descendant *round.Header
@@ -51,28 +52,21 @@ func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID, is
 			isGenuine[committee.Hash] = true
 		}
 	}
+	headers := committeeHeaders{}
 	unproven := [][2]round.Number{{1, s.getNewestRound()}}
 	if descendant != nil {
 		unproven = nil
-		ancestors := committeeHeaders{}
-		if unread := s.addAncestorCommittees(ctx, descendant, ancestors); unread > 0 {
+		if unread := s.addAncestorCommittees(ctx, descendant, headers); unread > 0 {
 			unproven = [][2]round.Number{{1, unread + 1}} // The bisection converges on an end that is readable.
 		}
 		if base == nil {
 			unproven = append(unproven, [2]round.Number{descendant.Number, s.getNewestRound()})
 		}
-		for hash, headers := range ancestors {
-			if isGenuine[hash] = isGenuine[hash] || base != nil || isTrusted(hash); isGenuine[hash] {
-				continue
-			}
-			committee, err := s.readCommittee(ctx, headers)
-			if err != nil {
-				return nil, fmt.Errorf("read the committee %s: %w; repeat the command, remove nodes that stay slow, or name the last genuine round with --base-round", hash, err)
-			}
-			isGenuine[hash] = s.needsRegistryVoters(committee)
+		for hash := range headers {
+			isGenuine[hash] = isGenuine[hash] || base != nil
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, searchTimeout)
+	searchContext, cancel := context.WithTimeout(ctx, searchTimeout)
 	defer cancel()
 	ids := slices.Collect(maps.Keys(s.newestHeaders))
 	errs := make([]error, min(len(ids), searchedMemberCount))
@@ -80,13 +74,23 @@ func (s *memberScan) findCommittees(ctx context.Context, chosenBase round.ID, is
 	for index := range errs {
 		searches.Go(func() {
 			for _, rounds := range unproven {
-				errs[index] = errors.Join(errs[index], s.searchCommittees(ctx, ids[index], rounds[0], rounds[1], base, isGenuine))
+				errs[index] = errors.Join(errs[index], s.searchCommittees(searchContext, ids[index], rounds[0], rounds[1], base, headers))
 			}
 		})
 	}
 	searches.Wait()
 	if len(errs) > 0 && !slices.Contains(errs, nil) {
 		return nil, fmt.Errorf("read the committees of the retained rounds: %w", errors.Join(errs...))
+	}
+	for hash := range headers {
+		if isGenuine[hash] = isGenuine[hash] || isTrusted(hash); isGenuine[hash] || base != nil {
+			continue
+		}
+		committee, err := s.readCommittee(ctx, headers[hash])
+		if err != nil {
+			return nil, fmt.Errorf("read the committee %s: %w; repeat the command, remove nodes that stay slow, or name the last genuine round with --base-round", hash, err)
+		}
+		isGenuine[hash] = s.needsRegistryVoters(committee)
 	}
 	return isGenuine, nil
 }
@@ -111,11 +115,11 @@ func (s *memberScan) needsRegistryVoters(committee *membership.Committee) bool {
 	return neededCount > 1 && 4*neededCount > len(voters)
 }
 
-// searchCommittees adds the committees of a member's headers of rounds first to last to isGenuine, as unproven. Within a
+// searchCommittees adds a member's headers of each committee of rounds first to last to found. Within a
 // configuration no committee acts again after its successor, so a bisection finds all.
 // Unless base is nil, headers with a later term are ignored.
 func (s *memberScan) searchCommittees(
-	ctx context.Context, member identity.NodeID, first, last round.Number, base *round.Header, isGenuine map[round.Hash]bool,
+	ctx context.Context, member identity.NodeID, first, last round.Number, base *round.Header, found committeeHeaders,
 ) (err error) {
 	// readTerm returns the configuration and the committee of the newest of count rounds, or nil if the member lacks them.
 	readTerm := func(number round.Number, count int) *round.Term {
@@ -127,9 +131,7 @@ func (s *memberScan) searchCommittees(
 		defer s.mutex.Unlock()
 		headers := slices.DeleteFunc(reply.Headers, func(header *round.Header) bool { return base != nil && header.Term.Compare(base.Term) > 0 })
 		for _, header := range headers {
-			if !isGenuine[header.Term.Committee] {
-				isGenuine[header.Term.Committee] = false
-			}
+			found.addHeader(header)
 		}
 		if newest := round.SelectNewest(headers); newest != nil {
 			return &round.Term{Configuration: newest.Term.Configuration, Committee: newest.Term.Committee}

@@ -253,6 +253,27 @@ func TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee(t *testing.T) {
 	knownbug.ExpectFailure(t, "S17", func(t testing.TB) { require.NotContains(t, committees, stolen) })
 }
 
+// Round 2 is lost, so only the bisection finds the two committees of round 1. committees.txt has neither.
+func TestUnrecordedCommitteeBeforeALostRoundCountsWithTheRegistrysVoters(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{round.ColumnCount}, 3)...)
+	stolen, term := round.Hash{1}, round.Term{Counter: 2, Committee: scanWithNewerRegistry(t, n).registry.GetCommittee().Hash}
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: stolen})
+	first := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	n.StoreCertificate(first)
+	lost := n.ReleaseInTerm(first.ID, term)
+	hideRound(n, lost)
+	newest := n.ReleaseInTerm(lost.ID, term)
+	committees, err := newTestUpdater(t, round.ID{}, RevokeCommittees).selectGenuineCommittees(t.Context(), scanWithNewerRegistry(t, n))
+	require.NoError(t, err)
+	require.ElementsMatch(t, []round.Hash{first.Term.Committee, term.Committee}, committees)
+
+	// A thief who controls these voters can produce the same certificate, and a base must exclude that thief.
+	_, err = newTestUpdater(t, newest.ID, "").selectGenuineCommittees(t.Context(), scanWithNewerRegistry(t, n))
+	require.ErrorContains(t, err, first.Term.Committee.String())
+}
+
 func TestRegistryEditRecordsItsCommittee(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount)
 	file := *n.File
