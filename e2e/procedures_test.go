@@ -272,3 +272,21 @@ func TestMoveOfABootstrapNodeWithOnlyItsKey(t *testing.T) {
 	require.Len(t, file.Bootstrap, 1)
 	n.verifyAcknowledged()
 }
+
+func TestReaddedFullCustodyNodeGetsASeat(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.waitForAllRecords(n.Nodes)
+	editRegistry := func(arguments ...string) string {
+		return requireSuccess(t, append([]string{"registry"}, append(arguments, "--yes", "--network", n.operatorFile)...)...)
+	}
+	editRegistry("committee", "--reseat")
+	n.requirePublication(1000)
+	editRegistry("remove", waitForStatus(t, n.Nodes[1]).NodeID.String())
+	n.requirePublication(1001)
+	lastFullNode := waitForStatus(t, n.Nodes[2]).NodeID.String()
+	require.Contains(t, editRegistry("remove", lastFullNode), "acknowledgements stop")
+	require.NotContains(t, editRegistry("add", lastFullNode), "--reseat")
+	n.requirePublication(1002)
+}

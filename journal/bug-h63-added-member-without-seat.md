@@ -1,4 +1,4 @@
-# H63: `registry add` did not say that acknowledgements stay stopped
+# H63: acknowledgements stayed stopped after `registry add`
 
 **Found by** a model tester, on real processes.
 
@@ -6,8 +6,15 @@
 
 **Cause.** A listed committee seats only members that are up, and a node outside the registry has no record. The check of the voters' columns reported only a fall below 64.
 
-**Fix.** A change now warns while a listed committee has fewer than 64 columns, and names the reseat. The seating is unchanged, because a seat for a member that may never start weakens the quorum.
+**First change.** A change now warns while a listed committee has fewer than 64 columns, and names the reseat. The seating is unchanged, because a seat for a member that may never start weakens the quorum.
 
 Another tester saw the warning that a new committee "cannot take over" for added nodes that were already running. The command cannot see those, so the warning now says that they join by themselves.
 
-**Test.** `TestMemberThatGetsNoSeatInACommitteeWithTooFewColumnsCausesAWarning` failed without the fix.
+**Fix.** If a listed committee has too few columns after a change that adds members, the command waits up to 30 s for their records, and then reseats the committee. It still seats only members that are up, and confirms no hazard of that reseat.
+On real processes, with the node added again after 0, 5, 20 and 90 s, the command took under 3 s and acknowledgements resumed.
+
+**Cost.** Such a change signs two registry versions, and takes 30 s if an added member is not running.
+
+**What remains.** A member that starts after the command still needs `registry committee --reseat`, which the warning names. Only the registry key can sign a seat, and no node has that key.
+
+**Tests.** `TestReaddedFullCustodyNodeGetsASeat` fails without the reseat. `TestMemberThatGetsNoSeatInACommitteeWithTooFewColumnsCausesAWarning` failed without the warning.

@@ -13,6 +13,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
+const reseatRemedy = "A new member that is not running gets no seat, so run 'colonnade registry committee --reseat' once it is up."
+
 var errNoCommittee = errors.New("the registry has no committee; seat one with 'colonnade registry committee --reseat'")
 
 // Voter is a member of the committee that is not known to be a publisher.
@@ -79,6 +81,11 @@ func (a assessment) getQuorumStatus(committee *membership.Committee) membership.
 	return committee.GetQuorumStatus(a.getKnownRecords(), func(*membership.Record) bool { return true })
 }
 
+// needsMoreSeats reports whether committee is a list whose voters are known to keep too few columns for a certificate.
+func (a assessment) needsMoreSeats(committee *membership.Committee) bool {
+	return a.directory != nil && committee.IsList() && a.getQuorumStatus(committee).ColumnCount < round.DataColumnCount
+}
+
 // checkQuorum sets the figures of the committee and adds its hazards.
 func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership.Committee]) {
 	before, after := a.getQuorumStatus(committee.Before), a.getQuorumStatus(committee.After)
@@ -99,9 +106,9 @@ func (a assessment) checkQuorum(impact *Impact, committee Comparison[*membership
 		impact.addHazard("Only %d members answered and get a seat. Check this machine's connection.", after.VoterCount)
 	case before.ColumnCount >= round.DataColumnCount && after.ColumnCount < round.DataColumnCount:
 		impact.addHazard("The voters keep only %d columns and a certificate needs %d, so acknowledgements stop.", after.ColumnCount, round.DataColumnCount)
-	case a.directory != nil && committee.After.IsList() && after.ColumnCount < round.DataColumnCount:
-		impact.Warnings = append(impact.Warnings, fmt.Sprintf("The voters keep only %d columns and a certificate needs %d. A new member gets no seat, "+
-			"so run 'colonnade registry committee --reseat' once it is up.", after.ColumnCount, round.DataColumnCount))
+	case a.needsMoreSeats(committee.After):
+		impact.Warnings = append(impact.Warnings, fmt.Sprintf("The voters keep only %d columns and a certificate needs %d. %s",
+			after.ColumnCount, round.DataColumnCount, reseatRemedy))
 	case a.directory != nil && after.ElectionMargin < 0:
 		impact.Warnings = append(impact.Warnings, "Too few voters have joined for a quorum, so the new committee takes over only once more have. "+
 			"A new member that is running joins by itself. Start the others, or run 'colonnade registry committee --reseat'.")

@@ -88,6 +88,10 @@ func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error)
 		return Change{}, err
 	}
 	defer lock.Close()
+	return r.editRegistryLocked(ctx, edit)
+}
+
+func (r *Registrar) editRegistryLocked(ctx context.Context, edit Edit) (Change, error) {
 	local, err := r.loadNewest(ctx)
 	if err = cmp.Or(r.checkInterruptedUpdate(), err); err != nil {
 		return Change{}, err
@@ -139,6 +143,9 @@ func (r *Registrar) EditRegistry(ctx context.Context, edit Edit) (Change, error)
 		return Change{}, err
 	}
 	change.IsApplied, change.IsSent = true, r.isOnline()
+	if change.AddedCount > 0 && assessed.needsMoreSeats(registry.GetCommittee()) {
+		change = r.seatJoinedMembers(ctx, change, assessed.after.listAbsentFrom(assessed.before))
+	}
 	return change, nil
 }
 
