@@ -26,8 +26,11 @@ The first version asked each node once. `TestListSkipsALostRoundDespiteOneSlowAn
 
 **Cost.** Each poll dials every member, 32 at a time, and a dead one takes 8 s. With 3,000 dead members that computes to 13 minutes for a lost page of headers or a batch of indexes. A member that claims columns falsely can end a list at a lost round; `--from-round` passes it.
 
-**What remains.** A custodian that sends the client nothing for the timeout, and is in no new checkpoint that reaches it, counts as down. The client receives the same messages as if that node were dead. Any rule that waits for it also refuses to skip the rounds of dead custodians, which is the purpose of `--skip-lost`. The message says "lost, or its custodians are down".
+**What remains.** A custodian that sends the client nothing for the timeout, and is in no new checkpoint that reaches it, counts as down. Without a connection, it looks like a dead node. Any rule that waits for it then also refuses to skip the rounds of dead custodians, which is the purpose of `--skip-lost`. The message says "lost, or its custodians are down".
 
-A further model's review found that this holds only for a custodian without a connection, so a fix is left to try: with a connected one counted as up, the expected failure passed and a stopped custodian's round was still skipped, but the silent nodes of `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` blocked its skip.
+A further model's review noted that a silent custodian can complete handshakes, unlike a dead one. A build that counted every connected member as up was tried, and not kept:
+
+- The expected failure passed, but `TestListSkipsALostRoundDespiteOneSlowAndTwoSilentNodes` failed. The silent nodes of both tests send the same messages, so a hung member that advertises 64 columns would block every skip.
+- It did not fix the bug on real processes. With the custodians' paths at 4 or 16 kbit/s, or at 70 or 85% packet loss, 2 of 8 lists still named intact rounds as lost and exited with 0, against 3 of 8 without it. One list of each build was killed after 200 s. Such paths probably lose the connection too; that was not traced.
 
 **Tests.** Those in `poll_test.go` fail without the poll. `TestListNamesNoLossWhileACustodianIsSilent` shows the remainder. The first two tests above now also require the list's error.

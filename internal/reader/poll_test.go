@@ -92,7 +92,7 @@ func TestListSkipsTheRoundOfAStoppedCustodian(t *testing.T) {
 	require.Contains(t, lost, round.Number(2))
 }
 
-// The custodian keeps its connection, but sends no message.
+// The custodian completes handshakes, unlike a dead node. So does a hung node without the round, which must not block a skip.
 func TestListNamesNoLossWhileACustodianIsSilent(t *testing.T) {
 	_, lost, _ := listWithOneCustodian(t, func(_ *virtualNetwork, custodian *readertest.Node) { custodian.SetFault(readertest.FaultSilent) })
 	knownbug.ExpectFailure(t, "W98", func(t testing.TB) { require.Empty(t, lost) })
