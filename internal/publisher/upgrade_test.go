@@ -8,8 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -144,6 +146,41 @@ func TestCustomersTokensWaitForTheFormerLeader(t *testing.T) {
 			h.injectEvent(core.MessageReceived{Peer: formerID, Message: &wire.UnwrittenRecords{HasWrittenRevocations: true, AppliedTerm: term}})
 			require.NoError(t, h.checkToken("other"))
 			require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
+		})
+	}
+}
+
+func TestRevocationThatTheFormerLeaderHasSentSurvivesItsRemoval(t *testing.T) {
+	for _, isActive := range []bool{false, true} {
+		runOnHost(t, func(t *testing.T, former *host) {
+			rollup := tokens.Token{Name: "rollup", Hash: tokens.HashSecret("rollup")}
+			h := former.prepareUpgradedStandby(rollup)
+			own, member := signRecord(t, 1, testKey), signRecord(t, 3, nil)
+			h.stop()
+			h.config.NodeID = own.NodeID
+			h.initial.Directory = membership.NewDirectory([]*membership.Record{own, signRecord(t, 2, testKey), member})
+			require.NoError(t, h.openPublisher())
+			if isActive {
+				h.startTerm()
+			}
+			time.Sleep(2 * interval)
+			rollup.IsRevoked = true
+			list := &wire.TokenList{Entries: tokens.Table{rollup, {Name: "new", Hash: tokens.HashSecret("new")}}.EncodeEntries()}
+			for _, sender := range []identity.NodeID{member.NodeID, former.config.NodeID} {
+				require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
+				h.injectEvent(core.PeerConnected{Peer: sender})
+				h.injectEvent(core.MessageReceived{Peer: sender, Message: list})
+				time.Sleep(2 * interval)
+			}
+			h.startWithStandby("")
+			require.ErrorIs(t, h.checkToken("new"), publishing.ErrNotReady, "the former leader is still awaited")
+
+			h.stop()
+			h = h.newSuccessor()
+			h.startWithRecords(own, signRecord(t, 2, nil))
+			time.Sleep(time.Second)
+			require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
+			require.ErrorIs(t, h.checkToken("new"), tokens.ErrUnknown)
 		})
 	}
 }

@@ -15,13 +15,15 @@ const MaxUnwrittenCount = 128
 // MaxEarlierHashCount bounds the earlier hashes of an OperatorToken.
 const MaxEarlierHashCount = 256
 
-// Types 96 to 98 are retired.
+// Types 97 and 98 are retired, and only 0c6ec55 sends type 96.
 func init() {
+	register[TokenList](96)
 	register[OperatorToken](99)
 	register[SamplingReport](100)
 	register[UnwrittenRecords](101)
 }
 
+func (*TokenList) isControl()        {}
 func (*OperatorToken) isControl()    {}
 func (*SamplingReport) isControl()   {}
 func (*UnwrittenRecords) isControl() {}

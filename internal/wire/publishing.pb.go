@@ -402,7 +402,7 @@ func (x *RetryKey) GetHash() []byte {
 	return nil
 }
 
-// TokenList is a publisher's stored copy of the token table.
+// TokenList is a publisher's stored copy of the token table. A publisher of 0c6ec55 also sends it to the others.
 type TokenList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*TokenEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`

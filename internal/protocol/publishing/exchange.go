@@ -52,6 +52,18 @@ func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.Unwrit
 	}
 }
 
+// handleTokenList sends no reply, so a publisher of 0c6ec55 repeats its table every second.
+// The wait for the former leader continues, because it may revoke another token after any list.
+func (p *Publisher) handleTokenList(sender identity.NodeID, message *wire.TokenList) {
+	if record := p.context.Directory.GetRecord(sender); record == nil || !record.IsPublisher {
+		return
+	}
+	p.tokens.MergeRevocations(tokens.DecodeEntries(message.Entries))
+	if p.isReady() {
+		p.queue.dropRevoked(p.tokens)
+	}
+}
+
 // checkFormerLeader returns ErrNotReady while a customer's token may have a change that only another publisher's disk has.
 func (p *Publisher) checkFormerLeader() error {
 	if awaited, isAwaited := p.tokens.GetAwaitedPublisher(); isAwaited {

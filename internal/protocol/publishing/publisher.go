@@ -139,6 +139,8 @@ func (p *Publisher) handleMessage(event core.MessageReceived) {
 		p.queue.seals.handleSeals(event.Peer, message)
 	case *wire.UnwrittenRecords:
 		p.handleUnwritten(event.Peer, message)
+	case *wire.TokenList:
+		p.handleTokenList(event.Peer, message)
 	}
 }
 

@@ -320,6 +320,10 @@ func (k *Keeper) StoreTable(committed *checkpoint.Checkpoint) {
 	if committed.IsAfter(k.stored.Term, k.stored.Round.Number) {
 		k.stored.Term, k.stored.Round = committed.Term, committed.Round
 	}
+	k.writeTable()
+}
+
+func (k *Keeper) writeTable() {
 	list := &wire.TokenList{
 		Entries: k.table.EncodeEntries(), Round: k.stored.CompleteRound, CheckpointTerm: k.stored.Term.Encode(),
 		CheckpointRound: k.stored.Round.Number, CheckpointHeaderHash: slices.Clone(k.stored.Round.Hash[:]),

@@ -20,6 +20,16 @@ func (k *Keeper) AwaitFormerLeader(id identity.NodeID) {
 	}
 }
 
+// MergeRevocations merges and stores the revocations in received, the table of a publisher of 0c6ec55.
+// Its valid tokens are ignored, because it does not read the chain, which may have revoked their names.
+func (k *Keeper) MergeRevocations(received Table) {
+	added := received.selectTokens(func(token Token) bool { return token.IsRevoked && !token.IsOperator() && !k.revoked[token.GetID()] })
+	if len(added) > 0 {
+		k.MergeUnwritten(added)
+		k.writeTable()
+	}
+}
+
 // ApplyAwaitedPublisher adopts the wait of record, which may be nil. number is the newest round whose index was read.
 func (k *Keeper) ApplyAwaitedPublisher(number round.Number, record *wire.ReservedRecord) {
 	k.writtenAwaitedPublisher = identity.NodeID{}
