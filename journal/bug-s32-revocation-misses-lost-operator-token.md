@@ -18,18 +18,20 @@ A model tester then showed two gaps. A marked publisher that took over admitted 
 
 That change caused a bug, which a model tester showed on real processes. A standby of 81e0f60 that shares its secret has no entry, so its marker stayed in effect and revoked its next secret. The leader now records the announcement of the shared secret with a further marker.
 
+A publisher's replacement of an older, readable secret can be in the lost round too. So a revocation marks every other publisher if a lost round is awaited and no snapshot has restored the table. Such a marker's hash includes the count of its publisher's entries, so the next entry ends its effect, and a later revocation can write another. On real processes with members of 81e0f60, the lost replacement got 200 before this change and 401 after it, and a further one got 200.
+
 ## Cost
 
-A new secret that such a publisher was given while it was down is revoked too. A standby of 81e0f60 generates no other, so the operator must replace its token file.
+A new secret that such a publisher was given while it was down is revoked too. A standby of 81e0f60 generates no other, so the operator must replace its token file. Nor does a standby generate one while it waits for the lost round.
 
 ## What remains
 
-The secret is still recorded as a new one if its publisher has an older, readable entry, or if its file is put on a new node. It is revoked once the active publisher gets the lost entry, unless it is a chosen secret and the publisher key was rotated in between.
+The secret is still recorded as a new one if its file is put on a new node. The same holds if its publisher has an older, readable entry, and the revocation comes after the lost round's retry window of an hour. It is revoked once the active publisher gets the lost entry, unless it is a chosen secret and the publisher key was rotated in between.
 
-No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement in the first two tests below, as it would after every `token revoke default`, and was dropped.
+No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement after every `token revoke default`, so it is limited to the time in which a lost round is awaited.
 
 A further model's review found that no exact fix is possible, but that a safe one is left to try: a revocation could mark every publisher only while a round is unread.
 
 ## Test
 
-`TestRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.
+`TestLateRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.

@@ -164,27 +164,55 @@ func TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound(t *testing.T) {
 	require.ErrorIs(t, errs[false], tokens.ErrRevoked)
 }
 
-// The leader has the same inputs whether the standby replaced its token before or after the revocation.
+// loseReplacement has the standby replace its secret by "leaked" in rounds that are then lost. It returns a successor that has given them up.
+func (h *host) loseReplacement() *host {
+	h.startWithStandby("first")
+	readableCount := len(h.network.listHeaders())
+	h.startWithStandby("leaked")
+	for _, header := range h.network.listHeaders()[readableCount:] {
+		h.network.unreadable.Store(header.Number, true)
+	}
+	h.stop()
+	h = h.newSuccessor()
+	h.startWithStandby("")
+	time.Sleep(publishing.LossTimeout + 2*interval)
+	return h
+}
+
+// checkStandbySecret is checkToken after the connected standby has announced secret.
+func (h *host) checkStandbySecret(secret string) error {
+	h.announceToken(signRecord(h.network.t, 2, testKey).NodeID, secret)
+	time.Sleep(3 * interval)
+	return h.checkToken(secret)
+}
+
 func TestRevocationOfDefaultCoversALostReplacement(t *testing.T) {
+	for _, secret := range []string{"leaked", "first"} {
+		for _, revocationCount := range []int{1, 2} {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h = h.loseReplacement()
+				for range revocationCount {
+					require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+				}
+				h.startWithStandby(secret)
+				time.Sleep(publishing.LossTimeout + 2*interval)
+				require.ErrorIs(t, h.checkStandbySecret(secret), tokens.ErrRevoked)
+				require.NoError(t, h.checkStandbySecret("new"))
+			})
+		}
+	}
+}
+
+// The leader has the same inputs whether the standby replaced its token before or after the revocation.
+func TestLateRevocationOfDefaultCoversALostReplacement(t *testing.T) {
 	errs := map[string]error{}
 	for _, secret := range []string{"leaked", "new"} {
 		runOnHost(t, func(t *testing.T, h *host) {
-			h.startWithStandby("first")
-			readableCount := len(h.network.listHeaders())
-			h.startWithStandby("leaked")
-			for _, header := range h.network.listHeaders()[readableCount:] {
-				h.network.unreadable.Store(header.Number, true)
-			}
-			h.stop()
-			h = h.newSuccessor()
-			h.startWithStandby("")
-			time.Sleep(publishing.LossTimeout + 2*interval)
+			h = h.loseReplacement()
+			time.Sleep(publishing.RetryWindow)
 			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
-			standby := signRecord(t, 2, testKey).NodeID
-			h.injectEvent(core.PeerConnected{Peer: standby})
-			h.announceToken(standby, secret)
-			time.Sleep(3 * interval)
-			errs[secret] = h.checkToken(secret)
+			h.injectEvent(core.PeerConnected{Peer: signRecord(t, 2, testKey).NodeID})
+			errs[secret] = h.checkStandbySecret(secret)
 		})
 	}
 	require.NoError(t, errs["new"])

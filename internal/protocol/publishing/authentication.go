@@ -92,6 +92,7 @@ func (p *Publisher) changeToken(event TokenChangeRequested) {
 		event.OnFinished(err)
 		return
 	}
-	p.tokens.RequestChange(event.Change, p.producer.tip.Number+1, GetTimeout(p.context.Config.Interval), event.OnFinished)
+	mayLackTokens := p.follower.checkLostRounds() != nil && !p.follower.hasRestoredTokens
+	p.tokens.RequestChange(event.Change, p.producer.tip.Number+1, mayLackTokens, GetTimeout(p.context.Config.Interval), event.OnFinished)
 	p.producer.advance()
 }

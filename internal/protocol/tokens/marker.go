@@ -3,6 +3,7 @@ package tokens
 import (
 	"crypto/sha256"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -17,7 +18,9 @@ const (
 	sharingMarker markerKind = ""
 	// revocationMarker is for a publisher that had no entry when all operators' tokens were revoked.
 	revocationMarker markerKind = "revocation"
-	// announcementMarker ends the effect of a revocationMarker, if the announced secret's only entry names another publisher.
+	// lossMarker is for a publisher whose newest entry may have been in a lost round when all operators' tokens were revoked.
+	lossMarker markerKind = "loss"
+	// announcementMarker ends the effect of a revocationMarker or a lossMarker, if the announced secret needs no new entry.
 	announcementMarker markerKind = "announcement"
 )
 
@@ -26,29 +29,44 @@ func newMarker(publisher identity.NodeID, kind markerKind) Token {
 	return Token{Name: round.DefaultNamespace, Hash: sha256.Sum256(append(publisher[:], kind...)), IsRevoked: true, Publisher: publisher}
 }
 
-// listRevocationMarkers returns a marker for each other publisher of which known has no secret, as after the loss of its round.
-func (k *Keeper) listRevocationMarkers(known Table) (markers Table) {
+// newNumberedMarker returns the marker whose number exceeds the count of publisher's entries by offset.
+// With offset 1 it is a new one, which offset 0 then finds until publisher gets a further entry.
+func (t Table) newNumberedMarker(publisher identity.NodeID, kind markerKind, offset int) Token {
+	entryCount := len(t.selectTokens(func(token Token) bool { return token.Publisher == publisher }))
+	return newMarker(publisher, kind+markerKind(strconv.Itoa(entryCount+offset)))
+}
+
+// listRevocationMarkers returns a marker for each other publisher of which known has no secret, or for all if mayLackTokens is set.
+func (k *Keeper) listRevocationMarkers(known Table, mayLackTokens bool) (markers Table) {
 	for _, record := range k.context.Directory.ListRecords() {
 		id := record.NodeID
-		if record.IsCountersigned() && id != k.context.Config.NodeID && !known.hasSecretOf(id) {
-			marker := newMarker(id, revocationMarker)
-			marker.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
-			markers = append(markers, marker)
+		marker := newMarker(id, revocationMarker)
+		switch {
+		case !record.IsCountersigned() || id == k.context.Config.NodeID:
+			continue
+		case !known.hasSecretOf(id):
+		case mayLackTokens:
+			marker = known.newNumberedMarker(id, lossMarker, 1)
+		default:
+			continue
 		}
+		marker.CreatedAt = time.Unix(k.context.Wall.Unix(), 0)
+		markers = append(markers, marker)
 	}
 	return markers
 }
 
-// isRevokedByMarker reports whether hashes is the first secret that publisher announces after its revocationMarker.
+// isRevokedByMarker reports whether hashes is the first secret that publisher announces after its revocationMarker or lossMarker.
 func (t Table) isRevokedByMarker(publisher identity.NodeID, hashes operatorHashes) bool {
 	_, isFound := t.findOperatorToken(hashes)
 	return !isFound && t.hasPendingMarker(publisher)
 }
 
-// hasPendingMarker reports whether publisher has a revocationMarker, and no announcement of it is recorded.
+// hasPendingMarker reports whether publisher has a revocationMarker or a lossMarker, and no later announcement of it is recorded.
 func (t Table) hasPendingMarker(publisher identity.NodeID) bool {
 	_, hasMarker := t.findToken(newMarker(publisher, revocationMarker).Hash)
-	return hasMarker && !t.hasSecretOf(publisher)
+	_, hasLossMarker := t.findToken(t.newNumberedMarker(publisher, lossMarker, 0).Hash)
+	return hasLossMarker || hasMarker && !t.hasSecretOf(publisher)
 }
 
 // hasSecretOf reports whether publisher has the entry of a secret, or an announcementMarker in its place.

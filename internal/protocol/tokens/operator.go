@@ -87,14 +87,14 @@ func (k *Keeper) listOperatorChanges() Table {
 		if !isKnown {
 			continue
 		}
+		if recorded.hasPendingMarker(record.NodeID) && !recorded.isRevokedByMarker(record.NodeID, hashes) {
+			addToken(recorded.newNumberedMarker(record.NodeID, announcementMarker, 1))
+		}
 		own := recorded.selectTokens(func(token Token) bool { return token.Publisher == record.NodeID })
 		keyed := Token{Name: round.DefaultNamespace, Hash: hashes.keyed, Publisher: record.NodeID}
 		if hashes.isOfFormatVersion3() {
 			changes = append(changes, recorded.listReplaced(own, hashes.keyed)...)
 			keyed.IsRevoked = recorded.isRevokedByMarker(record.NodeID, hashes)
-			if !keyed.IsRevoked && recorded.hasPendingMarker(record.NodeID) {
-				addToken(newMarker(record.NodeID, announcementMarker))
-			}
 			// After a key rotation, the HMAC of a revoked secret is unknown too.
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
 				addToken(keyed)

@@ -49,7 +49,8 @@ type request struct {
 
 // RequestChange calls onFinished once: when the committed chain has decided change, or with an error after
 // timeout at the latest. The chain must have been read to its end. nextRound is the first unsigned round.
-func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout time.Duration, onFinished func(error)) {
+// mayLackTokens is set while a lost round may hold tokens that the table lacks.
+func (k *Keeper) RequestChange(change Change, nextRound round.Number, mayLackTokens bool, timeout time.Duration, onFinished func(error)) {
 	if k.IsRevoked(change.RequesterID) {
 		onFinished(ErrRevoked)
 		return
@@ -57,7 +58,7 @@ func (k *Keeper) RequestChange(change Change, nextRound round.Number, timeout ti
 	added := &request{firstRound: nextRound, onFinished: onFinished}
 	known := k.table.mergeTable(append(k.listUndecided(), k.listOperatorChanges()...))
 	if change.Name == round.DefaultNamespace {
-		known = known.mergeTable(k.listRevocationMarkers(known))
+		known = known.mergeTable(k.listRevocationMarkers(known, mayLackTokens))
 	}
 	added.tokens, added.refusal = known.listChangedTokens(change, NewChainTime(k.term, nextRound), k.context.Wall)
 	added.timer = k.context.After(timeout, func() {
