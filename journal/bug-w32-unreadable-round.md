@@ -44,7 +44,17 @@ Snapshots in empty rounds were dropped at first for their cost, and added for [W
 Two larger designs were built as prototypes, run once in simulation, and dropped.
 
 - **Voters keep the table apart from the snapshot**, which has only its hash. Each round with rows sends it to voters that lack it. With 24 members and a table of 418 KB, 3 voters had it five idle minutes after a token's creation, and the token was lost with their copies. After 8 further rounds with rows, 21 had it and the token survived. So the case stays open right after every change, unless each confirmation waits for about 50 MB at 255 voters. That gain did not justify a second stored state and two new message fields.
-- **A snapshot carries the records' cells with their proofs**, which no thief can forge. It needs those of every round that holds a part of the table. The token survived without a check of the signature. But with 1, 10 and 50 tokens from separate rounds, a snapshot had 4, 23 and 107 KB, and reached 60, 11 and 3 of 101 voters. The signed table has at most 2.6 KB, and reached at least 99. The design thus exchanges the case of a rotation for that of a few voters, at ordinary table sizes. Sending both forms, which was not built, would narrow the first case to those few voters at twice the traffic.
+- **A snapshot carries the records' cells with their proofs**, which no thief can forge. It needs those of every round that holds a part of the table. The token survived without a check of the signature. But with 1, 10 and 50 tokens from separate rounds, a snapshot had 4, 23 and 107 KB, and reached 60, 11 and 3 of 101 voters. The signed table has at most 2.6 KB, and reached at least 99. The design thus exchanges the case of a rotation for that of a few voters, at ordinary table sizes.
+
+A prototype of about 90 lines sent both forms in one snapshot. In a unit test with a key rotation and the loss of all rounds, the valid token then survived and the revoked one stayed revoked.
+
+| Tokens from separate rounds | Signed table: size, voters of 255 | Both forms: size, voters of 255 |
+|---|---|---|
+| 1 | 0.2 KB, 255 | 5 KB, 51 |
+| 10 | 0.6 KB, 255 | 27 KB, 9 |
+| 50 | 2.6 KB, 99 | 122 KB, 3 |
+
+The signed table keeps its reach only if the cells get a second budget of 256 KiB in every round. The token was also lost if the publisher had restarted since it wrote the table, because it keeps only the cells of the rounds that it has signed since its start. A scan would have to keep the proofs of what it reads. Those two further mechanisms would only narrow one case, so the prototype was dropped.
 
 A further model's review found that the argument for 81e0f60 holds, and that sending both forms is left to try, as is the separate table, which worked and was dropped for its cost.
 
