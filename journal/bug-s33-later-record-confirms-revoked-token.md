@@ -18,6 +18,8 @@ A lost round costs one further copy of the table. A record that 81e0f60 wrote af
 
 A model tester showed a second way on real processes with members of 81e0f60. If the round that holds the new copy of the table is lost too, a later record confirms the returning token, because the reader compares the table's start only with the newest lost round.
 
+A reader that distrusts the record for each lost round before the table's start was built. It refused that token. In a unit test without snapshots, it also revoked a valid token that survives today: a run of lost rounds held the token's newest entry, and the rounds before and after it were readable. The reader has the same inputs in both cases, and the second needs fewer faults, so the change was dropped. Telling them apart needs a new field in the record.
+
 ## Test
 
 `TestRecordFromAfterALossConfirmsNoReturningToken` fails without the fix. `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` is the expected failure for a record of 81e0f60, and `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` that for a second loss.
