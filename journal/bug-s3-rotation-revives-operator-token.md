@@ -38,9 +38,11 @@ The update grows by 135 bytes, and 81e0f60 ignores them. Whoever has the current
 
 A rotation by 81e0f60 leaves the old key only in `publisher.key.old`. The next `network update` now carries it. On real processes, the restored token got 200 before this change and 401 after it, with a plain update and with a rotation. Only the current key's direct predecessor is taken, because a valid token's entry under a skipped key could not be found.
 
+A publisher whose key file is replaced while it runs also stores the key that it ran with, encrypted under the new one, and uses it if no update has it. On real processes, after a rotation without `publisher.key`, the token that was restored on that publisher got 200 before this change and 401 after it. A publisher that is down at the replacement keeps nothing, because it would have had to store the key in use, which every copy of its store would then reveal.
+
 ## What remains
 
-The same happens while no update has the old key: `publisher.key` was not beside the network file, 81e0f60 rotated twice, or no `network update` has followed its rotation.
+The same happens while no update has the old key: `publisher.key` was not beside the network file, 81e0f60 rotated twice, or no `network update` has followed its rotation. The publisher must not have kept the key either. On real processes, the token still got 200 if its publisher was down at the replacement of the key file, or lost its store afterwards.
 
 No fix is possible once every copy is gone. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
@@ -50,4 +52,4 @@ A further model's review found that both arguments hold, and a fix left to try w
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRestoredTokenStaysRevokedIfItsPublisherHasKeptTheEarlierKey`, `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

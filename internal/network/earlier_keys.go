@@ -11,7 +11,10 @@ import (
 
 const earlierKeyDomain = "colonnade/earlier-publisher-key/v1"
 
-// deriveEncryptionKey returns a key that encrypts a single message, so its nonce can be zero.
+// keptKeyNonce differs from the nonce of an update, which is zero.
+var keptKeyNonce = [24]byte{1}
+
+// deriveEncryptionKey returns a key that encrypts a single message for each constant nonce.
 func deriveEncryptionKey(successor ed25519.PrivateKey) *[32]byte {
 	digest := hmac.New(sha256.New, successor)
 	digest.Write([]byte(earlierKeyDomain))
@@ -38,6 +41,21 @@ func (f *File) DecryptEarlierKeys(key ed25519.PrivateKey) (earlierKeys []ed25519
 				earlierKeys = append(earlierKeys, key)
 			}
 		}
+	}
+	return earlierKeys
+}
+
+// EncryptKeptKey returns the form in which a publisher stores predecessor, the key that successor replaced.
+func EncryptKeptKey(predecessor, successor ed25519.PrivateKey) []byte {
+	return secretbox.Seal(nil, predecessor, &keptKeyNonce, deriveEncryptionKey(successor))
+}
+
+// ListEarlierKeys is DecryptEarlierKeys, but starts from kept if no update has the predecessor
+// of key. kept is ignored unless it is a result of EncryptKeptKey for key.
+func (f *File) ListEarlierKeys(key ed25519.PrivateKey, kept []byte) []ed25519.PrivateKey {
+	earlierKeys := f.DecryptEarlierKeys(key)
+	if predecessor, isDecrypted := secretbox.Open(nil, kept, &keptKeyNonce, deriveEncryptionKey(key)); isDecrypted && len(earlierKeys) == 0 {
+		return slices.Insert(f.DecryptEarlierKeys(predecessor), 0, predecessor)
 	}
 	return earlierKeys
 }

@@ -30,14 +30,8 @@ func (u *updater) encryptEarlierKeys(successor ed25519.PrivateKey) []byte {
 // readPredecessorKey returns the publisher key that the current one replaced, or nil. An older
 // one would revoke valid tokens, whose entries under the keys in between cannot be found.
 func (u *updater) readPredecessorKey() ed25519.PrivateKey {
-	var expected ed25519.PublicKey
-	for _, earlier := range u.Network.EarlierConfigurations {
-		if earlier.IsRevoked {
-			expected = earlier.PublisherKey
-		}
-	}
 	key, err := identity.ReadKeyFile(u.getPublisherKeyFile().getPredecessorPath())
-	if err != nil || !expected.Equal(identity.GetPublicKey(key)) {
+	if err != nil || !u.Network.IsPredecessorKey(key) {
 		return nil
 	}
 	return key

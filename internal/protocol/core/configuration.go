@@ -38,10 +38,10 @@ func (c *Context) SetNetwork(file *network.File) {
 	}
 }
 
-// SetPublisherKey is like SetNetwork, for Config.PublisherPrivateKey.
-func (c *Context) SetPublisherKey(key ed25519.PrivateKey) {
+// SetPublisherKey is like SetNetwork, for Config.PublisherPrivateKey and Config.EncryptedKeptKey.
+func (c *Context) SetPublisherKey(key ed25519.PrivateKey, encryptedKeptKey []byte) {
 	next := *c.Config
-	next.PublisherPrivateKey = key
+	next.PublisherPrivateKey, next.EncryptedKeptKey = key, encryptedKeptKey
 	c.replaceConfig(&next)
 }
 

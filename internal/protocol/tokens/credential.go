@@ -74,7 +74,7 @@ func (c Credential) getHashes(config *core.Config) operatorHashes {
 	if c.isGenerated() {
 		hashes.secret = c.OperatorHash
 	}
-	earlierKeys := config.Network.DecryptEarlierKeys(config.PublisherPrivateKey)
+	earlierKeys := config.Network.ListEarlierKeys(config.PublisherPrivateKey, config.EncryptedKeptKey)
 	for _, key := range earlierKeys[:min(len(earlierKeys), wire.MaxEarlierHashCount)] {
 		earlier := c.computeHMAC(key)
 		hashes.earlier = append(hashes.earlier, earlier[:]...)
