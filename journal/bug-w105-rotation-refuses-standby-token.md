@@ -1,7 +1,17 @@
-# W105: a rotation briefly refuses a standby's valid token (open)
+# W105: a key rotation gave a standby's valid token 401
 
-**Found by** a model tester, on real processes, in 7 of 7 rotations. 81e0f60 has it too.
+## Found
 
-**How it showed.** For up to a second of a publisher key rotation, the active publisher answered the standby's chosen token with a final 401 instead of 503. Generated tokens passed.
+A model tester showed it on real processes, in 7 of 7 rotations. The chosen token of a running standby got 401, which is final, for up to a second.
 
-It has no fix or test yet.
+## Cause
+
+The leader kept the standby's announcement under the old key. Once the standby had the new key, that announcement made its token seem recorded under the new one.
+
+## Fix
+
+The leader deletes the announcement of a node that lacks the current key, so the token gets 503 until its new entry is committed. The tester's script then showed no 401.
+
+## Test
+
+`TestAnnouncementUnderARevokedKeyMakesNoTokenUnknown` fails without the fix.

@@ -335,3 +335,17 @@ func TestChosenTokenFromAfterARevocationSurvivesARotation(t *testing.T) {
 		require.NoError(t, h.checkToken("new"))
 	})
 }
+
+func TestAnnouncementUnderARevokedKeyMakesNoTokenUnknown(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startWithStandby("standby")
+		own, standby := signRecord(t, 1, testKey), signRecord(t, 2, testKey)
+		h.inspectMachine(func(*core.Context, *publishing.Publisher) {
+			h.config.PublisherPrivateKey, h.config.EarlierConfigurations = newKey(9), []round.Configuration{{IsRevoked: true}}
+		})
+		for _, record := range []*membership.Record{standby.ApplyRevocation(h.config.Parameters), standby} {
+			h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory([]*membership.Record{own, record})})
+			require.ErrorIs(t, h.checkToken("standby"), tokens.ErrSuspended)
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package tokens
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ func (k *Keeper) HandleEvent(event core.Event) {
 		k.setTable(k.table)
 	case core.DirectoryChanged, core.ConfigurationChanged:
 		k.setTable(k.table) // markedID depends on both.
+		maps.DeleteFunc(k.operatorHashes, func(id identity.NodeID, _ operatorHashes) bool { return !k.hasCurrentKey(id) })
 	case core.PeerDisconnected:
 		delete(k.operatorHashes, event.Peer)
 	case core.MessageReceived:
