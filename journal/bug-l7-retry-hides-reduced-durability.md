@@ -34,8 +34,6 @@ A certificate's warning is still lost in that interval if the voters run 81e0f60
 
 A successor without a snapshot that warns on every retry of the last round with rows was built. It passes the test of this case, but gives a false warning after an ordinary failover: on real processes with members of 81e0f60, a submission was acknowledged with full durability, and its retry with reduced durability. Four other tests failed, among them `TestRetryIsPublishedOnceAfterAKillAtAnyTime`. Alt-DA treats the warning as an error by default, so the change was dropped.
 
-A further model's review found a fix left to try: a successor without a snapshot could distribute the round's certificate again before it answers a retry, and warn by that result.
-
 A successor without a snapshot that distributes the certificate of the last round with rows again, and warns by that result, was built too. It needs a further component and about 110 lines. It gave no false warning, also after a failover on real processes with members of 81e0f60, but it changed no answer either. In 16 simulations with 24 restarted members, up to 16 of them down, no retry warned with or without it, because the members could write again. They had mostly fetched the certificate themselves: 8 had it at the retry in 13 runs without the change, and 5 or 6 in the others, against 8 to 12 with it. A retry took 0.6 to 1.6 s instead of 0.1 s. Members that still cannot write also lack the successor's proof, which warns already. The change was dropped.
 
 ## Test

@@ -46,9 +46,7 @@ The same happens while no update has the old key: `publisher.key` was not beside
 
 No fix is possible once every copy is gone. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
-The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. A leader that suspends every such token was built and run on real processes. It gave 503 for the revoked token, but also for the standby's valid one, and the standby still admitted the revoked one after a failover. It was dropped. No exact fix is possible: 81e0f60 admits its own token unless the chain revokes the new HMAC, and a leader without the secret cannot relate that to the old one.
-
-A further model's review found that both arguments hold, and a fix left to try while an upgraded publisher still has the old key: it could keep the key with which it last ran, and announce the HMACs under it.
+The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. A leader that suspends every such token was built and run on real processes. It gave 503 for the revoked token, but also for the standby's valid one, and the standby still admitted the revoked one after a failover. It was dropped. No exact fix is possible: 81e0f60 admits its own token unless the chain revokes the new HMAC, and a leader without the secret cannot relate that to the old one. A further model's review found that both arguments hold.
 
 ## Test
 

@@ -30,8 +30,6 @@ The secret is still recorded as a new one if its file is put on a new node. The 
 
 No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement after every `token revoke default`, so it is limited to the time in which a lost round is awaited.
 
-A further model's review found that no exact fix is possible, but that a safe one is left to try: a revocation could mark every publisher only while a round is unread.
-
 ## Test
 
 `TestLateRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.

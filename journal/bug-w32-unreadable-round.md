@@ -56,7 +56,7 @@ A prototype of about 90 lines sent both forms in one snapshot. In a unit test wi
 
 The signed table keeps its reach only if the cells get a second budget of 256 KiB in every round. The token was also lost if the publisher had restarted since it wrote the table, because it keeps only the cells of the rounds that it has signed since its start. A scan would have to keep the proofs of what it reads. Those two further mechanisms would only narrow one case, so the prototype was dropped.
 
-A further model's review found that the argument for 81e0f60 holds, and that sending both forms is left to try, as is the separate table, which worked and was dropped for its cost.
+A further model's review found that the argument for 81e0f60 holds.
 
 ## Cost and limits
 

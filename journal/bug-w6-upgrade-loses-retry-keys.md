@@ -32,8 +32,6 @@ A revocation that the former leader confirmed while no other publisher was conne
 
 A publisher awaits nobody if it can read neither a record nor the header of the last round of 0c6ec55. An outage cannot cause that, because a round expires only after a whole window of later ones. On real processes with a window of 40 s, the wait survived 100 s without publishers, and a restart after another 100 s of rounds. A unit test showed the two ways that remain: every node loses that header, or a whole window of rounds stays uncommitted before a further publisher is upgraded. Revoking the stored tokens in those cases was built. It also revoked the valid tokens of the former leader itself, which cannot recognize its role either, and was dropped.
 
-A further model's review found a fix left to try for the first case: 0c6ec55 sends its `TokenList` to every connected publisher, so an upgraded one could merge the revocations in it.
-
 ## Test
 
 `TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas`, `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded`, `TestWipedPublisherWaitsForTheFormerLeader`, `TestPublisherWithoutATableWaitsForTheFormerLeader` and `TestCustomersTokensWaitForTheFormerLeader` fail without the fixes. The last replaces an expected failure that required 401, which the new leader cannot know.
