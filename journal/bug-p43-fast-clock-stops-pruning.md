@@ -8,8 +8,10 @@
 
 **A first fix lost data.** It lowered the stored times to the present. A model tester set most clocks back for 5 s, which lowered all of them for good. Postdated rounds age by that time alone, so after a change of the interval, 7 of 8 nodes pruned an acknowledged round early.
 
-**Fix.** No stored time is lowered. Once a round's storage time has been in the future for a whole window by the monotonic clock, its release time decides, and such a time is dropped once pruning has passed its first round. The present is the local time, or the median if most compared clocks contradict it.
+**A second fix lost data too.** It ignored a storage time that had been in the future for a window, so the release time decided alone. With a slow publisher clock, a model tester made members prune early ([L31](bug-l31-slow-clocks-prune-early.md)). A restart also began that window again.
 
-**Limits.** A restart begins that window again (`TestRestartsAfterAClockStepDoNotStopPruning`, expected to fail). To prune at once, stop the node and delete `store/state/round-ages`. A step of less than a window still delays pruning by its size, because that time is no longer in the future when the round expires. After a larger step, one window of that node's rounds has no storage times, so a publisher that backdates them and signs a far higher number makes that node prune early, as in [L18](bug-l18-fast-clock-prunes-early.md). Lowering the times avoided both, and failed as described above.
+**Fix.** No time is lowered. Each storage time also has the node's uptime, summed over all runs from the monotonic clock. That sum never advances faster than real time, so a window of it proves the age. It is in the same file as the storage times, so a crash or a restored copy only loses uptime. Files without it start at 0.
 
-**Tests.** `TestClockThatIsOrWasAheadDoesNotStopPruning` fails without a fix, and `TestClocksThatWereAllBehindDoNotHastenThePruningOfAPostdatedRound` with the first one. `TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound` covers one slow clock.
+**Cost.** Until the clock passes the wrong time, downtime does not count, so pruning is late by the downtime, and by at most a window. Each restart then also loses up to 1/256 of a window. The file is written every 1/256 of a window even without new rounds.
+
+**Tests.** `TestClockThatIsOrWasAheadDoesNotStopPruning` fails without a fix, and `TestClocksThatWereAllBehindDoNotHastenThePruningOfAPostdatedRound` with the first one. `TestRestartsAfterAClockStepDoNotStopPruning` and `TestBackdatedRoundsAfterAForwardClockStepAreNotPrunedEarly` fail with the second.

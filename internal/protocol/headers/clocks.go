@@ -50,38 +50,16 @@ func (s *Syncer) GetWindow() round.Window {
 	return s.context.Config.Network.GetWindow(s.context.GetChainHeight(), now)
 }
 
-// GetCorrectedTime returns the local time, unless most of the compared clocks contradict it in one direction.
-func (s *Syncer) GetCorrectedTime() time.Time {
+func (s *Syncer) getExpiryTime() (now time.Time, isLocalClockAhead bool) {
 	local := s.context.Wall.Round(0)
-	if !s.HasComparedClocks() {
-		return local
-	}
-	lower, upper := s.getMedianTimes()
-	switch {
-	case local.Sub(upper) > maxClockLead:
-		return upper
-	case lower.Sub(local) > maxClockLead:
-		return lower
-	default:
-		return local
-	}
-}
-
-// getMedianTimes returns both medians of the local clock and the members'.
-func (s *Syncer) getMedianTimes() (lower, upper time.Time) {
-	times := []time.Time{s.context.Wall.Round(0)}
+	times := []time.Time{local}
 	for _, report := range s.clockReports {
 		if report.unixMilliseconds != 0 {
 			times = append(times, time.UnixMilli(report.unixMilliseconds).Add(s.context.Now-report.receivedAt))
 		}
 	}
 	slices.SortFunc(times, time.Time.Compare)
-	return times[(len(times)-1)/2], times[len(times)/2]
-}
-
-func (s *Syncer) getExpiryTime() (now time.Time, isLocalClockAhead bool) {
-	local := s.context.Wall.Round(0)
-	if median, _ := s.getMedianTimes(); local.Sub(median) > maxClockLead {
+	if median := times[(len(times)-1)/2]; local.Sub(median) > maxClockLead {
 		return median, true
 	}
 	return local, false

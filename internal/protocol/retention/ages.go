@@ -23,38 +23,64 @@ const (
 // ages records when rounds were stored, where their release times, which the
 // publisher chooses, must not decide alone. It is a value, stored as JSON.
 type ages struct {
-	// Steps ascend in both fields.
+	// Steps ascend in all fields.
 	Steps []ageStep
 	// Postdated holds the rounds whose release time was in the future when they were
 	// stored. Their release times are ignored while they are in the future, so that they cannot stop pruning.
 	Postdated []roundRange
+	// Uptime is the monotonic time of all runs up to the last write. It never advances faster than real time.
+	Uptime time.Duration
 }
 
-// ageStep says that the age of the rounds from First on runs from StoredAt or later.
+// ageStep says that the age of the rounds from First on runs from StoredAt and Uptime, or later.
 type ageStep struct {
 	First    round.Number
 	StoredAt time.Time
+	Uptime   time.Duration
+}
+
+// includesTimes reports whether neither time of other is later than that of s.
+func (s ageStep) includesTimes(other ageStep) bool {
+	return !other.StoredAt.After(s.StoredAt) && other.Uptime <= s.Uptime
+}
+
+// raiseTimes returns s with the later of each time of s and other.
+func (s ageStep) raiseTimes(other ageStep) ageStep {
+	if other.StoredAt.After(s.StoredAt) {
+		s.StoredAt = other.StoredAt
+	}
+	s.Uptime = max(s.Uptime, other.Uptime)
+	return s
 }
 
 type roundRange struct{ First, Last round.Number }
 
-func (a ages) getStoredAt(number round.Number) (storedAt time.Time) {
+// getStep returns the step that covers round number, or the zero value.
+func (a ages) getStep(number round.Number) ageStep {
 	if index := sort.Search(len(a.Steps), func(index int) bool { return a.Steps[index].First > number }); index > 0 {
-		return a.Steps[index-1].StoredAt
+		return a.Steps[index-1]
 	}
-	return storedAt
+	return ageStep{}
 }
 
+// isPostdated returns false for a round without a step, so that the caller records one.
 func (a ages) isPostdated(number round.Number) bool {
-	return slices.ContainsFunc(a.Postdated, func(r roundRange) bool { return r.First <= number && number <= r.Last })
+	return !a.getStep(number).StoredAt.IsZero() &&
+		slices.ContainsFunc(a.Postdated, func(r roundRange) bool { return r.First <= number && number <= r.Last })
 }
 
-// addStep returns ages in which round number was stored at storedAt, which must be
-// after getStoredAt(number).
-func (a ages) addStep(number round.Number, storedAt time.Time) ages {
-	steps := slices.DeleteFunc(slices.Clone(a.Steps), func(step ageStep) bool { return step.First >= number && !step.StoredAt.After(storedAt) })
-	index := sort.Search(len(steps), func(index int) bool { return steps[index].First > number })
-	a.Steps = slices.Insert(steps, index, ageStep{First: number, StoredAt: storedAt})
+// addStep returns ages in which the rounds from added.First on have at least the times of added.
+// It lowers no time, because one that seems to be in the future may be the only correct one.
+func (a ages) addStep(added ageStep) ages {
+	added = added.raiseTimes(a.getStep(added.First))
+	index := sort.Search(len(a.Steps), func(index int) bool { return a.Steps[index].First >= added.First })
+	steps := slices.Clone(a.Steps[:index])
+	for _, step := range slices.Concat([]ageStep{added}, a.Steps[index:]) {
+		if len(steps) == 0 || !steps[len(steps)-1].includesTimes(step) {
+			steps = append(steps, step.raiseTimes(added))
+		}
+	}
+	a.Steps = steps
 	if len(a.Steps) > maxAgeEntries {
 		a.Steps[1].First = a.Steps[0].First
 		a.Steps = a.Steps[1:]
@@ -78,13 +104,9 @@ func (a ages) addPostdated(number round.Number) ages {
 	return a
 }
 
-// dropBefore returns ages without the entries that only concern rounds below oldest. It also drops a step after
-// storageLimit that pruning has passed, which would stop pruning for a window once the clock reaches it.
-func (a ages) dropBefore(oldest round.Number, storageLimit time.Time) ages {
+// dropBefore returns ages without the entries that only concern rounds below oldest.
+func (a ages) dropBefore(oldest round.Number) ages {
 	for len(a.Steps) > 1 && a.Steps[1].First <= oldest {
-		a.Steps = a.Steps[1:]
-	}
-	if len(a.Steps) > 0 && a.Steps[0].First < oldest && a.Steps[0].StoredAt.After(storageLimit) {
 		a.Steps = a.Steps[1:]
 	}
 	for len(a.Postdated) > 0 && a.Postdated[0].Last < oldest {
@@ -93,12 +115,11 @@ func (a ages) dropBefore(oldest round.Number, storageLimit time.Time) ages {
 	return a
 }
 
-// merge returns ages with the entries of both.
+// merge returns ages with the entries of both. The uptimes of other count from a.Uptime.
 func (a ages) merge(other ages) ages {
 	for _, step := range other.Steps {
-		if step.StoredAt.After(a.getStoredAt(step.First)) {
-			a = a.addStep(step.First, step.StoredAt)
-		}
+		step.Uptime += a.Uptime
+		a = a.addStep(step)
 	}
 	a.Postdated = slices.Concat(a.Postdated, other.Postdated)
 	return a

@@ -2,7 +2,6 @@ package retention
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -20,6 +19,9 @@ const scanRounds = 256
 //
 // Age runs from local storage if the round was then the newest, and otherwise
 // from the earlier of release and local storage.
+//
+// A window of uptime since the storage proves that age, whatever the wall clocks show. The wall time
+// of the storage counts only for rounds of earlier runs, because nothing else measures the downtime.
 type pruner struct {
 	*Keeper
 	ages ages
@@ -29,8 +31,10 @@ type pruner struct {
 	isBusy   bool
 	// retainedRound is the lowest retained round below the floor that awaits lowerBound, or 0.
 	retainedRound round.Number
-	// agesPlausibleAt is the last monotonic time at which no storage time was in the future.
-	agesPlausibleAt time.Duration
+	// uptimeOffset converts this run's monotonic time to the uptime of all runs.
+	uptimeOffset time.Duration
+	// firstRoundOfRun is the lowest round whose storage this run has recorded, or math.MaxUint64.
+	firstRoundOfRun round.Number
 }
 
 // agesState relates pruner.ages to the store.
@@ -43,6 +47,8 @@ const (
 )
 
 func (p *pruner) getWindow() time.Duration { return p.context.Config.Network.GetRetention() }
+
+func (p *pruner) getUptime() time.Duration { return p.uptimeOffset + p.context.Now }
 
 func (p *pruner) observeHeader(header *round.Header) {
 	if header.Number < p.syncer.GetFloorRound() {
@@ -100,10 +106,13 @@ func (p *pruner) recordPostdated(number round.Number) {
 	p.recordStorage(number)
 }
 
-// recordStorage rounds the time up, so that one step also covers the next rounds.
+// recordStorage rounds the times up, so that one step also covers the next rounds.
 func (p *pruner) recordStorage(number round.Number) {
-	if now := p.context.Wall.Round(0); p.ages.getStoredAt(number).Before(now) {
-		p.ages, p.state = p.ages.addStep(number, now.Add(p.getWindow()/stepsPerWindow)), min(p.state, agesUnwritten)
+	p.firstRoundOfRun = min(p.firstRoundOfRun, number)
+	now, uptime, resolution := p.context.Wall.Round(0), p.getUptime(), p.getWindow()/stepsPerWindow
+	if !p.ages.getStep(number).includesTimes(ageStep{StoredAt: now, Uptime: uptime}) {
+		p.ages = p.ages.addStep(ageStep{First: number, StoredAt: now.Add(resolution), Uptime: uptime + resolution})
+		p.state = min(p.state, agesUnwritten)
 	}
 }
 
@@ -112,6 +121,9 @@ func (p *pruner) recordStorage(number round.Number) {
 func (p *pruner) continueWork() {
 	if p.isBusy {
 		return
+	}
+	if p.getUptime()-p.ages.Uptime > p.getWindow()/stepsPerWindow {
+		p.state = min(p.state, agesUnwritten)
 	}
 	switch p.state {
 	case agesUnread:
@@ -124,11 +136,12 @@ func (p *pruner) continueWork() {
 			p.isBusy, p.status.PruneError = false, err
 			if err == nil {
 				p.ages, p.state = stored.merge(p.ages), agesUnwritten
+				p.uptimeOffset += stored.Uptime
 				p.continueWork()
 			}
 		})
 	case agesUnwritten:
-		p.isBusy, p.state = true, agesDurable
+		p.isBusy, p.state, p.ages.Uptime = true, agesDurable, p.getUptime()
 		p.context.WriteState(core.QueueBackground, agesKey, p.ages.encodeJSON, func(err error) {
 			p.isBusy = false
 			if err != nil {
@@ -141,30 +154,18 @@ func (p *pruner) continueWork() {
 	}
 }
 
-// updateStorageLimit returns the latest storage time that counts. One in the future counts until it has
-// been there for a window by the monotonic clock, because the wall clocks may only be behind.
-func (p *pruner) updateStorageLimit() time.Time {
-	limit, latest := p.syncer.GetCorrectedTime().Add(p.getWindow()/stepsPerWindow), p.ages.getStoredAt(math.MaxUint64)
-	if !latest.After(limit) {
-		p.agesPlausibleAt = p.context.Now
-	}
-	if p.context.Now-p.agesPlausibleAt <= p.getWindow()+p.context.Config.Interval {
-		return latest
-	}
-	return limit
-}
-
 // pruneRounds waits until the node has reached a member, whose handshake shows
 // that the window in the network file is the network's.
 func (p *pruner) pruneRounds() {
-	window, storageLimit := p.syncer.GetWindow(), p.updateStorageLimit()
+	window := p.syncer.GetWindow()
 	lastCandidate := window.FirstRound - 1
 	if lastCandidate < p.status.OldestRound || p.context.IsCustodyProvisional || !p.syncer.HasComparedClocks() {
 		return
 	}
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
-		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), storageLimit: storageLimit, now: window.Cutoff.Add(p.getWindow()),
+		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), now: window.Cutoff.Add(p.getWindow()),
+		uptimeCutoff: p.getUptime() - p.getWindow(), firstRoundOfRun: p.firstRoundOfRun,
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {
@@ -180,7 +181,7 @@ func (p *pruner) pruneRounds() {
 			p.recordPostdated(number)
 		}
 		if hasAdvanced {
-			p.ages = p.ages.dropBefore(job.oldest, job.storageLimit)
+			p.ages = p.ages.dropBefore(job.oldest)
 			p.context.Notify(RoundsPruned{})
 			p.pruneRounds()
 		}
@@ -193,10 +194,10 @@ type pruneJob struct {
 	ages                        ages
 	lastCandidate, expiredBelow round.Number
 	cutoff, postdatedLimit      time.Time
-	// A release time up to now counts even for a postdated round, which a slow clock may have stored.
-	now time.Time
-	// A storage time after storageLimit is from a clock that was ahead, so the release time decides instead.
-	storageLimit time.Time
+	// A release time up to now counts even for a postdated round, because clients go by it.
+	now             time.Time
+	uptimeCutoff    time.Duration
+	firstRoundOfRun round.Number
 
 	oldest round.Number
 	// postdated lists the rounds with a release time in the future that ages lacks.
@@ -227,22 +228,22 @@ func (j *pruneJob) listOldestRounds(source store.Store) (rounds []store.Round, l
 	return rounds, last
 }
 
+func (j *pruneJob) isExpired(number round.Number, releasedAt time.Time) bool {
+	step := j.ages.getStep(number)
+	if step.Uptime < j.uptimeCutoff {
+		return releasedAt.Before(j.cutoff) || releasedAt.After(j.now) && j.ages.isPostdated(number)
+	}
+	return number < j.firstRoundOfRun && step.StoredAt.Before(j.cutoff) && releasedAt.Before(j.cutoff)
+}
+
 func (j *pruneJob) findBound(rounds []store.Round, last round.Number) round.Number {
 	bound, firstRetained := j.oldest, last+1
 	for _, stored := range rounds {
-		storedAt := j.ages.getStoredAt(stored.Number)
 		releasedAt := slices.MaxFunc(stored.Variants, func(a, b store.Variant) int { return a.ReleasedAt.Compare(b.ReleasedAt) }).ReleasedAt
-		if storedAt.After(j.storageLimit) {
-			storedAt = releasedAt
+		if releasedAt.After(j.postdatedLimit) && !j.ages.isPostdated(stored.Number) {
+			j.postdated = append(j.postdated, stored.Number)
 		}
-		isExpired := storedAt.Before(j.cutoff)
-		if storedAt.IsZero() || !j.ages.isPostdated(stored.Number) || !releasedAt.After(j.now) {
-			isExpired = isExpired && releasedAt.Before(j.cutoff)
-			if releasedAt.After(j.postdatedLimit) {
-				j.postdated = append(j.postdated, stored.Number)
-			}
-		}
-		if !isExpired {
+		if !j.isExpired(stored.Number, releasedAt) {
 			firstRetained = min(firstRetained, stored.Number)
 		} else if stored.Number < firstRetained {
 			bound = stored.Number + 1

@@ -98,7 +98,7 @@ func TestRestartsAfterAClockStepDoNotStopPruning(t *testing.T) {
 		protocoltest.RestartWithDisk(member, member.Store)
 		network.RunRounds(windowRounds/2, 1)
 	}
-	knownbug.ExpectFailure(t, "P43", func(t testing.TB) { require.InDelta(t, getOldestRound(network.Members[1]), getOldestRound(member), 1) })
+	require.InDelta(t, getOldestRound(network.Members[1]), getOldestRound(member), 1)
 }
 
 func TestClockThatWasBehindDoesNotHastenThePruningOfABackdatedRound(t *testing.T) {
@@ -270,5 +270,5 @@ func TestPostdatedRoundStoredWithASlowClockIsNotPrunedEarly(t *testing.T) {
 	network.Run(protocoltest.Interval)
 	member.ClockOffset = 0
 	network.Run(5 * protocoltest.Interval)
-	knownbug.ExpectFailure(t, "L31", func(t testing.TB) { require.EqualValues(t, 1, getOldestRound(member)) })
+	require.EqualValues(t, 1, getOldestRound(member))
 }

@@ -2,6 +2,7 @@
 package retention
 
 import (
+	"math"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -37,7 +38,7 @@ type Keeper struct {
 // NewKeeper returns a keeper that starts work with core.Started.
 func NewKeeper(context *core.Context, initial core.InitialState, syncer *headers.Syncer) *Keeper {
 	k := &Keeper{context: context, syncer: syncer, status: Status{OldestRound: max(1, initial.OldestRound)}}
-	k.pruner = pruner{Keeper: k, newestID: round.ID{Number: initial.NewestRound}}
+	k.pruner = pruner{Keeper: k, newestID: round.ID{Number: initial.NewestRound}, firstRoundOfRun: math.MaxUint64}
 	return k
 }
 
@@ -48,7 +49,7 @@ func (k *Keeper) GetStatus() Status { return k.status }
 func (k *Keeper) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.Started:
-		k.pruner.agesPlausibleAt = k.context.Now
+		k.pruner.uptimeOffset = -k.context.Now
 		// A random start covers all rounds even if the node restarts often.
 		k.scrubCursor = k.status.OldestRound + k.context.Random.Uint64N(max(k.context.NewestRound, k.status.OldestRound)-k.status.OldestRound+1)
 		k.context.Repeat(func() time.Duration { return k.context.Config.Interval }, k.pruner.continueWork)
