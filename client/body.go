@@ -33,6 +33,7 @@ type hashingReader struct {
 	length atomic.Int64
 	// announcedLength is the result of fixLength.
 	announcedLength int64
+	hasReachedEOF   atomic.Bool
 }
 
 func newHashingReader(ctx context.Context, source io.Reader) *hashingReader {
@@ -41,12 +42,15 @@ func newHashingReader(ctx context.Context, source io.Reader) *hashingReader {
 
 // fixLength returns the length of a large file, and otherwise 0, so that the publisher can refuse
 // it before the upload. Bytes that are appended later are not read. It must precede Read.
-func (r *hashingReader) fixLength() (int64, error) {
+// A positive earlierLength, from getFinalLength of an earlier attempt, replaces the file's length.
+func (r *hashingReader) fixLength(earlierLength int64) (int64, error) {
 	seeker, start, isSeekable := getPosition(r.source)
 	if r.isSeekable = isSeekable; !isSeekable {
 		return 0, nil
 	}
-	if end, err := seeker.Seek(0, io.SeekEnd); err == nil && end-start >= minAnnouncedBytes {
+	if earlierLength > 0 {
+		r.source, r.announcedLength = io.LimitReader(seeker, earlierLength), earlierLength
+	} else if end, err := seeker.Seek(0, io.SeekEnd); err == nil && end-start >= minAnnouncedBytes {
 		r.source, r.announcedLength = io.LimitReader(seeker, end-start), end-start
 	}
 	_, err := seeker.Seek(start, io.SeekStart)
@@ -79,8 +83,18 @@ func (r *hashingReader) Read(buffer []byte) (int, error) {
 		err = fmt.Errorf("%w: %w", errSource, err)
 	case err != nil && length < r.announcedLength:
 		err = fmt.Errorf("%w: it shrank from %d to %d bytes during the upload", errSource, r.announcedLength, length)
+	case err != nil:
+		r.hasReachedEOF.Store(true)
 	}
 	return count, err
+}
+
+// getFinalLength returns the length that the publisher may have stored under the call's key, or 0 if it has stored none.
+func (r *hashingReader) getFinalLength() int64 {
+	if r.hasReachedEOF.Load() {
+		return r.length.Load()
+	}
+	return r.announcedLength
 }
 
 // detachSource makes later reads fail, and waits for a running one. For a stream, it waits at most streamDetachTimeout.

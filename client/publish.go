@@ -60,6 +60,8 @@ type SubmitOptions struct {
 	isKeyGenerated bool
 	// startedAt is zero unless the call can resubmit.
 	startedAt time.Time
+	// finalLength is shared by the attempts of a call, so that all send the same bytes of a growing file.
+	finalLength *int64
 }
 
 // Publication is the acknowledgement of data whose rounds are all certified and committed.
@@ -103,6 +105,7 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	if options.IdempotencyKey == "" {
 		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
 	}
+	options.finalLength = new(int64)
 	if _, _, isSeekable := getPosition(data); !isSeekable && len(p.StandbyURLs) == 0 {
 		return p.postData(ctx, p.URL, data, options)
 	}
@@ -117,7 +120,7 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	published, err := p.submitFrom(ctx, source, start, options)
 	// The request that took this call's copy was no retry of it. A key that is not marked as generated says so.
 	if refusal, isRefusal := errors.AsType[*APIError](err); isRefusal && refusal.Code == "taken_by_retry" && !options.startedAt.IsZero() {
-		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text()})
+		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text(), finalLength: options.finalLength})
 	}
 	return published, err
 }
@@ -134,8 +137,8 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 		return p.postData(ctx, p.URL, source, options)
 	}
 	published, err := postSource()
-	// During an outage, the publisher's kernel can drop the connection with the reply. The same key gets that reply again.
-	if !isConnectionReset(err) || errors.Is(err, errSource) {
+	// The reply is lost with a connection that the publisher's kernel or the path has dropped. The same key gets it again.
+	if !p.shouldResend(ctx, err) {
 		return published, err
 	}
 	published, retryError := postSource()
@@ -145,6 +148,15 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 	return Publication{}, cmp.Or(ctx.Err(), err)
 }
 
+// shouldResend reports whether err is a reset, or another failure of an established connection while the publisher answers on a new one.
+func (p Publisher) shouldResend(ctx context.Context, err error) bool {
+	if errors.Is(err, errSource) {
+		return false
+	}
+	failure, isSocketError := errors.AsType[*net.OpError](err)
+	return isConnectionReset(err) || isSocketError && failure.Op != "dial" && !p.isSilent(ctx, p.URL)
+}
+
 // isConnectionReset includes the errors of a write that follows the reset, or the transport's closing of the socket.
 func isConnectionReset(err error) bool {
 	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed)
@@ -152,7 +164,10 @@ func isConnectionReset(err error) bool {
 
 func (p Publisher) postData(ctx context.Context, url string, data io.Reader, options SubmitOptions) (published Publication, err error) {
 	body := newHashingReader(ctx, data)
-	defer body.detachSource()
+	defer func() {
+		body.detachSource()
+		*options.finalLength = cmp.Or(*options.finalLength, body.getFinalLength())
+	}()
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
 	defer watcher.Wait()
@@ -165,7 +180,7 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
 	request, err := p.newRequest(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, "/v1/data", body)
 	if err == nil {
-		request.ContentLength, err = body.fixLength()
+		request.ContentLength, err = body.fixLength(*options.finalLength)
 	}
 	if err != nil {
 		return Publication{}, err

@@ -1,0 +1,75 @@
+package client_test
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGrowingFileIsResentWithItsEarlierLength(t *testing.T) {
+	for _, standbyURLs := range [][]string{nil, {"http://second"}} {
+		for _, length := range []int64{100, 2 << 20} {
+			file, err := os.Create(filepath.Join(t.TempDir(), "log"))
+			require.NoError(t, err)
+			t.Cleanup(func() { file.Close() })
+			require.NoError(t, file.Truncate(length))
+			var replies []string
+			require.NoError(t, submitInMemory(t, standbyURLs, file, func(request *http.Request) (int, string, error) {
+				statusCode, reply, err := answerAsActive(request, 1)
+				if request.Method == http.MethodPost {
+					if replies = append(replies, reply); len(replies) == 1 {
+						require.NoError(t, file.Truncate(length+10))
+						return failAfter(request, 0)
+					}
+				}
+				return statusCode, reply, err
+			}))
+			require.Equal(t, []string{replies[0], replies[0]}, replies, "each reply has the length and digest of its upload")
+		}
+	}
+}
+
+func TestPartialUploadDoesNotTruncateTheResentFile(t *testing.T) {
+	var uploads []string
+	require.ErrorIs(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+		data, err := io.ReadAll(io.LimitReader(request.Body, int64(2+10*len(uploads))))
+		require.NoError(t, err)
+		uploads = append(uploads, string(data))
+		return failAfter(request, 0)
+	}), syscall.ECONNRESET)
+	require.Equal(t, []string{"da", "data"}, uploads)
+}
+
+func TestTimedOutConnectionIsRepeatedIfThePublisherAnswers(t *testing.T) {
+	for _, isReachable := range []bool{true, false} {
+		var keys []string
+		err := submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
+			isUpload := request.Method == http.MethodPost
+			if isUpload {
+				keys = append(keys, request.Header.Get("Idempotency-Key"))
+			}
+			if !isReachable || isUpload && len(keys) == 1 {
+				return 0, "", &net.OpError{Op: "read", Err: syscall.ETIMEDOUT}
+			}
+			if !isUpload {
+				httptrace.ContextClientTrace(request.Context()).GotFirstResponseByte()
+			}
+			return answerAsActive(request, 1)
+		})
+		if isReachable {
+			require.NoError(t, err)
+			require.Equal(t, []string{keys[0], keys[0]}, keys)
+		} else {
+			require.ErrorIs(t, err, syscall.ETIMEDOUT)
+			require.Len(t, keys, 1)
+		}
+	}
+}
