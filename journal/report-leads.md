@@ -58,7 +58,6 @@ The reports' lists of untested areas, such as `kzg` or lists of over 4,096 round
 Models found these by reading, or saw them once.
 
 - After its two relays were killed, a member behind symmetric NAT stayed unreachable for 70 s. Eight further runs recovered within 42 s.
-- Beside 60 stalled readers, a read of 12 MB took about 30 s on saturated cores.
 - Without a password, `alt-da` was 2.6 times slower with 100 callers, perhaps because it reads the socket tables for each request.
 - `list` from the oldest round failed twice with `expired` while the publisher's clock was wrong.
 - After a longer interval, the pause of W35 keeps the old window's round count, so it may exceed 26 minutes.

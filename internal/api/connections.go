@@ -10,7 +10,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/publisher"
@@ -132,6 +131,8 @@ type connection struct {
 	waitingSince atomic.Pointer[time.Time]
 	// isUploadRefused is set if the last handler returned in the middle of its request's body.
 	isUploadRefused atomic.Bool
+	// limitedBytes is the unwritten rest of the response for which limitSendQueue was called.
+	limitedBytes atomic.Int64
 }
 
 func (c *connection) serveRequest(handler http.Handler, writer http.ResponseWriter, request *http.Request) {
@@ -153,10 +154,8 @@ func (c *connection) serveRequest(handler http.Handler, writer http.ResponseWrit
 
 // getSilenceDuration returns the time since the client's last acknowledgement, or 0 if that is unknown.
 func (c *connection) getSilenceDuration() time.Duration {
-	if socket, ok := c.Conn.(syscall.Conn); ok {
-		if raw, err := socket.SyscallConn(); err == nil {
-			return tcp.GetSilenceDuration(raw)
-		}
+	if raw := c.getRawConn(); raw != nil {
+		return tcp.GetSilenceDuration(raw)
 	}
 	return 0
 }
@@ -177,8 +176,12 @@ func (c *connection) writeChunk(chunk []byte) (writtenBytes int, err error) {
 		if err := c.SetWriteDeadline(time.Now().Add(c.listener.limits.stallTimeout / writeAttemptCount)); err != nil {
 			return writtenBytes, err
 		}
+		if failureCount == writeAttemptCount-1 {
+			c.queueRemainder()
+		}
 		var count int
 		count, err = c.Conn.Write(chunk[writtenBytes:])
+		c.limitedBytes.Add(-int64(count))
 		if writtenBytes += count; !errors.Is(err, os.ErrDeadlineExceeded) {
 			break
 		}

@@ -56,6 +56,10 @@ func (s *Server) writeData(writer http.ResponseWriter, request *http.Request, re
 	if request.Method == http.MethodHead {
 		length = min(length, 1)
 	}
+	if c, ok := request.Context().Value(connectionKey{}).(*connection); ok {
+		c.limitSendQueue(length)
+		defer c.removeSendQueueLimit()
+	}
 	return s.node.Reader.FetchRange(request.Context(), reference, offset, length, body)
 }
 

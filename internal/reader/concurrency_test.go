@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -55,7 +56,31 @@ func TestBlockedConsumersDelayNoOtherFetchAndBufferLittle(t *testing.T) {
 	const blockedCount, rowCount = 128, 120
 	n := startExclusiveNetwork(t, 128)
 	reference, data := publishRandom(n, 0, rowCount*rowBytes)
-	r, unblocked := openReader(t, n, 0), make(chan struct{})
+	r := openReader(t, n, 0)
+	startBlockedFetches(t, r, reference, blockedCount)
+	requireFetch(t, r, reference, data)
+	// They would buffer 788 rows with four rows each beyond the common limit of 288.
+	assert.Less(t, n.ServedBytes.Load(), int64((600+rowCount)*round.RowBytes))
+}
+
+func TestBlockedConsumersLeaveLargerPartsToAFastOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const blockedCount, rowCount = 128, 96
+	n := startExclusiveNetwork(t, 128)
+	reference, _ := publishRandom(n, 0, rowCount*rowBytes)
+	r := openReader(t, n, 0)
+	startBlockedFetches(t, r, reference, blockedCount)
+	writeCount := 0
+	require.NoError(t, r.Fetch(t.Context(), reference, writerFunc(func(data []byte) (int, error) {
+		writeCount++
+		return len(data), nil
+	})))
+	require.Less(t, writeCount, rowCount/2, "each part costs a round trip")
+}
+
+// startBlockedFetches returns once each fetch is in its first write, which blocks until the test ends.
+func startBlockedFetches(t *testing.T, r *reader.Reader, reference round.Reference, blockedCount int) {
+	unblocked := make(chan struct{})
 	var blocked, finished sync.WaitGroup
 	blocked.Add(blockedCount)
 	for range blockedCount {
@@ -70,9 +95,8 @@ func TestBlockedConsumersDelayNoOtherFetchAndBufferLittle(t *testing.T) {
 		})
 	}
 	blocked.Wait()
-	requireFetch(t, r, reference, data)
-	// They would buffer 788 rows with four rows each beyond the common limit of 288.
-	assert.Less(t, n.ServedBytes.Load(), int64((600+rowCount)*round.RowBytes))
-	close(unblocked)
-	finished.Wait()
+	t.Cleanup(func() {
+		close(unblocked)
+		finished.Wait()
+	})
 }

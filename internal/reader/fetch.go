@@ -20,6 +20,7 @@ const (
 	// part finishes, and all downloads together maxBufferedRows. Beyond that each
 	// still reads one small part at a time, so slow consumers block nobody else. It
 	// has fallbackRows while all such parts have at most maxFallbackRows, and else one row.
+	// A large download also has one row unless hasFastConsumer, so slow consumers leave those rows to others.
 	windowRows      = 2 * maxPartRows
 	maxBufferedRows = 3 * maxPartRows
 	fallbackRows    = 4
@@ -119,6 +120,9 @@ type download struct {
 	write       func([]byte) error
 	pending     []pendingPart
 	pendingRows int64
+	// writtenRows took waitDuration to arrive and writeDuration to be consumed.
+	writtenRows                 int64
+	waitDuration, writeDuration time.Duration
 }
 
 type pendingPart struct {
@@ -202,18 +206,25 @@ func (d *download) takeFallbackToken() (returnToken func(), _ error) {
 
 func (d *download) reserveFallbackPart(extent round.Extent) (round.Extent, pendingPart) {
 	part := cutPart(extent, fallbackRows)
-	if next := newPendingPart(part, d.reader.fallbackRows); next.budget.TryAcquire(next.rowCount) {
+	isEligible := d.priority == fetch.PriorityUrgent || d.hasFastConsumer()
+	if next := newPendingPart(part, d.reader.fallbackRows); isEligible && next.budget.TryAcquire(next.rowCount) {
 		return part, next
 	}
 	part = cutPart(extent, 1)
 	return part, newPendingPart(part, nil)
 }
 
+// hasFastConsumer reports whether the network limits the download. The first rows show nothing, because sockets buffer them.
+func (d *download) hasFastConsumer() bool {
+	return d.writtenRows >= fallbackRows && d.writeDuration <= d.waitDuration
+}
+
 // flushUntil writes the oldest pending parts until isDone returns true or none is left.
 func (d *download) flushUntil(isDone func() bool) error {
 	for !isDone() && len(d.pending) > 0 {
-		oldest := d.pending[0]
+		oldest, startedAt := d.pending[0], d.reader.scheduler.getTime()
 		payload, err := receiveValue(d.ctx, d.reader, oldest.payload)
+		arrivedAt := d.reader.scheduler.getTime()
 		if err == nil {
 			err = d.write(payload)
 		}
@@ -222,6 +233,9 @@ func (d *download) flushUntil(isDone func() bool) error {
 		}
 		d.pending, d.pendingRows = d.pending[1:], d.pendingRows-oldest.rowCount
 		oldest.releaseRows()
+		d.writtenRows += oldest.rowCount
+		d.waitDuration += arrivedAt.Sub(startedAt)
+		d.writeDuration += d.reader.scheduler.getTime().Sub(arrivedAt)
 	}
 	return nil
 }

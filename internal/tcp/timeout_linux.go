@@ -42,3 +42,11 @@ func IsWindowClosed(conn syscall.RawConn) (isClosed bool) {
 	})
 	return isClosed
 }
+
+// LimitUnsentBytes makes writes to conn block while about maxBytes are unsent. Bytes in flight do not count. 0 removes the limit.
+func LimitUnsentBytes(conn syscall.RawConn, maxBytes int) {
+	// This fails on a closed socket, or in a sandbox without the option, whose send buffer is then the limit.
+	_ = conn.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxBytes)
+	})
+}

@@ -18,3 +18,6 @@ func CountQueuedBytes(syscall.RawConn) int { return 0 }
 
 // IsWindowClosed returns false, because the peer's receive window is not read on this system.
 func IsWindowClosed(syscall.RawConn) bool { return false }
+
+// LimitUnsentBytes leaves the limit to the system's send buffer.
+func LimitUnsentBytes(syscall.RawConn, int) {}
