@@ -75,8 +75,10 @@ type Engine struct {
 	window   window
 	holders  holderIndex
 	sources  map[identity.NodeID]*source
-	// waiting holds the queries that need a further source.
+	// waiting holds the queries that need a further source. The capped ones are last.
 	waiting [priorityCount][]*Query
+	// capFreeAt is when the replies to capped queries so far would have arrived at the cap's rate.
+	capFreeAt time.Duration
 	// creditBytes is what each priority may request ahead of higher ones.
 	creditBytes [priorityCount]float64
 	// servedPosition is, for each priority, the highest position in a flow of any query that was sent.
@@ -178,9 +180,13 @@ func (e *Engine) runPass() {
 // appends the queries that have no responsive source to unsourced. Its requests are
 // charged to chargedPriority, and need credit if that is higher than priority.
 func (e *Engine) serveQueue(priority, chargedPriority Priority, unsourced *[]*Query) (hasCapacity bool) {
-	queue, blockedCount, index := e.waiting[priority], 0, 0
+	queue, blockedCount, index, isAtCap := e.waiting[priority], 0, 0, false
 	for hasCapacity = true; index < len(queue) && blockedCount < maxBlockedCount; index++ {
 		query := queue[index]
+		if isAtCap = query.isCapped() && e.getCapDelay() > 0; isAtCap {
+			e.schedulePass(e.getCapDelay())
+			break
+		}
 		if query.needsSource() && !query.isBlocked() {
 			if priority == chargedPriority {
 				e.spendCredits(priority, unsourced)
@@ -207,7 +213,7 @@ func (e *Engine) serveQueue(priority, chargedPriority Priority, unsourced *[]*Qu
 	copy(queue[index-blockedCount:], queue[:blockedCount])
 	clear(queue[:index-blockedCount])
 	e.waiting[priority] = queue[index-blockedCount:]
-	if hasCapacity {
+	if hasCapacity && !isAtCap {
 		e.creditBytes[priority] = 0 // Credit that no query can use must not accumulate.
 	}
 	return hasCapacity
@@ -269,7 +275,12 @@ func (e *Engine) enqueue(query *Query) {
 	if query.isWaiting || !query.needsSource() {
 		return
 	}
-	queue, index := e.waiting[query.Priority], 0
+	queue, start, index := e.waiting[query.Priority], 0, 0
+	if firstCapped := sort.Search(len(queue), func(index int) bool { return queue[index].isCapped() }); query.isCapped() {
+		queue, start = queue[firstCapped:], firstCapped
+	} else {
+		queue = queue[:firstCapped]
+	}
 	switch {
 	case len(query.tried) > 0 || query.IsMetadata:
 		for index < len(queue) && queue[index].IsMetadata {
@@ -289,5 +300,5 @@ func (e *Engine) enqueue(query *Query) {
 		}
 		index = sort.Search(len(queue), func(index int) bool { return queue[index].position > query.position })
 	}
-	query.isWaiting, e.waiting[query.Priority] = true, slices.Insert(queue, index, query)
+	query.isWaiting, e.waiting[query.Priority] = true, slices.Insert(e.waiting[query.Priority], start+index, query)
 }

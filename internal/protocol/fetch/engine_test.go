@@ -37,7 +37,9 @@ type script struct {
 	sent    []sentRequest
 }
 
-func newScript(t *testing.T, peerCount int) *script {
+func newScript(t *testing.T, peerCount int) *script { return newScriptWithCap(t, peerCount, 1e9) }
+
+func newScriptWithCap(t *testing.T, peerCount int, downlink int64) *script {
 	codec, err := schemes.New("sha256")
 	require.NoError(t, err)
 	var records []*membership.Record
@@ -46,7 +48,7 @@ func newScript(t *testing.T, peerCount int) *script {
 		key = ed25519.NewKeyFromSeed(commitmenttest.GeneratePayload(byte(index), ed25519.SeedSize))
 		records = append(records, membership.NewRecord(identity.GetPublicKey(key), nil, 1e9, custody.NewHistory(round.ColumnCount)))
 	}
-	config := &core.Config{Parameters: round.Parameters{StripeRows: 2, Interval: 12 * time.Second}, ProofBytes: codec.ProofBytes(), DownlinkBitsPerSecond: 1e9}
+	config := &core.Config{Parameters: round.Parameters{StripeRows: 2, Interval: 12 * time.Second}, ProofBytes: codec.ProofBytes(), DownlinkBitsPerSecond: downlink}
 	s := &script{context: core.NewContext(config, core.InitialState{Directory: membership.NewDirectory(records)}), codec: codec}
 	s.Engine = fetch.NewEngine(s.context)
 	s.round = commitmenttest.BuildRound(t, codec, key, round.Hash{}, round.ID{}, commitmenttest.GeneratePayload(1, 2*round.RowPayloadBytes))

@@ -262,6 +262,9 @@ func (e *Engine) handleReply(answered *attempt, message wire.Message) {
 		isLast = message.GetIsLast()
 	}
 	e.window.recordDelivery(frameBytes)
+	if query.isCapped() {
+		e.chargeCap(frameBytes)
+	}
 	// The cap keeps a few slow sources from delaying the hedges of all.
 	wait := min(now-max(answered.sentAt+sender.peer.RoundTrip, sender.progressAt), stallMargin+2*e.queueingDelay)
 	e.queueingDelay += (max(0, wait) - e.queueingDelay) / 16
