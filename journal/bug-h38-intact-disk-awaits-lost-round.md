@@ -12,14 +12,18 @@
 
 Such a key can only name an earlier submission, whose digest is known. So after the two minutes, the publisher refuses only bytes that equal an earlier submission's and have an unknown key. It keeps probing the round, and reads it once it returns. `TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission` failed without that.
 
-The hour stays for an unapplied round in which a submission ends, and for another publisher's round. Any bytes may repeat that submission, and a disk that crashed before the acknowledgement looks like one that was restored after it.
+**An unacknowledged submission.** The hour also applied to an unapplied round in which a submission ends. Any bytes might repeat that submission, because a disk that crashed before the acknowledgement looked like one that was restored after it.
 
-**An attempt.** [`bug-h38-signed-digests.patch`](bug-h38-signed-digests.patch) stores each submission's digest and key when its last round is signed. After the two minutes, only those are refused. It passes the expected failure below and the publisher's other tests, and was not run on real processes. It is not applied, for three reasons:
+The publisher now stores a tentative record of each submission when it signs the last round. After the two minutes it refuses only those digests and keys.
 
-- Every round with data needs another `fsync` before it is stored.
-- It helps only if that write survives while the publisher's own copy of the round, which is the next write to the same volume, does not. A restored or full disk lacks both.
-- The publisher no longer reports a stall, so a standby that could answer the retry does not take over.
+- The records of a round are one line of the ledger, and are read together or not at all. A subset would let a retry be published twice.
+- The format is that of 0c6ec55's tentative records, from which every later release only takes a key that the round has too. The records of 0c6ec55 itself are not used, because a standby may have received only some.
+- The publisher reports no stall. A standby that lacks the round would take over, and refuse every customer for the hour. One that has read the round could have answered the retry, which now waits.
 
-A further model's review found that this attempt was rejected for its cost and has not failed, so applying the patch while keeping the stall report is left to try.
+**Cost.** Each round in which a submission ends needs another `fsync`, before the publisher stores the round. The release does not wait for it. The fix was first rejected for that cost.
 
-**Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission` and `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` failed without the fix. `TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData` shows the remaining hour and is expected to fail.
+The hour stays for another publisher's round, and for a disk that lacks the records because it was full, or was restored to before the signing. Nothing then shows which bytes the round held.
+
+**Real processes.** The publisher restarted with its disk of the moment between a release and its commit, without its rounds, while the only other node with the round was down. Before the fix it refused new data for all of the 170 s observed. With it, publishing resumed after 129 s, and retries got 503. Once the node was back, the retry got the original reference, also after a rollback to 81e0f60.
+
+**Tests.** `TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens`, `TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission`, `TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld` and `TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData` failed without their fixes. `TestExpiredRecordsOfALostRoundAreNotReadInPart` fails if a line is read in part, as in the first draft.

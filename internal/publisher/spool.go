@@ -3,6 +3,7 @@ package publisher
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -59,9 +60,12 @@ func (p *Publisher) recoverQueue(opened *publishing.QueueOpened) error {
 		}
 	}
 	for _, line := range lines {
+		// A subset of a round's tentative records would be taken for all of its submissions.
+		hasQueued := slices.ContainsFunc(line.Records, func(record publishing.Acknowledgement) bool {
+			return record.IsTentative() && !record.IsForeign && p.files[record.Sequence] != nil
+		})
 		for _, record := range line.Records {
-			isQueued := record.IsTentative() && !record.IsForeign && p.files[record.Sequence] != nil
-			if isQueued || p.options.Now().Sub(line.WrittenAt) < recordLifetime {
+			if hasQueued && record.IsTentative() || p.options.Now().Sub(line.WrittenAt) < recordLifetime {
 				opened.Acknowledgements = append(opened.Acknowledgements, record)
 			}
 		}

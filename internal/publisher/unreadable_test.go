@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -225,31 +226,70 @@ func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
 	})
 }
 
-// The publisher stops between the release and the commit of a round in which a submission ends.
+// loseUnacknowledgedRound stops the publisher between the release and the commit of a round, which becomes
+// unreadable. The round has one submission for each of keys, whose bytes are that key.
+func (h *host) loseUnacknowledgedRound(t *testing.T, keys ...string) []round.Reference {
+	h.network.delayCommits(4 * interval)
+	h.startPublisher()
+	for _, key := range keys {
+		h.startKeyedSubmission(key, []byte(key))
+	}
+	time.Sleep(2 * interval)
+	require.Empty(t, h.network.listCounted())
+	h.stop()
+	for _, header := range h.network.listHeaders() {
+		h.network.certifyRound(core.RoundCertified{Header: header})
+	}
+	counted := h.network.listCounted()
+	require.Len(t, counted, len(keys))
+	require.Equal(t, counted[0].Round, counted[len(keys)-1].Round)
+	h.network.unreadable.Store(counted[0].Round.Number, true)
+	return counted
+}
+
 func TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData(t *testing.T) {
-	var err error
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.network.delayCommits(4 * interval)
-		h.startPublisher()
-		h.startKeyedSubmission("lost", []byte{1})
-		time.Sleep(2 * interval)
-		require.Empty(t, h.network.listCounted())
-		h.stop()
-		for _, header := range h.network.listHeaders() {
-			h.network.certifyRound(core.RoundCertified{Header: header})
+		lost := h.loseUnacknowledgedRound(t, "lost")
+		for _, key := range []string{"first start", "second start"} {
+			h.startPublisher()
+			time.Sleep(publishing.LossTimeout / 2)
+			require.False(t, h.getStatus().IsReady)
+			time.Sleep(publishing.LossTimeout * 3 / 2)
+			require.NoError(t, (<-h.startKeyedSubmission(key, []byte(key))).err)
+			require.Empty(t, h.getStatus().Stall)
+			require.ErrorIs(t, (<-h.startKeyedSubmission("lost", []byte("lost"))).err, publishing.ErrNotReady)
+			require.ErrorIs(t, (<-h.startKeyedSubmission("lost", []byte("other"))).err, publishing.ErrNotReady)
+			require.ErrorIs(t, (<-h.startSubmission([]byte("lost"))).err, publishing.ErrNotReady)
 		}
-		counted := h.network.listCounted()
-		require.Len(t, counted, 1)
-		h.network.unreadable.Store(counted[0].Round.Number, true)
+		h.network.unreadable.Clear()
+		time.Sleep(publishing.LossTimeout)
+		require.Equal(t, lost[0], h.publishKeyed("lost", []byte("lost")...))
+		require.Len(t, h.network.listCounted(), 3)
+	})
+}
+
+func TestRetryOfALostRoundIsPublishedAfterTheRetryWindow(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		lost := h.loseUnacknowledgedRound(t, "lost")
+		h.startPublisher()
+		time.Sleep(2*publishing.LossTimeout + publishing.RetryWindow)
+		require.NotEqual(t, lost[0], h.publishKeyed("lost", []byte("lost")...))
+	})
+}
+
+// An outage does not count toward the retry window, but it expires the records of submissions that have left the queue.
+func TestExpiredRecordsOfALostRoundAreNotReadInPart(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		keys := []string{"first", "second"}
+		h.loseUnacknowledgedRound(t, keys...)
+		require.NoError(t, os.Remove(h.listQueueFiles()[0]))
+		time.Sleep(2 * publishing.RetryWindow)
 		h.startPublisher()
 		time.Sleep(2 * publishing.LossTimeout)
-		if err = (<-h.startKeyedSubmission("key", []byte{2})).err; err != nil {
-			require.ErrorIs(t, err, publishing.ErrNotReady)
+		for _, key := range keys {
+			require.ErrorIs(t, (<-h.startKeyedSubmission(key, []byte(key))).err, publishing.ErrNotReady)
 		}
-		time.Sleep(publishing.RetryWindow)
-		h.publishKeyed("key", 2)
 	})
-	knownbug.ExpectFailure(t, "H38", func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestReturnedRecordIsReadUnderSteadyLoad(t *testing.T) {

@@ -67,8 +67,8 @@ type Acknowledgement struct {
 	UncheckedRound round.ID `json:"unchecked_round,omitzero"`
 	// IsRetry is set if Reference is that of an earlier submission, which this one repeated.
 	IsRetry bool `json:"is_retry,omitzero"`
-	// PendingRounds is set only in a tentative record. Format version 2 stored one for
-	// each signed submission, before it was known to count.
+	// PendingRounds is set only in a tentative record, which is stored for each signed submission
+	// before it is known to count. It holds the last round, and in format version 2 also earlier ones.
 	PendingRounds []round.ID `json:"pending_rounds,omitempty"`
 	// IsForeign is set if the submission did not pass through this Spool. Sequence is then unused.
 	IsForeign bool `json:"is_replicated,omitzero"`
@@ -138,7 +138,7 @@ type QueueOpened struct {
 	// Submissions are those that Spool holds, in ascending Sequence.
 	Submissions []Submission
 	// Acknowledgements are those that Spool recorded within RetryWindow, and the
-	// tentative ones of Submissions, in order.
+	// tentative ones that were stored together with one of Submissions, in order.
 	Acknowledgements []Acknowledgement
 	// NotBefore, if not zero, is the earliest release time.
 	NotBefore time.Time

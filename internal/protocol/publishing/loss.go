@@ -21,6 +21,8 @@ type lostRound struct {
 	expiresAt time.Duration
 	// hasOnlyRecord exempts new bytes: no submission ends in the round, but it may hold further keys of earlier ones.
 	hasOnlyRecord bool
+	// signedHashes is nil, or the round's element of storedRounds.signedHashes. Other new bytes are then exempt too.
+	signedHashes map[retryKey]bool
 	// repeatRead repeats the read that failed.
 	repeatRead func(onFinished func(isRead bool))
 }
@@ -33,6 +35,8 @@ type storedRounds struct {
 	firstRounds map[round.ID]bool
 	starts      map[position]bool
 	tokensRound round.Number
+	// signedHashes holds, by round, the digests and keys of all submissions that end in it.
+	signedHashes map[round.ID]map[retryKey]bool
 	// isTableIncomplete is set once a round up to tokensRound has shown a token that the table lacks.
 	isTableIncomplete bool
 	// nonEmptyTable is the position of the stored token table, or zero if that is empty.
@@ -42,6 +46,7 @@ type storedRounds struct {
 func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds {
 	stored := storedRounds{
 		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{}, tokensRound: opened.TokensPosition.CompleteRound,
+		signedHashes: collectSignedHashes(opened.Acknowledgements),
 	}
 	if len(opened.Tokens) > 0 {
 		stored.nonEmptyTable = opened.TokensPosition
@@ -52,6 +57,21 @@ func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds
 		}
 	}
 	return stored
+}
+
+func collectSignedHashes(records []Acknowledgement) map[round.ID]map[retryKey]bool {
+	hashes := map[round.ID]map[retryKey]bool{}
+	for _, record := range records {
+		for _, id := range record.PendingRounds {
+			if hashes[id] == nil {
+				hashes[id] = map[retryKey]bool{}
+			}
+			for _, hash := range appendKey([]round.Hash{record.Digest}, record.Key) {
+				hashes[id][retryKey{record.Namespace, hash}] = true
+			}
+		}
+	}
+	return hashes
 }
 
 // hasTokens reports whether the stored token table has the changes of header's round.
@@ -90,21 +110,30 @@ func (f *follower) hasSkippedTooEarly(scan *chainScan) bool {
 }
 
 // checkLostRounds returns ErrNotReady while a lost round is awaited.
-func (f *follower) checkLostRounds() error { return f.checkLosses(true) }
+func (f *follower) checkLostRounds() error {
+	return f.checkLosses(func(lostRound) bool { return true })
+}
+
+// mayHoldAnyBytes reports whether the submissions that end in the round are unknown.
+func (l lostRound) mayHoldAnyBytes() bool { return !l.hasOnlyRecord && l.signedHashes == nil }
 
 // checkLostOriginal returns ErrNotReady while only a lost round may show that added is a retry.
 func (f *follower) checkLostOriginal(added Submission) error {
-	return f.checkLosses(added.hasKey() && len(f.queue.retries.byDigest[retryKey{added.Namespace, added.Digest}]) > 0)
+	digest, key := retryKey{added.Namespace, added.Digest}, retryKey{added.Namespace, added.Key}
+	mayRecordHoldKey := added.hasKey() && len(f.queue.retries.byDigest[digest]) > 0
+	return f.checkLosses(func(lost lostRound) bool {
+		return mayRecordHoldKey || lost.mayHoldAnyBytes() || lost.signedHashes[digest] || lost.signedHashes[key]
+	})
 }
 
-// checkLosses ignores the rounds that have only a record, unless includesRecords is set.
-func (f *follower) checkLosses(includesRecords bool) error {
+// checkLosses returns ErrNotReady while a selected lost round is awaited.
+func (f *follower) checkLosses(isSelected func(lostRound) bool) error {
 	var last lostRound
 	f.lostRounds = slices.DeleteFunc(f.lostRounds, func(lost lostRound) bool {
 		return lost.expiresAt <= f.context.Now || lost.number < f.source.GetFloorRound()
 	})
 	for _, lost := range f.lostRounds {
-		if lost.expiresAt > last.expiresAt && (includesRecords || !lost.hasOnlyRecord) {
+		if lost.expiresAt > last.expiresAt && isSelected(lost) {
 			last = lost
 		}
 	}

@@ -61,6 +61,11 @@ type warnings struct{ isSealReduced, isCertificateReduced bool }
 
 func (s *submission) isPartlySigned() bool { return s.signedBytes > 0 && s.signedBytes < s.Length }
 
+// getReference requires that signedBytes is positive.
+func (s *submission) getReference() round.Reference {
+	return round.Reference{Round: s.firstRound, Offset: s.firstOffset, Length: s.Length, Digest: s.Digest}
+}
+
 // namespace holds one customer's submissions. They are packed and acknowledged in order.
 type namespace struct {
 	name        string
@@ -221,12 +226,9 @@ func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
 		if queued.signedBytes < queued.Length || queued.lastRound > q.committedRound {
 			continue
 		}
-		reference := round.Reference{
-			Round: queued.firstRound, Offset: queued.firstOffset, Length: queued.Length, Digest: queued.Digest,
-		}
 		isReduced := queued.warnings != (warnings{}) || event.IsDurabilityReduced
 		result := Acknowledgement{
-			Submission: queued.Submission, Reference: reference, IsDurabilityReduced: isReduced, HasUnsealedWarning: isReduced && !queued.isSealReduced,
+			Submission: queued.Submission, Reference: queued.getReference(), IsDurabilityReduced: isReduced, HasUnsealedWarning: isReduced && !queued.isSealReduced,
 		}
 		entry := q.retries.mergeCounted(result, entryLifetime)
 		entry.addRecipients(queued)

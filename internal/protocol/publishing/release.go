@@ -43,6 +43,7 @@ func (p *producer) signRound() {
 		packed.source.signedBytes += int64(packed.Length)
 		packed.source.lastRound = header.Number
 	}
+	p.recordSigned(header.ID, source)
 	for _, queued := range p.queue.listSubmissions() {
 		if queued.isPartlySigned() {
 			queued.lastRound = header.Number
@@ -54,6 +55,19 @@ func (p *producer) signRound() {
 		return old.id.Number <= p.queue.committedRound && header.Number-old.id.Number >= round.VouchedRoundCount
 	})
 	p.assembleRound(signed, header, source.rows)
+}
+
+// recordSigned stores, in one write, a tentative record of each submission that ends in round id.
+func (p *producer) recordSigned(id round.ID, source *draft) {
+	var records []Acknowledgement
+	for _, packed := range source.pieces {
+		if queued := packed.source; packed.getRemainingBytes() == 0 {
+			records = append(records, Acknowledgement{Submission: queued.Submission, Reference: queued.getReference(), PendingRounds: []round.ID{id}})
+		}
+	}
+	if spool := p.queue.spool; len(records) > 0 {
+		startWrite(p.context, func(core.Resources) error { return spool.Record(records) }, nil)
+	}
 }
 
 // getCertifiedAncestors returns 0 while acknowledgements are overdue, as without seals,

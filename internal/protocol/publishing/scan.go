@@ -271,6 +271,9 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
 	failed.hasOnlyRecord = header != nil && s.stored.hasOnlyRecord(header)
+	if header != nil && number >= s.target.FirstSealedRound { // Format version 2 may have stored only some records of a round.
+		failed.signedHashes = s.stored.signedHashes[header.ID]
+	}
 	switch s.lastFailure = err; {
 	case s.isCanceled:
 	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):

@@ -86,7 +86,7 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 		}
 		return StallReadingChain, detail, p.producer.startedAt
 	}
-	if err := p.follower.checkLosses(false); err != nil {
+	if err := p.follower.checkLosses(lostRound.mayHoldAnyBytes); err != nil {
 		return StallReadingChain, fmt.Sprintf("Submissions fail: %v.", err), p.producer.startedAt
 	}
 	switch oldest := p.producer.findUndecidedRound(); {
