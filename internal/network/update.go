@@ -185,6 +185,15 @@ func (f *File) AcceptsRoundsOf(other *File) bool {
 		f.Interval == other.Interval && f.MaxRows >= other.MaxRows
 }
 
+// CanSwitchTo reports whether other has the first keptVersion updates of f, and lacks no launch, base or key rotation of f.
+func (f *File) CanSwitchTo(other *File, keptVersion uint64) bool {
+	version := max(keptVersion, f.Base.Version, f.LaunchVersion)
+	for !f.GetRegistryKey(version).Equal(f.RegistryKey) {
+		version++
+	}
+	return version == 0 || version <= other.GetConfigurationVersion() && f.updates[version-1].hash == other.updates[version-1].hash
+}
+
 // WithoutUpdates returns the file as it is before its first update.
 func (f *File) WithoutUpdates() *File { return f.getOriginal() }
 

@@ -41,7 +41,9 @@ func (r *Reader) addProof(proof *checkpoint.Proof) *checkpoint.Proof {
 	if proof.GetCheckpoint().IsNewerThan(cache.proof.GetCheckpoint()) {
 		cache.proof = proof
 	}
-	if cache.proof != nil && cache.proof.Checkpoint.IsReplaced(r.GetNetwork()) {
+	// Only switchUpdates leaves a proof above the configuration version.
+	if file, cached := r.GetNetwork(), cache.proof.GetCheckpoint(); cached != nil &&
+		(cached.IsReplaced(file) || cached.Term.Configuration > file.GetConfigurationVersion()) {
 		cache.proof = nil
 	}
 	return cache.proof

@@ -47,6 +47,8 @@ type client struct {
 	inbox      chan core.Event
 	stopped    chan struct{}
 	congestion congestionMonitor
+	// initialVersion is the configuration version of Options.Network.
+	initialVersion uint64
 }
 
 // clientMachine is a client's protocol logic.
@@ -76,7 +78,7 @@ func Open(options Options) (*Reader, error) {
 	config := &core.Config{Parameters: file.Parameters, Network: file, ProofBytes: codec.ProofBytes(), CoreCount: runtime.GOMAXPROCS(0)}
 	rand.Read(config.Seed[:])
 	c := &client{clientMachine: newClientMachine(config, options.Timeout), inbox: make(chan core.Event), stopped: make(chan struct{})}
-	c.congestion.peers = map[identity.NodeID]*replyTimes{}
+	c.congestion.peers, c.initialVersion = map[identity.NodeID]*replyTimes{}, file.GetConfigurationVersion()
 	c.transport, err = transport.Open(transport.Options{
 		NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), IsDialOnly: true, Logger: options.Logger,
 		PacketConn: options.PacketConn, ListenAddress: chooseListenAddress(file),

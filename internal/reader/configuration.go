@@ -25,7 +25,8 @@ const (
 // ConfirmConfiguration precedes each read whose result rests on signatures alone. It adopts the updates of a
 // random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
 // It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
-// It fails if most answers prove that this client has adopted a conflicting update that hides their rounds.
+// It fails if most answers prove that this client has adopted a conflicting update that hides their rounds,
+// unless switchUpdates applies.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if r.isConfigurationConfirmed() {
 		return nil
@@ -71,12 +72,36 @@ func (r *Reader) isConfigurationConfirmed() bool {
 
 // pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
 func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
+	isFirstCheck := r.confirmedAt.Load() == nil // Later, a caller may have results that the other updates contradict.
+	answerCount, prevailing, err := r.pollSample(ctx)
+	if prevailing != nil && isFirstCheck && r.switchUpdates(ctx, prevailing) {
+		answerCount, _, err = r.pollSample(ctx)
+	}
+	return answerCount, err
+}
+
+// switchUpdates replaces the updates that a client has adopted from nodes by those of other, and reports whether it did.
+func (r *Reader) switchUpdates(ctx context.Context, other *network.File) bool {
+	hasSwitched, _ := inspectEngine(ctx, r, func(engine *fetch.Engine) bool {
+		host := engine.GetContext()
+		canSwitch := r.client != nil && host.Config.Network.CanSwitchTo(other, r.client.initialVersion)
+		if canSwitch {
+			host.SetNetwork(other)
+		}
+		return canSwitch
+	}) // After an error, the caller reports the conflict.
+	return hasSwitched
+}
+
+// pollSample is one attempt of pollUpdates. If most of the sample proves a conflict, prevailing is the configuration of one such node.
+func (r *Reader) pollSample(ctx context.Context) (answerCount int, prevailing *network.File, _ error) {
 	nodes := r.listKnownNodes()
 	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
 	var matchCount, conflictCount atomic.Int64
 	var isOverdue atomic.Bool
+	var lastConflicting atomic.Pointer[network.File]
 	cancelIfSufficient := func() {
 		count := int(max(matchCount.Load(), conflictCount.Load()))
 		if 2*count > len(order) || isOverdue.Load() && 4*int(matchCount.Load()) >= len(order) && matchCount.Load() >= conflictCount.Load() {
@@ -92,6 +117,7 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 	_ = r.RunConcurrently(pollContext, len(order), len(order), func(ctx context.Context, index int) error {
 		if conflicting, err := r.readUpdatesFrom(ctx, nodes[order[index]]); err == nil {
 			if conflicting != nil && !r.GetNetwork().AcceptsRoundsOf(conflicting) {
+				lastConflicting.Store(conflicting)
 				conflictCount.Add(1)
 			} else {
 				matchCount.Add(1)
@@ -100,12 +126,15 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 		}
 		return nil
 	})
-	answerCount := int(matchCount.Load() + conflictCount.Load())
+	answerCount = int(matchCount.Load() + conflictCount.Load())
+	if 2*int(conflictCount.Load()) > len(order) {
+		prevailing = lastConflicting.Load()
+	}
 	if conflictCount.Load() > matchCount.Load() {
-		return 0, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
+		return 0, prevailing, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
 			conflictCount.Load(), answerCount, network.UpdatesFileName, network.ErrConflictingUpdate)
 	}
-	return answerCount, nil
+	return answerCount, nil, nil
 }
 
 // ListConflictingMembers returns those of members that prove to have an update that conflicts with GetNetwork.
@@ -138,14 +167,15 @@ func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (
 
 // adoptUpdatesAfter is readUpdatesFrom for a node that has the updates of known, or a prefix of them.
 func (r *Reader) adoptUpdatesAfter(ctx context.Context, node *membership.Record, known *network.File) (conflicting *network.File, err error) {
-	for {
-		message, err := r.Request(ctx, node, func(requestID uint64) wire.Control {
-			return &wire.UpdatesRequest{RequestId: requestID, KnownVersion: known.GetConfigurationVersion()}
-		})
+	for hasUpdate := false; ; hasUpdate = true {
+		reply, err := r.requestUpdates(ctx, node, known.GetConfigurationVersion())
+		// A node of 81e0f60 sends no hash, so only its last update shows a conflict.
+		if !hasUpdate && reply.GetNewestVersion() > 0 && reply.GetNewestHash() == 0 && len(reply.GetUpdates()) == 0 {
+			reply, err = r.requestUpdates(ctx, node, reply.GetNewestVersion()-1)
+		}
 		if err != nil {
 			return nil, err
 		}
-		reply, _ := message.(*wire.UpdatesReply)
 		if known.HasOtherHash(reply.GetNewestVersion(), reply.GetNewestHash()) {
 			return nil, network.ErrConflictingUpdate
 		}
@@ -169,4 +199,13 @@ func (r *Reader) adoptUpdatesAfter(ctx context.Context, node *membership.Record,
 			conflicting = updated
 		}
 	}
+}
+
+// requestUpdates returns nil for a reply of another type.
+func (r *Reader) requestUpdates(ctx context.Context, node *membership.Record, knownVersion uint64) (*wire.UpdatesReply, error) {
+	message, err := r.Request(ctx, node, func(requestID uint64) wire.Control {
+		return &wire.UpdatesRequest{RequestId: requestID, KnownVersion: knownVersion}
+	})
+	reply, _ := message.(*wire.UpdatesReply)
+	return reply, err
 }

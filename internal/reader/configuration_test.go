@@ -1,7 +1,10 @@
 package reader_test
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -121,5 +124,107 @@ func TestConflictThatHidesNoRoundFailsNoClient(t *testing.T) {
 	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
 		n.setBranches(n.signBranch("lost", 1), n.signBranch("launched", 1), 3)
 		require.NoError(t, n.openReader(3).ConfirmConfiguration(t.Context()))
+	})
+}
+
+// signChanges returns file with one more update for each of changes.
+func (n *virtualNetwork) signChanges(file *network.File, changes ...network.Change) *network.File {
+	for _, change := range changes {
+		var err error
+		file, err = file.SignUpdate(n.RegistryKey, change)
+		require.NoError(n.t, err)
+	}
+	return file
+}
+
+func TestNewClientSwitchesFromLostUpdatesThatRevokeNothing(t *testing.T) {
+	for _, fault := range []readertest.Fault{readertest.FaultNone, readertest.FaultNoUpdatesHash} {
+		for _, updateCount := range []int{1, 3} {
+			runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+				launched := n.signBranch("launched", updateCount)
+				n.setBranches(n.signChanges(n.File, network.Change{}, network.Change{}), launched, 3)
+				for _, mock := range n.Mocks {
+					mock.SetFault(fault)
+				}
+				r := n.openReader(3)
+				errs := make(chan error, 2)
+				go func() { errs <- r.ConfirmConfiguration(t.Context()) }()
+				go func() { errs <- r.RequireConfiguration(t.Context()) }()
+				require.NoError(t, errors.Join(<-errs, <-errs))
+				require.Equal(t, launched.GetConfigurationHash(), r.GetNetwork().GetConfigurationHash())
+
+				// The periodic requests for updates must continue from the new version.
+				later := n.signChanges(launched, network.Change{})
+				n.setBranches(later, later, 0)
+				time.Sleep(2 * time.Minute)
+				_, err := r.RefreshDirectory(t.Context())
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				require.Equal(t, later.GetConfigurationHash(), r.GetNetwork().GetConfigurationHash())
+			})
+		}
+	}
+}
+
+func TestSwitchDiscardsTheProofOfALostConfiguration(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		lost := n.signChanges(n.File, network.Change{}, network.Change{})
+		n.setBranches(lost, n.signBranch("launched", 1), 3)
+		header, lostTerm := releaseInFirstTerm(n.Network), n.GetFirstTerm()
+		lostTerm.Configuration = lost.GetConfigurationVersion()
+		r := n.openReader(3)
+		for _, term := range []round.Term{lostTerm, n.GetFirstTerm()} {
+			proof := n.SignProofInTerm(term, header.ID)
+			for _, mock := range n.Mocks {
+				mock.Proof.Store(proof)
+			}
+			newest, err := r.ReadCheckpoint(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, term, newest.Term)
+			require.NoError(t, r.ConfirmConfiguration(t.Context()))
+		}
+	})
+}
+
+func TestClientKeepsARotationOrALaunchThatMostNodesLack(t *testing.T) {
+	otherKey := identity.GetPublicKey(ed25519.NewKeyFromSeed(bytes.Repeat([]byte{77}, ed25519.SeedSize)))
+	for _, change := range []network.Change{{RegistryKey: otherKey}, {PublisherKey: otherKey, HasBase: true}, {LaunchNonce: "other"}} {
+		runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+			adopted := n.signChanges(n.File, network.Change{}, change)
+			n.setBranches(adopted, n.signBranch("launched", 1), 3)
+			for _, mock := range n.Mocks[:12] {
+				mock.SetFault(readertest.FaultNoUpdatesHash)
+			}
+			r := n.openReader(3)
+			require.ErrorIs(t, r.ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate)
+			require.Equal(t, adopted.GetConfigurationHash(), r.GetNetwork().GetConfigurationHash())
+		})
+	}
+}
+
+func TestClientKeepsTheUpdatesOfItsFileAndOfAnEarlierCheck(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		lost, launched := n.signChanges(n.File, network.Change{}, network.Change{}), n.signBranch("launched", 1)
+		n.setBranches(lost, lost, 0)
+		r := n.openReader(3)
+		require.NoError(t, r.ConfirmConfiguration(t.Context()))
+		n.setBranches(lost, launched, 3)
+		time.Sleep(2 * time.Minute)
+		require.ErrorIs(t, r.ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate)
+
+		withFile, err := reader.Open(reader.Options{Network: lost, PacketConn: n.sockets.openSocket()})
+		require.NoError(t, err)
+		defer withFile.Close()
+		require.ErrorIs(t, withFile.ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate)
+	})
+}
+
+func TestClientDoesNotSwitchToTheUpdatesOfAMinority(t *testing.T) {
+	runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+		n.setBranches(n.signChanges(n.File, network.Change{}, network.Change{}), n.signBranch("other", 1), 3)
+		for _, mock := range n.Mocks[7:] {
+			mock.SetFault(readertest.FaultSilent)
+		}
+		require.ErrorIs(t, n.openReader(3).ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate)
 	})
 }

@@ -115,7 +115,11 @@ type Follower struct {
 // NewFollower returns the component. context.Config.Network must not be nil.
 func NewFollower(context *core.Context) *Follower {
 	f := &Follower{}
-	f.Downloader = NewDownloader(context, func() { context.SetNetwork(f.GetNewest()) })
+	f.Downloader = NewDownloader(context, func() {
+		verified := f.verified
+		f.verified = nil // The client may switch to other updates with a lower version.
+		context.SetNetwork(verified)
+	})
 	return f
 }
 

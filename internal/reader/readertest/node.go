@@ -50,6 +50,8 @@ const (
 	FaultNoColumns
 	// FaultNewestHeaderOnly answers no request for headers but that for the newest.
 	FaultNewestHeaderOnly
+	// FaultNoUpdatesHash omits UpdatesReply.NewestHash, as 81e0f60 does.
+	FaultNoUpdatesHash
 )
 
 // Node is one mock node.
@@ -136,7 +138,11 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 			replies = wire.NewRegistryPages(request.RequestId, 0, n.network.Registry.EncodeUpdate(nil), false)
 		}
 	case *wire.UpdatesRequest:
-		replies = append(replies, configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request))
+		reply := configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request)
+		if n.hasFault(FaultNoUpdatesHash) {
+			reply.NewestHash = 0
+		}
+		replies = append(replies, reply)
 	case *wire.RecordsRequest:
 		if n.hasFault(FaultEndlessRecords) {
 			replies = append(replies, &wire.RecordsPage{RequestId: request.RequestId, Records: [][]byte{n.Record.Encode()}})
