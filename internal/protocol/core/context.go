@@ -98,6 +98,7 @@ type Context struct {
 	// DeferBan, if not nil, reports whether it takes over the decision on a ban by RejectInput. Discovery sets it.
 	DeferBan func(peer identity.NodeID, reason string) bool
 
+	isEventDiscarded        bool
 	phase                   roundPhase
 	highestTerm             round.Term
 	components              []Component
@@ -176,10 +177,16 @@ func (c *Context) dispatchEvent(event Event) {
 	if !c.Peers.handleEvent(event) {
 		return
 	}
+	c.isEventDiscarded = false
 	for _, component := range c.components {
-		component.HandleEvent(event)
+		if component.HandleEvent(event); c.isEventDiscarded {
+			return
+		}
 	}
 }
+
+// DiscardEvent withholds the current event from the components that were added after the caller.
+func (c *Context) DiscardEvent() { c.isEventDiscarded = true }
 
 // Emit appends an action.
 func (c *Context) Emit(action Action) { c.actions = append(c.actions, action) }

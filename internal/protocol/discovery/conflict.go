@@ -3,6 +3,8 @@ package discovery
 import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // minConflictCount members must claim another update before the node reports a conflict.
@@ -10,7 +12,34 @@ const minConflictCount = 2
 
 // conflictsWith reports whether the peer claims another update for a version that file has.
 func (p *peerState) conflictsWith(file *network.File) bool {
-	return file.HasOtherHash(p.configurationVersion, p.configurationHash)
+	return p != nil && file.HasOtherHash(p.configurationVersion, p.configurationHash)
+}
+
+// crossesConflict reports whether event could pass rounds between nodes with conflicting updates. A term names only the
+// version of its configuration, so the rounds of one side are valid on the other, and could supersede committed ones.
+func (e *exchange) crossesConflict(event core.MessageReceived) bool {
+	if e.peerStates[event.Peer].conflictsWith(e.context.Config.Network) {
+		return true
+	}
+	switch event.Message.(type) {
+	case *wire.HeadersRequest, *wire.CheckpointRequest:
+		// Clients and nodes of 81e0f60 send no hash, and probably have the updates of the majority.
+		remote := e.peerStates[event.Peer]
+		return (remote == nil || remote.configurationHash == 0) && e.conflictsWithMostNeighbors()
+	default:
+		return false
+	}
+}
+
+// conflictsWithMostNeighbors counts only the members that this node has drawn, because the claims are unproven.
+func (e *exchange) conflictsWithMostNeighbors() bool {
+	conflictCount := 0
+	for _, drawn := range e.dialer.neighbors {
+		if e.peerStates[drawn.peer].conflictsWith(e.context.Config.Network) {
+			conflictCount++
+		}
+	}
+	return conflictCount >= minConflictCount && 2*conflictCount > len(e.dialer.neighbors)
 }
 
 func (s *Service) listConflicts() []health.Problem {

@@ -112,6 +112,9 @@ func (s *Service) HandleEvent(event core.Event) {
 	if s.exchange != nil {
 		s.exchange.handleEvent(event)
 		s.banCheck.handleEvent(event)
+		if received, isMessage := event.(core.MessageReceived); isMessage && s.exchange.crossesConflict(received) {
+			s.context.DiscardEvent()
+		}
 	}
 }
 
