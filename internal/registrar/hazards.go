@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/units"
@@ -46,7 +47,7 @@ func (a assessment) checkRemovedRoles(impact *Impact) {
 		}
 		switch record := a.getRecord(id); {
 		case record == nil:
-		case record.IsPublisher:
+		case !record.CanVote():
 			publishers = append(publishers, id)
 		case record.IsFullCustody():
 			fullNodes = append(fullNodes, id)
@@ -58,7 +59,11 @@ func (a assessment) checkRemovedRoles(impact *Impact) {
 	if len(bootstrapNodes) > 0 {
 		impact.addHazard("It removes %d of %d bootstrap nodes: %s.", len(bootstrapNodes), len(a.network.Bootstrap), formatNodeIDs(bootstrapNodes))
 	}
-	if len(fullNodes) > 0 && len(fullNodes) == len(a.directory.ListFullCustody()) {
+	// ListFullCustody includes the publishers that have not loaded a rotated key.
+	isRemaining := func(record *membership.Record) bool {
+		return record.CanVote() && !slices.Contains(fullNodes, record.NodeID)
+	}
+	if len(fullNodes) > 0 && !slices.ContainsFunc(a.directory.ListFullCustody(), isRemaining) {
 		impact.addHazard("It removes every full-custody node: %s.", formatNodeIDs(fullNodes))
 	}
 	if len(removed) > 0 && a.isLaunched() && a.directory == nil {

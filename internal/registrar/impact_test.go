@@ -44,6 +44,17 @@ func TestHazardsAndWarnings(t *testing.T) {
 			}
 		}
 	}
+	removeAfterRotation := func(index int) func(*assessment) {
+		return func(a *assessment) {
+			records := slices.Clone(a.directory.ListRecords())
+			position := slices.IndexFunc(records, func(record *membership.Record) bool { return record.IsPublisher })
+			revoked := *records[position]
+			revoked.IsPublisher, revoked.HasRevokedKey = false, true
+			records[position] = &revoked
+			a.directory = membership.NewDirectory(records)
+			removeNodes(index, index+1)(a)
+		}
+	}
 	addNewcomers := func(a *assessment) {
 		for _, node := range newcomers[1:] {
 			a.after[node.NodeID] = 0
@@ -54,13 +65,17 @@ func TestHazardsAndWarnings(t *testing.T) {
 		hazards  []string
 		warnings []string
 	}{
-		"ordinary removal": {edit: removeNodes(memberIndex, memberIndex+1)},
-		"moderate rise":    {edit: func(a *assessment) { a.after[member] = 1024 }},
-		"fall":             {edit: func(a *assessment) { a.after[generated.Nodes[fullIndex].NodeID] = 0 }},
-		"publisher":        {edit: removeNodes(publisherIndex, publisherIndex+1), hazards: []string{"removes a publisher"}},
-		"full custody":     {edit: removeNodes(fullIndex, fullIndex+1), hazards: []string{"every full-custody node"}},
-		"bootstrap node":   {edit: removeNodes(bootstrapIndex, bootstrapIndex+1), hazards: []string{"1 of 1 bootstrap nodes"}},
-		"most members":     {edit: removeNodes(memberIndex+2, nodeCount), hazards: []string{"lose more than half", "keep only 24 columns", "Only 4 voters"}},
+		"ordinary removal":  {edit: removeNodes(memberIndex, memberIndex+1)},
+		"moderate rise":     {edit: func(a *assessment) { a.after[member] = 1024 }},
+		"fall":              {edit: func(a *assessment) { a.after[generated.Nodes[fullIndex].NodeID] = 0 }},
+		"publisher":         {edit: removeNodes(publisherIndex, publisherIndex+1), hazards: []string{"removes a publisher"}},
+		"full custody":      {edit: removeNodes(fullIndex, fullIndex+1), hazards: []string{"every full-custody node"}},
+		"bootstrap node":    {edit: removeNodes(bootstrapIndex, bootstrapIndex+1), hazards: []string{"1 of 1 bootstrap nodes"}},
+		"most members":      {edit: removeNodes(memberIndex+2, nodeCount), hazards: []string{"lose more than half", "keep only 24 columns", "Only 4 voters"}},
+		"revoked publisher": {edit: removeAfterRotation(publisherIndex), hazards: []string{"removes a publisher"}},
+		"full custody beside a revoked publisher": {
+			edit: removeAfterRotation(fullIndex), hazards: []string{"every full-custody node"},
+		},
 		"removal without records": {
 			edit: func(a *assessment) { a.directory = nil; delete(a.after, member) }, hazards: []string{"may include the publisher"},
 		},
