@@ -63,9 +63,7 @@ Models found these by reading, or saw them once.
 - After a longer interval, the pause of W35 keeps the old window's round count, so it may exceed 26 minutes.
 - With outages of 2 s on a slow link, mock nodes served four times the bytes of a fetch.
 - In seed 1,940,125, a withheld round may hold back the backfill of the round before it.
-- After 7 of 9 nodes were wiped and started with a reseated registry, the publisher reported `too_few_members`, and no launch became pending within 60 s.
 - Creating 4,000 tokens with 200 concurrent requests timed out on overloaded cores, mostly in the linear search of `Keeper.isUnwritten`.
 - In a network of 204, one member left a requested old round unsampled for 7 minutes, including 60 s after its link limit had ended.
 - A node without peers serves a revoked round by its reference.
 - A chosen token that was revoked may work on a replacement node if the rotation lacked the old `publisher.key`.
-- Before a launch, nodes of a network without rounds report that they backfill one column.

@@ -38,6 +38,9 @@ func (n *Node) readSymptoms(machine *protocol.Machine, status Status) health.Sym
 	if status.DamagedReadCount > observed.damageCount {
 		observed.damageCount, observed.damagedAt = status.DamagedReadCount, machine.Now
 	}
+	if machine.NewestRound == 0 {
+		backfill.MissingColumnCount = 0 // Without a round, the count says only that peers may know some.
+	}
 	_, forecastCount := observed.roundSizes.getMeanRowCount()
 	return health.Symptoms{
 		NodeID: status.NodeID, Uptime: machine.Now, Interval: machine.Config.Interval,

@@ -75,6 +75,20 @@ func TestWipedFirstCommitteeWaitsForTheRegisteredOne(t *testing.T) {
 	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
 }
 
+func TestStatusNamesAFirstCommitteeThatTheRegistryLacks(t *testing.T) {
+	network, publisher := newNetwork(t, 2)
+	publisher.ReleaseCommitted()
+	added := registerNodes(network, 1)
+	startAll(added...)
+	waitForRegisteredCommittee(t, network, publisher)
+	protocoltest.KillAll(network.Nodes...)
+	wipeDisks(publisher, slices.Concat(network.FullNodes, added)...)
+	requireNoTerm(t, network, publisher)
+	problem := publisher.Machine.Candidate.ListProblems()[0]
+	require.Contains(t, problem.Message, "the registry does not name the network's first committee")
+	require.Contains(t, problem.Remedy, "--replace-committee")
+}
+
 func TestWipedCommitteeDoesNotStartASecondChainWhileMembersWithoutASeatAreDown(t *testing.T) {
 	network, publisher := newNetwork(t, 3)
 	publisher.ReleaseCommitted()

@@ -91,6 +91,10 @@ func (c *Candidate) ListProblems() []health.Problem {
 	case status.State == StateElecting && c.lacksFirstCommittee() && c.known.getParent() != nil:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because too few members of the committee " +
 			"that the last replacement seated are connected, and they may know newer rounds.").WithRemedy(lostVotersRemedy)
+	case status.State == StateElecting && c.lacksFirstCommittee() && c.known.findFirstCommittee() == nil:
+		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no round, " +
+			"and the registry does not name the network's first committee, which alone may start a chain.").
+			WithRemedy("Start any member that has a round. If none has one, use 'colonnade network update --replace-committee'.")
 	case status.State == StateElecting && c.lacksFirstCommittee():
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no round, " +
 			"and too few members of the network's first committee are connected to start a chain.").
