@@ -21,8 +21,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/reader"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -77,6 +75,7 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 	const refusal = "has configuration 0, expected 2"
 	requireFailure(t, refusal, append(launch, n.operatorFile)...)
 	devnettest.WaitUntil(t, "a launch is pending", func() bool { return waitForStatus(t, publisher).Publisher.PendingLaunch != nil })
+	require.False(t, health.HasProblem(waitForStatus(t, publisher).Problems, health.Backfilling.Code), "no round exists")
 	for body, expectedMessage := range map[string]string{
 		`{"registry_version": 1}`: "configuration_version is missing", `{"registry_version": 1, "configuration_version": 2}`: refusal,
 		`{"registry_version": 1, "configuration_version": 0}`:                          `no update with launch_nonce ""`,
@@ -192,34 +191,27 @@ func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
 	require.NoError(t, os.Remove(getSiblingPath(n.operatorFile, network.UpdatesFileName)))
 	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile)
-	n.requirePublication(1002)
-	launched := waitForStatus(t, publisher).Publisher.Term
+	published := n.requirePublication(1002)
 
 	n.stopNode(publisher, syscall.SIGTERM)
 	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--max-blobs=5", "--yes")
 	n.startNode(returning, executable)
-	file, err := network.Load(n.operatorFile)
-	require.NoError(t, err)
-	// Members take the header with the highest term for the newest, so it must not verify.
-	returningKey, err := identity.ReadKeyFile(filepath.Join(returning.DataDirectory, identity.KeyFileName))
-	require.NoError(t, err)
-	source, err := reader.Open(reader.Options{Network: file})
-	require.NoError(t, err)
-	defer source.Close()
-	var headers []*round.Header
-	devnettest.WaitUntil(t, "the returning node answers", func() bool {
-		directory, err := source.RefreshDirectory(t.Context())
-		if err != nil || directory.GetRecord(identity.GetNodeID(returningKey)) == nil {
-			return false
-		}
-		reply, err := source.ReadHeadersFrom(t.Context(), directory.GetRecord(identity.GetNodeID(returningKey)), 0, 1)
-		headers = reply.Headers
-		return err == nil && !reply.IsCatchingUp
-	})
-	knownbug.ExpectFailure(t, "L27", func(t testing.TB) {
-		for _, header := range headers {
-			require.LessOrEqual(t, header.Term.Compare(launched), 0, "round %d of the lost term %s supersedes the launch", header.Number, header.Term)
-		}
+	waitForConflict(t, returning)
+	time.Sleep(3 * time.Second) // The members would adopt its newest header meanwhile.
+	list := []string{"list", "--namespace", "default", "--network", n.operatorFile}
+	for range 5 {
+		require.Contains(t, requireSuccess(t, list...), published.String())
+	}
+	n.startNode(publisher, executable)
+	later := n.requirePublication(1003)
+	listed := requireSuccess(t, list...)
+	require.Contains(t, listed, published.String())
+	require.Contains(t, listed, later.String())
+}
+
+func waitForConflict(t *testing.T, described devnet.Node) {
+	devnettest.WaitUntil(t, described.Name+" reports a conflict", func() bool {
+		return health.HasProblem(waitForStatus(t, described).Problems, health.ConfigurationConflict.Code)
 	})
 }
 
