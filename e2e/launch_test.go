@@ -196,7 +196,9 @@ func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	n.stopNode(publisher, syscall.SIGTERM)
 	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--max-blobs=5", "--yes")
 	n.startNode(returning, executable)
-	waitForConflict(t, returning)
+	devnettest.WaitUntil(t, "the returning node reports a conflict", func() bool {
+		return health.HasProblem(waitForStatus(t, returning).Problems, health.ConfigurationConflict.Code)
+	})
 	time.Sleep(3 * time.Second) // The members would adopt its newest header meanwhile.
 	list := []string{"list", "--namespace", "default", "--network", n.operatorFile}
 	for range 5 {
@@ -207,12 +209,6 @@ func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	listed := requireSuccess(t, list...)
 	require.Contains(t, listed, published.String())
 	require.Contains(t, listed, later.String())
-}
-
-func waitForConflict(t *testing.T, described devnet.Node) {
-	devnettest.WaitUntil(t, described.Name+" reports a conflict", func() bool {
-		return health.HasProblem(waitForStatus(t, described).Problems, health.ConfigurationConflict.Code)
-	})
 }
 
 // A conflicting voter keeps a launch from becoming pending, but a member without a seat does not.

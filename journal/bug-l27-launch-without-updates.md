@@ -40,21 +40,41 @@ If the bootstrap nodes lack a base and its suspension, and have a round with a l
 | A client without updates adopted the lost ones. `list` then omitted an acknowledged entry in 6 of 60 calls after a lost rotation, and in 5 of 20 after a lost committee replacement. | `UpdatesReply` carries a hash. A client fails if most answers of its sample prove a conflict. With that, 0 of 120 calls omitted the entry, and 29 failed with the advice to get `updates.bin`. | `TestUpdatesThatConflictWithMostNodesAreNotConfirmed` |
 
 A model tester found that the last fix also failed clients after a lost rise of `--max-blobs`, which hides no round. `File.AcceptsRoundsOf` now exempts such a conflict (`TestConflictThatHidesNoRoundFailsNoClient`).
-A client with more updates than the network still fails, although most of its reads would be right: the given-up headers are valid for it, and have the highest terms.
-The client does not switch to the majority's updates, because a replaced registry key could then undo a rotation that the client has learned. Nodes of 81e0f60 send no hash, so a client notices their conflict only if they have more updates than it has.
+A client with more updates than the network still failed, because the given-up headers are valid for it, and have the highest terms. That was a regression for lost updates that revoke nothing, which used to spread.
+
+**The client's switch.** A client now replaces the updates that it has adopted by those of most of its sample, and checks again. It does not if any of these holds:
+
+- It would give up a base or a key rotation. A replaced registry key could otherwise undo a rotation that the client has learned.
+- It would give up a launch, or an update of its own `updates.bin`.
+- An earlier check has succeeded, so that its caller may have results of the other chain.
+
+Nodes of 81e0f60 send no hash, so the client also downloads their last update. That costs one more request and that update for each such node of the sample, and the same in the check of `network update`.
+On real processes, beside one bootstrap node with two lost updates, 17 of 60 calls of `list`, `sample`, `certificate` and `verify` failed before, and none after. With members of 81e0f60, 2 of 15 calls of `list` failed before, and none after.
 
 **A second launch.** Its update also raised the network to the returning node's version. A conflicting voter keeps that launch from becoming pending, but a member without a seat does not: on real processes, `list` then omitted an acknowledged entry and publishing stopped, in 2 of 2 runs.
 A prompt like that of `network update` still lost the entry under `--yes`, which every launch without a terminal needs. The launch therefore refuses until the member is stopped, repaired or removed from the registry (`TestSecondLaunchRefusesWhileAMemberHasConflictingUpdates`).
 
-**What remains.** The returning node is in the state of [W19](bug-w19-concurrent-updates.md) until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict.
-Two cases still lose rounds:
+**A node that is down during the next update.** Silence proves no conflict, so the command cannot name it. When it returned, its rounds superseded the network's and publishing stopped: before the first round of the new configuration or, without a launch, at any later time (5 of 5 runs). Four fixes were tried on real processes:
 
-1. *The node is down during the next update, and returns before the first round of that configuration.* Silence proves no conflict, so the command cannot name it; nor can it ask a node that the directory lacks. A patch made `VerifyHeader` refuse a term that is above the launch's configuration and lacks a launch counter. On real processes it kept the launch's entry, but publishing did not resume within 20 s. It also lost data: after a rollback and an update, a publisher of 81e0f60 acknowledged a round in term 2.1, the same numbers as the lost term's, and the patched nodes could not serve that round. Only a hash of the configuration in each term would tell the two apart, and released programs neither sign nor verify one.
+| Attempt | Result |
+|---|---|
+| `VerifyHeader` refuses a term that is above the launch's configuration and lacks a launch counter. | Publishing did not resume within 20 s. After a rollback and an update, a publisher of 81e0f60 acknowledged a round in term 2.1, the numbers of the lost term, and the nodes could not serve it. |
+| The launch signs nine updates, to pass the lost versions. | Beside one lost update, which had been harmless, 17 of 40 calls of a client without the switch failed. It cannot help without a launch. |
+| Nodes ban a peer whose summary has another hash. | The chain survived in 3 of 3 runs, but the returning node reported only `no_peers`, and the bans outlast a repair. |
+| Nodes discard such a peer's messages, except those of discovery and keepalive. | The chain survived, and the conflict was reported. But 13 of 40 calls of `list` failed or omitted an entry, because clients asked the returning node. |
+
+The last one is applied, with an addition: a node that conflicts with most of its four directory neighbors answers no request for headers or checkpoints from a peer without a hash. Then 40 of 40 calls were right. Only neighbors count, because any member could connect and claim a conflict.
+
+**Cost of the separation.** A conflicting node neither votes nor stores new rounds until its repair. An even split by [W19](bug-w19-concurrent-updates.md) used to keep publishing if both updates were harmless. It now stops, and on real processes resumed after the documented repair. Three hostile neighbors of four can make a node withhold headers and checkpoints from clients, but no columns.
+
+**What remains.** The returning node is in the state of W19 until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict. A client without `updates.bin` that adopts a lost rotation, replacement or launch fails.
+Two cases still lose rounds or omit entries:
+
+1. *The node is down during the next update, and the separation does not apply.* Nodes of earlier releases accept and pass on its rounds, and one of 81e0f60 is not recognized as conflicting. A client can also read it before it has reached its neighbors, or while half of those have the lost updates too. Only a hash of the configuration in each term would close all of these, and released programs neither sign nor verify one. Two partial fixes were not tried: nodes could download the last update of each peer of 81e0f60, and clients could check the updates of every node whose header they use.
 2. *Every member of an old registry is wiped and up, so the network starts without a launch.* Nodes and directory then equal those of a new network, which 81e0f60 documents to start without a command, so nothing can sign an update. Nodes could refuse the lost rotation only on the evidence of the old key's signatures. To a client they would then look like stale nodes that hide a revocation ([S18](bug-s18-client-trusts-revoked-key.md)), so it must adopt the rotation and refuse the rounds.
 
-A further model's review found that the failed attempt on the first case and the argument for the second hold.
+Two further models' reviews found that the argument for the second case holds.
 
 **Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt` without the second read of the status.
-`TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.
-
-A model tester later showed that a conflicting member that was down or unreachable during the update also supersedes rounds if it returns after the next acknowledgement (5 of 5 runs).
+`TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch`, `TestConflictingNodesExchangeNoHeadersUntilTheRepair` and `TestOnlyTheConflictingMinorityWithholdsItsChainFromClients` fail without the separation, and `TestNewClientSwitchesFromLostUpdatesThatRevokeNothing` and `TestSwitchDiscardsTheProofOfALostConfiguration` without the switch.
+`TestConflictingNodeWithoutAHashSuppliesNoHeaders` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.

@@ -13,7 +13,7 @@
 
 Letting nodes converge on the higher hash was rejected on paper: a replaced registry key could then undo its own rotation.
 
-**Limit and cost.** Commands that reach different first nodes can still split the network, which is then reported, and the manual has the repair. Sending waits up to 2 s if the first node is down.
+**Limit and cost.** Commands that reach different first nodes can still split the network, which is then reported, and the manual has the repair. Since the fix of [L27](bug-l27-launch-without-updates.md), the two sides exchange no rounds, so an even split stops publishing until that repair. Sending waits up to 2 s if the first node is down.
 
 **Review.** A second model agrees with the limit. A command that signs an update asks for confirmation unless an election quorum answers, so two sides of a partition both proceed only after a confirmation, or when one sends an update that an interrupted command has signed. Refusing without a quorum would also refuse the updates that restore one, such as new bootstrap nodes and `--replace-committee`.
 A model tester then found that no node reported a conflict if one side had more updates, as after a key rotation. The side that is ahead now compares the hash of the other's version; `TestConflictingUpdateOfAnEarlierVersionIsReported` fails without that.

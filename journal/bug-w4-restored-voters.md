@@ -11,6 +11,7 @@ The directory is included because a backup of hard links shares the file. Renami
 Only Linux was run. The code for macOS, FreeBSD and Windows was only compiled.
 
 **What remains.** A snapshot of a volume keeps both values. A voter that is rolled back in that way, while the intact voters are silent, cannot be told from one that lost power before those voters died. The same holds for the original directory that a move left behind, as a model tester showed on real processes. It also holds for a backup that an earlier release made, and on a Linux file system without birth times.
+Inode numbers alone would not help there: in a trial, a directory that was deleted and restored got the same two numbers in 3 of 3 runs.
 These count against the overlap of the quorums, as before: 26 of 255.
 
 **Review.** A second model built two stricter rules for an election that rests on restarted voters, each of which `network launch` overrides. Both make the test of snapshots pass, and both were discarded.
