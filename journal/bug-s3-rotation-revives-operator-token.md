@@ -40,9 +40,11 @@ A rotation by 81e0f60 leaves the old key only in `publisher.key.old`. The next `
 
 A publisher whose key file is replaced while it runs also stores the key that it ran with, encrypted under the new one, and uses it if no update has it. On real processes, after a rotation without `publisher.key`, the token that was restored on that publisher got 200 before this change and 401 after it. A publisher that is down at the replacement keeps nothing, because it would have had to store the key in use, which every copy of its store would then reveal.
 
+A chosen token still worked on a replacement node if the rotation lacked the old key, because a new node has kept none. Now a new publisher's first secret is recorded as revoked if it is chosen and unknown, its announcement lacks an earlier key's HMAC, `default` has been revoked on request, and the table has a revoked chosen token. On real processes, the token published and created tokens before this change. It gets 401 after it, with and without a takeover, and the generated replacement gets 200. Cost: in such a network, that first secret is revoked even if it is new.
+
 ## What remains
 
-The same happens while no update has the old key: `publisher.key` was not beside the network file, 81e0f60 rotated twice, or no `network update` has followed its rotation. The publisher must not have kept the key either. On real processes, the token still got 200 if its publisher was down at the replacement of the key file, or lost its store afterwards.
+The same happens while no update has the old key: `publisher.key` was not beside the network file, 81e0f60 rotated twice, or no `network update` has followed its rotation. The publisher must not have kept the key either. It concerns tokens that 81e0f60 revoked, and chosen ones that return in any way but as a new publisher's first token after `token revoke default`. On real processes, the token still got 200 if its publisher was down at the replacement of the key file, or lost its store afterwards.
 
 No fix is possible once every copy is gone. Without that key, the HMAC is independent of the secret for any feasible computation. So the leader cannot tell this announcement from that of a new standby or of a replaced token file, and must treat them alike. Revoking them all would revoke the token of every new standby and every replacement, for good. To be safe, delete token files from before the upgrade instead of restoring them.
 
@@ -50,4 +52,4 @@ The token also works again if its file is restored on a publisher that still run
 
 ## Test
 
-`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRestoredTokenStaysRevokedIfItsPublisherHasKeptTheEarlierKey`, `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.
+`TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeWithoutTheEarlierKey`, `TestRestoredTokenStaysRevokedIfItsPublisherHasKeptTheEarlierKey`, `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

@@ -41,7 +41,7 @@ func (k *Keeper) HandleEvent(event core.Event) {
 				hashes := operatorHashes{keyed: round.Hash(message.Hash), earlier: message.EarlierHashes}
 				copy(hashes.secret[:], message.SecretHash)
 				copy(hashes.owner[:], message.OwnerHash)
-				k.operatorHashes[event.Peer] = hashes
+				k.operatorHashes[event.Peer], k.hasFormatVersion3[event.Peer] = hashes, hashes.isOfFormatVersion3()
 			}
 		}
 	}
@@ -72,7 +72,9 @@ func (k *Keeper) newAnnouncement() *wire.OperatorToken {
 func (k *Keeper) listOperatorChanges() Table {
 	config, publishers := k.context.Config, k.context.Directory.ListPublishers()
 	recorded := k.table.selectTokens(Token.IsOperator).mergeTable(k.listUndecided().selectTokens(Token.IsOperator))
-	changes := recorded.revokeTokens(func(token Token) bool { return !token.IsRevoked && k.isFormerPublisher(token.Publisher) })
+	changes := recorded.revokeTokens(func(token Token) bool {
+		return !token.IsRevoked && k.isFormerPublisher(token.Publisher) && !k.mayAwaitRotatedKey(recorded, token.Publisher)
+	})
 	isKeyRotated := k.isKeyRotated()
 	addToken := func(token Token) {
 		_, isRecorded := recorded.findToken(token.Hash)
@@ -138,7 +140,22 @@ func (k *Keeper) isRevokedUnderEarlierKey(recorded Table, publisher identity.Nod
 	}
 	_, isRevoked := recorded.findEarlierRevocation(hashes, k.isFormerPublisher)
 	// In format version 3, a sole publisher's valid token has no entry.
-	return isRevoked || len(k.context.Directory.ListPublishers()) > 1 && k.isKeyRotated() && recorded.mayRevokeUnderEarlierKey(publisher, hashes)
+	return isRevoked || k.mayBeRevokedUnderLostKey(recorded, publisher, hashes) ||
+		len(k.context.Directory.ListPublishers()) > 1 && k.isKeyRotated() && recorded.mayRevokeUnderEarlierKey(publisher, hashes)
+}
+
+// mayBeRevokedUnderLostKey reports whether hashes is a new publisher's first secret, is chosen and lacks
+// the HMAC under an earlier key, while a request has revoked all operators' tokens and a revoked one is chosen too.
+func (k *Keeper) mayBeRevokedUnderLostKey(recorded Table, publisher identity.NodeID, hashes operatorHashes) bool {
+	revokedKeys := map[string]bool{}
+	for _, earlier := range k.context.Config.EarlierConfigurations {
+		if earlier.IsRevoked {
+			revokedKeys[string(earlier.PublisherKey)] = true
+		}
+	}
+	return len(hashes.earlier)/len(round.Hash{}) < len(revokedKeys) && hashes.secret == hashes.keyed && !recorded.hasSecretOf(publisher) &&
+		!recorded.getRevocationTimes()[round.DefaultNamespace].isZero() &&
+		slices.ContainsFunc(recorded.selectTokens(Token.IsOperator).selectRevoked(), recorded.hasKeyedVerifier)
 }
 
 // listUnrecordedHolders returns the silent publishers without an entry that may share a revoked secret of format
@@ -214,4 +231,13 @@ func (k *Keeper) isFormerPublisher(id identity.NodeID) bool {
 	}
 	registry := k.getRegistry()
 	return registry != nil && !registry.HasMember(id)
+}
+
+// mayAwaitRotatedKey reports whether a member may run format version 3, and its valid entries are all older than
+// the current publisher key. Until it has that key, a publisher of that version signs a member's record.
+func (k *Keeper) mayAwaitRotatedKey(recorded Table, id identity.NodeID) bool {
+	return k.context.Directory.GetRecord(id) != nil && !slices.ContainsFunc(recorded, func(token Token) bool {
+		return token.Publisher == id && !token.IsRevoked &&
+			(!token.isOfFormatVersion3() && !k.hasFormatVersion3[id] || !k.context.Config.IsKeyRevoked(token.changedAt.configuration))
+	})
 }
