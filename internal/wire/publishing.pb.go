@@ -36,8 +36,10 @@ type ReservedRecord struct {
 	InheritedKeys []*InheritedKey `protobuf:"bytes,5,rep,name=inherited_keys,json=inheritedKeys,proto3" json:"inherited_keys,omitempty"`
 	// The last leader from before checkpoints, while its disk may have token changes that the records lack.
 	AwaitedPublisher []byte `protobuf:"bytes,6,opt,name=awaited_publisher,json=awaitedPublisher,proto3" json:"awaited_publisher,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The number of entries in the whole table, if its author has left a round unread. A reader with more has a token of that round.
+	TokenCount    uint32 `protobuf:"varint,7,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReservedRecord) Reset() {
@@ -110,6 +112,13 @@ func (x *ReservedRecord) GetAwaitedPublisher() []byte {
 		return x.AwaitedPublisher
 	}
 	return nil
+}
+
+func (x *ReservedRecord) GetTokenCount() uint32 {
+	if x != nil {
+		return x.TokenCount
+	}
+	return 0
 }
 
 // InheritedKey adds to a submission of an earlier round what its own record lacks: a key from
@@ -726,14 +735,16 @@ var File_publishing_proto protoreflect.FileDescriptor
 
 const file_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x10publishing.proto\x12\fcolonnade.v1\"\xaf\x02\n" +
+	"\x10publishing.proto\x12\fcolonnade.v1\"\xd0\x02\n" +
 	"\x0eReservedRecord\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.colonnade.v1.RetryKeyR\x04keys\x120\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12*\n" +
 	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12#\n" +
 	"\rrevoked_count\x18\x04 \x01(\rR\frevokedCount\x12A\n" +
 	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\x12+\n" +
-	"\x11awaited_publisher\x18\x06 \x01(\fR\x10awaitedPublisher\"\xc6\x01\n" +
+	"\x11awaited_publisher\x18\x06 \x01(\fR\x10awaitedPublisher\x12\x1f\n" +
+	"\vtoken_count\x18\a \x01(\rR\n" +
+	"tokenCount\"\xc6\x01\n" +
 	"\fInheritedKey\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +

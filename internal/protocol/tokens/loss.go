@@ -28,6 +28,18 @@ func (k *Keeper) CountRevoked(firstRound round.Number) int {
 	return len(known.selectRevoked())
 }
 
+// CountTokens returns wire.ReservedRecord.TokenCount for the round that was packed last.
+func (k *Keeper) CountTokens() int {
+	if k.lastSkippedRound == 0 {
+		return 0
+	}
+	known := k.table
+	for _, undecided := range k.packed {
+		known = known.mergeTable(undecided.tokens)
+	}
+	return len(known)
+}
+
 // MarkUnread records that some counted rounds up to number were not read, because they are lost, expired or old.
 func (k *Keeper) MarkUnread(number round.Number) {
 	k.lastSkippedRound = max(k.lastSkippedRound, number)
@@ -45,6 +57,9 @@ func (k *Keeper) CheckRecord(number round.Number, record *wire.ReservedRecord) {
 	first := record.GetFirstTokenRound()
 	if 0 < first && first <= k.unreadRound && k.unreadRound < number && len(k.table.selectRevoked()) >= int(record.GetRevokedCount()) {
 		k.unreadRound = 0
+		if count := int(record.GetTokenCount()); 0 < count && count < len(k.table) {
+			k.unreadRound = first - 1 // The author lacked a token, and so perhaps its revocation.
+		}
 	}
 }
 
