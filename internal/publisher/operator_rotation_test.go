@@ -9,7 +9,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -77,17 +76,15 @@ func TestRolledBackStandbyKeepsItsTokenWhileItAwaitsTheRotatedKey(t *testing.T) 
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startWithStandby(generatedSecret)
 		require.NoError(t, h.checkSecretOfFormatVersion3(generatedSecret))
-		h.inspectMachine(func(*core.Context, *publishing.Publisher) {
-			h.config.EarlierConfigurations = []round.Configuration{{IsRevoked: true}}
-		})
-		h.injectEvent(core.DirectoryChanged{Directory: membership.NewDirectory([]*membership.Record{signRecord(t, 1, testKey), signRecord(t, 2, nil)})})
-		time.Sleep(2 * interval)
+		h.revokeKey()
+		h.startWithMemberRecord()
 		require.ErrorIs(t, h.checkToken(generatedSecret), tokens.ErrSuspended)
+		require.NoError(t, h.checkSecretOfFormatVersion3(generatedSecret))
 	})
 }
 
-// Until the standby returns, the restarted leader has the same inputs as for one that has become a member under this version.
-func TestRolledBackStandbyKeepsItsTokenIfTheLeaderRestartsDuringARotation(t *testing.T) {
+// Until the standby returns, the leader has the same inputs as for one that has become a member under this version.
+func TestRolledBackStandbyKeepsItsTokenIfNoLeaderHasRecordedItsRollback(t *testing.T) {
 	var err error
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startWithStandby("standby")

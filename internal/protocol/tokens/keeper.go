@@ -92,8 +92,6 @@ type Keeper struct {
 	operator Credential
 	// operatorHashes holds the wire.OperatorToken of each connected publisher.
 	operatorHashes map[identity.NodeID]operatorHashes
-	// hasFormatVersion3 is set for each publisher whose last wire.OperatorToken was of that version.
-	hasFormatVersion3 map[identity.NodeID]bool
 }
 
 // NewKeeper returns a keeper that starts from the results of LoadTable. operator may be zero.
@@ -102,7 +100,6 @@ func NewKeeper(context *core.Context, stored Table, position Position, operator 
 		context: context, stored: position, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
 		getRegistry: getRegistry, operator: operator, operatorHashes: map[identity.NodeID]operatorHashes{},
 		outdated: map[round.Hash]bool{}, newestValid: map[string]round.Hash{}, isFollowed: map[round.Hash]bool{},
-		hasFormatVersion3: map[identity.NodeID]bool{},
 	}
 	k.setTable(stored)
 	if operator.Secret != "" {

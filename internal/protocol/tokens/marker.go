@@ -22,6 +22,8 @@ const (
 	lossMarker markerKind = "loss"
 	// announcementMarker ends the effect of a revocationMarker or a lossMarker, if the announced secret needs no new entry.
 	announcementMarker markerKind = "announcement"
+	// rollbackMarker is for a publisher that has returned to format version 3.
+	rollbackMarker markerKind = "rollback"
 )
 
 // newMarker returns a revoked entry of no secret.

@@ -41,7 +41,7 @@ func (k *Keeper) HandleEvent(event core.Event) {
 				hashes := operatorHashes{keyed: round.Hash(message.Hash), earlier: message.EarlierHashes}
 				copy(hashes.secret[:], message.SecretHash)
 				copy(hashes.owner[:], message.OwnerHash)
-				k.operatorHashes[event.Peer], k.hasFormatVersion3[event.Peer] = hashes, hashes.isOfFormatVersion3()
+				k.operatorHashes[event.Peer] = hashes
 			}
 		}
 	}
@@ -102,6 +102,9 @@ func (k *Keeper) listOperatorChanges() Table {
 			// After a key rotation, the HMAC of a revoked secret is unknown too.
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
 				addToken(keyed)
+			}
+			if slices.ContainsFunc(own, func(token Token) bool { return !token.IsRevoked && !token.isOfFormatVersion3() }) {
+				addToken(newMarker(record.NodeID, rollbackMarker))
 			}
 			continue
 		}
@@ -236,8 +239,9 @@ func (k *Keeper) isFormerPublisher(id identity.NodeID) bool {
 // mayAwaitRotatedKey reports whether a member may run format version 3, and its valid entries are all older than
 // the current publisher key. Until it has that key, a publisher of that version signs a member's record.
 func (k *Keeper) mayAwaitRotatedKey(recorded Table, id identity.NodeID) bool {
+	_, isRolledBack := recorded.findToken(newMarker(id, rollbackMarker).Hash)
 	return k.context.Directory.GetRecord(id) != nil && !slices.ContainsFunc(recorded, func(token Token) bool {
 		return token.Publisher == id && !token.IsRevoked &&
-			(!token.isOfFormatVersion3() && !k.hasFormatVersion3[id] || !k.context.Config.IsKeyRevoked(token.changedAt.configuration))
+			(!token.isOfFormatVersion3() && !isRolledBack || !k.context.Config.IsKeyRevoked(token.changedAt.configuration))
 	})
 }
