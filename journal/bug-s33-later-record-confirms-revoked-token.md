@@ -10,16 +10,20 @@ A reader trusts a record's count of revoked tokens if its table starts before th
 
 ## Fix
 
-After an unread round, the publisher writes the whole table again. Until the table starts after that round, its records carry the highest count, which confirms nothing. The format is unchanged.
+After an unread round, the publisher writes the whole table again. Until the table starts after that round, its records carry the highest count, which confirms nothing.
 
-## Cost and limits
+A model tester showed a second way on real processes with members of 81e0f60. If the round with the new copy of the table was lost too, a later record confirmed the returning token. A publisher that has left a round unread now also writes the size of its table, in `token_count`. A reader with more entries revokes the tokens that no readable round has held since the table's start, unless a snapshot has them. The tester's script got 200 before this change, and 401 after it.
 
-A lost round costs one further copy of the table. A record that 81e0f60 wrote after a loss still confirms such a token until this version writes one, because nothing in it shows the loss.
+## Cost
 
-A model tester showed a second way on real processes with members of 81e0f60. If the round that holds the new copy of the table is lost too, a later record confirms the returning token, because the reader compares the table's start only with the newest lost round.
+A lost round costs one further copy of the table. A record has up to 3 more bytes, which 81e0f60 ignores. After both losses, a valid token whose newest entry was lost is revoked too.
 
-A reader that distrusts the record for each lost round before the table's start was built. It refused that token. In a unit test without snapshots, it also revoked a valid token that survives today: a run of lost rounds held the token's newest entry, and the rounds before and after it were readable. The reader has the same inputs in both cases, and the second needs fewer faults, so the change was dropped. Telling them apart needs a new field in the record.
+## What remains
+
+A record that 81e0f60 wrote after a loss still confirms such a token until this version writes one. No exact fix is possible, because nothing in that record shows the loss.
+
+The sizes are equal if the second lost round also created a token that the reader lacks, so the returning token is then still confirmed. Two stricter readers were built: one distrusts the record after each lost round before the table's start, and one compares a checksum of the table instead of its size. Both refused that token. In unit tests without snapshots, both also revoked valid tokens after a single loss, which they survive today, so both were dropped. The checksum fails `TestLostCreationRevokesNoOtherToken`.
 
 ## Test
 
-`TestRecordFromAfterALossConfirmsNoReturningToken` fails without the fix. `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` is the expected failure for a record of 81e0f60, and `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` that for a second loss.
+`TestRecordFromAfterALossConfirmsNoReturningToken` and `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` fail without the fixes. The second also has the expected failure for equal sizes, and `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` that for a record of 81e0f60.

@@ -19,7 +19,9 @@ const (
 	// retryKeyBytes bounds what a wire.RetryKey adds to a record.
 	retryKeyBytes = 40
 	// emptyRecordBytes bounds a record without keys and tokens, with its index entry.
-	emptyRecordBytes = 11 + 3 + 3 + 1 + len(round.ReservedNamespace) + round.ReferenceBytes
+	emptyRecordBytes = 11 + 3 + 1 + len(round.ReservedNamespace) + round.ReferenceBytes
+	// maxCountedFirstRound is the highest FirstTokenRound that leaves room for TokenCount in emptyRecordBytes.
+	maxCountedFirstRound = 1<<49 - 1
 )
 
 // getEntryBytes returns what a round needs for a submission that ends in it, besides the bytes.
@@ -53,7 +55,10 @@ func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedByt
 	awaited, isAwaitedChanged := tables.tokens.EncodeAwaitedPublisher(packed)
 	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 || isAwaitedChanged {
 		record.Tokens, record.FirstTokenRound, record.AwaitedPublisher = packed.EncodeEntries(), firstRound, awaited
-		record.RevokedCount, record.TokenCount = uint32(tables.tokens.CountRevoked(firstRound)), uint32(tables.tokens.CountTokens())
+		record.RevokedCount = uint32(tables.tokens.CountRevoked(firstRound))
+		if firstRound <= maxCountedFirstRound {
+			record.TokenCount = uint32(tables.tokens.CountTokens())
+		}
 	}
 	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.
 	if len(encoded) > 0 {

@@ -14,7 +14,9 @@ import (
 )
 
 func TestRecordSizesAreBounded(t *testing.T) {
-	record := &wire.ReservedRecord{FirstTokenRound: math.MaxUint64, RevokedCount: wire.MaxTokenEntries, TokenCount: wire.MaxTokenEntries}
+	record := &wire.ReservedRecord{FirstTokenRound: math.MaxUint64, RevokedCount: wire.MaxTokenEntries}
+	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
+	record.FirstTokenRound, record.TokenCount = maxCountedFirstRound, wire.MaxTokenEntries
 	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
 	record = &wire.ReservedRecord{Keys: []*wire.RetryKey{{EntryIndex: 1<<21 - 1, Hash: make([]byte, 32)}}}
 	require.Equal(t, retryKeyBytes, proto.Size(record))
