@@ -86,7 +86,7 @@ func TestRolledBackStandbyKeepsItsTokenWhileItAwaitsTheRotatedKey(t *testing.T) 
 // Until the standby returns, the leader has the same inputs as for one that has become a member under this version.
 func TestRolledBackStandbyKeepsItsTokenIfNoLeaderHasRecordedItsRollback(t *testing.T) {
 	var err error
-	runOnHost(t, func(t *testing.T, h *host) {
+	runOnHost(t, func(_ *testing.T, h *host) {
 		h.startWithStandby("standby")
 		h.revokeKey()
 		h.keepEarlierKey()

@@ -38,6 +38,13 @@ func (t Table) newNumberedMarker(publisher identity.NodeID, kind markerKind, off
 	return newMarker(publisher, kind+markerKind(strconv.Itoa(entryCount+offset)))
 }
 
+// markRollback passes a rollbackMarker to addToken if t, the entries of a publisher of format version 3, has a valid one of a later version.
+func (t Table) markRollback(addToken func(Token)) {
+	if index := slices.IndexFunc(t, func(token Token) bool { return !token.IsRevoked && !token.isOfFormatVersion3() }); index >= 0 {
+		addToken(newMarker(t[index].Publisher, rollbackMarker))
+	}
+}
+
 // listRevocationMarkers returns a marker for each other publisher of which known has no secret, or for all if mayLackTokens is set.
 func (k *Keeper) listRevocationMarkers(known Table, mayLackTokens bool) (markers Table) {
 	for _, record := range k.context.Directory.ListRecords() {

@@ -103,9 +103,7 @@ func (k *Keeper) listOperatorChanges() Table {
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
 				addToken(keyed)
 			}
-			if slices.ContainsFunc(own, func(token Token) bool { return !token.IsRevoked && !token.isOfFormatVersion3() }) {
-				addToken(newMarker(record.NodeID, rollbackMarker))
-			}
+			own.markRollback(addToken)
 			continue
 		}
 		current, isRecorded := recorded.resolveOperatorToken(record.NodeID, hashes)
