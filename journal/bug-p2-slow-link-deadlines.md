@@ -24,3 +24,20 @@ So the links could have carried every case.
 | 16 instead of 6 requests at once for due custody | 27 |
 
 **Open.** The long test `TestFaultsOnSlowLinksMissNoDeadline` runs the five seeds as a known bug. It requires that their only violations are delays.
+
+## Later seeds
+
+A model checked every violation of these seeds at 2a4cf5b. Each is a missed deadline, and none is a loss or a wrong answer. Each late node then stored, sampled or accepted the round by itself.
+
+"Due" is the first late node's columns of that round, and "Transfer" their time at its mean downlink rate, without other traffic. A deadline leaves at least 12 s. "Late" is the worst of all violations.
+The last column is what the history shows; only the cause of P48 was traced through the messages.
+
+| Seed | Violations; nodes | Down; up, in Mbit/s | Due | Transfer | Late | Circumstances |
+|---|---|---|---|---|---|---|
+| 1952007 | 14; 14 | 1.9; 1.9 | 201 kB | 0.8 s | 9.0 s | The round was released inside a partition, without a hub, while all members' links had at most 0.75 Mbit/s. Two later rounds and custody rises shared the links. 81e0f60 has 334 violations. |
+| 1952019 | 8; 3 | 1.5 with bursts; 0.19 | 302 kB | 1.6 s | 19 s | Two wiped members with 24 columns and a joiner fetched later rounds first. |
+| 1952153 | 3; 3 | 1.5 beside TCP; 0.19 | 18 kB | 0.1 s | 1.0 s | Each member had just restarted, and fetched earlier rounds meanwhile. |
+| 1952185 | 1; 1 | 1.5 with bursts; 0.19 | 436 kB | 2.3 s | 8.4 s | The only hub died during the round. One of 32 columns was late. |
+| 1952239 | 43; 38 | 0.75; 3.1 | 218 kB | 2.3 s | 19 s | Three members fetched later rounds before that of a paused publisher. The other 40 violations concern the withheld round of [P48](bug-p48-gathering-from-slow-uplinks.md). |
+
+So the links could have carried every case, and none belongs to [P3](bug-p3-links-below-the-floor.md).

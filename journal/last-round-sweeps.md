@@ -107,4 +107,9 @@ At 42e65fc, eight still fail: 1940043, 1940125, 1940143, 1940251, 1940290, 19403
 
 ## After the survey of W44
 
-At d36c057, seeds 950,000 to 950,499 had no violation. At 1e342e7, one of seeds 952,000 to 952,249 failed: 952070 accepts no live round, also at f83c197. Its schedule kills 40% of the members for good from the first round on, which probably leaves no quorum. It was not traced further.
+At d36c057, seeds 950,000 to 950,499 had no violation. At 1e342e7, one of seeds 952,000 to 952,249 failed: 952070 accepts no live round, also at f83c197.
+
+That is no bug. Of its 96 voters, 34 start only after the only publisher has been killed for good, and 6 others flood and are banned. A logging build shows 56 connected voters, and briefly 57, whereas an election needs 58. The publisher reports `too_few_members`.
+81e0f60 accepts no round in that schedule either. Without the flooding, 2a4cf5b accepts all five rounds that precede the kill, without a violation. The first guess, that the schedule's kills leave no quorum, was wrong: the lab skips those of the members.
+
+Five of the slow-link seeds 1,952,000 to 1,952,249 failed. They are delays, and are listed under [P2](bug-p2-slow-link-deadlines.md#later-seeds).

@@ -484,3 +484,14 @@ Another model, which wrote none of these changes, read them and injected defects
 | The congested lists, the endless directory, the loss check at 4 Mbit/s, transient read errors, the failover after `queue_full`, and the mutex in the publisher's harness | As strict or stricter. |
 | The new expected failures of H64, L27 (two), P27, P37, P43, S19, S32, S33, W79 and W98 | Each failed for its bug's reason in all of at least five runs. That of P27 would have taken any failure for the bug, even one of its setup, and now requires a disconnection. That of P37 shows only the cause. W98's silent custodian keeps its connection, so `TestListSkipsTheRoundOfAStoppedCustodian` now covers a dead one. |
 | H21's script has a retention of 60 minutes, an interval of 100 ms and a paused voter. | Stricter than its last version: it again reaches 2,080 gaps, and requires both acknowledgements. **Their timeouts are 37 s longer,** and the default retention would need 26 minutes, which is the cost of W35. It was only read. |
+
+## The expected failures that were added after bae243a
+
+A model that wrote none of them read them at 2a4cf5b. Each failed with the same values in all of 20 runs with the race detector, half of them with one thread. Each passes under the changes in its row, so it fails for its bug's reason.
+
+| Bug | Failure | It passes if | Remark |
+|---|---|---|---|
+| S33, second loss | The revoked token is valid. | `CheckRecord` compares the table's start with the oldest unread round. | The test builds the record itself, so it would not notice a fix in the writer. |
+| S34 | Round 5 is the oldest after four windows. | The fix of L31 is removed, or all rounds have the last one's release time. | It requires a bound of four windows, which no document states. |
+| L31 | Round 1 is pruned within six intervals. | A release time in the future counts too, or the member's clock is right. | It does not cover the case with fast members. |
+| W103 | Two members fail the audit. | The audit ignores the release time, or that time is still in the future. | Only the order of the release times distinguishes it from the test that blames a majority. With a later round that has expired, the audit already blames nobody. |

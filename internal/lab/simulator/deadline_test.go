@@ -119,3 +119,25 @@ event = [{ action = "kill", class = "publisher", round = 2, trigger = "acceptanc
 `)
 	knownbug.AllowFailure(t, "P5", runWithDelays(t, plan, HostLayout{}))
 }
+
+// The publisher releases 55 columns, and the further ones that a rebuild needs are samples of the slow members.
+func TestGatheringFromSlowUplinksMissesNoDeadline(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	plan := resolvePlan(t, `
+seed = 35
+identities = "even"
+dissemination = "pull"
+members = 48
+rounds = 4
+min_rows = 48
+scale = 8
+scheme = "sha256"
+full_custody = { count = 2 }
+class = [{ name = "slow", share = 0.1, link = "slow" }]
+link.slow = { uplink_mbit = 1.5, downlink_mbit = 12, queue = "700ms" }
+link.home = { uplink_mbit = 25, downlink_mbit = 25, rate_change = [{ round = 1, offset = "-1s", uplink_mbit = 25, downlink_mbit = 6 }] }
+release = [{ rounds = [1], behavior = "starve" }]
+`)
+	knownbug.AllowFailure(t, "P48", runWithDelays(t, plan, HostLayout{}))
+}
