@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"crypto/ed25519"
+	"io"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,8 +12,11 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -91,4 +96,42 @@ func TestRevokedRoundBelowALaterBaseIsNotServedByNumber(t *testing.T) {
 	column, err := hub.ReadColumn(t.Context(), round.ID{Number: 1}, 0)
 	require.NoError(t, err)
 	require.Equal(t, kept, column.Round)
+}
+
+func TestDataThatWasReadAfterOneRotationIsRefusedOnceTheNextRevokesIt(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := devnettest.Create(t, 1, 1)
+	n.StartNode(n.GetOptions(0))
+	n.StartNode(n.GetOptions(2))
+	hub, _ := n.StartNode(n.GetOptions(1))
+	devnettest.WaitForAcceptance(t, n.Nodes[1], 1)
+	_, publication := n.Publish(1000)
+	reference, err := round.ParseReference(publication.Reference)
+	require.NoError(t, err)
+	devnettest.WaitForAcceptance(t, n.Nodes[1], reference.Round.Number)
+
+	// This reader has the hub's store, and learns of the rotations without a restart.
+	var file atomic.Pointer[network.File]
+	file.Store(hub.GetNetwork())
+	directory, err := hub.Reader.GetDirectory(t.Context())
+	require.NoError(t, err)
+	source := reader.Attach(reader.Host{
+		Inject: hub.Inject, GetNetwork: file.Load, Codec: hub.Codec, Store: hub.Store, GetDirectory: func() *membership.Directory { return directory },
+	})
+	defer source.Close()
+	registryKey, err := identity.ReadKeyFile(file.Load().GetSiblingPath(network.RegistryKeyFileName))
+	require.NoError(t, err)
+	fetchAfterRotation := func(baseRound round.Number) error {
+		base, err := hub.ReadHeader(t.Context(), round.ID{Number: baseRound})
+		require.NoError(t, err)
+		publicKey, _, err := ed25519.GenerateKey(nil)
+		require.NoError(t, err)
+		rotated, err := file.Load().SignUpdate(registryKey, network.Change{PublisherKey: publicKey, HasBase: true, BaseHeader: base.Encode()})
+		require.NoError(t, err)
+		file.Store(rotated)
+		return source.Fetch(t.Context(), reference, io.Discard)
+	}
+	require.NoError(t, fetchAfterRotation(reference.Round.Number))
+	require.ErrorIs(t, fetchAfterRotation(1), reader.ErrUnavailable)
 }

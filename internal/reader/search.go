@@ -133,17 +133,17 @@ func (r *Reader) SearchHeaders(ctx context.Context, first round.Number, count in
 	}
 }
 
-// readStoredHeaders leaves out what it cannot read, which peers then supply.
+// readStoredHeaders leaves out what a key rotation has revoked since, and what it cannot read, which peers then supply.
 func (r *Reader) readStoredHeaders(first round.Number, count int) (headers []*round.Header) {
 	rounds, _ := r.host.Store.ListRounds(first, first+uint64(count)-1)
 	for _, stored := range rounds {
 		for _, variant := range stored.Variants {
-			if header, err := r.host.Store.ReadHeader(round.ID{Number: stored.Number, Hash: variant.Hash}); err == nil {
-				headers = append(headers, header)
-			} else {
+			if header, err := r.host.Store.ReadHeader(round.ID{Number: stored.Number, Hash: variant.Hash}); err != nil {
 				r.callEngine(func(engine *fetch.Engine) {
 					engine.GetContext().Notify(fetch.DamageFound{Number: stored.Number, Err: err})
 				})
+			} else if !r.GetNetwork().IsHeaderRevoked(header) {
+				headers = append(headers, header)
 			}
 		}
 	}
