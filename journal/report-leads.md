@@ -46,6 +46,8 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | later | A client that lacks CPU time takes a healthy node for silent. | Run | A mock showed it. It is fixed with [W98](bug-w98-skip-lost-on-a-congested-link.md). |
 | later | After a lost `--replace-committee`, `list` without `updates.bin` omits an entry. | Run | It showed in 11 of 80 calls, and is part of [L27](bug-l27-launch-without-updates.md). |
 | later | A node serves a revoked round by its number. | Run | It showed, and is fixed as [W104](bug-w104-revoked-round-by-number.md). |
+| later | A node without peers serves a revoked round by its reference. | Run | It showed only if the node had read the round between two rotations, and is fixed as [W112](bug-w112-revoked-round-by-reference.md). |
+| later | `list` from the oldest round fails with `expired` after a wrong publisher clock. | Run | It showed, and is fixed as [P49](bug-p49-list-fails-with-expired.md). |
 | later | A full-custody node does not count a round that 81e0f60 superseded. | Run | It showed, and is fixed as [W100](bug-w100-seal-of-a-superseded-round.md). |
 | later | A wiped publisher backfills only one round a second. | Run | It did not show: 50 rounds took about 8 s on busy cores. |
 | later | `--dry-run` does not predict a refusal for unproven committees. | Run | It holds. The flag promises only limits and disk use, and the refusal precedes any signature. Not changed. |
@@ -59,11 +61,9 @@ Models found these by reading, or saw them once.
 
 - After its two relays were killed, a member behind symmetric NAT stayed unreachable for 70 s. Eight further runs recovered within 42 s.
 - Without a password, `alt-da` was 2.6 times slower with 100 callers, perhaps because it reads the socket tables for each request.
-- `list` from the oldest round failed twice with `expired` while the publisher's clock was wrong.
 - After a longer interval, the pause of W35 keeps the old window's round count, so it may exceed 26 minutes.
 - With outages of 2 s on a slow link, mock nodes served four times the bytes of a fetch.
 - In seed 1,940,125, a withheld round may hold back the backfill of the round before it.
 - Creating 4,000 tokens with 200 concurrent requests timed out on overloaded cores, mostly in the linear search of `Keeper.isUnwritten`.
 - In a network of 204, one member left a requested old round unsampled for 7 minutes, including 60 s after its link limit had ended.
-- A node without peers serves a revoked round by its reference.
 - A chosen token that was revoked may work on a replacement node if the rotation lacked the old `publisher.key`.

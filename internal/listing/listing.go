@@ -139,6 +139,7 @@ func (l *Lister) listSegments(ctx context.Context) error {
 			if err := l.readIndexes(ctx, batch); err != nil {
 				return err
 			}
+			l.expireEarlierRounds(batch)
 			l.confirmLostIndexes(ctx, batch)
 			for _, counted := range batch {
 				if err := l.emitRound(counted); err != nil {
@@ -164,6 +165,19 @@ func (l *Lister) readIndexes(ctx context.Context, rounds []countedRound) error {
 		}
 		return nil
 	})
+}
+
+// expireEarlierRounds makes a list from the oldest round start after the last of rounds that has expired.
+// Its proof covers the earlier ones, whose indexes a node that prunes late may still have supplied.
+func (l *Lister) expireEarlierRounds(rounds []countedRound) {
+	var expiry error
+	for index, counted := range slices.Backward(rounds) {
+		if expiry != nil {
+			rounds[index].references, rounds[index].err = nil, expiry
+		} else if counted.Number <= l.lastExpirableRound && errors.Is(counted.err, reader.ErrExpired) {
+			expiry = counted.err
+		}
+	}
 }
 
 // confirmLostIndexes replaces each absentIndexError of rounds by an error that ends the list,

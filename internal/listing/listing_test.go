@@ -201,6 +201,20 @@ func TestOnlyAnExplicitFirstRoundExpires(t *testing.T) {
 	require.Empty(t, n.reportedSkipped)
 }
 
+// A node that prunes late supplies the index of round 1, but lacks that of round 2.
+func TestListFromTheOldestRoundStartsAfterTheLastExpiredIndex(t *testing.T) {
+	n := newNetwork(t)
+	for range 4 {
+		n.releaseRound(true, "own")
+	}
+	n.expiredIndexRound = 2
+	n.requireListed(3, 4)
+	require.Empty(t, n.reportedSkipped)
+	n.resetLister(1)
+	require.ErrorIs(t, n.lister.ListRounds(t.Context()), reader.ErrExpired)
+	require.Equal(t, []round.Number{1}, n.listedRounds)
+}
+
 func TestRetainedRoundsBeforeTheOldestGapAreNamed(t *testing.T) {
 	n := newNetwork(t)
 	n.releaseRound(true, "own")

@@ -36,6 +36,8 @@ type network struct {
 	isHidden    map[round.ID]bool
 	oldestRound round.Number
 	isCutOff    bool
+	// expiredIndexRound has a header, but the read of its index proves that it has expired.
+	expiredIndexRound round.Number
 
 	certificateRequestCount       int
 	confirmationCount             int
@@ -144,6 +146,9 @@ func (n *network) SearchHeaders(
 }
 
 func (n *network) ReadPayload(_ context.Context, header *round.Header, _ round.Extent) ([]byte, error) {
+	if header.Number == n.expiredIndexRound {
+		return nil, reader.ErrExpired
+	}
 	if index := n.indexes[header.ID]; index != nil && !n.isCutOff {
 		return index, nil
 	}
