@@ -47,6 +47,8 @@ func TestCustomerTokenOnlyPublishesUntilItIsRevoked(t *testing.T) {
 		requireRefusal(t, expected, active, "POST", api.TokensPath, fmt.Sprintf(`{"name": %q}`, name), operator...)
 	}
 	requireRefusal(t, "400 bad_request", active, "POST", "/v1/data?namespace=a/b", "x", operator...)
+	requireRefusal(t, "400 bad_request", active, "POST", "/v1/data?namespace=rollup;x=1", "x", operator...)
+	requireRefusal(t, "400 bad_request", active, "POST", "/v1/data?namespace=rollup%", "x", operator...)
 	requireRefusal(t, "404 unknown_token", active, "DELETE", "/v1/tokens/other", "", operator...)
 	requireRefusal(t, "403 not_publisher", network.Nodes[1], "GET", api.TokensPath, "", getAuthorization(t, network.Nodes[1])...)
 

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strings"
 )
@@ -75,6 +76,9 @@ func (s frontend) guardRoute(route route, authorize func(http.ResponseWriter, *h
 			err = authorize(writer, request)
 		}
 		if err == nil {
+			err = checkQuery(request.URL.RawQuery)
+		}
+		if err == nil {
 			err = route.handle(writer, request)
 		}
 		switch {
@@ -105,4 +109,12 @@ func checkHost(host string, allowedHosts []string) error {
 
 func getOpenAPIDescription(writer http.ResponseWriter, _ *http.Request) error {
 	return writeBody(writer, contentTypeJSON, openAPIDescription)
+}
+
+// checkQuery refuses the malformed parameters that url.URL.Query would discard.
+func checkQuery(query string) error {
+	if _, err := url.ParseQuery(query); err != nil {
+		return newBadRequest("query %.200q is malformed: %v", query, err)
+	}
+	return nil
 }
