@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/net/http/httpguts"
 )
 
 const maxReplyBytes = 64 << 10
@@ -102,6 +104,12 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // a running data.Read, so the caller may rewind data as soon as it returns. If data cannot
 // seek, Submit waits for at most a second, and discards what that Read returns.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
+	if !httpguts.ValidHeaderFieldValue(options.IdempotencyKey) {
+		return Publication{}, fmt.Errorf("the idempotency key %.80q has a control character", options.IdempotencyKey)
+	}
+	if !httpguts.ValidHeaderFieldValue(strings.TrimSpace(p.Token)) {
+		return Publication{}, errors.New("the token has a line break or another control character")
+	}
 	if options.IdempotencyKey == "" {
 		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/client"
 )
 
 func TestGrowingFileIsResentWithItsEarlierLength(t *testing.T) {
@@ -71,5 +73,17 @@ func TestTimedOutConnectionIsRepeatedIfThePublisherAnswers(t *testing.T) {
 			require.ErrorIs(t, err, syscall.ETIMEDOUT)
 			require.Len(t, keys, 1)
 		}
+	}
+}
+
+func TestControlCharacterIsRefusedBeforeAnyRequest(t *testing.T) {
+	for _, input := range []struct{ key, token string }{{key: "batch\r"}, {token: "first\nsecond"}} {
+		publisher := client.Publisher{URL: "http://first", StandbyURLs: []string{"http://second"}, Token: input.token}
+		publisher.HTTPClient = &http.Client{Transport: roundTripFunc(func(request *http.Request) (int, string, error) {
+			t.Error("unexpected request", request.URL)
+			return answerAsActive(request, 1)
+		})}
+		_, err := publisher.Submit(t.Context(), strings.NewReader("data"), client.SubmitOptions{IdempotencyKey: input.key})
+		require.ErrorContains(t, err, "control character")
 	}
 }

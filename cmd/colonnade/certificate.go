@@ -12,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
 // maxDocumentBytes allows for the certificates of some 7,000 rounds.
@@ -116,7 +117,7 @@ func readDocument(input io.Reader, path string) ([]byte, error) {
 		defer file.Close()
 		input = file
 	}
-	document, err := io.ReadAll(io.LimitReader(input, maxDocumentBytes+1))
+	document, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), maxDocumentBytes+1))
 	if len(document) > maxDocumentBytes {
 		return nil, fmt.Errorf("%w: %s exceeds %d bytes", client.ErrInvalidCertificate, path, maxDocumentBytes)
 	}

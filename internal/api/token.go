@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -24,7 +24,7 @@ const (
 
 // ReadToken returns the bearer token in a token file.
 func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadFile(path)
 	if err != nil {
 		return "", fmt.Errorf("token_file: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -34,7 +35,7 @@ func WriteKeyFile(path string, key ed25519.PrivateKey) error {
 
 // ReadKeyFile reads a file that WriteKeyFile wrote.
 func ReadKeyFile(path string) (ed25519.PrivateKey, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read key file: %w", err)
 	}

@@ -31,7 +31,7 @@ func TestSavedFileLoadsWithItsDefaults(t *testing.T) {
 	require.Equal(t, file, loaded)
 	require.EqualValues(t, 129_600, loaded.RetentionRounds)
 	require.Equal(t, 12*time.Second, loaded.Interval)
-	_, err = Parse([]byte(byteOrderMark + strings.ReplaceAll(text, "\n", "\r\n")))
+	_, err = Parse([]byte("\ufeff" + strings.ReplaceAll(text, "\n", "\r\n")))
 	require.NoError(t, err)
 
 	registry, err := loaded.ReadRegistry()

@@ -14,12 +14,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
-const (
-	formatVersion = 1
-	byteOrderMark = "\ufeff"
-)
+const formatVersion = 1
 
 type document struct {
 	Version       int                 `toml:"version" comment:"Colonnade network file. It is public. Edit only its bootstrap entries; 'colonnade network update' changes the rest."`
@@ -93,7 +91,7 @@ func Load(path string) (*File, error) {
 // Parse parses and validates the text of a network file.
 func Parse(text []byte) (*File, error) {
 	var parsed document
-	decoder := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark))))
+	decoder := toml.NewDecoder(textfile.NewReader(bytes.NewReader(text)))
 	if err := decoder.DisallowUnknownFields().Decode(&parsed); err != nil {
 		return nil, DescribeDecodeError(err)
 	}

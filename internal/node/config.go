@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -21,6 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -80,7 +80,7 @@ var ErrNoConfig = errors.New("the file is missing or empty; restore it, or run '
 // have the values of DefaultConfig.
 func LoadConfig(dataDirectory string) (Config, error) {
 	path := filepath.Join(dataDirectory, ConfigFileName)
-	text, err := os.ReadFile(path)
+	text, err := textfile.ReadFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return Config{}, fmt.Errorf("read configuration: %w", err)
 	}

@@ -11,11 +11,9 @@ import (
 	"strings"
 	"unicode"
 
-	textunicode "golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
 const (
@@ -30,7 +28,7 @@ const (
 //
 // onMissingID, if not nil, receives each row whose node ID is empty, which is then no error.
 func ParseMembersCSV(input io.Reader, onMissingID func(rowNumber int)) ([]membership.Member, error) {
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(input, textunicode.BOMOverride(transform.Nop)), maxCSVBytes+1))
+	text, err := io.ReadAll(io.LimitReader(textfile.NewReader(input), maxCSVBytes+1))
 	if err != nil {
 		return nil, err
 	}

@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -24,7 +24,7 @@ const (
 )
 
 func (r *Registrar) readSignedCommittees() ([]string, error) {
-	text, err := os.ReadFile(r.Network.GetSiblingPath(signedCommitteesFileName))
+	text, err := textfile.ReadFile(r.Network.GetSiblingPath(signedCommitteesFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = nil
 	}

@@ -1,0 +1,25 @@
+// Package textfile decodes the text files that users save.
+package textfile
+
+import (
+	"io"
+	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// NewReader returns input as UTF-8 without a byte order mark. Input without that mark is unchanged.
+func NewReader(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+}
+
+// ReadFile is os.ReadFile through NewReader.
+func ReadFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(NewReader(file))
+}

@@ -1,0 +1,13 @@
+# P50: files with a byte order mark got misleading errors
+
+**Found by** a model tester, on real processes. 81e0f60 has it too.
+
+**How it showed.** PowerShell 5.1 saves the output of `token create > file` as UTF-16, and some editors add a UTF-8 byte order mark. A valid token then got 401, `verify` called a valid certificate invalid, and a node called its key damaged. With two URLs, a token or an idempotency key with a control character failed only after a minute.
+
+**Cause.** Only the CSV reader decoded its input. The client took an invalid header for a failure of the publisher.
+
+**Fix.** `internal/textfile` decodes every text file that users may save. `Submit` refuses an invalid header value before its first request.
+
+**Cost.** A byte order mark in a node's token file is no longer part of its token, so a script that sent those bytes must omit them.
+
+**Tests.** `TestFilesWithAByteOrderMarkGiveTheSameResult` and `TestControlCharacterIsRefusedBeforeAnyRequest` fail without the fix.
