@@ -92,3 +92,38 @@ func TestSlowDiskStallsThePublisherUntilItsNextCommitOrTerm(t *testing.T) {
 		}
 	})
 }
+
+func TestCommitsOfEmptyRoundsDoNotHideThatAllDataIsGivenUp(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
+		h.startPublisher()
+		time.Sleep(interval / 2)
+		commitEmptyRounds := func(intervalCount int) {
+			for range intervalCount {
+				time.Sleep(interval)
+				headers := h.network.listHeaders()
+				if newest := headers[len(headers)-1]; newest.RowCount() == 0 {
+					h.network.mutex.Lock()
+					h.network.committed = h.network.committed.AddRound(testParameters, newest.ID)
+					h.network.mutex.Unlock()
+					h.injectEvent(core.CheckpointCommitted{Checkpoint: h.network.getCheckpoint()})
+				}
+			}
+		}
+		h.startKeyedSubmission("key", []byte{1})
+		commitEmptyRounds(3)
+		require.False(t, h.isStalled(), "one round is given up")
+		retry := h.startKeyedSubmission("key", []byte{1})
+		commitEmptyRounds(5)
+		require.Len(t, retry, 1)
+		require.ErrorIs(t, (<-retry).err, publishing.ErrNotCertified)
+		require.Equal(t, publishing.StallNotCertified, h.getStatus().Stall)
+		require.True(t, h.isStalled())
+
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return time.Millisecond })
+		h.publishKeyed("key", 1)
+		time.Sleep(interval)
+		require.Empty(t, h.getStatus().Stall)
+		require.False(t, h.isStalled())
+	})
+}

@@ -66,7 +66,7 @@ func newProducer(owner *Publisher, grant core.TermStarted) *producer {
 		// The parent's release time is in the future if a clock is wrong.
 		p.tip, delay = parent.ID, max(delay, min(interval, parent.ReleasedAt.Add(interval).Sub(context.Wall)))
 	}
-	p.open, p.queue.committedRound = newDraft(context.Now+delay), p.tip.Number
+	p.open, p.queue.committedRound, p.queue.isRepeating = newDraft(context.Now+delay), p.tip.Number, false
 	p.firstReleaseDeadline = context.Now + context.Config.Interval/2
 	return p
 }

@@ -87,8 +87,11 @@ type queue struct {
 	// namespaces holds those with submissions.
 	namespaces []*namespace
 	// committedRound is the newest round that a checkpoint of the current term has
-	// decided, at lastCommittedAt, or else the term's parent.
-	committedRound        round.Number
+	// decided, or else the term's parent.
+	committedRound round.Number
+	// isRepeating is set from a commit that gives up a submission's round to the next that counts one.
+	isRepeating bool
+	// lastCommittedAt is the time of the last commit, except those between the two.
 	lastCommittedAt       time.Duration
 	lastAcknowledgedRound round.Number
 	lastAcknowledgedAt    time.Time
@@ -218,9 +221,19 @@ func (q *queue) markDurabilityReduced(number round.Number, observed warnings) {
 	}
 }
 
-// acknowledgeCommitted answers the submissions that end in the rounds of event. It follows restartUncounted.
+// recordProgress handles the commit of the rounds up to last. hasRestarted is the result of restartUncounted.
+func (q *queue) recordProgress(last round.Number, hasRestarted bool) {
+	hasProgress := len(q.namespaces) == 0 || slices.ContainsFunc(q.listSubmissions(), func(queued *submission) bool {
+		return queued.signedBytes > 0 && queued.firstRound.Number <= last && queued.lastRound > q.committedRound
+	})
+	if hasProgress || !q.isRepeating {
+		q.lastCommittedAt, q.isRepeating = q.context.Now, hasRestarted && !hasProgress
+	}
+}
+
+// acknowledgeCommitted answers the submissions that end in the rounds of event. It follows recordProgress.
 func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
-	q.committedRound, q.lastCommittedAt = event.Checkpoint.Round.Number, q.context.Now
+	q.committedRound = event.Checkpoint.Round.Number
 	var answers []answer
 	for _, queued := range q.listSubmissions() {
 		if queued.signedBytes < queued.Length || queued.lastRound > q.committedRound {

@@ -195,9 +195,11 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed := event.Checkpoint
 	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
 	p.queue.retries.inherited.decideRounds(committed)
-	if hasRestarted := p.queue.restartUncounted(committed); p.queue.dropExpiring(p.tip.Number) || hasRestarted {
+	hasRestarted := p.queue.restartUncounted(committed)
+	if p.queue.dropExpiring(p.tip.Number) || hasRestarted {
 		p.discardDrafts(0)
 	}
+	p.queue.recordProgress(committed.Round.Number, hasRestarted)
 	previousRound := p.queue.committedRound
 	if p.queue.acknowledgeCommitted(event); p.queue.lastAcknowledgedRound > previousRound || !p.follower.tokens.IsEmpty() {
 		p.follower.tokens.StoreTable(committed)

@@ -90,6 +90,8 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 		return StallReadingChain, fmt.Sprintf("Submissions fail: %v.", err), p.producer.startedAt
 	}
 	switch oldest := p.producer.findUndecidedRound(); {
+	case p.queue.isRepeating && p.context.Now-p.queue.lastCommittedAt > GetTimeout(p.context.Config.Interval):
+		return StallNotCertified, "Rounds with data get no certificate, and are given up.", p.queue.lastCommittedAt
 	case oldest == nil || !isOverdue(oldest.releaseAt):
 		return "", "", 0
 	case !oldest.isSealed:

@@ -34,7 +34,7 @@ func (q *queue) newWaiter(event Submitted) *waiter {
 			return
 		}
 		waiting.finishRequest(Acknowledgement{}, fmt.Errorf(
-			"%w: no round was committed for %s; the data stays queued, and a retry does not publish it twice",
+			"%w: no round with data was committed for %s; the data stays queued, and a retry does not publish it twice",
 			ErrNotCertified, timeout))
 	}
 	waiting.timer = q.context.After(timeout, checkProgress)
