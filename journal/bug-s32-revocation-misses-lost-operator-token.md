@@ -30,6 +30,8 @@ The secret is still recorded as a new one if its file is put on a new node. The 
 
 No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement after every `token revoke default`, so it is limited to the time in which a lost round is awaited.
 
+A model tester showed the same result without a lost round, also on 81e0f60: a standby got a new token while it was cut off, and announced it only after the revocation. No active publisher had admitted that token before. A revocation that marks every disconnected publisher was built. It also revoked a token that the standby got after the revocation, as when a lost machine is rebuilt, and was dropped. The standby could compare the time of its token file with that of the revocation. That depends on two clocks and on a time that copying changes, and was not built.
+
 ## Test
 
-`TestLateRevocationOfDefaultCoversALostReplacement` is expected to fail. `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.
+`TestLateRevocationOfDefaultCoversALostReplacement` and `TestRevocationOfDefaultCoversAnUnannouncedReplacement` are expected to fail. `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.

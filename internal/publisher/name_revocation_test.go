@@ -349,3 +349,19 @@ func TestAnnouncementUnderARevokedKeyMakesNoTokenUnknown(t *testing.T) {
 		}
 	})
 }
+
+// The leader has the same inputs whether the disconnected standby replaced its token before or after the revocation.
+func TestRevocationOfDefaultCoversAnUnannouncedReplacement(t *testing.T) {
+	errs := map[string]error{}
+	for _, secret := range []string{"earlier", "later"} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby("first")
+			h.startWithStandby("")
+			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+			h.startWithStandby(secret)
+			errs[secret] = h.checkToken(secret)
+		})
+	}
+	require.NoError(t, errs["later"])
+	knownbug.ExpectFailure(t, "S32", func(t testing.TB) { require.ErrorIs(t, errs["earlier"], tokens.ErrRevoked) })
+}
