@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -233,9 +234,9 @@ func (h *host) storeTokenOfFormatVersion3(index byte, isRevoked bool) {
 	})
 }
 
-func (h *host) storeToken(token tokens.Token) {
+func (h *host) storeToken(table ...tokens.Token) {
 	t := h.network.t
-	encoded, err := proto.Marshal(&wire.TokenList{Entries: tokens.Table{token}.EncodeEntries()})
+	encoded, err := proto.Marshal(&wire.TokenList{Entries: tokens.Table(table).EncodeEntries()})
 	require.NoError(t, err)
 	require.NoError(t, h.openPublisher())
 	require.NoError(t, h.disk.WriteState("publisher-tokens", encoded))
@@ -420,4 +421,18 @@ func TestRevocationCoversTheTokenOfASolePublisher(t *testing.T) {
 			require.ErrorIs(t, h.checkToken(generatedSecret), tokens.ErrRevoked)
 		})
 	}
+}
+
+func TestRevocationOfDefaultFailsIfTheTableHasNoRoomForAnOperatorsToken(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		table, standby := make(tokens.Table, 1024), signRecord(t, 2, testKey).NodeID
+		for index := range table {
+			table[index] = tokens.Token{Name: round.DefaultNamespace, Hash: h.getKeyedHash(strconv.Itoa(index)), IsRevoked: index > 0, Publisher: standby}
+		}
+		h.storeToken(table...)
+		h.startWithStandby("")
+		require.NoError(t, h.checkToken("0"))
+		require.ErrorIs(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}), tokens.ErrTooMany)
+		require.ErrorIs(t, h.checkToken("0"), tokens.ErrRevoked)
+	})
 }

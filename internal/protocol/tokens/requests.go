@@ -20,7 +20,7 @@ var (
 	ErrExists = errors.New("token exists")
 	// ErrNotFound reports a name that never had a token.
 	ErrNotFound = errors.New("no such token")
-	// ErrTooMany reports that MaxTokenCount is reached.
+	// ErrTooMany reports that MaxTokenCount or maxOperatorTokenCount is reached.
 	ErrTooMany = errors.New("too many tokens")
 	// ErrNotCommitted reports a timeout. The change may still take effect.
 	ErrNotCommitted = errors.New("the network has not committed the change")
@@ -61,6 +61,10 @@ func (k *Keeper) RequestChange(change Change, nextRound round.Number, mayLackTok
 		known = known.mergeTable(k.listRevocationMarkers(known, mayLackTokens))
 	}
 	added.tokens, added.refusal = known.listChangedTokens(change, NewChainTime(k.term, nextRound), k.context.Wall)
+	if change.Name == round.DefaultNamespace && added.refusal == nil && len(known.selectTokens(Token.IsOperator)) >= maxOperatorTokenCount {
+		added.refusal = fmt.Errorf("%w: the table has reached its limit of %d entries for operators' tokens, so a newer token stays valid; "+
+			"replace each publisher's token file and restart it", ErrTooMany, maxOperatorTokenCount)
+	}
 	added.timer = k.context.After(timeout, func() {
 		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation",
 			ErrNotCommitted, timeout, change.Name))
