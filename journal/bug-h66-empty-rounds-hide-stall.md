@@ -10,7 +10,7 @@ Every commit restarted the submitters' timeout and the timeout for a takeover.
 
 ## Fix
 
-After a commit that gives up a submission's round and counts none, a further commit restarts those timeouts only if it counts a submission's round, or the queue is empty. The status reports the stall.
+After a commit that gives up a submission's round and counts none, a further commit restarts those timeouts only if it counts a submission's round, or the queue is empty. The status reports the stall. On real processes, the customers then got 503, and with the cut link the standby took over and acknowledged both submissions.
 
 ## Cost
 
