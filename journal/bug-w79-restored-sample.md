@@ -35,7 +35,7 @@ The first idea was to wait until the node knows a round. That would have missed 
 A first version judged a round as new by its release time alone. A model tester defeated it with a clock that was behind. The round must now also be the next after those that the peers reported, unless two rounds have arrived live.
 The same tester saw a `missing_column_count` of 0 during the wait. It is now at least 1 while the custody is unknown (`TestWipedMemberAcceptsOnlyWithItsAdvertisedColumns`).
 
-**Cost.** In a new network with absent members, `advertised_columns` is `null`, `missing_column_count` is 1 and a custody rise waits until the first round is sealed. After a loss of most disks, the same wait lasts until the other members return or a round is sealed. A network that seals rounds delays no check by more than about two intervals.
+**Cost.** In a new network with absent members, `advertised_columns` is `null`, `missing_column_count` is 1 and a custody rise waits until the first round is sealed. After a loss of most disks, the same wait lasts until the other members return or a round is sealed. A network that seals rounds delays no check by more than about three intervals.
 
 **Tests.** `TestRiseSurvivesTheLossOfMostDisks` fails without the fix. On real processes, 8 of 11 nodes were wiped, or restored from copies, after a rise from 24 to 48 columns. Without the fix, the member confirmed 24 in both runs. With it, the member showed no set until the others returned, and then 48.
 
@@ -47,4 +47,17 @@ Peers of 81e0f60 send no flag, and a peer from a volume snapshot cannot know tha
 
 A further model's review found that both arguments hold.
 
-A model tester found one more case. The member's clock is behind, and a restored peer whose backup is exactly one round newer starts after the others. The member takes that round for a new one. Raising the expected round on that peer's first summary did not help in two runs on real processes.
+## Backups of different ages
+
+A model tester found one more case. The member's clock is behind, and a restored peer whose backup is exactly one round newer starts after the others. The member took that round for a new one.
+
+| Attempt | Result on real processes |
+|---|---|
+| Raise the expected round on that peer's first summary. | Two runs failed. |
+| Require one round to arrive live, about an interval after its predecessor. | A run passed in which the peer started four intervals late. Three with a delay of one interval failed. |
+
+**Fix.** Two rounds of one term must arrive live, and the second must be sealed. Only round 1 of a network that knew no round counts alone. The tester's script failed without the fix. With it, it passed with delays of one and four intervals, and with a backup that was two rounds newer (one run each). `TestRoundFromANewerBackupDoesNotEndTheRecordCheck` fails without it.
+
+**Cost.** A recovering node that reaches too few intact members waits for about three rounds instead of one.
+
+**Remainder.** Two peers with successively newer backups that start an interval apart still look like a network that seals rounds, whatever the member's clock shows. `TestRiseSurvivesNewerBackupsThatStartAtThePaceOfRounds` is expected to fail. Ignoring, in addition, every round that a recovering peer's first summary reports has not been tried. One false report would then prolong the wait.

@@ -47,6 +47,29 @@ func loseMajority(t *testing.T, groupCount int, isWiped bool) (n *testNode, stop
 	return n, c.nodes[len(lost):]
 }
 
+// receiveNextRounds delivers roundCount consecutive sealed rounds after the newest one, an interval apart.
+func (n *testNode) receiveNextRounds(roundCount round.Number) {
+	for offset := range roundCount + 1 {
+		n.activateRound(n.cluster.newestRound + offset)
+		n.sealRound(n.cluster.newestRound + offset)
+		n.cluster.runFor(interval)
+	}
+}
+
+func TestRoundFromANewerBackupDoesNotEndTheRecordCheck(t *testing.T) {
+	n, _ := loseMajority(t, 24, false)
+	n.receiveNextRounds(1)
+	require.True(t, n.context.IsCustodyUnknown)
+}
+
+// Two peers with successively newer backups that start an interval apart look like a network that seals rounds.
+func TestRiseSurvivesNewerBackupsThatStartAtThePaceOfRounds(t *testing.T) {
+	n, _ := loseMajority(t, 24, false)
+	n.receiveNextRounds(2)
+	require.False(t, n.context.IsCustodyUnknown)
+	knownbug.ExpectFailure(t, "W79", func(t testing.TB) { require.Equal(t, 24, n.getPromisedCount()) })
+}
+
 func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
 		n, stopped := loseMajority(t, 24, isWiped)

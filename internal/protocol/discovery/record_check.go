@@ -61,7 +61,8 @@ func (c *recordCheck) knowsRound() bool {
 // awaitsIntactMembers reports whether this node and the members that replied may all have lost its record.
 // A new seal ends that wait, because it needs voters with intact disks, or the operator's confirmation of a launch.
 func (c *recordCheck) awaitsIntactMembers(members memberSample) bool {
-	hasNewSeal := c.sealedRound == c.nextRound || c.advertiser.hasSeenLiveRound
+	// One round can come from a peer with a newer backup, which looks live if that peer starts an interval later.
+	hasNewSeal := c.nextRound == 1 && c.sealedRound == 1 || c.advertiser.hasSeenSecondLiveRound
 	if !c.advertiser.durable.IsRecovering || hasNewSeal || c.hasMajority(members, c.hasIntactReply) {
 		return false
 	}
