@@ -8,8 +8,8 @@
 
 **A regression.** The first version ignored the release time. A model tester showed that it excused six of eight nodes that had pruned early because of their fast clocks.
 
-**Remainder.** With a clock that was ahead by just over a window, the release time passes after the members have pruned. If a wiped member still supplies the header, the audit blames them, as in 4 of 18 calls of a model tester. `TestAuditBlamesNobodyForPostdatedRoundsWhoseTimeHasPassed` is expected to fail.
+**A release time that has passed.** With a clock that was ahead by just over a window, the release time passes after the members have pruned. If a wiped member still supplied the header, the audit blamed them. A round now also counts as postdated if a later round that its number retains has an earlier release time. Against one network of real processes, 6 of 26 audits failed before, and none of 26 afterwards. `TestAuditBlamesNobodyForPostdatedRoundsWhoseTimeHasPassed` fails without it.
 
-**Cost.** The check of a member that alone has pruned such a round takes one interval longer.
+**Cost.** The check of a member that alone has pruned such a round takes one interval longer. A backdated later round looks the same, so the audit then excuses a majority that has pruned rounds which only their time retains.
 
 **Test.** `TestAuditBlamesOnlyForPostdatedRoundsWhoseNumbersAreRetained` fails without the fix, and `TestAuditBlamesAMajorityForPruningRoundsThatTheirTimeRetains` with its first version.

@@ -98,6 +98,8 @@ type auditRun struct {
 	lostIDs sync.Map
 	// earlierWindowEnd is the result of findEarlierWindowEnd.
 	earlierWindowEnd round.Number
+	// earliestRetained has the earliest release time among the drawn pages' rounds that their numbers retain.
+	earliestRetained *round.Header
 }
 
 // memberCheck is the progress of one member's check, which resumes at the request that timed out.
@@ -365,12 +367,13 @@ func (a *auditRun) selectRounds(ctx context.Context, newest *round.Header) error
 			claims.addClaim(round.AllColumns()) // No member is asked for it.
 		}
 	}
-	return a.drawHeaders(ctx, a.inventory.listPages(lastSettled))
+	a.earliestRetained = newest
+	return a.drawHeaders(ctx, a.inventory.listPages(lastSettled), window.FirstRound)
 }
 
 // drawHeaders takes the rounds with rows and one variant of the oldest page of the
 // window and of random other pages. Old rounds are the likeliest to be dropped.
-func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) error {
+func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number, firstRetained round.Number) error {
 	later := pages[min(1, len(pages)):]
 	a.scheduler.newRandom().Shuffle(len(later), func(i, j int) { later[i], later[j] = later[j], later[i] })
 	for index, usefulCount := 0, 0; index < len(pages) && usefulCount < auditPageCount; index++ {
@@ -379,7 +382,10 @@ func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) erro
 		if err != nil {
 			return err
 		}
-		for _, variants := range page {
+		for number, variants := range page {
+			if len(variants) == 1 && number >= firstRetained && variants[0].ReleasedAt.Before(a.earliestRetained.ReleasedAt) {
+				a.earliestRetained = variants[0]
+			}
 			if len(variants) == 1 && variants[0].RowCount() > 0 {
 				a.headers = append(a.headers, variants[0])
 			}
@@ -514,7 +520,10 @@ func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record,
 func (a *auditRun) mayHaveExpired(ctx context.Context, header *round.Header) bool {
 	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / a.GetNetwork().Interval)
 	window := a.getAuditableWindow(a.newestRound + elapsedCount)
-	if header.Number >= window.FirstRound || !header.ReleasedAt.After(a.scheduler.getTime()) {
+	// A release time may have passed since the members pruned the round, but it stays after those of later rounds.
+	isPostdated := header.ReleasedAt.After(a.scheduler.getTime()) ||
+		header.Number < a.earliestRetained.Number && header.ReleasedAt.After(a.earliestRetained.ReleasedAt)
+	if header.Number >= window.FirstRound || !isPostdated {
 		return window.HasExpired(header.Number, header.ReleasedAt)
 	}
 	// Members prune a postdated round by the time at which they stored it. Most do so within an interval of the first.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 )
 
@@ -53,6 +52,6 @@ func TestAuditBlamesNobodyForPostdatedRoundsWhoseTimeHasPassed(t *testing.T) {
 		}
 		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 8})
 		require.NoError(t, err)
-		knownbug.ExpectFailure(t, "W103", func(t testing.TB) { require.Zero(t, result.Members.Failed) })
+		require.Zero(t, result.Members.Failed)
 	})
 }
