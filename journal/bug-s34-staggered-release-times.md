@@ -6,4 +6,6 @@
 
 **Attempt.** A variant with a bounded delay passed L31's scripts, but still pruned early after a clock that was over a window behind. The present rule stays, because a full disk loses no data.
 
+**A second attempt** ignored the release time of a postdated round after a window of uptime. That passed this bug's test and the other retention tests. But clients go by the release time: with a publisher clock 10 s ahead and a window of 40 s, 10 of 27 audits on real processes blamed healthy members, against none of 29 with the present rule. It was not kept.
+
 **Test.** `TestStaggeredReleaseTimesDoNotStopPruning` is expected to fail.

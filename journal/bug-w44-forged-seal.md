@@ -53,12 +53,32 @@ The sweep's networks are too small for a survey, so seeds 950,000 to 950,011 wer
 
 **A regression.** A model tester let 12 members join 8. A new member's verdict of an old round then waited for their backfill. Both fixes now apply only to rounds since the node joined (`TestVerdictOfAnEarlierRoundDoesNotWaitForOtherJoiners`). Limiting them to recent rounds would let a publisher avoid them by delaying the seal. [H64](bug-h64-missed-round-waits-for-backfill.md) covers the rounds that a member missed in an outage.
 
+## A failed attempt: a survey that keeps unreachable members
+
+A survey replaces unreachable members, so in a partition it ends up with the publisher's identities. A second model suggested keeping them.
+
+**Attempt.** A member's private key ranks all ordinary members, and it surveys the first 16 to 64, reachable or not. In a simulation of 192 members, one that was cut off with the publisher, two hubs and six members then no longer accepted a forged seal.
+
+**Cost.** A member first has to dial them. In one simulated run each of `reference` with 1,000 members at scale 8, the first round's p99 rose from 0.82 s to 2.34 s, and the next three stayed at 0.82 s. CPU time rose by 13% over those four rounds.
+In a simulation of 256 members, 24 returned from an outage after others had been killed. These are their times until acceptance of the missed round, from one run each. It was not run on real processes.
+
+| Members down | Median without, with | Maximum without, with | `pending` after 2 minutes without, with |
+|---|---|---|---|
+| None | 0.6 s, 1.1 s | 0.8 s, 2.0 s | 0, 0 |
+| Half | 0.6 s, 2.1 s | 1.2 s, 4.1 s | 0, 0 |
+| Two thirds | 1.1 s, 4.0 s | 2.2 s, 7.2 s | 0, 1 |
+| Three quarters | 2.1 s, 4.2 s | 4.3 s, 10.1 s | 0, 4 |
+
+With 42% down, every running member accepted three new rounds within 1.9 s. With half down, neither version sealed one.
+The change was not kept: to resist a hostile publisher in a partition, it leaves honest rounds `pending` after a large outage, for as long as the surveyed members stay down.
+
 ## What remains
 
 - For a round from before a member joined, three false witnesses suffice, and fewer in a small network.
 - A member that hears from no honest custodian accepts on the word of the publisher's identities: one to three of them, and four in a network with a survey. In a small network no rule can prevent that. Promise 5 lets half of a column's custodians fail for good, and a member cannot tell the survivors from as many false witnesses.
 - Identities that are most of a column's connected custodians, or a quarter of a survey, need no partition. Honest members whose custody lies within the 63 columns count toward that quarter, so near 192 members a survey can also pass by chance.
 - Since the fix for H64, an honest peer whose first 8 columns lie within the 63 is not counted against a round. A publisher can choose the 63 to achieve that for at least seven peers, hubs included.
+- Nor is a peer that joined or lost its store after the round, so a seal that is delayed until most members are such peers meets fewer honest ones.
 - During an upgrade, witnesses of 81e0f60 ignore the hash and may describe another variant. Connected members of older releases cannot be asked, and count as witnesses.
 
 | Attempt, built and run in the simulator | Result |
@@ -66,4 +86,4 @@ The sweep's networks are too small for a survey, so seeds 950,000 to 950,011 wer
 | The member downloads the columns itself, as further samples. | It still accepted in the small network's test, with all 128 columns downloaded and 8 stored: the publisher answers those requests as it answers samples. The median with 24 members rose from 1.07 s to 4.36 s. Keeping 64 columns would take eight times the disk, and leave the round on one node. |
 | Without a survey, the witnesses must be half of all ordinary custodians, with no cap of three. | Restarted members must dial much of the network. With 244 members, six hubs, 40% of the others killed and a tenth restarting on 0.3 Mbit/s, the p99 rose from 13 s to 37 s, and the rounds that stayed `pending` for too long from 3 to 7. |
 
-A further model's review found that the argument holds for small networks, and a fix left to try for large ones: a survey drawn from the whole directory, in which unreachable members count against the round instead of being replaced.
+A further model's review found that the argument holds for small networks.
