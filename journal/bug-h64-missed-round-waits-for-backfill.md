@@ -9,10 +9,21 @@ A peer that stores those now passes the survey, and counts as a custodian only o
 
 **Tests.** `TestMissedRoundDoesNotWaitForAddedColumnsInASmallNetwork` and `TestMissedRoundDoesNotWaitForAddedColumnsInASurvey` fail without the fix.
 
+## Peers that joined later or lost their stores
+
+Such a peer replied like one from which the publisher had withheld the round.
+
+**Fix.** An inventory reply carries the sender's first round. For an earlier round, the peer counts as a custodian only of the columns that it stores. A survey replaces it instead of counting it for the round, and can draw it again from the directory, so its backfill still ends the wait.
+A first version redrew neighbors first, and stayed `pending` with 179 of 192 members wiped.
+
+**Cost.** A reply has one more integer, which earlier releases ignore.
+
+**Tests.** `TestMissedRoundDoesNotWaitForMembersThatJoinedRoundsLater` and `TestMissedRoundDoesNotWaitForWipedMembersInASurvey` fail without the fix. On real processes, 6 of 9 members were wiped and could not backfill. A returning member accepted after 5 s with the fix, and not within 30 s without it (one run each).
+
 ## What remains
 
-A peer that joined after the round, lost its disk or has a full disk replies like one from which the publisher withheld the round, and its record does not show when it joined.
-While such peers are half of the connected custodians of most columns, or over three quarters of a survey, a returning member keeps the round `pending`. Their backfill ends the wait. Ignoring their replies would undo the fix for W44.
+A peer whose disk was full, that was restored from a backup, or that joined within about an interval of the round still counts against it, and so does any peer of an earlier release that lacks it.
+While such peers are half of the connected custodians of most columns, or over three quarters of a survey, a returning member keeps the round `pending`. Their backfill ends the wait. Ignoring every peer that lacks the round would undo the fix for W44.
 `TestMissedRoundDoesNotWaitForMembersThatJoinedLater` is expected to fail.
 
-A fix that has not been tried: an inventory reply says that the round precedes the peer's own first round, and the poll does not count that peer.
+A fix that has not been tried: a reply also says that the sender's writes fail, or that its store is a copy.

@@ -78,9 +78,9 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m := &Machine{Context: context}
 	m.Discovery = discovery.NewService(context, scheduler, initial)
 	m.Headers = headers.NewSyncer(context, initial)
-	m.Serving = serving.NewServer(context, scheduler, m.Headers)
-	m.Fetch = fetch.NewEngine(context)
 	m.Rounds = rounds.NewTable(context, m.Headers)
+	m.Serving = serving.NewServer(context, scheduler, m.Headers, m.Rounds.GetJoinedRound)
+	m.Fetch = fetch.NewEngine(context)
 	m.Rebuild = rebuild.NewRebuilder(context, m.Fetch)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, m.Rounds, m.Fetch, m.Rebuild)
 	m.Retention = retention.NewKeeper(context, initial, m.Headers)

@@ -12,6 +12,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 )
 
 // Full disks stand for a backfill that takes days.
@@ -48,12 +49,13 @@ func TestMissedRoundDoesNotWaitForAddedColumnsInASurvey(t *testing.T) {
 }
 
 // Full disks stand for a backfill that takes days.
-func TestMissedRoundDoesNotWaitForMembersThatJoinedLater(t *testing.T) {
+func isAcceptedAfterMembersJoin(t *testing.T, laterRoundCount int) bool {
 	n := startNetwork(t, 4, 2)
 	returning := n.Members[0]
 	returning.Kill()
 	header := n.publisher.Release(1)
 	n.waitForAcceptance(2*protocoltest.Interval, header, n.Members[1:]...)
+	n.releaseLaterRounds(laterRoundCount)
 	for range 5 {
 		joiner := n.StartMember(120)
 		n.Run(time.Millisecond)
@@ -62,5 +64,46 @@ func TestMissedRoundDoesNotWaitForMembersThatJoinedLater(t *testing.T) {
 	n.Run(protocoltest.Interval)
 	returning.Start()
 	n.Run(6 * protocoltest.Interval)
-	knownbug.ExpectFailure(t, "H64", func(t testing.TB) { require.True(t, returning.HasAccepted(header.ID)) })
+	return returning.HasAccepted(header.ID)
+}
+
+func (n testNetwork) releaseLaterRounds(roundCount int) {
+	for range roundCount {
+		n.publisher.Release(0)
+		n.Run(protocoltest.Interval)
+	}
+}
+
+func TestMissedRoundDoesNotWaitForMembersThatJoinedRoundsLater(t *testing.T) {
+	require.True(t, isAcceptedAfterMembersJoin(t, 3))
+}
+
+// The round is the first of these members, so they reply like any member whose disk is full.
+func TestMissedRoundDoesNotWaitForMembersThatJoinedLater(t *testing.T) {
+	isAccepted := isAcceptedAfterMembersJoin(t, 0)
+	knownbug.ExpectFailure(t, "H64", func(t testing.TB) { require.True(t, isAccepted) })
+}
+
+func TestMissedRoundDoesNotWaitForWipedMembersInASurvey(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	const intactCount = 13
+	n := startNetwork(t, 192, 2)
+	returning := n.Members[0]
+	returning.Kill()
+	header := n.publisher.Release(1)
+	n.waitForAcceptance(3*protocoltest.Interval, header, n.Members[1:]...)
+	n.releaseLaterRounds(3)
+	for _, node := range n.Members[intactCount:] {
+		protocoltest.RestartWithDisk(node, storetest.NewMemory())
+		n.Run(time.Millisecond)
+		node.Store.SetWriteError(errors.New("disk is full"))
+	}
+	n.Run(protocoltest.Interval)
+	// Wiped members do not count for the round either.
+	protocoltest.SetPartition(1, n.Members[1:intactCount]...)
+	returning.Start()
+	n.Run(2 * protocoltest.Interval)
+	n.requireAwaitingSeal(header, returning)
+	protocoltest.SetPartition(0, n.Members...)
+	n.waitForAcceptance(6*protocoltest.Interval, header, returning)
 }

@@ -71,7 +71,7 @@ func getInventoryColumns(variants []store.Variant, hash []byte, previous round.C
 }
 
 func (s *Server) prepareInventoryRead(reader *reader, request *wire.InventoryRequest) (core.Job, func() time.Duration) {
-	reply := &wire.InventoryReply{RequestId: request.RequestId}
+	reply := &wire.InventoryReply{RequestId: request.RequestId, JoinedRound: s.getJoinedRound()}
 	return &inventoryJob{request: request, advertised: s.getAdvertisedColumns(), reply: reply}, func() time.Duration {
 		s.enqueueMetadataReply(reader, request, reply)
 		return resultDelay + time.Duration(request.RoundCount)*inventoryRoundDelay

@@ -64,6 +64,8 @@ type poll struct {
 	// lacksOnlyAdded is set for a peer that reported the columns of the minimum custody, but not all others.
 	// A record does not show when its custody rose, so a seal does not imply that the peer stores those.
 	lacksOnlyAdded map[identity.NodeID]bool
+	// isBackfillingJoiner is set for a peer that lacks even those, and joined or lost its store after the round.
+	isBackfillingJoiner map[identity.NodeID]bool
 	// isBeforeJoining omits the survey and the majorities for a round from before this node joined.
 	// Peers that have joined since may take days to backfill such a round.
 	isBeforeJoining bool
@@ -81,7 +83,7 @@ type poll struct {
 func newPoll(context *core.Context, id round.ID) *poll {
 	return &poll{
 		context: context, id: id, requestID: context.AllocateID(), requestCounts: map[identity.NodeID]int{},
-		lacksOnlyAdded: map[identity.NodeID]bool{},
+		lacksOnlyAdded: map[identity.NodeID]bool{}, isBackfillingJoiner: map[identity.NodeID]bool{},
 		// The verdict needs these columns anyway.
 		reported: map[identity.NodeID]round.ColumnSet{context.Config.NodeID: context.GetCustodyColumns(id.Number)},
 	}
@@ -147,14 +149,19 @@ func (p *poll) countConnectedMajorities() (counts missingCounts) {
 // A publisher may have failed to store its round, and a peer whose disk hangs never replies.
 func (p *poll) isCountedCustodian(peer *core.Peer) bool {
 	if _, hasReplied := p.reported[peer.ID]; hasReplied {
-		return !peer.Record.IsPublisher && !p.lacksOnlyAdded[peer.ID]
+		return !peer.Record.IsPublisher && !p.isBackfilling(peer.ID)
 	}
 	return !peer.IsSuspect && p.startedAttemptCount < silentAttemptCount
 }
 
-// getExpectedColumns returns the advertised columns of record, without those that it may be backfilling after a custody rise.
+// isBackfilling reports whether a true seal allows peer id to lack the columns that it has not reported.
+func (p *poll) isBackfilling(id identity.NodeID) bool {
+	return p.lacksOnlyAdded[id] || p.isBackfillingJoiner[id]
+}
+
+// getExpectedColumns returns the advertised columns of record, without those that it may be backfilling.
 func (p *poll) getExpectedColumns(record *membership.Record) round.ColumnSet {
-	if p.lacksOnlyAdded[record.NodeID] {
+	if p.isBackfilling(record.NodeID) {
 		return p.reported[record.NodeID]
 	}
 	return record.GetColumns(p.id.Number)
@@ -169,9 +176,10 @@ func (p *poll) addReply(sender identity.NodeID, reply *wire.InventoryReply) {
 		added := round.DecodeColumnSet(reply.Runs[0].Columns).Intersect(p.getUnreportedColumns(record))
 		p.reported[sender] = p.reported[sender].Union(added)
 		p.missing.addWitness(added)
-		lackedOnlyAdded := p.lacksOnlyAdded[sender]
-		p.lacksOnlyAdded[sender] = !p.getUnreportedColumns(record).IsEmpty() && p.reported[sender].Contains(custody.GetColumns(sender, custody.MinGroupCount))
-		if record.IsPublisher || lackedOnlyAdded || p.lacksOnlyAdded[sender] {
+		wasBackfilling, hasMinimum := p.isBackfilling(sender), p.reported[sender].Contains(custody.GetColumns(sender, custody.MinGroupCount))
+		p.lacksOnlyAdded[sender] = hasMinimum && !p.getUnreportedColumns(record).IsEmpty()
+		p.isBackfillingJoiner[sender] = !hasMinimum && p.id.Number < reply.JoinedRound
+		if record.IsPublisher || wasBackfilling || p.isBackfilling(sender) {
 			p.countMissing()
 		}
 		p.isHubLate = p.isHubLate || record.IsFullCustody() && p.reported[sender].Len() < round.DataColumnCount

@@ -34,7 +34,7 @@ func (p *poll) isSurveySatisfied() bool {
 	}
 	completeCount := 0
 	for index, id := range p.surveyed {
-		if record := directory.GetRecord(id); record != nil && p.reported[id].Contains(p.getExpectedColumns(record)) {
+		if record := directory.GetRecord(id); record != nil && !p.isBackfillingJoiner[id] && p.reported[id].Contains(p.getExpectedColumns(record)) {
 			completeCount++
 		}
 		if surveyRatio*completeCount >= max(surveyStepCount, index+1) {
@@ -45,13 +45,14 @@ func (p *poll) isSurveySatisfied() bool {
 }
 
 // drawMembers extends the survey, by this node's neighbors first. It replaces only unreachable
-// ones, because repeated draws would find a hostile publisher's members sooner or later.
+// ones and backfilling joiners, because repeated draws would find a hostile publisher's members sooner or later.
+// A joiner can be drawn again from the directory, because it counts once it stores the round.
 func (p *poll) drawMembers() {
 	context := p.context
 	isEligible := func(id identity.NodeID) bool {
 		return id != context.Config.NodeID && isOrdinary(context.Directory.GetRecord(id)) && (context.Peers.Get(id) != nil || context.Peers.IsReachable(id))
 	}
-	p.surveyed = slices.DeleteFunc(p.surveyed, func(id identity.NodeID) bool { return !isEligible(id) })
+	p.surveyed = slices.DeleteFunc(p.surveyed, func(id identity.NodeID) bool { return !isEligible(id) || p.isBackfillingJoiner[id] })
 	count := min(maxSurveyCount, surveyStepCount*(p.startedAttemptCount+1))
 	addMember := func(id identity.NodeID) {
 		if len(p.surveyed) < count && isEligible(id) && !slices.Contains(p.surveyed, id) {
@@ -61,7 +62,8 @@ func (p *poll) drawMembers() {
 	peers, records := context.Peers.List(), context.Directory.ListRecords()
 	for _, index := range context.Random.Perm(len(peers)) {
 		// A request would keep any other connection from closing as idle.
-		if peer := peers[index]; !peer.IsSuspect && peer.KeptAliveAt > 0 && context.Now-peer.KeptAliveAt < context.Config.Interval {
+		if peer := peers[index]; !peer.IsSuspect && !p.isBackfillingJoiner[peer.ID] &&
+			peer.KeptAliveAt > 0 && context.Now-peer.KeptAliveAt < context.Config.Interval {
 			addMember(peer.ID)
 		}
 	}
