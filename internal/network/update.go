@@ -140,6 +140,14 @@ func (f *File) CheckCommittee(term round.Term) error {
 	return nil
 }
 
+// ListsCommittee reports whether hash is in the Change.GenuineCommittees of an update that a
+// replaced registry key has signed. A thief of the current key cannot add such an update.
+func (f *File) ListsCommittee(hash round.Hash) bool {
+	return slices.ContainsFunc(f.updates, func(update appliedUpdate) bool {
+		return !update.signingKey.Equal(f.RegistryKey) && slices.Contains(update.genuineCommittees, hash)
+	})
+}
+
 // EncodeUpdates returns all updates in the form that ApplyUpdates takes.
 func (f *File) EncodeUpdates() []byte { return slices.Concat(f.ListUpdatesAfter(0)...) }
 

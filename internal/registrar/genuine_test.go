@@ -121,6 +121,25 @@ func TestRotationWithoutABaseListsNoCommitteeOfAThief(t *testing.T) {
 	require.ElementsMatch(t, []round.Hash{n.GetFirstTerm().Committee, signed}, committees)
 }
 
+func TestCommitteeThatAnEarlierRotationListedStaysGenuine(t *testing.T) {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, round.ColumnCount, round.ColumnCount)
+	listed := round.Hash{1}
+	n.ReleaseInTerm(round.ID{}, round.Term{Counter: 1, Committee: listed})
+	u, s := newTestUpdater(t, round.ID{}, ""), scanMocks(t, n)
+	u.Network.Parameters, u.Network.RegistryKey = n.File.Parameters, n.File.RegistryKey
+	var err error
+	u.Network, err = u.Network.SignUpdate(n.RegistryKey, network.Change{GenuineCommittees: []round.Hash{listed}})
+	require.NoError(t, err)
+	_, err = u.selectGenuineCommittees(t.Context(), s)
+	require.ErrorContains(t, err, listed.String(), "a thief of the current key may have signed that update")
+
+	u.Network, err = u.Network.SignUpdate(n.RegistryKey, network.Change{RegistryKey: identity.GetPublicKey(n.Nodes[0].PrivateKey)})
+	require.NoError(t, err)
+	committees, err := u.selectGenuineCommittees(t.Context(), s)
+	require.NoError(t, err)
+	require.Contains(t, committees, listed)
+}
+
 func TestUnrecordedCommitteeCountsOnlyIfItsQuorumsNeedTheRegistrysVoters(t *testing.T) {
 	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{round.ColumnCount}, 8)...)
 	n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())

@@ -50,7 +50,7 @@ func (u *updater) selectGenuineCommittees(ctx context.Context, members *memberSc
 	}
 	isTrusted := func(hash round.Hash) bool {
 		// The rounds of term 0 name no committee.
-		return hash == (round.Hash{}) || slices.Contains(signed, hash.String()) || u.UnprovenCommittees == KeepCommittees
+		return hash == (round.Hash{}) || slices.Contains(signed, hash.String()) || u.Network.ListsCommittee(hash) || u.UnprovenCommittees == KeepCommittees
 	}
 	isProven, err := members.findCommittees(ctx, u.Base, isTrusted)
 	if err != nil {
