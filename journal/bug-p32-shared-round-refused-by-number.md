@@ -13,3 +13,5 @@
 **Limit.** If the node has had unproven rounds for 5 s, it answers `backfilling` at once. It then has the same headers as in W11, where serving is a wrong answer, and a longer wait would become a timeout. Promise 3 prescribes that answer where proof is lacking.
 
 **Tests.** `TestSharedRoundBelowAMissingParentIsServedByNumber` and `TestReadByNumberWaitsForAMissingParent` fail without the fix. `TestReadByNumberIsRefusedIfTheParentDoesNotArrive` checks the limit.
+
+**The limit in a sweep.** In seed 1960963 at 2a4cf5b, both full-custody nodes had full disks when the partition ended, and stored the new term's rounds only 17 s later. Meanwhile they answered `backfilling` to four reads by number of the unsealed round that both branches share. 81e0f60, which lacks the fix of W11, has no violation in that schedule.

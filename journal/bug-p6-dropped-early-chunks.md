@@ -9,3 +9,7 @@ A model listed it from this journal. A restarted member stored its custody late.
 A larger buffer would only move the limit. Answering every repeated request would duplicate chunks that are still on a slow link.
 
 **Test.** Both cases of `TestChunksDroppedBeforeTheHeaderAreSentAgain` failed before the fix: backfill fetched 48 and 42 chunks.
+
+**Remainder with `dissemination = "pull"`.** That design has no parents, so dropped chunks are not requested again at the activation. In the simulated seed 1960573, a restarted publisher's chunks overtook its header at both full-custody nodes, and it was paused 0.8 s after the release.
+Two stripes kept only 33 and 39 chunks, so the round was unavailable until the publisher resumed 40 s later. Nobody accepted it meanwhile. The checker reports promise 4, because the dropped chunks had arrived.
+81e0f60 has the same 63 violations. With the default design, the schedule drops chunks too, and has no violation. No fix was tried, and only that seed shows it.

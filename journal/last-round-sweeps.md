@@ -113,3 +113,15 @@ That is no bug. Of its 96 voters, 34 start only after the only publisher has bee
 81e0f60 accepts no round in that schedule either. Without the flooding, 2a4cf5b accepts all five rounds that precede the kill, without a violation. The first guess, that the schedule's kills leave no quorum, was wrong: the lab skips those of the members.
 
 Five of the slow-link seeds 1,952,000 to 1,952,249 failed. They are delays, and are listed under [P2](bug-p2-slow-link-deadlines.md#later-seeds).
+
+## Slow links at 2a4cf5b
+
+Of seeds 1,960,000 to 1,960,999, 25 failed. A model checked all their violations, and none is a loss, a wrong byte or a wrong definitive answer.
+
+| Violations | Seeds | Bug |
+|---|---|---|
+| Late custody, sampling or acceptance on a slow link | 20 seeds | [P2](bug-p2-slow-link-deadlines.md#later-seeds) |
+| A read timed out | 1960611, 1960681, and one of those 20 | [P1](bug-p1-reads-on-slow-links.md) |
+| A late rebuild without hubs | 1960744 | [P5](bug-p5-publisher-dies-without-hubs.md) |
+| No rebuild after dropped chunks | 1960573 | The remainder of [P6](bug-p6-dropped-early-chunks.md) with `pull` |
+| `backfilling` for a stored column | 1960963 | The limit of [P32](bug-p32-shared-round-refused-by-number.md) |
