@@ -21,6 +21,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -177,24 +179,30 @@ func TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch(t *testi
 	knownbug.ExpectFailure(t, "L27", func(t testing.TB) { require.Zero(t, result.exitCode, result.stderr) })
 }
 
-// The returning node is down during the update, and starts before the first term of that configuration.
-func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	n := startOperatedNetwork(t, time.Second)
+// updateWithoutAConflictingNode raises a launched network to the configuration version of returning. It and publisher are down.
+func updateWithoutAConflictingNode(t *testing.T) (n *operatedNetwork, publisher, returning devnet.Node, published round.Reference) {
+	n = startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
 	for _, flag := range []string{"--max-blobs=3", "--max-blobs=4"} {
 		requireSuccess(t, "network", "update", "--network", n.operatorFile, flag)
 	}
-	publisher, returning := n.Nodes[0], n.Nodes[7]
+	publisher, returning = n.Nodes[0], n.Nodes[7]
 	devnettest.WaitForAcceptance(t, returning, n.requirePublication(1001).Round.Number)
 	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
 	require.NoError(t, os.Remove(getSiblingPath(n.operatorFile, network.UpdatesFileName)))
 	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile)
-	published := n.requirePublication(1002)
+	published = n.requirePublication(1002)
 
 	n.stopNode(publisher, syscall.SIGTERM)
 	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--max-blobs=5", "--yes")
+	return n, publisher, returning, published
+}
+
+// The returning node is down during the update, and starts before the first term of that configuration.
+func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n, publisher, returning, published := updateWithoutAConflictingNode(t)
 	n.startNode(returning, executable)
 	devnettest.WaitUntil(t, "the returning node reports a conflict", func() bool {
 		return health.HasProblem(waitForStatus(t, returning).Problems, health.ConfigurationConflict.Code)
@@ -209,6 +217,37 @@ func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	listed := requireSuccess(t, list...)
 	require.Contains(t, listed, published.String())
 	require.Contains(t, listed, later.String())
+}
+
+func TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n, _, returning, _ := updateWithoutAConflictingNode(t)
+	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
+	n.startNode(returning, executable)
+	file, err := network.Load(n.operatorFile)
+	require.NoError(t, err)
+	// Members take the header with the highest term for the newest, so it must not verify.
+	returningKey, err := identity.ReadKeyFile(filepath.Join(returning.DataDirectory, identity.KeyFileName))
+	require.NoError(t, err)
+	source, err := reader.Open(reader.Options{Network: file})
+	require.NoError(t, err)
+	defer source.Close()
+	var headers []*round.Header
+	devnettest.WaitUntil(t, "the returning node answers", func() bool {
+		directory, err := source.RefreshDirectory(t.Context())
+		if err != nil || directory.GetRecord(identity.GetNodeID(returningKey)) == nil {
+			return false
+		}
+		reply, err := source.ReadHeadersFrom(t.Context(), directory.GetRecord(identity.GetNodeID(returningKey)), 0, 1)
+		headers = reply.Headers
+		return err == nil && !reply.IsCatchingUp
+	})
+	knownbug.ExpectFailure(t, "L27", func(t testing.TB) {
+		for _, header := range headers {
+			require.LessOrEqual(t, header.Term.Configuration, file.LaunchVersion, "round %d of the lost term %s supersedes the launch", header.Number, header.Term)
+		}
+	})
 }
 
 // A conflicting voter keeps a launch from becoming pending, but a member without a seat does not.

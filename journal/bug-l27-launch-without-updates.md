@@ -68,13 +68,14 @@ The last one is applied, with an addition: a node that conflicts with most of it
 **Cost of the separation.** A conflicting node neither votes nor stores new rounds until its repair. An even split by [W19](bug-w19-concurrent-updates.md) used to keep publishing if both updates were harmless. It now stops, and on real processes resumed after the documented repair. Three hostile neighbors of four can make a node withhold headers and checkpoints from clients, but no columns.
 
 **What remains.** The returning node is in the state of W19 until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict. A client without `updates.bin` that adopts a lost rotation, replacement or launch fails.
-Two cases still lose rounds or omit entries:
+Three cases still lose rounds or omit entries:
 
 1. *The node is down during the next update, and the separation does not apply.* Nodes of earlier releases accept and pass on its rounds, and one of 81e0f60 is not recognized as conflicting. A client can also read it before it has reached its neighbors, or while half of those have the lost updates too. Only a hash of the configuration in each term would close all of these, and released programs neither sign nor verify one. Two partial fixes were not tried: nodes could download the last update of each peer of 81e0f60, and clients could check the updates of every node whose header they use.
 2. *Every member of an old registry is wiped and up, so the network starts without a launch.* Nodes and directory then equal those of a new network, which 81e0f60 documents to start without a command, so nothing can sign an update. Nodes could refuse the lost rotation only on the evidence of the old key's signatures. To a client they would then look like stale nodes that hide a revocation ([S18](bug-s18-client-trusts-revoked-key.md)), so it must adopt the rotation and refuse the rounds.
+3. *The returning node gets the operator's `updates.bin`, but keeps its store.* It then passes the separation with its lost rounds. A model tester showed that on real processes in 2 of 2 runs, by following the remedy in `status`, which now says to delete the store. Refusing to start with rounds of a discarded configuration was rejected on paper. After a thief of the registry key has signed an update, every node has such rounds, they are acknowledged, and the same step is the way to leave that update. A refusal that the operator can override was not tried.
 
 Two further models' reviews found that the argument for the second case holds.
 
 **Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt` without the second read of the status.
 `TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch`, `TestConflictingNodesExchangeNoHeadersUntilTheRepair` and `TestOnlyTheConflictingMinorityWithholdsItsChainFromClients` fail without the separation, and `TestNewClientSwitchesFromLostUpdatesThatRevokeNothing` and `TestSwitchDiscardsTheProofOfALostConfiguration` without the switch.
-`TestConflictingNodeWithoutAHashSuppliesNoHeaders` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.
+`TestConflictingNodeWithoutAHashSuppliesNoHeaders`, `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.
