@@ -154,6 +154,30 @@ func TestRoundsShrinkWhileSamplingLags(t *testing.T) {
 	})
 }
 
+func TestEmptyRoundsDoNotEnlargeARoundThatIsRepeated(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.MaxRows = 8
+		member := membership.NewRecord(testParameters.PublisherKey, nil, 1, custody.NewHistory(8))
+		h.initial.Directory = membership.NewDirectory([]*membership.Record{member})
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
+			if header.RowCount() <= 3 {
+				return 300 * time.Millisecond
+			}
+			report := &wire.SamplingReport{RowCount: uint32(header.RowCount()), Milliseconds: uint32(2 * h.config.Interval.Milliseconds())}
+			time.AfterFunc(h.config.Interval/2, func() { h.injectEvent(core.MessageReceived{Peer: member.NodeID, Message: report}) })
+			return time.Hour
+		})
+		h.startPublisher()
+		h.injectEvent(core.PeerConnected{Peer: member.NodeID})
+		content := generateContent(1, 7*round.RowPayloadBytes)
+		h.startSubmission(content)
+		time.Sleep(giveUpDelay + 10*h.config.Interval)
+		h.requirePublished(h.startSubmission(content), content) // The first request has timed out.
+		rowCounts := h.network.listRowCounts()
+		require.Equal(t, []int{8, 3, 3, 2}, slices.DeleteFunc(rowCounts, func(rowCount int) bool { return rowCount == 0 }))
+	})
+}
+
 func TestSlowEncodingShrinksRoundsInsteadOfDelayingThem(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.MaxRows, h.config.CoreCount = 16, 2

@@ -40,6 +40,9 @@ func getTargetTime(config *core.Config) time.Duration {
 
 // Window is the row limit of one term.
 type Window struct {
+	// HasUncommittedData keeps an empty round from raising the limit, because that data may be packed again.
+	HasUncommittedData bool
+
 	context  *core.Context
 	rowLimit int
 	// hasDecided is set once reports have set rowLimit.
@@ -83,7 +86,7 @@ func (w *Window) isFirstOverload() bool {
 func (w *Window) HandleEvent(event core.Event) {
 	switch event := event.(type) {
 	case core.RoundReleased:
-		if w.isIdle = event.Header.RowCount() == 0; w.isIdle { // Nobody reports on an idle network.
+		if w.isIdle = event.Header.RowCount() == 0; w.isIdle && !w.HasUncommittedData { // Nobody reports on an idle network.
 			w.rowLimit = min(round.RowCountLimit, 2*w.rowLimit)
 		}
 		clear(w.recentProposals)

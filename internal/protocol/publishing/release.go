@@ -155,6 +155,9 @@ func newBatch(header *round.Header, columns []commitment.VerifiedChunk) store.Ba
 }
 
 func (p *producer) handleEvent(event core.Event) {
+	if _, isReleased := event.(core.RoundReleased); isReleased {
+		p.window.HasUncommittedData = len(p.queue.listSubmissions()) > 0
+	}
 	p.window.HandleEvent(event)
 	switch event := event.(type) {
 	case core.RoundCertified:
