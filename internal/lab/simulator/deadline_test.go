@@ -125,7 +125,7 @@ func TestGatheringFromSlowUplinksMissesNoDeadline(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	plan := resolvePlan(t, `
-seed = 35
+seed = 7
 identities = "even"
 dissemination = "pull"
 members = 48
