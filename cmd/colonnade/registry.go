@@ -92,15 +92,7 @@ func (f *registryFlags) newRemoveCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return f.editRegistry(command, registrar.Edit{Apply: func(stakes registrar.Stakes) error {
-				for _, id := range ids {
-					if _, isMember := stakes[id]; !isMember {
-						return fmt.Errorf("node %s is not in the registry", id)
-					}
-					delete(stakes, id)
-				}
-				return nil
-			}})
+			return f.editRegistry(command, registrar.Edit{RemovedIDs: ids})
 		},
 	}
 }

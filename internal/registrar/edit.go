@@ -53,6 +53,8 @@ type Edit struct {
 	// Apply, if not nil, changes the newest registry's stakes, or empty ones if IsReplacement is set.
 	Apply         func(Stakes) error
 	IsReplacement bool
+	// RemovedIDs must be members, unless the edit sends their earlier, unsent removal.
+	RemovedIDs []identity.NodeID
 	// IsReseating seats the committee again, from the members that are up.
 	IsReseating bool
 	// IsDryRun stops the edit before anything is written or sent.
@@ -104,7 +106,7 @@ func (r *Registrar) editRegistryLocked(ctx context.Context, edit Edit) (Change, 
 	if err != nil {
 		return Change{}, err
 	}
-	assessed, err := r.applyEdit(ctx, registry, edit)
+	assessed, err := r.applyEdit(ctx, local, edit)
 	if err != nil {
 		return Change{}, err
 	}
@@ -167,16 +169,23 @@ func (r *Registrar) publishRegistry(ctx context.Context, local localRegistry) er
 	return r.writeRegistry(localRegistry{Registry: local.Registry})
 }
 
-func (r *Registrar) applyEdit(ctx context.Context, registry *membership.Registry, edit Edit) (assessment, error) {
+func (r *Registrar) applyEdit(ctx context.Context, local localRegistry, edit Edit) (assessment, error) {
 	codec, err := schemes.New(r.Network.Scheme)
 	if err != nil {
 		return assessment{}, err
 	}
 	assessed := assessment{
-		network: r.Network, proofBytes: codec.ProofBytes(), before: NewStakes(registry.ListMembers()), after: Stakes{},
+		network: r.Network, proofBytes: codec.ProofBytes(), before: NewStakes(local.ListMembers()), after: Stakes{},
 	}
 	if !edit.IsReplacement {
 		maps.Copy(assessed.after, assessed.before)
+	}
+	for _, id := range edit.RemovedIDs {
+		isUnsent := r.isOnline() && slices.Contains(local.changedMembers, id)
+		if _, isMember := assessed.after[id]; !isMember && !isUnsent {
+			return assessment{}, fmt.Errorf("node %s is not in the registry", id)
+		}
+		delete(assessed.after, id)
 	}
 	if edit.Apply != nil {
 		if err := edit.Apply(assessed.after); err != nil {
