@@ -51,6 +51,11 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | later | A full-custody node does not count a round that 81e0f60 superseded. | Run | It showed, and is fixed as [W100](bug-w100-seal-of-a-superseded-round.md). |
 | later | A wiped publisher backfills only one round a second. | Run | It did not show: 50 rounds took about 8 s on busy cores. |
 | later | `--dry-run` does not predict a refusal for unproven committees. | Run | It holds. The flag promises only limits and disk use, and the refusal precedes any signature. Not changed. |
+| later | A chosen token that was revoked works on a replacement node if the rotation lacked the old `publisher.key`. | Run | It showed, and that case of [S3](bug-s3-rotation-revives-operator-token.md) is fixed. |
+| later | Stalled readers delay other reads. | Run | It showed, and is [P46](bug-p46-stalled-reads.md). |
+| later | `list` from the oldest round fails with `expired`. | Run | It showed, and is [P49](bug-p49-list-fails-with-expired.md). |
+| later | A node serves a revoked round by its reference. | Run | It showed, and is fixed as [W112](bug-w112-revoked-round-by-reference.md). |
+| later | The status of a network without rounds misleads in two ways. | Run | Both showed, and are fixed as [W107](bug-w107-registry-without-first-committee.md) and [W108](bug-w108-backfill-without-rounds.md). |
 | clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
 
 The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.
@@ -66,4 +71,5 @@ Models found these by reading, or saw them once.
 - In seed 1,940,125, a withheld round may hold back the backfill of the round before it.
 - Creating 4,000 tokens with 200 concurrent requests timed out on overloaded cores, mostly in the linear search of `Keeper.isUnwritten`.
 - In a network of 204, one member left a requested old round unsampled for 7 minutes, including 60 s after its link limit had ended.
-- A chosen token that was revoked may work on a replacement node if the rotation lacked the old `publisher.key`.
+- `fetch` over an existing file applies the umask to its mode, and as root changes its owner. SIGHUP leaves its temporary file behind.
+- With member downlinks of 0.8 Mbit/s, 4 MB stayed unacknowledged for 480 s, with two failovers. Each new term resets the row limit. This run predates the fix of [H68](bug-h68-empty-rounds-undo-back-pressure.md).
