@@ -42,14 +42,14 @@ func newHashingReader(ctx context.Context, source io.Reader) *hashingReader {
 
 // fixLength returns the length of a large file, and otherwise 0, so that the publisher can refuse
 // it before the upload. Bytes that are appended later are not read. It must precede Read.
-// A positive earlierLength, from getFinalLength of an earlier attempt, replaces the file's length.
-func (r *hashingReader) fixLength(earlierLength int64) (int64, error) {
+// If the file still starts with the bytes of earlier, it ends after those.
+func (r *hashingReader) fixLength(earlier uploadSummary) (int64, error) {
 	seeker, start, isSeekable := getPosition(r.source)
 	if r.isSeekable = isSeekable; !isSeekable {
 		return 0, nil
 	}
-	if earlierLength > 0 {
-		r.source, r.announcedLength = io.LimitReader(seeker, earlierLength), earlierLength
+	if earlier.length > 0 && earlier.isPrefixOf(r.ctx, seeker) {
+		r.source, r.announcedLength = io.LimitReader(seeker, earlier.length), earlier.length
 	} else if end, err := seeker.Seek(0, io.SeekEnd); err == nil && end-start >= minAnnouncedBytes {
 		r.source, r.announcedLength = io.LimitReader(seeker, end-start), end-start
 	}
@@ -89,12 +89,22 @@ func (r *hashingReader) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// getFinalLength returns the length that the publisher may have stored under the call's key, or 0 if it has stored none.
-func (r *hashingReader) getFinalLength() int64 {
-	if r.hasReachedEOF.Load() {
-		return r.length.Load()
-	}
-	return r.announcedLength
+// isComplete reports whether the publisher may have received the whole body.
+func (r *hashingReader) isComplete() bool {
+	return r.hasReachedEOF.Load() || r.announcedLength > 0 && r.length.Load() == r.announcedLength
+}
+
+type uploadSummary struct {
+	length int64
+	digest [sha256.Size]byte
+}
+
+// isPrefixOf reads up to s.length bytes of source, and reports whether s describes them.
+func (s uploadSummary) isPrefixOf(ctx context.Context, source io.Reader) bool {
+	prefix := newHashingReader(ctx, source)
+	_, err := io.CopyN(io.Discard, prefix, s.length)
+	_, digest := prefix.getSummary()
+	return err == nil && digest == s.digest
 }
 
 // detachSource makes later reads fail, and waits for a running one. For a stream, it waits at most streamDetachTimeout.

@@ -19,6 +19,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
 const maxReplyBytes = 64 << 10
@@ -62,8 +64,8 @@ type SubmitOptions struct {
 	isKeyGenerated bool
 	// startedAt is zero unless the call can resubmit.
 	startedAt time.Time
-	// finalLength is shared by the attempts of a call, so that all send the same bytes of a growing file.
-	finalLength *int64
+	// lastUpload is the call's last complete upload, so that a later attempt sends the same bytes of a growing file.
+	lastUpload *uploadSummary
 }
 
 // Publication is the acknowledgement of data whose rounds are all certified and committed.
@@ -107,13 +109,13 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	if !httpguts.ValidHeaderFieldValue(options.IdempotencyKey) {
 		return Publication{}, fmt.Errorf("the idempotency key %.80q has a control character", options.IdempotencyKey)
 	}
-	if !httpguts.ValidHeaderFieldValue(strings.TrimSpace(p.Token)) {
-		return Publication{}, errors.New("the token has a line break or another control character")
+	if err := textfile.CheckToken(strings.TrimSpace(p.Token)); err != nil {
+		return Publication{}, err
 	}
 	if options.IdempotencyKey == "" {
 		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
 	}
-	options.finalLength = new(int64)
+	options.lastUpload = &uploadSummary{}
 	if _, _, isSeekable := getPosition(data); !isSeekable && len(p.StandbyURLs) == 0 {
 		return p.postData(ctx, p.URL, data, options)
 	}
@@ -128,7 +130,7 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	published, err := p.submitFrom(ctx, source, start, options)
 	// The request that took this call's copy was no retry of it. A key that is not marked as generated says so.
 	if refusal, isRefusal := errors.AsType[*APIError](err); isRefusal && refusal.Code == "taken_by_retry" && !options.startedAt.IsZero() {
-		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text(), finalLength: options.finalLength})
+		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text(), lastUpload: options.lastUpload})
 	}
 	return published, err
 }
@@ -174,7 +176,9 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	body := newHashingReader(ctx, data)
 	defer func() {
 		body.detachSource()
-		*options.finalLength = cmp.Or(*options.finalLength, body.getFinalLength())
+		if body.isComplete() {
+			options.lastUpload.length, options.lastUpload.digest = body.getSummary()
+		}
 	}()
 	ctx, cancel := context.WithCancelCause(ctx)
 	var watcher sync.WaitGroup
@@ -188,7 +192,7 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
 	request, err := p.newRequest(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, "/v1/data", body)
 	if err == nil {
-		request.ContentLength, err = body.fixLength(*options.finalLength)
+		request.ContentLength, err = body.fixLength(*options.lastUpload)
 	}
 	if err != nil {
 		return Publication{}, err

@@ -39,6 +39,19 @@ func TestGrowingFileIsResentWithItsEarlierLength(t *testing.T) {
 	}
 }
 
+func TestRewrittenFileIsNotTruncatedToItsEarlierLength(t *testing.T) {
+	source := strings.NewReader("old")
+	var uploads []string
+	require.ErrorIs(t, submitInMemory(t, nil, source, func(request *http.Request) (int, string, error) {
+		data, err := io.ReadAll(request.Body)
+		require.NoError(t, err)
+		uploads = append(uploads, string(data))
+		source.Reset("new content")
+		return failAfter(request, 0)
+	}), syscall.ECONNRESET)
+	require.Equal(t, []string{"old", "new content"}, uploads)
+}
+
 func TestPartialUploadDoesNotTruncateTheResentFile(t *testing.T) {
 	var uploads []string
 	require.ErrorIs(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {

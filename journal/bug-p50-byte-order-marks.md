@@ -6,8 +6,8 @@
 
 **Cause.** Only the CSV reader decoded its input. The client took an invalid header for a failure of the publisher.
 
-**Fix.** `internal/textfile` decodes every text file that users may save. `Submit` refuses an invalid header value before its first request.
+**Fix.** `internal/textfile` decodes the text files that users may save, except tokens. For those, the refusal names the cause: `Submit` refuses an invalid header value before its first request, and a 401 mentions a byte order mark.
 
-**Cost.** A byte order mark in a node's token file is no longer part of its token, so a script that sent those bytes must omit them.
+A first version decoded token files too. A model tester showed that this changed the digest of an existing token: a revoked one worked again, and clients of 81e0f60 got 401 (`TestByteOrderMarkStaysPartOfATokenAndIsNamedInARefusal`).
 
 **Tests.** `TestFilesWithAByteOrderMarkGiveTheSameResult` and `TestControlCharacterIsRefusedBeforeAnyRequest` fail without the fix.

@@ -6,6 +6,8 @@
 
 **Cause.** Each attempt of a call measured the file again, and sent it under the same generated key.
 
-**Fix.** Once an attempt has announced a length or read to the end, the call's later attempts send that many bytes. A file that is rewritten between attempts still gets 422, because its bytes differ.
+**Fix.** If the file still starts with the bytes of the call's last complete upload, the next attempt sends only those. A rewritten file is sent whole, as before, and gets 422 if the earlier bytes were committed. A repetition reads the file once more to compare it.
+
+A first version compared no digest. A model tester showed that it published a rewritten file, truncated to its earlier length (`TestRewrittenFileIsNotTruncatedToItsEarlierLength`).
 
 **Tests.** `TestGrowingFileIsResentWithItsEarlierLength` fails without the fix. `TestPartialUploadDoesNotTruncateTheResentFile` shows that an interrupted read fixes no length.

@@ -10,7 +10,6 @@ import (
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/unicode"
 
-	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -39,19 +38,12 @@ func requireEqualInAllEncodings[Result any](t *testing.T, path string, load func
 func TestFilesWithAByteOrderMarkGiveTheSameResult(t *testing.T) {
 	networkPath := createNetworkFile(t)
 	directory := filepath.Dir(networkPath)
-	writeText := func(name string) string {
-		path := filepath.Join(directory, name)
-		require.NoError(t, os.WriteFile(path, []byte("0123456789abcdef\n"), 0o600))
-		return path
-	}
+	certificatePath := filepath.Join(directory, "certificate")
+	require.NoError(t, os.WriteFile(certificatePath, []byte("{}"), 0o600))
 	require.NoError(t, node.WriteConfig(directory, node.DefaultConfig()))
 
 	requireEqualInAllEncodings(t, networkPath, network.Load)
 	requireEqualInAllEncodings(t, filepath.Join(directory, network.RegistryKeyFileName), identity.ReadKeyFile)
 	requireEqualInAllEncodings(t, filepath.Join(directory, node.ConfigFileName), func(string) (node.Config, error) { return node.LoadConfig(directory) })
-	requireEqualInAllEncodings(t, writeText("node-token"), api.ReadToken)
-	requireEqualInAllEncodings(t, writeText("certificate"), func(path string) ([]byte, error) { return readDocument(nil, path) })
-	requireEqualInAllEncodings(t, writeText("customer-token"), func(path string) (any, error) {
-		return (&publisherFlags{urls: []string{"http://127.0.0.1:1"}, tokenPath: path}).loadPublisher()
-	})
+	requireEqualInAllEncodings(t, certificatePath, func(path string) ([]byte, error) { return readDocument(nil, path) })
 }

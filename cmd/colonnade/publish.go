@@ -11,7 +11,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/textfile"
 	"github.com/cobalt-relay/colonnade/internal/units"
 )
 
@@ -33,7 +32,7 @@ func (f *publisherFlags) loadPublisher() (client.Publisher, error) {
 	if err := validatePublisherFlags(f.urls, f.tokenPath); err != nil {
 		return client.Publisher{}, err
 	}
-	token, err := textfile.ReadFile(f.tokenPath)
+	token, err := os.ReadFile(f.tokenPath)
 	if err != nil {
 		return client.Publisher{}, fmt.Errorf("--token-file: %w", err)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
 const (
@@ -54,6 +55,9 @@ func (c Client) Call(ctx context.Context, method, path string, body io.Reader, r
 	}
 	if c.TokenFile != "" && (method != http.MethodGet || path == TokensPath) {
 		token, err := ReadToken(c.TokenFile)
+		if err == nil {
+			err = textfile.CheckToken(token)
+		}
 		if err != nil {
 			return err
 		}

@@ -8,12 +8,12 @@ import (
 	"fmt"
 	"io/fs"
 	"net/http"
+	"os"
 	"strings"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/textfile"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -22,9 +22,9 @@ const (
 	tokenCheckPeriod = time.Second
 )
 
-// ReadToken returns the bearer token in a token file.
+// ReadToken returns the bearer token in a token file. It is not decoded, because recorded digests cover its exact bytes.
 func ReadToken(path string) (string, error) {
-	text, err := textfile.ReadFile(path)
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return "", fmt.Errorf("token_file: %w", err)
 	}
@@ -102,10 +102,14 @@ func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Re
 			return found, err
 		}
 	}
-	return tokens.Token{}, refuseToken(writer)
+	refusal := refuseToken(writer)
+	if strings.HasPrefix(token, "\ufeff") {
+		refusal.Message = "the token starts with a byte order mark; save its file as UTF-8 without one"
+	}
+	return tokens.Token{}, refusal
 }
 
-func refuseToken(writer http.ResponseWriter) error {
+func refuseToken(writer http.ResponseWriter) *Error {
 	writer.Header().Set("WWW-Authenticate", "Bearer")
 	return newError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with the token in the node's token_file, or a customer's valid token to publish")
 }

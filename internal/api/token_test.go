@@ -5,12 +5,14 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
@@ -65,4 +67,19 @@ func TestUploadWhoseTokenCannotBeCheckedIsReadBeforeItsRefusal(t *testing.T) {
 	_, err = fmt.Fprintf(conn, "POST /v1/data HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer token-of-a-customer\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 	require.NoError(t, err)
 	require.Equal(t, "503 not_ready", readRefusal(t, conn))
+}
+
+func TestByteOrderMarkStaysPartOfATokenAndIsNamedInARefusal(t *testing.T) {
+	t.Parallel()
+	const token = "\ufeff0123456789abcdef"
+	path := filepath.Join(t.TempDir(), "token")
+	require.NoError(t, os.WriteFile(path, []byte(token+"\r\n"), 0o600))
+	actual, err := api.ReadToken(path)
+	require.NoError(t, err)
+	require.Equal(t, token, actual)
+
+	network := devnettest.Create(t, 1, 0)
+	network.StartAll()
+	_, err = client.Publisher{URL: network.Nodes[1].APIURL, Token: token}.Publish(t.Context(), strings.NewReader("data"))
+	require.ErrorContains(t, err, "401 unauthorized: the token starts with a byte order mark")
 }

@@ -2,9 +2,11 @@
 package textfile
 
 import (
+	"errors"
 	"io"
 	"os"
 
+	"golang.org/x/net/http/httpguts"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
@@ -22,4 +24,12 @@ func ReadFile(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(NewReader(file))
+}
+
+// CheckToken returns an error if an HTTP header cannot carry token. Token files are not decoded.
+func CheckToken(token string) error {
+	if !httpguts.ValidHeaderFieldValue(token) {
+		return errors.New("the token has a control character; its file must have one line, and be UTF-8 rather than UTF-16")
+	}
+	return nil
 }
