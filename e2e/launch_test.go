@@ -222,8 +222,12 @@ func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 func TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	n, _, returning, _ := updateWithoutAConflictingNode(t)
+	n, publisher, returning, published := updateWithoutAConflictingNode(t)
 	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
+	requireFailure(t, "delete the directory 'store'", "node", "--data-dir", returning.DataDirectory)
+	directory := filepath.Join(returning.DataDirectory, node.StoreDirectoryName)
+	require.FileExists(t, filepath.Join(directory, "state", "configuration-updates"), "the refusal names this file")
+	require.NoError(t, os.RemoveAll(directory))
 	n.startNode(returning, executable)
 	file, err := network.Load(n.operatorFile)
 	require.NoError(t, err)
@@ -243,11 +247,12 @@ func TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch(t *testing.T) {
 		headers = reply.Headers
 		return err == nil && !reply.IsCatchingUp
 	})
-	knownbug.ExpectFailure(t, "L27", func(t testing.TB) {
-		for _, header := range headers {
-			require.LessOrEqual(t, header.Term.Configuration, file.LaunchVersion, "round %d of the lost term %s supersedes the launch", header.Number, header.Term)
-		}
-	})
+	for _, header := range headers {
+		require.LessOrEqual(t, header.Term.Configuration, file.LaunchVersion, "round %d of the lost term %s supersedes the launch", header.Number, header.Term)
+	}
+	n.startNode(publisher, executable)
+	n.requirePublication(1003)
+	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.operatorFile), published.String())
 }
 
 // A conflicting voter keeps a launch from becoming pending, but a member without a seat does not.

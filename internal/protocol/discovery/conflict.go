@@ -1,9 +1,13 @@
 package discovery
 
 import (
+	"bytes"
+	"fmt"
+
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -54,4 +58,24 @@ func (s *Service) listConflicts() []health.Problem {
 	}
 	return []health.Problem{health.ConfigurationConflict.NewProblem(
 		"%d members have another update than this node for configuration %d or an earlier one.", conflictCount, file.GetConfigurationVersion())}
+}
+
+// checkDiscardedUpdates fails if newest, the store's newest header, is of a version in which storedUpdates and file differ.
+// Only the operator knows whether a restore has given up that round, so that it could supersede acknowledged ones.
+func checkDiscardedUpdates(file *network.File, storedUpdates []byte, newest *round.Header) error {
+	var commonVersion uint64
+	for _, update := range file.ListUpdatesAfter(0) {
+		if !bytes.HasPrefix(storedUpdates, update) {
+			break
+		}
+		storedUpdates, commonVersion = storedUpdates[len(update):], commonVersion+1
+	}
+	if newest == nil || newest.Term.Configuration <= commonVersion {
+		return nil
+	}
+	return fmt.Errorf("update %d in %s conflicts with the one under which this node stored round %d; "+
+		"check that the file is the cooperative's newest, and ask whether the network was restored or wiped: "+
+		"if so, delete the directory 'store' in the data directory, because its rounds could replace acknowledged ones; "+
+		"otherwise delete only 'store/state/%s', which keeps the rounds",
+		commonVersion+1, network.UpdatesFileName, newest.Number, updatesKey)
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -64,6 +67,56 @@ func TestOnlyTheConflictingMinorityWithholdsItsChainFromClients(t *testing.T) {
 		require.Equal(t, n != returning, n.acceptsMessage(client, &wire.HeadersRequest{}))
 		require.Equal(t, n != returning, n.acceptsMessage(client, &wire.CheckpointRequest{}))
 		require.True(t, n.acceptsMessage(client, &wire.ColumnsRequest{}))
+	}
+}
+
+func TestNodeRefusesToStartOnlyWithRoundsOfDiscardedUpdates(t *testing.T) {
+	for name, test := range map[string]struct {
+		// Each letter is the nonce of one update.
+		stored, supplied string
+		roundVersions    []uint64
+		expectedError    string
+	}{
+		"no file":                      {"ab", "", []uint64{2}, ""},
+		"older file":                   {"ab", "a", []uint64{2}, ""},
+		"newer file":                   {"ab", "abc", []uint64{2}, ""},
+		"no round":                     {"ab", "ax", nil, ""},
+		"rounds before the conflict":   {"ab", "ax", []uint64{0, 1}, ""},
+		"conflict in the first update": {"a", "xy", []uint64{0, 1}, "update 1 in updates.bin conflicts"},
+		"conflict in a later update":   {"ab", "ax", []uint64{1, 2}, "update 2 in updates.bin conflicts"},
+		"round above the file":         {"abc", "ax", []uint64{3}, "update 2 in updates.bin conflicts"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 2, 1)
+			n := c.nodes[0]
+			loadState := func(nonces string) (err error) {
+				config := n.config
+				for _, nonce := range nonces {
+					config.Network, err = config.Network.SignUpdate(c.RegistryKey, network.Change{LaunchNonce: string(nonce)})
+					require.NoError(t, err)
+				}
+				_, err = discovery.LoadInitialState(&config, n.store)
+				return err
+			}
+			require.NoError(t, loadState(test.stored))
+			for _, version := range test.roundVersions {
+				header, err := round.HeaderFields{
+					NetworkID: c.File.NetworkID, Parent: round.ID{Number: version}, Term: round.Term{Configuration: version, Counter: 1},
+				}.Sign(c.PublisherKey)
+				require.NoError(t, err)
+				require.NoError(t, n.store.Commit(store.Batch{Header: header, PinnedGroupCount: 8}))
+			}
+			if test.expectedError != "" {
+				for range 2 {
+					require.ErrorContains(t, loadState(test.supplied), test.expectedError)
+				}
+				require.NoError(t, loadState(test.stored))
+				require.NoError(t, n.store.WriteState("configuration-updates", nil))
+			}
+			for range 2 {
+				require.NoError(t, loadState(test.supplied))
+			}
+		})
 	}
 }
 

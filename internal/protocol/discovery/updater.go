@@ -119,7 +119,7 @@ func loadConfiguration(config *core.Config, s store.Store) error {
 	// The updates beside the network file are the operator's way to leave a chain
 	// that was signed with a stolen registry key.
 	if errors.Is(err, network.ErrConflictingUpdate) {
-		file, err = config.Network, nil
+		file, err = config.Network, checkDiscardedUpdates(config.Network, stored, s.GetNewestHeader())
 	}
 	if err != nil {
 		return err

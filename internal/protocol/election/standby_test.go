@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -82,6 +83,16 @@ func TestStandbyReplacesAPublisherThatStopsReleasing(t *testing.T) {
 	network, publisher := newNetwork(t, 3)
 	startStandby(t, network, publisher).ReleaseCertified()
 	require.False(t, publisher.HasTerm())
+}
+
+// The volume freezes just after a release. The next round needs no write before its release, and is the last.
+func TestStandbyReplacesAPublisherWithAFrozenVolumeWithinThreeIntervals(t *testing.T) {
+	network, publisher := newNetwork(t, 3)
+	standby := startStandby(t, network, publisher) // It returns one interval after a release.
+	publisher.Release(0)
+	isReplacedInTime := network.RunUntil(2*protocoltest.Interval, standby.HasTerm)
+	require.True(t, network.RunUntil(3*protocoltest.Interval/2, standby.HasTerm))
+	knownbug.ExpectFailure(t, "P51", func(t testing.TB) { require.True(t, isReplacedInTime) })
 }
 
 func TestStandbyReplacesAStalledPublisherThatStillReleases(t *testing.T) {
