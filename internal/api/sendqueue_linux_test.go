@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/tcp"
 )
 
 // The client reads nothing until the handler has returned, which takes over the stall timeout if the write fails.
@@ -26,4 +29,23 @@ func TestLimitedSendQueueDisconnectsOnlyAClientWhoseResponseExceedsTheSendBuffer
 		require.NoError(t, <-result)
 		require.Len(t, readResponseBody(t, conn), bodyBytes)
 	}
+}
+
+// The client reads nothing. The bound leaves room for the segment that crosses maxUnsentBytes.
+func TestStalledClientOfASmallResponseKeepsLittleInItsSocket(t *testing.T) {
+	t.Parallel()
+	const bodyBytes = sendBufferBytes * 3 / 4
+	limits := connectionLimits{maxCount: 1, evictionAge: unlimited, stallTimeout: time.Second, unreadBodyTimeout: unlimited}
+	result := make(chan int, 1)
+	startLimitedServer(t, limits, func(writer http.ResponseWriter, request *http.Request) {
+		c := request.Context().Value(connectionKey{}).(*connection)
+		c.limitSendQueue(bodyBytes)
+		_, _ = writer.Write(make([]byte, bodyBytes)) // A disconnection would also keep the bound.
+		result <- tcp.CountQueuedBytes(c.getRawConn())
+	})(formatRequest("/"))
+	queuedBytes := <-result
+	if queuedBytes == 0 {
+		t.Skip("this kernel does not report the size of a send queue")
+	}
+	knownbug.ExpectFailure(t, "P46", func(t testing.TB) { require.LessOrEqual(t, queuedBytes, 2*maxUnsentBytes) })
 }

@@ -7,10 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -65,6 +67,39 @@ func TestChunksDroppedBeforeTheHeaderAreSentAgain(t *testing.T) {
 			require.Zero(t, backfilledCount, "the live round stalled")
 		})
 	}
+}
+
+// Nobody gets the header before the publisher has sent its chunks to the full-custody node and stopped.
+func TestChunksDroppedBeforeTheHeaderNeedNoLivePublisherWithPull(t *testing.T) {
+	isRebuilt := func(areChunksDelayed bool) bool {
+		network := protocoltest.NewNetwork(t, 0, 1, func(options *engine.Options) { options.Design = core.DesignPull })
+		hub, isDelaying := network.FullNodes[0], false
+		var delayed []core.MessageReceived
+		hub.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+			return filteredMachine{machine, func(received core.MessageReceived) bool {
+				_, isChunk := received.Message.(*wire.Chunk)
+				isDelayed := isDelaying && (!isChunk || areChunksDelayed)
+				if isDelayed {
+					delayed = append(delayed, received)
+				}
+				return !isDelayed
+			}}
+		}
+		network.Run(warmUpTime)
+		isDelaying = true
+		header, err := network.Release(4)
+		require.NoError(t, err)
+		network.Run(time.Second)
+		network.Publisher.Kill()
+		isDelaying = false
+		for _, received := range delayed {
+			hub.Inject(received)
+		}
+		return network.RunUntil(2*protocoltest.Interval, func() bool { return protocoltest.ListStoredColumns(hub, header.ID) == round.AllColumns() })
+	}
+	require.True(t, isRebuilt(true), "the same messages suffice in their original order")
+	isRebuiltAfterReordering := isRebuilt(false)
+	knownbug.ExpectFailure(t, "P6", func(t testing.TB) { require.True(t, isRebuiltAfterReordering) })
 }
 
 func TestReconnectingRenewsTheRequestLimitsOnlyAFewTimes(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -75,4 +76,17 @@ func TestSmallAndLargeReadsShareTheDownlinkCap(t *testing.T) {
 		s.answerRequests(t, 2*time.Second)
 		require.True(t, started.IsComplete(), "priority %d", added)
 	}
+}
+
+func TestReadsAndBackfillTogetherKeepToTheDownlinkCap(t *testing.T) {
+	s := startCappedReads(t, fetch.PriorityRead)
+	for range 16 {
+		s.startRequest(fetch.Request{Columns: round.DataColumns(), Priority: fetch.PriorityBackground})
+	}
+	getReceivedBytes := func() int64 { return s.GetStatus().ReadBytes + s.GetStatus().RepairBytes }
+	s.answerRequests(t, time.Second)
+	before := getReceivedBytes()
+	s.answerRequests(t, 10*time.Second)
+	bitsPerSecond := int(8 * (getReceivedBytes() - before) / 10)
+	knownbug.ExpectFailure(t, "P47", func(t testing.TB) { require.LessOrEqual(t, bitsPerSecond, cappedBitsPerSecond) })
 }

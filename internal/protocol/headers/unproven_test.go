@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
@@ -114,4 +115,19 @@ func TestReadByNumberIsRefusedIfTheParentDoesNotArrive(t *testing.T) {
 		client.WaitForResults(index+1, timeout)
 		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_BACKFILLING, client.Results[index].Status)
 	}
+}
+
+func TestSharedRoundIsServedByNumberIfTheParentArrivesLate(t *testing.T) {
+	network, client, peer, _ := startBelowMissingParent(t)
+	columns := round.NewColumnSet(network.Members[0].Machine.GetCustodyColumns(1).List()[0])
+	client.RequestColumns(1, 1, columns)
+	network.Run(protocoltest.Interval)
+	peer.Start()
+	network.Run(protocoltest.Interval)
+	client.RequestColumns(1, 1, columns)
+	client.WaitForResults(2, time.Second)
+	require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, client.Results[1].Status)
+	knownbug.ExpectFailure(t, "P32", func(t testing.TB) {
+		require.Equal(t, wire.ColumnStatus_COLUMN_STATUS_SERVED, client.Results[0].Status)
+	})
 }
