@@ -15,3 +15,4 @@
 **Tests.** `TestSharedRoundBelowAMissingParentIsServedByNumber` and `TestReadByNumberWaitsForAMissingParent` fail without the fix. `TestReadByNumberIsRefusedIfTheParentDoesNotArrive` checks the limit.
 
 **The limit in a sweep.** In seed 1960963 at 2a4cf5b, both full-custody nodes had full disks when the partition ended, and stored the new term's rounds only 17 s later. Meanwhile they answered `backfilling` to four reads by number of the unsealed round that both branches share. 81e0f60, which lacks the fix of W11, has no violation in that schedule.
+`TestSharedRoundIsServedByNumberIfTheParentArrivesLate` is the expected failure for that limit.

@@ -28,3 +28,4 @@ Without other clients, the read takes 0.1 to 0.3 s. Twenty-four clients also rea
 **Cost and limits.** A slow client of a response below 4 MB counts toward the API's 256 reads until it has nearly finished. A client that pauses within the last 4 MB still gets those into its socket, after 27 s. A node with 64 columns can fill the collector's reserve under any heavy reading, which its 500 MB include.
 
 **Tests.** `TestNodeDownloadsLittleForClientsThatDoNotRead` fails without the socket's limit, `TestLimitedSendQueueDisconnectsOnlyAClientWhoseResponseExceedsTheSendBuffer` without its removal, and `TestBlockedConsumersLeaveLargerPartsToAFastOne` without the rule for parts.
+`TestStalledClientOfASmallResponseKeepsLittleInItsSocket` is the expected failure for the last 4 MB.

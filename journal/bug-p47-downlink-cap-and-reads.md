@@ -14,3 +14,6 @@ The tester's script now shows 8 Mbit/s, against 300 to 500 Mbit/s. One read of e
 **Cost.** Reads through a node with a cap are slower, also through one that has kept the 25 Mbit/s that `init` used to write. The node's own downloads are not charged to the reads' rate, because either would then delay the other. Together they can exceed the cap.
 
 **Tests.** `TestReadsKeepToTheDownlinkCap` fails without the fix. `TestReadsAtTheDownlinkCapDelayNoOtherRequest` and `TestSmallAndLargeReadsShareTheDownlinkCap` check that the limit starves nothing.
+
+**What remains.** `TestReadsAndBackfillTogetherKeepToTheDownlinkCap` (1.9 times the cap) and `TestProbesKeepToTheDownlinkCap` (4.4 times in the busiest second) are expected failures.
+The manual of 81e0f60 calls the setting a cap on the measured rate, with which a node plans, and limits probes only by their daily average. It does not promise a limit on all received traffic, although a user may expect one.

@@ -13,3 +13,4 @@ With the publisher stopped, 5 of 7 lists failed without the fix during the 15 s 
 **Limit.** A list that has printed an entry still fails if a later round expires before it is read, because it would otherwise have a gap. That includes a member that prunes over 128 rounds late.
 
 **Test.** `TestListFromTheOldestRoundStartsAfterTheLastExpiredIndex` fails without the fix.
+`TestListFromTheOldestRoundPassesAnExpiredIndexOfALaterBatch` is the expected failure for a member that prunes over 128 rounds late.

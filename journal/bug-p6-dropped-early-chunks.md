@@ -12,4 +12,5 @@ A larger buffer would only move the limit. Answering every repeated request woul
 
 **Remainder with `dissemination = "pull"`.** That design has no parents, so dropped chunks are not requested again at the activation. In the simulated seed 1960573, a restarted publisher's chunks overtook its header at both full-custody nodes, and it was paused 0.8 s after the release.
 Two stripes kept only 33 and 39 chunks, so the round was unavailable until the publisher resumed 40 s later. Nobody accepted it meanwhile. The checker reports promise 4, because the dropped chunks had arrived.
-81e0f60 has the same 63 violations. With the default design, the schedule drops chunks too, and has no violation. No fix was tried, and only that seed shows it.
+81e0f60 has the same 63 violations. With the default design, the schedule drops chunks too, and has no violation. No fix was tried.
+`TestChunksDroppedBeforeTheHeaderNeedNoLivePublisherWithPull` is the expected failure. It also requires that the same messages suffice in their original order.

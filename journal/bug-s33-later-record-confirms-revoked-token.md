@@ -27,3 +27,4 @@ The sizes are equal if the second lost round also created a token that the reade
 ## Test
 
 `TestRecordFromAfterALossConfirmsNoReturningToken` and `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` fail without the fixes. The second also has the expected failure for equal sizes, and `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` that for a record of 81e0f60.
+`TestRecordWithoutATokenCountFromAfterTwoLossesConfirmsNoReturningToken` is the one for a record of 2a4cf5b, which has no `token_count`.

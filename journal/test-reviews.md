@@ -495,3 +495,30 @@ A model that wrote none of them read them at 2a4cf5b. Each failed with the same 
 | S34 | Round 5 is the oldest after four windows. | The fix of L31 is removed, or all rounds have the last one's release time. | It requires a bound of four windows, which no document states. |
 | L31 | Round 1 is pruned within six intervals. | A release time in the future counts too, or the member's clock is right. | It does not cover the case with fast members. |
 | W103 | Two members fail the audit. | The audit ignores the release time, or that time is still in the future. | Only the order of the release times distinguishes it from the test that blames a majority. With a later round that has expired, the audit already blames nobody. |
+
+## Tests that changed after 2a4cf5b
+
+A model that wrote none of these changes read them and injected defects.
+
+| Change | Verdict |
+|---|---|
+| The expected failures of P43, L31 and W103 became assertions. | Stricter. Their workloads and values are unchanged. |
+| `TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData` (H38) | Stricter. It fails without the tentative records, and if their keys are ignored. Its check after the retry window is in `TestRetryOfALostRoundIsPublishedAfterTheRetryWindow`. |
+| `TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch` (L27) asserts `list` and publishing. | Stricter, and it fails if no message is discarded. The check of the headers is in `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch`, where it compares only the terms' configurations, which decide in that case. |
+| `TestRevocationOfDefaultCoversALostReplacement` (S32) | Stricter for the leaked token, and it fails without the loss marker. **Weaker by the fix's documented cost:** only the test of a late revocation requires that the standby's next token is accepted if it is new. The two took 25 and 48 s on busy cores, so the review moved them to the long set. |
+| `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` (S33) | It fails if `token_count` is ignored, or always distrusted. **It dropped its record without that field, which still shows the bug.** That case is restored as `TestRecordWithoutATokenCountFromAfterTwoLossesConfirmsNoReturningToken`. |
+| `TestBlockedConsumersDelayNoOtherFetchAndBufferLittle` uses a helper. | As strict. As at 2a4cf5b, it passes if every part beyond the budgets has four rows instead of one. |
+| The seed of P48's new test changed from 35 to 7. | Justified: the test accepts both results, and the seed was chosen to show the bug. It was only read. |
+| H64's expected failure uses a helper; `newScriptWithCap`, `storeToken`, `storageLimit` and the byte order mark's constant | No workload or assertion changed. |
+| The tests of hazards, record sizes, customer tokens and a lost rotation | They only gained assertions. |
+
+The review added these expected failures. Each passes under the change in its row, so it fails for its bug's reason.
+
+| Bug | Failure | It passes if |
+|---|---|---|
+| P6 | The full-custody node does not store the round. | The buffer for a peer's early messages has 8 MiB. |
+| P32 | The first read gets `backfilling`. | `ProofTimeout` is a minute. |
+| P46 | The socket holds 3 MB. | The socket's limit stays, and the client is disconnected. |
+| P47, backfill | 1.9 Mbit/s arrive with a cap of 1. | All queries are charged to the cap. |
+| P47, probes | 8.8 Mbit arrive in one second with a cap of 2 Mbit/s. | A probe has at most 20 kB. |
+| P49 | The list fails with `expired`. | A batch has 256 rounds. |

@@ -37,14 +37,15 @@ func TestStalledClientOfASmallResponseKeepsLittleInItsSocket(t *testing.T) {
 	const bodyBytes = sendBufferBytes * 3 / 4
 	limits := connectionLimits{maxCount: 1, evictionAge: unlimited, stallTimeout: time.Second, unreadBodyTimeout: unlimited}
 	result := make(chan int, 1)
+	var writeError error
 	startLimitedServer(t, limits, func(writer http.ResponseWriter, request *http.Request) {
 		c := request.Context().Value(connectionKey{}).(*connection)
 		c.limitSendQueue(bodyBytes)
-		_, _ = writer.Write(make([]byte, bodyBytes)) // A disconnection would also keep the bound.
+		_, writeError = writer.Write(make([]byte, bodyBytes))
 		result <- tcp.CountQueuedBytes(c.getRawConn())
 	})(formatRequest("/"))
 	queuedBytes := <-result
-	if queuedBytes == 0 {
+	if queuedBytes == 0 && writeError == nil {
 		t.Skip("this kernel does not report the size of a send queue")
 	}
 	knownbug.ExpectFailure(t, "P46", func(t testing.TB) { require.LessOrEqual(t, queuedBytes, 2*maxUnsentBytes) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -187,6 +188,7 @@ func (h *host) checkStandbySecret(secret string) error {
 }
 
 func TestRevocationOfDefaultCoversALostReplacement(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, secret := range []string{"leaked", "first"} {
 		for _, revocationCount := range []int{1, 2} {
 			runOnHost(t, func(t *testing.T, h *host) {
@@ -205,6 +207,7 @@ func TestRevocationOfDefaultCoversALostReplacement(t *testing.T) {
 
 // The leader has the same inputs whether the standby replaced its token before or after the revocation.
 func TestLateRevocationOfDefaultCoversALostReplacement(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	errs := map[string]error{}
 	for _, secret := range []string{"leaked", "new"} {
 		runOnHost(t, func(t *testing.T, h *host) {

@@ -47,6 +47,18 @@ func TestRecordFromAfterTwoLossesConfirmsNoReturningToken(t *testing.T) {
 	knownbug.ExpectFailure(t, "S33", func(t testing.TB) { require.ErrorIs(t, err, ErrRevoked) })
 }
 
+// The same losses, but the record has no TokenCount, like one that 2a4cf5b wrote.
+func TestRecordWithoutATokenCountFromAfterTwoLossesConfirmsNoReturningToken(t *testing.T) {
+	keeper := newMixedNetwork(t).newKeeper(0)
+	scanRound(keeper, 2, Token{Name: "former", Hash: HashSecret("former")})
+	keeper.MarkUnread(3)
+	keeper.MarkUnread(4)
+	keeper.CheckRecord(5, &wire.ReservedRecord{FirstTokenRound: 4})
+	keeper.RevokeUnconfirmed(nil)
+	err := checkSecret(keeper, "former")
+	knownbug.ExpectFailure(t, "S33", func(t testing.TB) { require.ErrorIs(t, err, ErrRevoked) })
+}
+
 func TestLostCreationRevokesNoOtherToken(t *testing.T) {
 	for _, created := range []Table{nil, {{Name: "new", Hash: HashSecret("new")}}} {
 		require.NoError(t, checkSecret(readAfterLostTable(t, nil, created), "valid"))
