@@ -111,3 +111,22 @@ func TestCommitteeChangeWaitsForVotersThatCanWrite(t *testing.T) {
 	network.FullNodes[0].Store.SetWriteError(nil)
 	waitForRegisteredCommittee(t, network, publisher)
 }
+
+func TestCommitteeChangesWhileCommitsLagBehindReleases(t *testing.T) {
+	const interval = time.Second
+	network, publisher := newNetwork(t, 3, func(options *engine.Options) {
+		options.Parameters.Interval = interval
+		options.GetDelay = func(int, int) time.Duration { return interval / 3 }
+	})
+	publisher.ReleaseCommitted()
+	publisher.Release(1)
+	startAll(registerNodes(network, 1)...)
+	for releaseCount := 0; !network.RunUntil(interval, func() bool { return !publisher.HasTerm() }); releaseCount++ {
+		require.Less(t, releaseCount, 150, "the old committee's term has not ended")
+		publisher.Release(1)
+	}
+	committed := publisher.Checkpoint.Round.Number
+	waitForRegisteredCommittee(t, network, publisher)
+	publisher.ReleaseCommitted()
+	require.True(t, publisher.Checkpoint.CountsRound(committed))
+}

@@ -14,6 +14,7 @@ import (
 )
 
 // maxChangeDelayIntervals bounds how long unfinished submissions delay a change of committee.
+// Commits that lag behind the releases can delay it for as long again.
 const maxChangeDelayIntervals = 64
 
 // TermWon is the notice that this publisher is elected. The term starts once its first
@@ -238,12 +239,12 @@ func (c *Candidate) isElected() bool {
 // submission start again, or waiting for that is pointless.
 func (c *Candidate) isBetweenSubmissions() bool {
 	last := c.lastReleased
-	if last == nil || c.context.Now-c.committedAt > 2*c.context.Config.GetVerdictTimeout() {
+	delay, maxDelay := c.context.Now-c.successorSeenAt, maxChangeDelayIntervals*c.context.Config.Interval
+	if last == nil || c.context.Now-c.committedAt > 2*c.context.Config.GetVerdictTimeout() || delay > 2*maxDelay {
 		return true
 	}
-	isOverdue := c.context.Now-c.successorSeenAt > maxChangeDelayIntervals*c.context.Config.Interval
 	return c.committedRound == last.Number &&
-		(isOverdue || !slices.ContainsFunc(last.Fragments, func(fragment round.Fragment) bool { return fragment.RemainingBytes > 0 }))
+		(delay > maxDelay || !slices.ContainsFunc(last.Fragments, func(fragment round.Fragment) bool { return fragment.RemainingBytes > 0 }))
 }
 
 // getQuorumStatus counts the voters that are connected.
