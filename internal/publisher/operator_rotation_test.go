@@ -139,3 +139,40 @@ func TestRevokedChosenTokenStaysRevokedOnAReplacementNodeWithoutTheEarlierKey(t 
 		})
 	}
 }
+
+func TestRotationDoesNotReviveTheReplacedTokenOfARolledBackStandby(t *testing.T) {
+	// An HMAC that is first announced under the new key does not show whether the secret has changed.
+	for isAnnouncedBeforeRotation, expected := range map[bool]error{true: tokens.ErrRevoked, false: tokens.ErrSuspended} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby(generatedSecret)
+			require.NoError(t, h.checkSecretOfFormatVersion3(generatedSecret))
+			if isAnnouncedBeforeRotation {
+				require.NoError(t, h.checkSecretOfFormatVersion3("replacement"))
+			}
+			h.revokeKey()
+			h.keepEarlierKey()
+			h.startWithMemberRecord()
+			require.NoError(t, h.checkSecretOfFormatVersion3("replacement"))
+			require.ErrorIs(t, h.checkToken(generatedSecret), expected)
+			h.startWithStandby("replacement")
+			require.Equal(t, []error{nil, tokens.ErrRevoked}, []error{h.checkToken("replacement"), h.checkToken(generatedSecret)})
+		})
+	}
+}
+
+func TestRolledBackStandbyKeepsItsTokenIfItIsUpgradedAfterARotation(t *testing.T) {
+	errs := map[string]error{}
+	for _, secret := range []string{generatedSecret, "chosen"} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby(secret)
+			require.NoError(t, h.checkSecretOfFormatVersion3(secret))
+			h.revokeKey()
+			h.keepEarlierKey()
+			require.NoError(t, h.checkSecretOfFormatVersion3(secret))
+			h.startWithStandby(secret)
+			errs[secret] = h.checkToken(secret)
+		})
+	}
+	require.NoError(t, errs[generatedSecret])
+	knownbug.ExpectFailure(t, "W106", func(t testing.TB) { require.NoError(t, errs["chosen"]) })
+}

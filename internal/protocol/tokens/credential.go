@@ -180,7 +180,11 @@ func (t Table) mayRevokeUnderEarlierKey(publisher identity.NodeID, hashes operat
 }
 
 // listReplaced returns those of own, the entries of one publisher, that its announcement of format version 3 replaces.
-func (t Table) listReplaced(own Table, keyed round.Hash) Table {
+func (t Table) listReplaced(own Table, keyed round.Hash, config *core.Config) Table {
+	// Under one publisher key, another HMAC is that of another secret.
+	isSecretReplaced := slices.ContainsFunc(own, func(token Token) bool {
+		return !token.IsRevoked && token.isOfFormatVersion3() && token.Hash != keyed && !config.IsKeyRevoked(token.changedAt.configuration)
+	})
 	hasOwnerWith := func(token Token, isSelected func(Token) bool) bool {
 		return slices.ContainsFunc(own, func(other Token) bool { return other.hasSameOwner(token) && isSelected(other) })
 	}
@@ -188,7 +192,8 @@ func (t Table) listReplaced(own Table, keyed round.Hash) Table {
 		if token.IsRevoked || token.isOfFormatVersion3() {
 			return !token.IsRevoked && token.Hash != keyed
 		}
-		return hasOwnerWith(token, t.hasKeyedVerifier) && !hasOwnerWith(token, func(other Token) bool { return other.hasVerifier(keyed) })
+		return (isSecretReplaced || hasOwnerWith(token, t.hasKeyedVerifier)) &&
+			!hasOwnerWith(token, func(other Token) bool { return other.hasVerifier(keyed) })
 	})
 }
 

@@ -45,6 +45,11 @@ func (t Table) markRollback(addToken func(Token)) {
 	}
 }
 
+func (t Table) hasRollbackMarker(publisher identity.NodeID) bool {
+	_, isFound := t.findToken(newMarker(publisher, rollbackMarker).Hash)
+	return isFound
+}
+
 // listRevocationMarkers returns a marker for each other publisher of which known has no secret, or for all if mayLackTokens is set.
 func (k *Keeper) listRevocationMarkers(known Table, mayLackTokens bool) (markers Table) {
 	for _, record := range k.context.Directory.ListRecords() {

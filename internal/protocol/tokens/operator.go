@@ -97,7 +97,7 @@ func (k *Keeper) listOperatorChanges() Table {
 		own := recorded.selectTokens(func(token Token) bool { return token.Publisher == record.NodeID })
 		keyed := Token{Name: round.DefaultNamespace, Hash: hashes.keyed, Publisher: record.NodeID}
 		if hashes.isOfFormatVersion3() {
-			changes = append(changes, recorded.listReplaced(own, hashes.keyed)...)
+			changes = append(changes, recorded.listReplaced(own, hashes.keyed, config)...)
 			keyed.IsRevoked = recorded.isRevokedByMarker(record.NodeID, hashes)
 			// After a key rotation, the HMAC of a revoked secret is unknown too.
 			if !isKeyRotated || len(own) == 0 || len(own.selectRevoked()) < len(own) {
@@ -186,7 +186,9 @@ func (k *Keeper) isSuspended(hashes operatorHashes) bool {
 		return false
 	}
 	token, isFound := k.table.selectTokens(func(token Token) bool { return k.hasCurrentKey(token.Publisher) }).findOperatorToken(hashes)
-	return !isFound || token.IsRevoked
+	// Only the HMAC under the current key shows that a publisher of format version 3 still has the secret.
+	_, isAnnounced := k.table.findToken(hashes.keyed)
+	return !isFound || token.IsRevoked || !isAnnounced && k.table.hasRollbackMarker(token.Publisher)
 }
 
 func (k *Keeper) hasCurrentKey(id identity.NodeID) bool {
@@ -237,7 +239,7 @@ func (k *Keeper) isFormerPublisher(id identity.NodeID) bool {
 // mayAwaitRotatedKey reports whether a member may run format version 3, and its valid entries are all older than
 // the current publisher key. Until it has that key, a publisher of that version signs a member's record.
 func (k *Keeper) mayAwaitRotatedKey(recorded Table, id identity.NodeID) bool {
-	_, isRolledBack := recorded.findToken(newMarker(id, rollbackMarker).Hash)
+	isRolledBack := recorded.hasRollbackMarker(id)
 	return k.context.Directory.GetRecord(id) != nil && !slices.ContainsFunc(recorded, func(token Token) bool {
 		return token.Publisher == id && !token.IsRevoked &&
 			(!token.isOfFormatVersion3() && !isRolledBack || !k.context.Config.IsKeyRevoked(token.changedAt.configuration))
