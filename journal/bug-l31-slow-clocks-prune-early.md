@@ -11,12 +11,13 @@
 A first version took the present from the members' clocks and the cutoff from the local one. A model tester showed that a member whose clock stayed behind then stopped pruning (`TestClockThatStaysBehindDoesNotStopPruning`).
 
 **Two wrong clocks.** The tester still pruned early with the late interval, wrong clocks of the members, and a publisher clock that was an hour wrong in the other direction. An earlier fix of [P43](bug-p43-fast-clock-stops-pruning.md) caused the case with fast members.
-A storage or release time in the future is now overridden only by a window of uptime since the storage. A round that the running process has stored always needs that uptime, so no wall clock can hasten its pruning.
+A storage or release time in the future is now overridden only by a window of uptime since the storage.
 
-**Remainder.** If the node's clock and the publisher's were both behind, and the node restarts, both recorded times are old. That looks like a real outage, as in [L18](bug-l18-fast-clock-prunes-early.md). The end of `TestBackdatedRoundStoredWithASlowClockIsNotPrunedEarly` is expected to fail. Recording the members' median time where it is later has not been tried; it would help only if most of their clocks were right.
+**A stricter rule was removed.** It required that uptime for every round that the running process had stored, so no wall clock could hasten its pruning. A model tester showed that this fills a disk after one ordinary fault. A member that was suspended for 75% of the time kept four windows, because its monotonic clock stopped. A clock that was an hour behind for 5 s made all stored rounds look postdated, which recorded their storage again and stopped pruning for a window. A window by the wall clock now suffices if the storage and release times both show it. `TestSuspensionDoesNotDelayPruning` and `TestShortBackwardClockStepDoesNotDelayPruning` fail with the stricter rule.
+
+**Remainder.** If the node's clock and the publisher's were both behind, both recorded times are old. That looks like a real outage or suspension, as in [L18](bug-l18-fast-clock-prunes-early.md). `TestBackdatedRoundStoredWithASlowClockIsNotPrunedEarly` is expected to fail. Recording the members' median time where it is later has not been tried; it would help only if most of their clocks were right.
 By reading, a backfilled round has no storage time of its own, so a slow publisher clock suffices for it once the older rounds have expired.
 
 **Cost.** A round that is postdated by less than a window is kept that much longer, and so are the later ones. A hostile publisher can [repeat that](bug-s34-staggered-release-times.md).
-The monotonic clock stops while a machine is suspended, so pruning is late by that time until a restart. A node that starts with a slow clock takes the rounds that it missed for postdated, and keeps them for a window of uptime.
 
 **Tests.** `TestRoundStoredWithASlowClockIsKeptByItsReleaseTime` and `TestPostdatedRoundWithoutAStorageTimeGetsOneBeforeItIsPruned` fail without the fix. `TestPostdatedRoundStoredWithASlowClockIsNotPrunedEarly` and the property test `TestRandomClockErrorsNeitherHastenNorStopPruning` fail without the uptime.

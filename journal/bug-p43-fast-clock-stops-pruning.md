@@ -12,6 +12,6 @@
 
 **Fix.** No time is lowered. Each storage time also has the node's uptime, summed over all runs from the monotonic clock. That sum never advances faster than real time, so a window of it proves the age. It is in the same file as the storage times, so a crash or a restored copy only loses uptime. Files without it start at 0.
 
-**Cost.** Until the clock passes the wrong time, downtime does not count, so pruning is late by the downtime, and by at most a window. Each restart then also loses up to 1/256 of a window. The file is written every 1/256 of a window even without new rounds.
+**Cost.** Until the clock passes the wrong time, downtime and suspensions do not count, so pruning is late by their duration. Each restart then also loses up to 1/256 of a window. The file is written every 1/256 of a window even without new rounds.
 
 **Tests.** `TestClockThatIsOrWasAheadDoesNotStopPruning` fails without a fix, and `TestClocksThatWereAllBehindDoNotHastenThePruningOfAPostdatedRound` with the first one. `TestRestartsAfterAClockStepDoNotStopPruning` and `TestBackdatedRoundsAfterAForwardClockStepAreNotPrunedEarly` fail with the second.

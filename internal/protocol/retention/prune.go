@@ -20,8 +20,8 @@ const scanRounds = 256
 // Age runs from local storage if the round was then the newest, and otherwise
 // from the earlier of release and local storage.
 //
-// A window of uptime since the storage proves that age, whatever the wall clocks show. The wall time
-// of the storage counts only for rounds of earlier runs, because nothing else measures the downtime.
+// The wall clock measures that age, because uptime omits downtime and suspensions. Only a window
+// of uptime since the storage overrides a storage or release time in the future.
 type pruner struct {
 	*Keeper
 	ages ages
@@ -33,8 +33,6 @@ type pruner struct {
 	retainedRound round.Number
 	// uptimeOffset converts this run's monotonic time to the uptime of all runs.
 	uptimeOffset time.Duration
-	// firstRoundOfRun is the lowest round whose storage this run has recorded, or math.MaxUint64.
-	firstRoundOfRun round.Number
 }
 
 // agesState relates pruner.ages to the store.
@@ -108,7 +106,6 @@ func (p *pruner) recordPostdated(number round.Number) {
 
 // recordStorage rounds the times up, so that one step also covers the next rounds.
 func (p *pruner) recordStorage(number round.Number) {
-	p.firstRoundOfRun = min(p.firstRoundOfRun, number)
 	now, uptime, resolution := p.context.Wall.Round(0), p.getUptime(), p.getWindow()/stepsPerWindow
 	if !p.ages.getStep(number).includesTimes(ageStep{StoredAt: now, Uptime: uptime}) {
 		p.ages = p.ages.addStep(ageStep{First: number, StoredAt: now.Add(resolution), Uptime: uptime + resolution})
@@ -165,7 +162,7 @@ func (p *pruner) pruneRounds() {
 	job := &pruneJob{
 		ages: p.ages, lastCandidate: lastCandidate, expiredBelow: p.syncer.GetFloorRound(),
 		cutoff: window.Cutoff, postdatedLimit: p.getPostdatedLimit(), now: window.Cutoff.Add(p.getWindow()),
-		uptimeCutoff: p.getUptime() - p.getWindow(), firstRoundOfRun: p.firstRoundOfRun,
+		uptimeCutoff: p.getUptime() - p.getWindow(),
 	}
 	// If the newest round is in the future too, the local clock may have been set back.
 	if header := p.context.NewestHeader; header != nil && header.ReleasedAt.After(job.postdatedLimit) {
@@ -195,9 +192,8 @@ type pruneJob struct {
 	lastCandidate, expiredBelow round.Number
 	cutoff, postdatedLimit      time.Time
 	// A release time up to now counts even for a postdated round, because clients go by it.
-	now             time.Time
-	uptimeCutoff    time.Duration
-	firstRoundOfRun round.Number
+	now          time.Time
+	uptimeCutoff time.Duration
 
 	oldest round.Number
 	// postdated lists the rounds with a release time in the future that ages lacks.
@@ -233,7 +229,7 @@ func (j *pruneJob) isExpired(number round.Number, releasedAt time.Time) bool {
 	if step.Uptime < j.uptimeCutoff {
 		return releasedAt.Before(j.cutoff) || releasedAt.After(j.now) && j.ages.isPostdated(number)
 	}
-	return number < j.firstRoundOfRun && step.StoredAt.Before(j.cutoff) && releasedAt.Before(j.cutoff)
+	return step.StoredAt.Before(j.cutoff) && releasedAt.Before(j.cutoff)
 }
 
 func (j *pruneJob) findBound(rounds []store.Round, last round.Number) round.Number {

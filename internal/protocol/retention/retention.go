@@ -2,7 +2,6 @@
 package retention
 
 import (
-	"math"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -38,7 +37,7 @@ type Keeper struct {
 // NewKeeper returns a keeper that starts work with core.Started.
 func NewKeeper(context *core.Context, initial core.InitialState, syncer *headers.Syncer) *Keeper {
 	k := &Keeper{context: context, syncer: syncer, status: Status{OldestRound: max(1, initial.OldestRound)}}
-	k.pruner = pruner{Keeper: k, newestID: round.ID{Number: initial.NewestRound}, firstRoundOfRun: math.MaxUint64}
+	k.pruner = pruner{Keeper: k, newestID: round.ID{Number: initial.NewestRound}}
 	return k
 }
 
