@@ -24,6 +24,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -273,20 +274,40 @@ func TestMoveOfABootstrapNodeWithOnlyItsKey(t *testing.T) {
 	n.verifyAcknowledged()
 }
 
+func (n *operatedNetwork) requireRegistryEdit(arguments ...string) string {
+	return requireSuccess(n.t, append([]string{"registry"}, append(arguments, "--yes", "--network", n.operatorFile)...)...)
+}
+
+// removeFullCustodyVoters returns a network whose reseated committee has too few columns, and the ID of the removed n.Nodes[2].
+func removeFullCustodyVoters(t *testing.T) (n *operatedNetwork, lastFullNode string) {
+	n = startOperatedNetwork(t, time.Second)
+	n.waitForAllRecords(n.Nodes)
+	n.requireRegistryEdit("committee", "--reseat")
+	n.requirePublication(1000)
+	n.requireRegistryEdit("remove", waitForStatus(t, n.Nodes[1]).NodeID.String())
+	n.requirePublication(1001)
+	lastFullNode = waitForStatus(t, n.Nodes[2]).NodeID.String()
+	require.Contains(t, n.requireRegistryEdit("remove", lastFullNode), "acknowledgements stop")
+	return n, lastFullNode
+}
+
 func TestReaddedFullCustodyNodeGetsASeat(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	n := startOperatedNetwork(t, time.Second)
-	n.waitForAllRecords(n.Nodes)
-	editRegistry := func(arguments ...string) string {
-		return requireSuccess(t, append([]string{"registry"}, append(arguments, "--yes", "--network", n.operatorFile)...)...)
-	}
-	editRegistry("committee", "--reseat")
-	n.requirePublication(1000)
-	editRegistry("remove", waitForStatus(t, n.Nodes[1]).NodeID.String())
-	n.requirePublication(1001)
-	lastFullNode := waitForStatus(t, n.Nodes[2]).NodeID.String()
-	require.Contains(t, editRegistry("remove", lastFullNode), "acknowledgements stop")
-	require.NotContains(t, editRegistry("add", lastFullNode), "--reseat")
+	n, lastFullNode := removeFullCustodyVoters(t)
+	require.NotContains(t, n.requireRegistryEdit("add", lastFullNode), "--reseat")
 	n.requirePublication(1002)
+}
+
+func TestReaddedFullCustodyNodeThatStartsAfterTheCommandGetsASeat(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n, lastFullNode := removeFullCustodyVoters(t)
+	n.stopNode(n.Nodes[2], syscall.SIGTERM)
+	require.Contains(t, n.requireRegistryEdit("add", lastFullNode), "--reseat")
+	n.startNode(n.Nodes[2], executable)
+	waitForStatus(t, n.Nodes[2])
+	committee := requireSuccess(t, "registry", "committee", "--json", "--network", n.operatorFile)
+	require.Contains(t, committee, `"node_id"`)
+	knownbug.ExpectFailure(t, "H63", func(t testing.TB) { require.Contains(t, committee, lastFullNode) })
 }

@@ -18,3 +18,4 @@ On real processes, with the node added again after 0, 5, 20 and 90 s, the comman
 **What remains.** A member that starts after the command still needs `registry committee --reseat`, which the warning names. Only the registry key can sign a seat, and no node has that key.
 
 **Tests.** `TestReaddedFullCustodyNodeGetsASeat` fails without the reseat. `TestMemberThatGetsNoSeatInACommitteeWithTooFewColumnsCausesAWarning` failed without the warning.
+`TestReaddedFullCustodyNodeThatStartsAfterTheCommandGetsASeat` is the expected failure for the remainder.

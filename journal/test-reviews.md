@@ -510,6 +510,8 @@ A model that wrote none of these changes read them and injected defects.
 | `TestBlockedConsumersDelayNoOtherFetchAndBufferLittle` uses a helper. | As strict. As at 2a4cf5b, it passes if every part beyond the budgets has four rows instead of one. |
 | The seed of P48's new test changed from 35 to 7. | Justified: the test accepts both results, and the seed was chosen to show the bug. It was only read. |
 | H64's expected failure uses a helper; `newScriptWithCap`, `storeToken`, `storageLimit` and the byte order mark's constant | No workload or assertion changed. |
+| `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch` (b5db83e) deletes the store. | Stricter: the start with the kept store must be refused first, and its expected failure became an assertion. It was only read. |
+| The new test of byte order marks no longer covers token files (b57c29e). | Justified: that decoding was withdrawn, and `TestByteOrderMarkStaysPartOfATokenAndIsNamedInARefusal` asserts the opposite. It was only read. |
 | The tests of hazards, record sizes, customer tokens and a lost rotation | They only gained assertions. |
 
 The review added these expected failures. Each passes under the change in its row, so it fails for its bug's reason.
@@ -522,3 +524,5 @@ The review added these expected failures. Each passes under the change in its ro
 | P47, backfill | 1.9 Mbit/s arrive with a cap of 1. | All queries are charged to the cap. |
 | P47, probes | 8.8 Mbit arrive in one second with a cap of 2 Mbit/s. | A probe has at most 20 kB. |
 | P49 | The list fails with `expired`. | A batch has 256 rounds. |
+
+It also added the expected failure of H63, whose setup is shared with `TestReaddedFullCustodyNodeGetsASeat`. They differ in whether the node runs during the command.
