@@ -20,7 +20,13 @@ That change caused a bug, which a model tester showed on real processes. A stand
 
 A publisher's replacement of an older, readable secret can be in the lost round too. So a revocation marks every other publisher if a lost round is awaited and no snapshot has restored the table. Such a marker's hash includes the count of its publisher's entries, so the next entry ends its effect, and a later revocation can write another. On real processes with members of 81e0f60, the lost replacement got 200 before this change and 401 after it, and a further one got 200.
 
+A model tester showed the same result without a lost round, also on 81e0f60: a standby got a new token while it was cut off, and announced it only after the revocation. The announcement now has the age of the token file, from its change time at the node's start. Unlike the modification time, that is not preserved by a copy. An age also needs no agreement between the standby's clock and the leader's. The revocation marks each remaining publisher, and its next unknown secret is revoked if it is older than the marker. The tester's script got 200 before this change and 401 after it.
+
+Two variants were built and dropped. A marker without an age also revoked a token that the standby got after the revocation. Marking only disconnected publishers left the tester's token valid, because the connection still seemed open.
+
 ## Cost
+
+Each revocation takes one more entry for each standby. If the revoking leader's clock was ahead of its successor's, a stopped standby's token from within that difference after the revocation is revoked too.
 
 A new secret that such a publisher was given while it was down is revoked too. A standby of 81e0f60 generates no other, so the operator must replace its token file. Nor does a standby generate one while it waits for the lost round.
 
@@ -30,8 +36,8 @@ The secret is still recorded as a new one if its file is put on a new node. The 
 
 No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement after every `token revoke default`, so it is limited to the time in which a lost round is awaited.
 
-A model tester showed the same result without a lost round, also on 81e0f60: a standby got a new token while it was cut off, and announced it only after the revocation. No active publisher had admitted that token before. A revocation that marks every disconnected publisher was built. It also revoked a token that the standby got after the revocation, as when a lost machine is rebuilt, and was dropped. The standby could compare the time of its token file with that of the revocation. That depends on two clocks and on a time that copying changes, and was not built.
+A token without a usable age is still recorded as a new one: that of a standby of an earlier release or on Windows, one stored within two seconds of the revocation, one that a running standby generated after an earlier revocation, and one whose file was copied or had its attributes changed since.
 
 ## Test
 
-`TestLateRevocationOfDefaultCoversALostReplacement` and `TestRevocationOfDefaultCoversAnUnannouncedReplacement` are expected to fail. `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.
+`TestLateRevocationOfDefaultCoversALostReplacement` and `TestRevocationOfDefaultCoversAnUnannouncedReplacement` are expected to fail. `TestRevocationOfDefaultCoversAReplacementByItsAge`, `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 const (
@@ -48,7 +49,7 @@ func Listen(served *node.Node) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	served.SetOperatorToken(token)
+	served.SetOperatorToken(token, vfs.GetChangeTime(tokenPath))
 	listener, err := net.Listen("tcp", served.Config.APIAddress)
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -45,8 +46,9 @@ func (n *Node) findOperatorHash(secret string) round.Hash {
 }
 
 // SetOperatorToken makes the other publishers admit this node's API token too. It must precede Run.
-func (n *Node) SetOperatorToken(secret string) {
-	operator := tokens.Credential{Secret: secret}
+// storedAt is tokens.Credential.StoredAt.
+func (n *Node) SetOperatorToken(secret string, storedAt time.Time) {
+	operator := tokens.Credential{Secret: secret, StoredAt: storedAt}
 	if n.publisher != nil {
 		operator.OperatorHash = n.hashOperatorSecret(secret)
 		n.publisher.SetOperatorToken(operator)

@@ -353,7 +353,7 @@ func TestAnnouncementUnderARevokedKeyMakesNoTokenUnknown(t *testing.T) {
 	})
 }
 
-// The leader has the same inputs whether the disconnected standby replaced its token before or after the revocation.
+// Without an age, the leader has the same inputs whether the disconnected standby replaced its token before or after the revocation.
 func TestRevocationOfDefaultCoversAnUnannouncedReplacement(t *testing.T) {
 	errs := map[string]error{}
 	for _, secret := range []string{"earlier", "later"} {
@@ -367,4 +367,22 @@ func TestRevocationOfDefaultCoversAnUnannouncedReplacement(t *testing.T) {
 	}
 	require.NoError(t, errs["later"])
 	knownbug.ExpectFailure(t, "S32", func(t testing.TB) { require.ErrorIs(t, errs["earlier"], tokens.ErrRevoked) })
+}
+
+func TestRevocationOfDefaultCoversAReplacementByItsAge(t *testing.T) {
+	for offset, expected := range map[time.Duration]error{-3 * time.Second: tokens.ErrRevoked, time.Second: nil} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startWithStandby("first")
+			storedAt := time.Now().Add(offset)
+			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
+			h.startWithStandby("")
+			standby := signRecord(t, 2, testKey).NodeID
+			h.injectEvent(core.PeerConnected{Peer: standby})
+			h.announceTokenWithAge(standby, "second", time.Since(storedAt))
+			time.Sleep(2 * interval)
+			require.ErrorIs(t, h.checkToken("second"), expected)
+			h.startWithStandby("third")
+			require.NoError(t, h.checkToken("third"))
+		})
+	}
 }

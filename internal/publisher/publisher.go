@@ -122,7 +122,7 @@ func Open(options Options) (*Publisher, error) {
 
 // SetOperatorToken sets publishing.QueueOpened.OperatorToken. It must precede Run.
 func (p *Publisher) SetOperatorToken(operator tokens.Credential) {
-	p.recovered.OperatorToken, p.recovered.OperatorHash = operator.Secret, operator.OperatorHash
+	p.recovered.OperatorToken, p.recovered.OperatorHash, p.recovered.OperatorStoredAt = operator.Secret, operator.OperatorHash, operator.StoredAt
 }
 
 // Run gives the queue to the machine, and takes submissions until ctx ends. It

@@ -67,12 +67,16 @@ func (h *host) getKeyedHash(secret string) round.Hash {
 
 // announceToken passes h the announcement of another publisher's operator token.
 func (h *host) announceToken(sender identity.NodeID, secret string) {
+	h.announceTokenWithAge(sender, secret, 0)
+}
+
+func (h *host) announceTokenWithAge(sender identity.NodeID, secret string, age time.Duration) {
 	keyedHash, ownerHash := h.getKeyedHash(secret), computeHMAC(sender[:], secret)
 	secretHash := keyedHash
 	if secret == generatedSecret {
 		secretHash = newOperatorCredential(secret).OperatorHash
 	}
-	message := &wire.OperatorToken{Hash: keyedHash[:], SecretHash: secretHash[:], OwnerHash: ownerHash[:]}
+	message := &wire.OperatorToken{Hash: keyedHash[:], SecretHash: secretHash[:], OwnerHash: ownerHash[:], AgeSeconds: uint32(age / time.Second)}
 	for _, key := range h.config.Network.DecryptEarlierKeys(h.config.PublisherPrivateKey) {
 		earlierHash := computeHMAC(key, secret)
 		message.EarlierHashes = append(message.EarlierHashes, earlierHash[:]...)

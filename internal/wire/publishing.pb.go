@@ -614,6 +614,8 @@ type OperatorToken struct {
 	OwnerHash []byte `protobuf:"bytes,3,opt,name=owner_hash,json=ownerHash,proto3" json:"owner_hash,omitempty"`
 	// The concatenated HMACs of the secret under the earlier publisher keys, newest first.
 	EarlierHashes []byte `protobuf:"bytes,4,opt,name=earlier_hashes,json=earlierHashes,proto3" json:"earlier_hashes,omitempty"`
+	// How long the sender's token file has had the secret at least, or 0 if that is unknown.
+	AgeSeconds    uint32 `protobuf:"varint,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -674,6 +676,13 @@ func (x *OperatorToken) GetEarlierHashes() []byte {
 		return x.EarlierHashes
 	}
 	return nil
+}
+
+func (x *OperatorToken) GetAgeSeconds() uint32 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
 }
 
 // SamplingReport tells the publisher how long a member needs to sample a new round.
@@ -785,14 +794,16 @@ const file_publishing_proto_rawDesc = "" +
 	"\tpublisher\x18\x05 \x01(\fR\tpublisher\x128\n" +
 	"\x18changed_at_configuration\x18\x06 \x01(\x04R\x16changedAtConfiguration\x12,\n" +
 	"\x12changed_at_counter\x18\a \x01(\x04R\x10changedAtCounter\x12(\n" +
-	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"\x8a\x01\n" +
+	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"\xab\x01\n" +
 	"\rOperatorToken\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
 	"\vsecret_hash\x18\x02 \x01(\fR\n" +
 	"secretHash\x12\x1d\n" +
 	"\n" +
 	"owner_hash\x18\x03 \x01(\fR\townerHash\x12%\n" +
-	"\x0eearlier_hashes\x18\x04 \x01(\fR\rearlierHashes\"Q\n" +
+	"\x0eearlier_hashes\x18\x04 \x01(\fR\rearlierHashes\x12\x1f\n" +
+	"\vage_seconds\x18\x05 \x01(\rR\n" +
+	"ageSeconds\"Q\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"

@@ -135,6 +135,8 @@ type QueueOpened struct {
 	OperatorToken string
 	// OperatorHash is its tokens.HashOperatorSecret.
 	OperatorHash round.Hash
+	// OperatorStoredAt is its tokens.Credential.StoredAt.
+	OperatorStoredAt time.Time
 	// Submissions are those that Spool holds, in ascending Sequence.
 	Submissions []Submission
 	// Acknowledgements are those that Spool recorded within RetryWindow, and the

@@ -161,7 +161,7 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = p.context.Now+max(0, opened.NotBefore.Sub(p.context.Wall)), opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
 	p.queue.seals.isProofReduced = func() bool { return p.isProofReduced }
-	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash}
+	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash, StoredAt: opened.OperatorStoredAt}
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensPosition, operator, p.source.GetRegistry)
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,

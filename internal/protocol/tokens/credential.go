@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"regexp"
 	"slices"
+	"time"
 
 	"golang.org/x/crypto/argon2"
 
@@ -29,6 +30,8 @@ type Credential struct {
 	Secret string
 	// OperatorHash is the result of HashOperatorSecret, or zero if that has not been computed.
 	OperatorHash round.Hash
+	// StoredAt is when this node's token file got the secret at the latest, or zero if that is unknown.
+	StoredAt time.Time
 }
 
 // isGenerated reports whether the public table may have an unkeyed hash of the secret. Any other secret may be guessable.
@@ -52,6 +55,8 @@ type operatorHashes struct {
 	owner round.Hash
 	// earlier is wire.OperatorToken.EarlierHashes.
 	earlier []byte
+	// storedAt is Credential.StoredAt by this node's clock.
+	storedAt time.Time
 }
 
 // isOfFormatVersion3 reports whether a publisher of that version announced h, which then has only keyed.
@@ -70,7 +75,7 @@ func (c Credential) computeHMAC(key []byte) round.Hash {
 
 func (c Credential) getHashes(config *core.Config) operatorHashes {
 	keyed := c.computeHMAC(config.PublisherPrivateKey)
-	hashes := operatorHashes{secret: keyed, keyed: keyed, owner: c.computeHMAC(config.PrivateKey)}
+	hashes := operatorHashes{secret: keyed, keyed: keyed, owner: c.computeHMAC(config.PrivateKey), storedAt: c.StoredAt}
 	if c.isGenerated() {
 		hashes.secret = c.OperatorHash
 	}

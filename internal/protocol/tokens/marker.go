@@ -20,6 +20,9 @@ const (
 	revocationMarker markerKind = "revocation"
 	// lossMarker is for a publisher whose newest entry may have been in a lost round when all operators' tokens were revoked.
 	lossMarker markerKind = "loss"
+	// ageMarker is for any other publisher, which may have had an unannounced secret when all operators' tokens were revoked.
+	// It applies only to a secret that was stored before its CreatedAt.
+	ageMarker markerKind = "age"
 	// announcementMarker ends the effect of a revocationMarker or a lossMarker, if the announced secret needs no new entry.
 	announcementMarker markerKind = "announcement"
 	// rollbackMarker is for a publisher that has returned to format version 3.
@@ -50,7 +53,7 @@ func (t Table) hasRollbackMarker(publisher identity.NodeID) bool {
 	return isFound
 }
 
-// listRevocationMarkers returns a marker for each other publisher of which known has no secret, or for all if mayLackTokens is set.
+// listRevocationMarkers returns a marker for each other publisher, unless known has one in effect that covers it.
 func (k *Keeper) listRevocationMarkers(known Table, mayLackTokens bool) (markers Table) {
 	for _, record := range k.context.Directory.ListRecords() {
 		id := record.NodeID
@@ -61,6 +64,8 @@ func (k *Keeper) listRevocationMarkers(known Table, mayLackTokens bool) (markers
 		case !known.hasSecretOf(id):
 		case mayLackTokens:
 			marker = known.newNumberedMarker(id, lossMarker, 1)
+		case !known.hasPendingMarker(id):
+			marker = known.newNumberedMarker(id, ageMarker, 1)
 		default:
 			continue
 		}
@@ -70,10 +75,12 @@ func (k *Keeper) listRevocationMarkers(known Table, mayLackTokens bool) (markers
 	return markers
 }
 
-// isRevokedByMarker reports whether hashes is the first secret that publisher announces after its revocationMarker or lossMarker.
+// isRevokedByMarker reports whether hashes is the first secret that publisher announces after its revocationMarker or lossMarker,
+// or after an ageMarker that it predates.
 func (t Table) isRevokedByMarker(publisher identity.NodeID, hashes operatorHashes) bool {
 	_, isFound := t.findOperatorToken(hashes)
-	return !isFound && t.hasPendingMarker(publisher)
+	marker, hasAgeMarker := t.findToken(t.newNumberedMarker(publisher, ageMarker, 0).Hash)
+	return !isFound && (t.hasPendingMarker(publisher) || hasAgeMarker && !hashes.storedAt.IsZero() && hashes.storedAt.Before(marker.CreatedAt))
 }
 
 // hasPendingMarker reports whether publisher has a revocationMarker or a lossMarker, and no later announcement of it is recorded.

@@ -41,6 +41,9 @@ func (k *Keeper) HandleEvent(event core.Event) {
 				hashes := operatorHashes{keyed: round.Hash(message.Hash), earlier: message.EarlierHashes}
 				copy(hashes.secret[:], message.SecretHash)
 				copy(hashes.owner[:], message.OwnerHash)
+				if message.AgeSeconds > 0 {
+					hashes.storedAt = k.context.Wall.Add(-time.Duration(message.AgeSeconds) * time.Second)
+				}
 				k.operatorHashes[event.Peer] = hashes
 			}
 		}
@@ -63,7 +66,11 @@ func (k *Keeper) newAnnouncement() *wire.OperatorToken {
 	if token, isRecorded := k.table.resolveOperatorToken(k.context.Config.NodeID, hashes); isRecorded && token.IsRevoked {
 		hashes.keyed = token.Hash // A publisher of format version 3 would record an unknown HMAC as valid.
 	}
-	return &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:], EarlierHashes: hashes.earlier}
+	announcement := &wire.OperatorToken{Hash: hashes.keyed[:], SecretHash: hashes.secret[:], OwnerHash: hashes.owner[:], EarlierHashes: hashes.earlier}
+	if !hashes.storedAt.IsZero() {
+		announcement.AgeSeconds = uint32(max(0, k.context.Wall.Sub(hashes.storedAt)/time.Second))
+	}
+	return announcement
 }
 
 // listOperatorChanges returns what makes the table hold each publisher's current
