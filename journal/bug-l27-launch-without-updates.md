@@ -67,15 +67,30 @@ The last one is applied, with an addition: a node that conflicts with most of it
 
 **Cost of the separation.** A conflicting node neither votes nor stores new rounds until its repair. An even split by [W19](bug-w19-concurrent-updates.md) used to keep publishing if both updates were harmless. It now stops, and on real processes resumed after the documented repair. Three hostile neighbors of four can make a node withhold headers and checkpoints from clients, but no columns.
 
-**What remains.** The returning node is in the state of W19 until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict. A client without `updates.bin` that adopts a lost rotation, replacement or launch fails.
-Three cases still lose rounds or omit entries:
+**A repair that keeps the store.** A model tester gave the returning node the operator's `updates.bin`, as `status` then advised. The node passed the separation, and its lost rounds superseded acknowledged ones in 2 of 2 runs.
+The store already holds the node's updates. The node now refuses to start if `updates.bin` conflicts with them, and its newest header is of a version that the two do not share. Only the operator knows whether that round was given up, so the error names two remedies: delete `store` after a restore, and otherwise only `store/state/configuration-updates`.
+On real processes, the tester's script now ends with that refusal. An even split of W19 without rounds on the repaired side resumed as before. A network whose nodes all left an update kept that update's acknowledged rounds with the second remedy.
+The cost is that step, after W19 or a thief's update, on each node with such a round. The check cannot help if the operator takes the second remedy after a restore, or if the node has already started with the new file under an earlier release.
 
-1. *The node is down during the next update, and the separation does not apply.* Nodes of earlier releases accept and pass on its rounds, and one of 81e0f60 is not recognized as conflicting. A client can also read it before it has reached its neighbors, or while half of those have the lost updates too. Only a hash of the configuration in each term would close all of these, and released programs neither sign nor verify one. Two partial fixes were not tried: nodes could download the last update of each peer of 81e0f60, and clients could check the updates of every node whose header they use.
+**What remains.** The returning node is in the state of W19 until the operator repairs it. `network update` from the directory with the lost rotation fails, but only after a timeout, and without naming the conflict. A client without `updates.bin` that adopts a lost rotation, replacement or launch fails.
+Two cases still lose rounds or omit entries:
+
+1. *The node is down during the next update, and the separation does not apply.* Nodes of earlier releases accept and pass on its rounds, and one of 81e0f60 is not recognized as conflicting. A client can also read it before it has reached its neighbors, or while half of those have the lost updates too. Only a hash of the configuration in each term would close all of these, and released programs neither sign nor verify one. The table below has the partial fixes that were tried.
 2. *Every member of an old registry is wiped and up, so the network starts without a launch.* Nodes and directory then equal those of a new network, which 81e0f60 documents to start without a command, so nothing can sign an update. Nodes could refuse the lost rotation only on the evidence of the old key's signatures. To a client they would then look like stale nodes that hide a revocation ([S18](bug-s18-client-trusts-revoked-key.md)), so it must adopt the rotation and refuse the rounds.
-3. *The returning node gets the operator's `updates.bin`, but keeps its store.* It then passes the separation with its lost rounds. A model tester showed that on real processes in 2 of 2 runs, by following the remedy in `status`, which now says to delete the store. Refusing to start with rounds of a discarded configuration was rejected on paper. After a thief of the registry key has signed an update, every node has such rounds, they are acknowledged, and the same step is the way to leave that update. A refusal that the operator can override was not tried.
 
 Two further models' reviews found that the argument for the second case holds.
 
+These attempts at the first case ran on real processes, one network each. None is applied.
+
+| Attempt | Result |
+|---|---|
+| A client checks the updates of each node before it uses that node's header or proof. | Beside a returning node that reached only clients, 12 of 12 calls of `list` were right, against 8 of 12. But after one harmless lost update, a client that had adopted it rejected the majority: 3 of 10 calls failed, against none. In every network with an update, the first header of each node also costs another round trip. |
+| A node downloads the last update of each peer of 81e0f60, and derives the hash. | The lost rounds still spread, because the peer's other messages are accepted until its reply. Publishing stopped, and 20 of 20 calls of `list` omitted the entry. |
+| It also discards that peer's messages until the reply. | The chain survived, but 6 of 20 calls omitted the entry, because a node of 81e0f60 withholds nothing from clients. During an ordinary upgrade, each such peer's votes and requests would be lost after each connection and each update, until a reply of the bulk upload class arrives. |
+
+A client could reject a node only while most of its sample has exactly the client's updates. That should avoid the first attempt's failures, but not its round trip, and was not built.
+
 **Tests.** `TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation` fails without either check of the first fix. `TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch` fails without the update, and `TestLaunchSignsNoUpdateAfterAnElectionDuringItsPrompt` without the second read of the status.
 `TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch`, `TestConflictingNodesExchangeNoHeadersUntilTheRepair` and `TestOnlyTheConflictingMinorityWithholdsItsChainFromClients` fail without the separation, and `TestNewClientSwitchesFromLostUpdatesThatRevokeNothing` and `TestSwitchDiscardsTheProofOfALostConfiguration` without the switch.
-`TestConflictingNodeWithoutAHashSuppliesNoHeaders`, `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.
+`TestNodeRefusesToStartOnlyWithRoundsOfDiscardedUpdates` fails without the refusal, which `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch` shows on real processes.
+`TestConflictingNodeWithoutAHashSuppliesNoHeaders` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.

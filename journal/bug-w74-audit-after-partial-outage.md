@@ -18,4 +18,6 @@ That check took a certificate for a seal, although rounds are certified without 
 
 **What remains.** Among far more than 32 rounds that are really lost, the sample can miss a few intact ones. A proof holds only the first quorum of votes. A voter that is in none and stays out of reach gives the auditor the same messages as a dead one, so the verdict now reads "too few members are up for electing, or reachable from this machine", and the report's risks count the voters that are "up and reachable". Asking the publisher would let one node's word suppress the report. A model tester showed this on real processes in 6 of 6 audits, with the 12 slowest of 26 voters out of reach. The last case of `TestPartialOutageOfTheAuditorIsNoLackOfElectors` is expected to fail.
 
+Relaying the signed votes that arrive after the quorum was considered and not built. They would prove a slow voter to be up without trust in the publisher, but nodes would have to keep and serve them, which is an addition to the protocol.
+
 **Test.** `TestRoundThatIsReadableAtTheEndOfAnAuditIsNotLost`.
