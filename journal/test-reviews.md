@@ -509,9 +509,10 @@ A model that wrote none of these changes read them and injected defects.
 | `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` (S33) | It fails if `token_count` is ignored, or always distrusted. **It dropped its record without that field, which still shows the bug.** That case is restored as `TestRecordWithoutATokenCountFromAfterTwoLossesConfirmsNoReturningToken`. |
 | `TestBlockedConsumersDelayNoOtherFetchAndBufferLittle` uses a helper. | As strict. As at 2a4cf5b, it passes if every part beyond the budgets has four rows instead of one. |
 | The seed of P48's new test changed from 35 to 7. | Justified: the test accepts both results, and the seed was chosen to show the bug. It was only read. |
-| H64's expected failure uses a helper; `newScriptWithCap`, `storeToken`, `storageLimit` and the byte order mark's constant | No workload or assertion changed. |
+| H64's expected failure uses a helper; `newScriptWithCap`, `storeToken`, `announceToken`, `storageLimit` and the byte order mark's constant | No workload or assertion changed. |
 | `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch` (b5db83e) deletes the store. | Stricter: the start with the kept store must be refused first, and its expected failure became an assertion. It was only read. |
 | The new test of byte order marks no longer covers token files (b57c29e). | Justified: that decoding was withdrawn, and `TestByteOrderMarkStaysPartOfATokenAndIsNamedInARefusal` asserts the opposite. It was only read. |
+| Two new tests of clock errors (8702506) | **Weaker than when they were added,** because part of their fix was withdrawn. The random test now always omits the triggers of L18 and L31, and L31's case without a restart is an expected failure. That case also fails at 2a4cf5b, so it is no regression. |
 | The tests of hazards, record sizes, customer tokens and a lost rotation | They only gained assertions. |
 
 The review added these expected failures. Each passes under the change in its row, so it fails for its bug's reason.
