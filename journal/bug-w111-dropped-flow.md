@@ -6,6 +6,6 @@
 
 **Cause.** The fix of [W73](bug-w73-connection-timeout-ends-publish.md) sent the data again only after a reset, and not after a timeout.
 
-**Fix.** After any failure of an established connection, seekable data is sent once more with its key if the publisher answers a probe. The probe keeps a dead publisher from costing a second timeout. A pipe to one URL still gets the error, which is part of [W16](bug-w16-equal-submissions-merged.md).
+**Fix.** After a socket error on an established connection, seekable data is sent once more with its key if the publisher answers a probe. The probe keeps a dead publisher from costing a second timeout. A pipe to one URL, or a call whose proxy closes the connection without a reset, still gets the error, which is part of [W16](bug-w16-equal-submissions-merged.md).
 
 **Test.** `TestTimedOutConnectionIsRepeatedIfThePublisherAnswers` fails without the fix.

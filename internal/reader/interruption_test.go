@@ -1,6 +1,7 @@
 package reader_test
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -53,5 +55,30 @@ func TestFetchFailsOneTimeoutAfterTheLastProgressOfAnyPart(t *testing.T) {
 		time.AfterFunc(servingDuration, func() { n.Withhold(round.AllColumns()) })
 		require.ErrorIs(t, n.openReader(1).Fetch(t.Context(), reference, io.Discard), reader.ErrUnavailable)
 		require.InDelta(t, servingDuration+reader.DefaultTimeout, time.Since(startedAt), float64(10*time.Second))
+	})
+}
+
+// After the outage, most reads wait for the downlink beyond their timeout.
+func TestConcurrentFetchesOnASlowLinkSurviveAnOutageWithinTheTimeout(t *testing.T) {
+	runSynctest(t, func(t *testing.T) {
+		const period, outageDuration, fetchCount = 20 * time.Minute, 22 * time.Second, 24
+		n, link := &virtualNetwork{t: t, sockets: &memoryNetwork{}}, &bottleneck{byteDuration: time.Second / 100_000}
+		outageStart := time.Now().Add(time.Minute)
+		n.Network = readertest.StartNetworkWithSockets(t, func() net.PacketConn {
+			return bottleneckSocket{interruptedSocket{n.sockets.openSocket(), outageStart.Add(outageDuration - period), period, outageDuration}, link}
+		}, settings, round.ColumnCount)
+		reference, data := publishRandom(n.Network, 0, maxRows*rowBytes)
+		r := n.openReader(1)
+		requireFetch(t, r, reference, data)
+		time.Sleep(time.Until(outageStart) - 200*time.Millisecond)
+		errs := make(chan error, fetchCount)
+		for range fetchCount {
+			go func() { errs <- r.Fetch(t.Context(), reference, io.Discard) }()
+		}
+		var err error
+		for range fetchCount {
+			err = cmp.Or(err, <-errs)
+		}
+		knownbug.ExpectFailure(t, "P52", func(t testing.TB) { require.NoError(t, err) })
 	})
 }
