@@ -50,6 +50,8 @@ No fix is possible once every copy is gone. Without that key, the HMAC is indepe
 
 The token also works again if its file is restored on a publisher that still runs 81e0f60, which announces only the HMAC under the new key. Its entries then look like those of a valid secret after a rotation. A leader that suspends every such token was built and run on real processes. It gave 503 for the revoked token, but also for the standby's valid one, and the standby still admitted the revoked one after a failover. It was dropped. No exact fix is possible: 81e0f60 admits its own token unless the chain revokes the new HMAC, and a leader without the secret cannot relate that to the old one. A further model's review found that both arguments hold.
 
+A model tester showed on real processes that a rotation by 81e0f60 counts as one without the old key. After it and a revocation of `default`, a new publisher's first chosen token was revoked although it was new. The precaution stays, because the leader cannot tell that token from a revoked one, and the next token works.
+
 ## Test
 
 `TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeWithoutTheEarlierKey`, `TestRestoredTokenStaysRevokedIfItsPublisherHasKeptTheEarlierKey`, `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.

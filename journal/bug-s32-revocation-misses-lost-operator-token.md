@@ -34,7 +34,7 @@ A new secret that such a publisher was given while it was down is revoked too. A
 
 The secret is still recorded as a new one if its file is put on a new node. The same holds if its publisher has an older, readable entry, and the revocation comes after the lost round's retry window of an hour. It is revoked once the active publisher gets the lost entry, unless it is a chosen secret and the publisher key was rotated in between.
 
-No exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement after every `token revoke default`, so it is limited to the time in which a lost round is awaited.
+The age of the token file covers the second case, where it is usable. Without it no exact fix is possible, because the leader has the same inputs as for a token file that was replaced after the revocation. Revoking every publisher's first unknown secret after a revocation was built. It revoked the replacement after every `token revoke default`, so it is limited to the time in which a lost round is awaited.
 
 A token without a usable age is still recorded as a new one: that of a standby of an earlier release or on Windows, one stored within two seconds of the revocation, one that a running standby generated after an earlier revocation, and one whose file was copied or had its attributes changed since.
 

@@ -10,8 +10,6 @@ Content matched even while the first submitter still waited. Only the ledger kne
 
 Content matches only a submission or acknowledgement that no other request waits for or has got. Clients mark their keys with `Idempotency-Key-Generated`. Deliveries, and the generated keys of retries, go to the other publishers within two seconds, and into the spare bytes of a later round.
 
-Giving a delivery a row of an otherwise empty round would also cover a wiped sole publisher on an idle network. It would cost every member a row for 55 bytes, and was not built.
-
 ## Cost and limits
 
 Without a caller's key, a retry and a new submission are identical requests. So equal bytes still count as a retry after any request for them has failed, and if the publisher's disk is lost before a delivery has left it.
@@ -40,9 +38,21 @@ No fix is possible without a caller's key. In each row, the publisher has the sa
 | A second request with equal bytes and no key arrives while the first connection is open. | The first client's link has failed, which TCP has not reported yet, and it retries. | Two clients submit the same bytes. |
 | A successor reads a committed round without a delivery, and gets equal bytes under a new generated key. | The publisher died just before its reply, and the user repeats `publish`. | It died just after its reply, and the user publishes the same bytes again. |
 
-Promise 6 decides for one entry, and the bytes are stored in both runs. Recording the delivery before the reply moves the second row's instant, and then publishes real retries twice. A row for each delivery on an idle network would only shorten the interval, and would double the storage of sparse traffic. Requiring a key would break the programs that follow the docs of 81e0f60.
+Promise 6 decides for one entry, and the bytes are stored in both runs. Recording the delivery before the reply moves the second row's instant, and then publishes real retries twice. Requiring a key would break the programs that follow the docs of 81e0f60.
 
 A second model checked this argument, and found that it holds.
+
+## Failed attempt
+
+A build counted each delivery among the required bytes of `countUnpackedBytes`, so that it gets a row on an idle network. It was compared with the unchanged product on real processes, with an interval of 1 s. A sole publisher was killed and wiped after a reply, and then got the same bytes without a key.
+
+| Measurement | Unchanged | Attempt |
+|---|---|---|
+| Killed 0 or 1.2 s after the reply | Taken for a retry | Taken for a retry |
+| Killed 3 or 6 s after the reply | Published again | Published again |
+| Growth of a full-custody store for four sparse submissions | 2.39 MB | 2.39 MB |
+
+The attempt changed nothing, because the product already writes that row. `getReservedBytes` reserves room whenever the token table has an entry, and it always has the operator's token. Only a publisher without a token, as in the unit tests, leaves the round empty. The remaining interval is `deliveryRecordDelay` and the next round's commit. The attempt was dropped.
 
 ## Test
 
