@@ -15,3 +15,11 @@
 **Cost.** Until the clock passes the wrong time, downtime and suspensions do not count, so pruning is late by their duration. Each restart then also loses up to 1/256 of a window. The file is written every 1/256 of a window even without new rounds.
 
 **Tests.** `TestClockThatIsOrWasAheadDoesNotStopPruning` fails without a fix, and `TestClocksThatWereAllBehindDoNotHastenThePruningOfAPostdatedRound` with the first one. `TestRestartsAfterAClockStepDoNotStopPruning` and `TestBackdatedRoundsAfterAForwardClockStepAreNotPrunedEarly` fail with the second.
+
+## Rounds that a fast clock also signed
+
+A model tester set the publisher's clock a year ahead for a window of 600 rounds. Afterwards the publisher pruned its own store at 256 rounds per window. Those rounds had not looked postdated when they were stored, pruning found them one listing at a time, and each find raised the uptime of all later rounds.
+
+**Fix.** The first find also records which rounds were stored by then. Its step proves their age, so later finds among them raise nothing. A header that arrives within that range shortens it. `TestManyRoundsStoredWithAFastClockArePrunedAfterOneWindow` fails without the fix.
+
+**Remainder.** Pruning still stops once, for a window of uptime from the first find, so that node needs space for two windows.

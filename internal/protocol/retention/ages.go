@@ -28,6 +28,8 @@ type ages struct {
 	// Postdated holds the rounds whose release time was in the future when they were
 	// stored. Their release times are ignored while they are in the future, so that they cannot stop pruning.
 	Postdated []roundRange
+	// Covered holds rounds whose steps were raised after their storage, so that they need no further step.
+	Covered roundRange
 	// Uptime is the monotonic time of all runs up to the last write. It never advances faster than real time.
 	Uptime time.Duration
 }
@@ -55,6 +57,10 @@ func (s ageStep) raiseTimes(other ageStep) ageStep {
 
 type roundRange struct{ First, Last round.Number }
 
+func (r roundRange) containsRound(number round.Number) bool {
+	return r.First <= number && number <= r.Last
+}
+
 // getStep returns the step that covers round number, or the zero value.
 func (a ages) getStep(number round.Number) ageStep {
 	if index := sort.Search(len(a.Steps), func(index int) bool { return a.Steps[index].First > number }); index > 0 {
@@ -66,7 +72,7 @@ func (a ages) getStep(number round.Number) ageStep {
 // isPostdated returns false for a round without a step, so that the caller records one.
 func (a ages) isPostdated(number round.Number) bool {
 	return !a.getStep(number).StoredAt.IsZero() &&
-		slices.ContainsFunc(a.Postdated, func(r roundRange) bool { return r.First <= number && number <= r.Last })
+		slices.ContainsFunc(a.Postdated, func(r roundRange) bool { return r.containsRound(number) })
 }
 
 // addStep returns ages in which the rounds from added.First on have at least the times of added.

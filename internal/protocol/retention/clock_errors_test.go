@@ -150,3 +150,22 @@ func TestSuspensionDoesNotDelayPruning(t *testing.T) {
 	}
 	require.Greater(t, getOldestRound(s.member), getRoundNumber(1))
 }
+
+// The clocks were ahead for all preloaded rounds, so none looked postdated at its storage. They fill three listings.
+func TestManyRoundsStoredWithAFastClockArePrunedAfterOneWindow(t *testing.T) {
+	const roundCount, correction = 600, -1000 * time.Hour
+	network := newNetwork(t)
+	network.PreloadAll(roundCount, 0)
+	for _, node := range network.Nodes {
+		node.ClockOffset = correction
+	}
+	s := &clockScenario{t: t, network: network, member: network.Members[0]}
+	network.Run(5 * time.Second)
+	pushHeader(network, signEmptyRound(t, network, roundCount+windowRounds+1, s.member.GetWallTime()))
+	network.Run(windowDuration / 2)
+	s.restartMember(0)
+	network.Run(windowDuration/2 - protocoltest.Interval)
+	require.EqualValues(t, 1, getOldestRound(s.member))
+	network.Run(windowDuration / 2)
+	require.Greater(t, getOldestRound(s.member), round.Number(roundCount))
+}

@@ -52,6 +52,9 @@ func (p *pruner) observeHeader(header *round.Header) {
 	if header.Number < p.syncer.GetFloorRound() {
 		p.retainIfInWindow(header)
 	}
+	if p.ages.Covered.containsRound(header.Number) {
+		p.ages.Covered.Last, p.state = max(header.Number, 1)-1, min(p.state, agesUnwritten)
+	}
 	// The newest round of an earlier run is verified again at each start.
 	isRepeated := header.ID == p.newestID || p.newestID == round.ID{Number: header.Number}
 	// A stale peer's header, or a rotation's base, is the newest here without being new. Its
@@ -102,6 +105,17 @@ func (p *pruner) getPostdatedLimit() time.Time {
 func (p *pruner) recordPostdated(number round.Number) {
 	p.ages, p.state = p.ages.addPostdated(number), min(p.state, agesUnwritten)
 	p.recordStorage(number)
+}
+
+// recordStoredPostdated handles a postdated round that a pruneJob has found. Its step covers all later
+// stored rounds, which would otherwise each wait for a window from the listing that finds them.
+func (p *pruner) recordStoredPostdated(number round.Number) {
+	if p.ages.Covered.containsRound(number) {
+		p.ages, p.state = p.ages.addPostdated(number), min(p.state, agesUnwritten)
+		return
+	}
+	p.recordPostdated(number)
+	p.ages.Covered = roundRange{number, p.context.NewestRound}
 }
 
 // recordStorage rounds the times up, so that one step also covers the next rounds.
@@ -175,7 +189,7 @@ func (p *pruner) pruneRounds() {
 		p.status.OldestRound, p.status.PruneError = job.oldest, job.err
 		p.syncer.RaiseFloorRound(job.oldest)
 		for _, number := range job.postdated {
-			p.recordPostdated(number)
+			p.recordStoredPostdated(number)
 		}
 		if hasAdvanced {
 			p.ages = p.ages.dropBefore(job.oldest)
