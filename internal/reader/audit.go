@@ -510,25 +510,21 @@ func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record,
 			check.unanswered = header
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		case outcome == coverage.OutcomeBackfilling && !a.isObtainable(ctx, header):
-		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(ctx, header):
+		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(header):
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		}
 	}
 	return finding
 }
 
-func (a *auditRun) mayHaveExpired(ctx context.Context, header *round.Header) bool {
+func (a *auditRun) mayHaveExpired(header *round.Header) bool {
 	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / a.GetNetwork().Interval)
 	window := a.getAuditableWindow(a.newestRound + elapsedCount)
 	// A release time may have passed since the members pruned the round, but it stays after those of later rounds.
 	isPostdated := header.ReleasedAt.After(a.scheduler.getTime()) ||
 		header.Number < a.earliestRetained.Number && header.ReleasedAt.After(a.earliestRetained.ReleasedAt)
-	if header.Number >= window.FirstRound || !isPostdated {
-		return window.HasExpired(header.Number, header.ReleasedAt)
-	}
-	// Members prune a postdated round by the time at which they stored it. Most do so within an interval of the first.
-	isPrunedByMost := func() bool { return a.checkExpiry(ctx, header.Number) != nil }
-	return isPrunedByMost() || a.Sleep(ctx, min(a.GetNetwork().Interval, maxReleaseWait)) == nil && isPrunedByMost()
+	// Each member prunes a postdated round by its own uptime, so the others' retention proves nothing.
+	return isPostdated && header.Number < window.FirstRound || window.HasExpired(header.Number, header.ReleasedAt)
 }
 
 // isObtainable reports whether one row of a round can be read. No custodian answers

@@ -55,3 +55,21 @@ func TestAuditBlamesNobodyForPostdatedRoundsWhoseTimeHasPassed(t *testing.T) {
 		require.Zero(t, result.Members.Failed)
 	})
 }
+
+// Members that were down prune postdated rounds later than one that was not.
+func TestAuditDoesNotBlameTheFirstMemberThatPrunesPostdatedRounds(t *testing.T) {
+	runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
+		for index, mock := range n.Mocks {
+			mock.RetainsAllRounds.Store(index != 1)
+		}
+		for range 50 {
+			n.hideRound(n.commitEntry(n.GetNewestRound(), time.Now().Add(24*time.Hour)), 1)
+		}
+		for range retentionRounds {
+			n.commitEntry(n.GetNewestRound(), time.Now())
+		}
+		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 8})
+		require.NoError(t, err)
+		require.Zero(t, result.Members.Failed)
+	})
+}

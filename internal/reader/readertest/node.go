@@ -77,6 +77,8 @@ type Node struct {
 	Superseded atomic.Pointer[wire.InventoryReply]
 	// Missing has the round.ID of each round that the node lacks as a key.
 	Missing sync.Map
+	// RetainsAllRounds makes the node report round 1 as its oldest, instead of the start of the window.
+	RetainsAllRounds atomic.Bool
 	// Omitted, if set, is left out of the node's directory.
 	Omitted atomic.Pointer[membership.Record]
 
@@ -160,7 +162,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		if n.hasFault(FaultNewestHeaderOnly) && request.FirstRound > 0 {
 			break
 		}
-		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: 1 + n.network.newest.Number - min(n.network.newest.Number, n.network.File.RetentionRounds)}
+		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: n.getOldestRound()}
 		first := cmp.Or(request.FirstRound, n.getNewestRound())
 		for _, stored := range n.listRounds(first, request.RoundCount) {
 			reply.Headers = append(reply.Headers, stored.Header.Encode())
@@ -267,3 +269,10 @@ func (n *Node) sendColumn(peer identity.NodeID, request *wire.ColumnsRequest, co
 type acceptingScheme struct{ commitment.Scheme }
 
 func (acceptingScheme) VerifyBatch(*round.Header, []round.Chunk) error { return nil }
+
+func (n *Node) getOldestRound() round.Number {
+	if n.RetainsAllRounds.Load() {
+		return 1
+	}
+	return 1 + n.network.newest.Number - min(n.network.newest.Number, n.network.File.RetentionRounds)
+}
