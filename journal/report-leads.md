@@ -56,6 +56,7 @@ The model testers of 81e0f60 ended their reports with leads. A model went throug
 | later | `list` from the oldest round fails with `expired`. | Run | It showed, and is [P49](bug-p49-list-fails-with-expired.md). |
 | later | A node serves a revoked round by its reference. | Run | It showed, and is fixed as [W112](bug-w112-revoked-round-by-reference.md). |
 | later | The status of a network without rounds misleads in two ways. | Run | Both showed, and are fixed as [W107](bug-w107-registry-without-first-committee.md) and [W108](bug-w108-backfill-without-rounds.md). |
+| later | Lagging commits may postpone a committee change without limit. | Run | It showed, and is fixed as [H69](bug-h69-lagging-commits-postpone-committee.md). |
 | clients, review | `not_certified` at a load average of 700; handshakes charged to backfill. | Not tried | Both only cost time. |
 
 The reports' lists of untested areas, such as `kzg` or lists of over 4,096 rounds, name no suspected bug and were not tried.
@@ -73,3 +74,6 @@ Models found these by reading, or saw them once.
 - In a network of 204, one member left a requested old round unsampled for 7 minutes, including 60 s after its link limit had ended.
 - `fetch` over an existing file applies the umask to its mode, and as root changes its owner. SIGHUP leaves its temporary file behind.
 - With member downlinks of 0.8 Mbit/s, 4 MB stayed unacknowledged for 480 s, with two failovers. Each new term resets the row limit. This run predates the fix of [H68](bug-h68-empty-rounds-undo-back-pressure.md).
+- Beside a returning node with a lost update, while the network's newer version had no round, 10 of 12 `list` calls failed or outlasted their timeout.
+- Members with uplinks below 0.7 Mbit/s may pass rounds across a conflict of updates.
+- A second rotation overwrites a publisher's kept key, which may revive a token that was revoked under a lost key.
