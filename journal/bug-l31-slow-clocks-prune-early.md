@@ -15,8 +15,10 @@ A storage or release time in the future is now overridden only by a window of up
 
 **A stricter rule was removed.** It required that uptime for every round that the running process had stored, so no wall clock could hasten its pruning. A model tester showed that this fills a disk after one ordinary fault. A member that was suspended for 75% of the time kept four windows, because its monotonic clock stopped. A clock that was an hour behind for 5 s made all stored rounds look postdated, which recorded their storage again and stopped pruning for a window. A window by the wall clock now suffices if the storage and release times both show it. `TestSuspensionDoesNotDelayPruning` and `TestShortBackwardClockStepDoesNotDelayPruning` fail with the stricter rule.
 
-**Remainder.** If the node's clock and the publisher's were both behind, both recorded times are old. That looks like a real outage or suspension, as in [L18](bug-l18-fast-clock-prunes-early.md). `TestBackdatedRoundStoredWithASlowClockIsNotPrunedEarly` is expected to fail. Recording the members' median time where it is later has not been tried; it would help only if most of their clocks were right.
+**Remainder.** If the node's clock and the publisher's were both behind, both recorded times are old. That looks like a real outage or suspension, as in [L18](bug-l18-fast-clock-prunes-early.md). `TestBackdatedRoundStoredWithASlowClockIsNotPrunedEarly` is expected to fail.
 By reading, a backfilled round has no storage time of its own, so a slow publisher clock suffices for it once the older rounds have expired.
+
+**An attempt that was not adopted.** Recording the members' median time at storage, where it is later, made that test pass, also after the restart. It can help only if most of their clocks are right. But `TestShortBackwardClockStepDoesNotDelayPruning` failed: a slow clock takes old rounds for postdated and records their storage again, now with the true time, which stops pruning for a window after one ordinary fault. The attempt did not run on real processes. Using the median only for a round that arrives as the newest has not been tried.
 
 **Cost.** A round that is postdated by less than a window is kept that much longer, and so are the later ones. A hostile publisher can [repeat that](bug-s34-staggered-release-times.md).
 
