@@ -163,6 +163,8 @@ func TestManyRoundsStoredWithAFastClockArePrunedAfterOneWindow(t *testing.T) {
 	network.Run(5 * time.Second)
 	pushHeader(network, signEmptyRound(t, network, roundCount+windowRounds+1, s.member.GetWallTime()))
 	network.Run(windowDuration / 2)
+	// The oldest rounds have expired, but no stored time proves it.
+	knownbug.ExpectFailure(t, "P43", func(t testing.TB) { require.Greater(t, getOldestRound(s.member), round.Number(1)) })
 	s.restartMember(0)
 	network.Run(windowDuration/2 - protocoltest.Interval)
 	require.EqualValues(t, 1, getOldestRound(s.member))
