@@ -29,6 +29,7 @@ func newAuditCommand() *cobra.Command {
 		Short: "Spot-check every member, and report lost rounds, coverage and margins",
 		Long: "Read random cells of retained rounds from every member, without being one, and verify them.\n" +
 			"The exit status is 1 if a round is lost or undecided, if too few members are up to seal, commit or elect,\n" +
+			"if members have conflicting configuration updates,\n" +
 			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.",
 		Args: cobra.NoArgs,
 	}
@@ -87,6 +88,10 @@ func checkLosses(result reader.Audit) (err error) {
 	if len(result.UndecidedRounds) > 0 {
 		err = errors.Join(err, fmt.Errorf("rounds that cannot be recovered and may have been acknowledged: %s",
 			formatNumbers(result.UndecidedRounds)))
+	}
+	if len(result.ConflictingMembers) > 0 {
+		err = errors.Join(err, fmt.Errorf("the margins are too high, because these members have updates that conflict with this client's, "+
+			"and exchange no rounds or votes with the others; see configuration_conflict in docs/running-a-member.md: %v", result.ConflictingMembers))
 	}
 	for _, risk := range result.Risks {
 		switch {

@@ -128,3 +128,10 @@ func TestAuditBlamesNoMemberForASuspension(t *testing.T) {
 	result.Risks = []coverage.Risk{{Kind: coverage.RiskCommitting, State: coverage.QuorumLost}}
 	require.EqualError(t, checkLosses(result), "a configuration update has suspended publishing")
 }
+
+func TestAuditFailsOnConflictingMembers(t *testing.T) {
+	var result reader.Audit
+	require.NoError(t, checkLosses(result))
+	result.ConflictingMembers = append(result.ConflictingMembers, [32]byte{7})
+	require.ErrorContains(t, checkLosses(result), result.ConflictingMembers[0].String())
+}

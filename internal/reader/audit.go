@@ -64,6 +64,8 @@ type Audit struct {
 	// UnobtainableRounds adds the other rounds that were found with fewer than 64
 	// columns. They count against no member.
 	UnobtainableRounds []round.Number `json:"unobtainable_rounds"`
+	// ConflictingMembers have proven an update that conflicts with the auditor's. Report counts them as live.
+	ConflictingMembers []identity.NodeID `json:"conflicting_members,omitempty"`
 	coverage.Report
 	// Upgraded is nil unless the publishers run a version without seals. It then counts only the upgraded members.
 	Upgraded *coverage.Margins      `json:"upgraded,omitempty"`
@@ -281,7 +283,17 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	if r.client != nil && committees.IsSealing && a.hasMissedMembers(ctx, directory, committees, findings) {
 		return Audit{}, errMembersMissed
 	}
-	return result, context.Cause(ctx)
+	result.ConflictingMembers, err = a.findConflicts(ctx, findings)
+	return result, cmp.Or(context.Cause(ctx), err)
+}
+
+// findConflicts returns the live members with conflicting updates. It can adopt updates, so it follows all other checks.
+func (a *auditRun) findConflicts(ctx context.Context, findings map[identity.NodeID]coverage.Finding) ([]identity.NodeID, error) {
+	if a.GetNetwork().GetConfigurationVersion() == 0 {
+		return nil, nil
+	}
+	isOutdated := func(member *membership.Record) bool { return findings[member.NodeID].IsOutdated }
+	return a.ListConflictingMembers(ctx, slices.DeleteFunc(slices.Clone(a.liveMembers), isOutdated))
 }
 
 // checkNothingCommitted is for a caller that has found no header. A node that has lost its log still has its checkpoint.

@@ -228,3 +228,23 @@ func TestClientDoesNotSwitchToTheUpdatesOfAMinority(t *testing.T) {
 		require.ErrorIs(t, n.openReader(3).ConfirmConfiguration(t.Context()), network.ErrConflictingUpdate)
 	})
 }
+
+func TestAuditNamesExactlyTheMembersWithConflictingUpdates(t *testing.T) {
+	for _, hasConflict := range []bool{false, true} {
+		runInVirtualTime(t, 16, func(t *testing.T, n *virtualNetwork) {
+			releaseInFirstTerm(n.Network)
+			launched := n.signBranch("launched", 2)
+			n.setBranches(launched, n.signBranch("launched", 1), 13)
+			var expected []identity.NodeID
+			if hasConflict {
+				n.setBranches(launched, n.signBranch("lost", 1), 13)
+				for _, member := range n.Nodes[13:] {
+					expected = append(expected, member.NodeID)
+				}
+			}
+			result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+			require.NoError(t, err)
+			require.ElementsMatch(t, expected, result.ConflictingMembers)
+		})
+	}
+}
