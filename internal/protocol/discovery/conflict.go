@@ -46,6 +46,11 @@ func (e *exchange) conflictsWithMostNeighbors() bool {
 	return conflictCount >= minConflictCount && 2*conflictCount > len(e.dialer.neighbors)
 }
 
+// IsSeparated reports whether most of this node's neighbors claim conflicting updates, and so answer none of its reads.
+func (s *Service) IsSeparated() bool {
+	return s.exchange != nil && s.exchange.conflictsWithMostNeighbors()
+}
+
 func (s *Service) listConflicts() []health.Problem {
 	file, conflictCount := s.context.Config.Network, 0
 	for _, remote := range s.exchange.orderedPeers {
