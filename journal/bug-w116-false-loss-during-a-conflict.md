@@ -11,3 +11,4 @@
 **What remains.** By the code, the false report is still possible at a node that conflicts with at most half of its neighbors, as in an even split. The report that too few columns have a working custodian is unchanged. Neither case has been reproduced.
 
 **Test.** `TestSeparatedNodeReportsNoLossOfARoundThatConflictingPeersHave` fails without the fix.
+The tester's script depends on timing. On saturated cores, it showed the report in 1 of 2 runs without the fix, and in 0 of 2 with it.
