@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -247,4 +248,19 @@ func TestAuditNamesExactlyTheMembersWithConflictingUpdates(t *testing.T) {
 			require.ElementsMatch(t, expected, result.ConflictingMembers)
 		})
 	}
+}
+
+func TestMarginsExcludeConflictingMembers(t *testing.T) {
+	const nodeCount, conflictingCount = 16, 3
+	runInVirtualTime(t, nodeCount, func(t *testing.T, n *virtualNetwork) {
+		releaseInFirstTerm(n.Network)
+		n.setBranches(n.signBranch("launched", 2), n.signBranch("lost", 1), nodeCount-conflictingCount)
+		result, err := n.openReader(3).Audit(t.Context(), reader.AuditOptions{CellCount: 1})
+		require.NoError(t, err)
+		require.Len(t, result.ConflictingMembers, conflictingCount)
+		require.Equal(t, nodeCount, result.Quorum.VoterCount)
+		knownbug.ExpectFailure(t, "W115", func(t testing.TB) {
+			require.Equal(t, nodeCount-conflictingCount-result.Quorum.Quorum, result.Quorum.Margin)
+		})
+	})
 }
