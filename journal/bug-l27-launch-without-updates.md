@@ -94,3 +94,11 @@ A client could reject a node only while most of its sample has exactly the clien
 `TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch`, `TestConflictingNodesExchangeNoHeadersUntilTheRepair` and `TestOnlyTheConflictingMinorityWithholdsItsChainFromClients` fail without the separation, and `TestNewClientSwitchesFromLostUpdatesThatRevokeNothing` and `TestSwitchDiscardsTheProofOfALostConfiguration` without the switch.
 `TestNodeRefusesToStartOnlyWithRoundsOfDiscardedUpdates` fails without the refusal, which `TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch` shows on real processes.
 `TestConflictingNodeWithoutAHashSuppliesNoHeaders` and `TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch` are expected to fail.
+
+## Limits of the refusal to start
+
+A model tester found these on real processes, and no fix was tried.
+
+- A zeroed `configuration-updates` is read as absent, so the node starts and its lost rounds spread. `TestDestroyedUpdatesDoNotBypassTheRefusal` is expected to fail.
+- If all nodes keep their rounds but move to a shorter list of updates, the newest header names a configuration that no longer exists, and no election succeeds. That also happened before the refusal existed. The documented repair keeps the publishers' updates, and avoids it. This case has no test.
+- A full disk can cause a false refusal, which is [H70](bug-h70-false-refusal-after-a-full-disk.md).
