@@ -125,3 +125,23 @@ Of seeds 1,960,000 to 1,960,999, 25 failed. A model checked all their violations
 | A late rebuild without hubs | 1960744 | [P5](bug-p5-publisher-dies-without-hubs.md) |
 | No rebuild after dropped chunks | 1960573 | The remainder of [P6](bug-p6-dropped-early-chunks.md) with `pull` |
 | `backfilling` for a stored column | 1960963 | The limit of [P32](bug-p32-shared-round-refused-by-number.md) |
+
+## The last ordinary sweep
+
+Of seeds 960,000 to 961,999, two failed, and neither with a loss or a wrong answer. The first 250 ran shortly before 540a82d, the next 1,250 at that commit, and the last 500 at 67c98fd.
+
+| Violation | Seed | Finding |
+|---|---|---|
+| No accepted round | 960524 | No publisher starts a term. It passes without the late joiners, the silent members or the standby's power loss, which suggests the pending launch of 940699. Removing unrelated events also makes it pass, so that is not proven. 2a4cf5b fails too. |
+| A late rebuild | 961261 | [P53](bug-p53-no-rebuild-after-a-restart.md) |
+
+## Confirmation with 6,000 members at f3ec75b
+
+The command is the one above, with one run each. The changelog has the first two rows.
+
+| Code | Further flags | p99 | Median acknowledgement | The publisher's upload per round |
+|---|---|---|---|---|
+| 81e0f60 | | 0.735 s | 11.3 s | 18.9 MB |
+| f3ec75b | | 0.799 s | 11.6 s | 32.8 MB |
+| 81e0f60 | `--configure-rates --rounds 3` | 0.733 s | 11.3 s | 21.7 MB |
+| f3ec75b | `--configure-rates --rounds 3` | 0.790 s | 11.6 s | 35.6 MB |

@@ -54,6 +54,11 @@ func TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline(t *testing.T) {
 	runSeedsWithDelays(t, "P35", 1910052, 1910211)
 }
 
+func TestPartitionOfARestartedPublisherDuringAReleaseMissesNoDeadline(t *testing.T) {
+	t.Parallel()
+	runSeedsWithDelays(t, "P53", 961261)
+}
+
 func TestPartitionDuringARebuildWithoutHubsMissesNoDeadline(t *testing.T) {
 	t.Parallel()
 	runSeedsWithDelays(t, "P5", 920066)
