@@ -11,3 +11,5 @@
 **What remains.** The printed margins, and those of `/v1/coverage`, still count such members. A member that does not answer the last request is not named. A separated node's `missing_column_count` omits the rounds that it has not heard of.
 
 **Tests.** `TestAuditNamesExactlyTheMembersWithConflictingUpdates` and `TestAuditFailsOnConflictingMembers` fail without the fix.
+
+A model tester saw no false conflict in 137 audits, also with members of 81e0f60. Once, an audit without `updates.bin` adopted the minority's updates, and named the healthy majority.
