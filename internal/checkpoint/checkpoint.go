@@ -1,5 +1,6 @@
-// Package checkpoint defines checkpoints, which decide the rounds that count, and
-// the proofs that commit them. It performs no I/O. docs/protocol.md has the rules.
+// Package checkpoint defines checkpoints, which decide the rounds that count and the
+// other facts that all nodes must agree on, and the proofs that commit them. It performs
+// no I/O. docs/protocol.md has the rules.
 //
 // A reader passes what any node sends to VerifyProof, and keeps the newest result,
 // starting from GetBase. Every committed checkpoint extends all older ones, so a
@@ -33,12 +34,15 @@ type Contents struct {
 	Term round.Term
 	// Round is the last round that is decided, or the zero ID for an empty chain.
 	Round round.ID
+	// Revision counts the checkpoints that changed only Sections since Round was decided.
+	Revision uint64
 	// FirstRound is the first round that is described, 1 or more. It rises when a gap is deleted.
 	FirstRound round.Number
 	// FirstSealedRound is the first round that needs a seal to count, 1 or more.
 	FirstSealedRound round.Number
 	// Gaps is ascending, and lies between FirstRound and Round. No two gaps are adjacent.
 	Gaps []Gap
+	Sections
 }
 
 // Checkpoint is Contents with the publisher key's signature. It is immutable, and
@@ -51,16 +55,16 @@ type Checkpoint struct {
 	encoded []byte
 }
 
-// IsNewerThan reports whether c has a higher term than other, or the same term and
-// a higher round. Either may be nil, which is older than every checkpoint.
+// IsNewerThan reports whether c has a higher Position than other. Either may be nil,
+// which is older than every checkpoint.
 func (c *Checkpoint) IsNewerThan(other *Checkpoint) bool {
 	if c == nil || other == nil {
 		return c != nil
 	}
-	return c.IsAfter(other.Term, other.Round.Number)
+	return c.GetPosition().IsNewerThan(other.GetPosition())
 }
 
-// IsAfter is IsNewerThan for the term and the round number of another checkpoint.
+// IsAfter reports whether c has a higher term, or the same term and a round above number.
 func (c *Checkpoint) IsAfter(term round.Term, number round.Number) bool {
 	return c != nil && cmp.Or(c.Term.Compare(term), cmp.Compare(c.Round.Number, number)) > 0
 }
@@ -139,7 +143,7 @@ func (c Contents) AddRound(parameters round.Parameters, id round.ID) Contents {
 	if id.Number > c.Round.Number+1 {
 		c.Gaps = append(slices.Clip(c.Gaps), Gap{Previous: c.Round, Last: id.Number - 1})
 	}
-	c.Round = id
+	c.Round, c.Revision = id, 0
 	return c.PruneGaps(parameters)
 }
 
@@ -171,7 +175,9 @@ func (c Contents) isExpired(parameters round.Parameters, number round.Number) bo
 
 // Truncate returns c without the rounds after id, which is Round or its ancestor.
 func (c Contents) Truncate(id round.ID) Contents {
-	c.Round = c.SkipGap(id)
+	if last := c.SkipGap(id); last != c.Round {
+		c.Round, c.Revision, c.Sections = last, 0, c.truncateSections(last.Number)
+	}
 	c.Gaps = c.listGaps(1, c.Round.Number)
 	c.FirstRound, c.FirstSealedRound = min(c.FirstRound, c.Round.Number+1), min(c.FirstSealedRound, c.Round.Number+1)
 	return c
@@ -185,5 +191,6 @@ func (c Contents) Extends(parameters round.Parameters, earlier Contents) bool {
 		c.FirstRound > earlier.FirstRound && (len(c.Gaps) == MaxGapCount || c.isExpired(parameters, c.FirstRound-1))
 	return isStartKept && c.FirstSealedRound == earlier.FirstSealedRound &&
 		(c.Round.Number > last || c.Round == earlier.Round) &&
-		slices.Equal(c.listGaps(c.FirstRound, last), earlier.listGaps(c.FirstRound, last))
+		slices.Equal(c.listGaps(c.FirstRound, last), earlier.listGaps(c.FirstRound, last)) &&
+		c.extendsSections(earlier.Sections)
 }

@@ -83,6 +83,25 @@ func TestCheckpointsAreOrderedByTheirOwnTermFirst(t *testing.T) {
 	require.Same(t, short, checkpoint.SelectNewest(long, short, nil))
 }
 
+func TestRevisionOrdersTheCheckpointsOfOneRound(t *testing.T) {
+	first := countRounds(1)
+	revised := first
+	revised.Revision++
+	ordered := []checkpoint.Contents{first, revised, revised.AddRound(file.Parameters, getID(2))}
+	for index, contents := range ordered[1:] {
+		older := ordered[index].Sign(publisherKey, file.NetworkID)
+		newer := must(checkpoint.Decode(contents.Sign(publisherKey, file.NetworkID).Encode()))
+		require.True(t, newer.IsNewerThan(older) && newer.Extends(file.Parameters, older.Contents))
+		require.False(t, older.IsNewerThan(newer))
+		require.Equal(t, newer.GetPosition(), checkpoint.DecodePosition(newer.GetPosition().Encode()))
+	}
+}
+
+func TestUnknownSectionIsUnverifiable(t *testing.T) {
+	_, err := checkpoint.DecodeSections([]byte{200, 0, 0, 1, 7})
+	require.ErrorIs(t, err, round.ErrUnverifiable)
+}
+
 func TestSkippedNumbersExpireNoEarlierDecision(t *testing.T) {
 	contents := countRounds(1, 3, 10*file.RetentionRounds)
 	require.True(t, contents.CountsRound(1))

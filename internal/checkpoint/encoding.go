@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -9,17 +10,20 @@ import (
 	"math"
 	"slices"
 
+	"golang.org/x/crypto/cryptobyte"
+
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/signature"
 )
 
 const (
-	formatVersion    = 1
+	formatVersion    = 2
 	checkpointDomain = "colonnade/checkpoint/v1"
 	idBytes          = 8 + len(round.Hash{})
 	gapBytes         = idBytes + 8
-	prefixBytes      = 1 + round.TermBytes + idBytes + 8 + 8
+	// prefixBytes is the size of the fields that both formats start with.
+	prefixBytes = 1 + round.TermBytes + idBytes + 8 + 8
 )
 
 var (
@@ -31,15 +35,19 @@ var (
 )
 
 // EncodeContents returns, with big-endian integers: version (1 byte), Term (88),
-// Round as number (8) and hash (32), FirstRound (8), FirstSealedRound (8), and each
-// gap as Previous (40) and Last (8).
+// Round as number (8) and hash (32), FirstRound (8), FirstSealedRound (8), Revision (8),
+// the size of the gaps (3), each gap as Previous (40) and Last (8), and EncodeSections.
+// Format 1, which is only decoded, has nothing but the gaps after FirstSealedRound.
 func (c Contents) EncodeContents() []byte {
 	encoded := appendID(append([]byte{formatVersion}, c.Term.Encode()...), c.Round)
 	encoded = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(encoded, c.FirstRound), c.FirstSealedRound)
-	for _, gap := range c.Gaps {
-		encoded = binary.BigEndian.AppendUint64(appendID(encoded, gap.Previous), gap.Last)
-	}
-	return encoded
+	builder := cryptobyte.NewBuilder(binary.BigEndian.AppendUint64(encoded, c.Revision))
+	builder.AddUint24LengthPrefixed(func(gaps *cryptobyte.Builder) {
+		for _, gap := range c.Gaps {
+			gaps.AddBytes(binary.BigEndian.AppendUint64(appendID(nil, gap.Previous), gap.Last))
+		}
+	})
+	return append(builder.BytesOrPanic(), c.EncodeSections()...)
 }
 
 func appendID(encoded []byte, id round.ID) []byte {
@@ -72,13 +80,13 @@ func (c *Checkpoint) Encode() []byte {
 	return c.encoded
 }
 
+// decodeContents may return a partial result with an error.
 func decodeContents(body []byte) (*Checkpoint, error) {
 	if len(body) > 0 && body[0] > formatVersion {
 		return nil, fmt.Errorf("%w: version %d %w", ErrInvalid, body[0], round.ErrUnverifiable)
 	}
-	if size := len(body) - prefixBytes; size < 0 || size%gapBytes != 0 || size > MaxGapCount*gapBytes || body[0] == 0 {
-		return nil, fmt.Errorf("%w: %d bytes are not contents of version %d with at most %d gaps",
-			ErrInvalid, len(body), formatVersion, MaxGapCount)
+	if len(body) < prefixBytes || body[0] == 0 {
+		return nil, fmt.Errorf("%w: %d bytes are not contents of version 1 to %d", ErrInvalid, len(body), formatVersion)
 	}
 	term, fields := body[1:][:round.TermBytes], body[1+round.TermBytes:]
 	c := &Checkpoint{Hash: sha256.Sum256(body), Contents: Contents{
@@ -89,15 +97,31 @@ func decodeContents(body []byte) (*Checkpoint, error) {
 		return nil, fmt.Errorf("%w: first round %d, first sealed round %d or round %d is out of range",
 			ErrInvalid, c.FirstRound, c.FirstSealedRound, last)
 	}
+	if body[0] == 1 {
+		return c, c.readGaps(body[prefixBytes:])
+	}
+	input, gaps := cryptobyte.String(body[prefixBytes:]), cryptobyte.String(nil)
+	if !input.ReadUint64(&c.Revision) || !input.ReadUint24LengthPrefixed(&gaps) {
+		return nil, fmt.Errorf("%w: contents of %d bytes end before their last gap", ErrInvalid, len(body))
+	}
+	var err error
+	c.Sections, err = DecodeSections(input)
+	return c, cmp.Or(c.readGaps(gaps), err)
+}
+
+func (c *Contents) readGaps(gaps []byte) error {
+	if len(gaps)%gapBytes != 0 || len(gaps) > MaxGapCount*gapBytes {
+		return fmt.Errorf("%w: %d bytes are not at most %d whole gaps", ErrInvalid, len(gaps), MaxGapCount)
+	}
 	lowest := c.FirstRound - 1
-	for encoded := range slices.Chunk(body[prefixBytes:], gapBytes) {
+	for encoded := range slices.Chunk(gaps, gapBytes) {
 		gap := Gap{Previous: decodeID(encoded), Last: binary.BigEndian.Uint64(encoded[idBytes:])}
 		if gap.Previous.Number < lowest || gap.Last <= gap.Previous.Number || gap.Last >= c.Round.Number {
-			return nil, fmt.Errorf("%w: gap %d is empty, out of order or out of range", ErrInvalid, len(c.Gaps))
+			return fmt.Errorf("%w: gap %d is empty, out of order or out of range", ErrInvalid, len(c.Gaps))
 		}
 		c.Gaps, lowest = append(c.Gaps, gap), gap.Last+1
 	}
-	return c, nil
+	return nil
 }
 
 // Decode parses encoded, which it retains, and does not check the signature.

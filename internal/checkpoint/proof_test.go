@@ -100,6 +100,18 @@ func TestVectors(t *testing.T) {
 	var stored vectors
 	require.NoError(t, json.Unmarshal(must(os.ReadFile(vectorsPath)), &stored))
 	require.Equal(t, stored, generateVectors())
+	checkVectors(t, stored)
+}
+
+func TestVectorsOfFormat1(t *testing.T) {
+	var stored vectors
+	require.NoError(t, json.Unmarshal(must(os.ReadFile("testdata/vectors-format-1.json")), &stored))
+	checkVectors(t, stored)
+}
+
+func checkVectors(t *testing.T, stored vectors) {
+	t.Helper()
+	require.NotEmpty(t, stored.Proofs)
 	for _, vector := range stored.Proofs {
 		proof, err := checkpoint.VerifyProof(file, must(hex.DecodeString(vector.Encoded)))
 		if vector.Error != "" {
@@ -158,7 +170,11 @@ func FuzzDecode(f *testing.F) {
 	f.Add(countRounds(2, 5, 6).Sign(publisherKey, file.NetworkID).Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := checkpoint.Decode(encoded); err == nil {
-			require.Equal(t, encoded[:len(encoded)-ed25519.SignatureSize], decoded.EncodeContents())
+			body := decoded.EncodeContents()
+			require.Equal(t, decoded.Contents, must(checkpoint.Decode(append(body, make([]byte, ed25519.SignatureSize)...))).Contents)
+			if encoded[0] == body[0] {
+				require.Equal(t, encoded[:len(encoded)-ed25519.SignatureSize], body)
+			}
 			require.True(t, decoded.Extends(file.Parameters, decoded.Contents))
 		}
 	})

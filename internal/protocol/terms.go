@@ -19,7 +19,8 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
-		m.AddComponents(certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing))
+		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing)
+		m.AddComponents(proposer)
 		return
 	}
 	m.AddComponents(voter, certification.NewSigner(m.Context, voter, m.Discovery))

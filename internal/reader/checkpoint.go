@@ -218,9 +218,7 @@ func (r *Reader) readProofFrom(source *membership.Record) (round.Term, error) {
 	defer cancel()
 	message, err := r.requestIfCapable(ctx, source, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
 		request := &wire.CheckpointRequest{RequestId: requestID}
-		if known := r.getCheckpoint(); known != nil {
-			request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number
-		}
+		request.KnownPosition = r.getCheckpoint().GetPosition().Encode()
 		return request
 	})
 	reply, _ := message.(*wire.CheckpointReply) // Another type counts as an empty reply.

@@ -35,9 +35,7 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	s.mutex.Unlock()
 	message, err := s.source.RequestOptional(ctx, record, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
 		request := &wire.CheckpointRequest{RequestId: requestID, IncludesSigned: true}
-		if known != nil {
-			request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number
-		}
+		request.KnownPosition = known.GetPosition().Encode()
 		return request
 	})
 	reply, _ := message.(*wire.CheckpointReply)

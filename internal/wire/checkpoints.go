@@ -8,6 +8,9 @@ const CapabilityCheckpoints Capabilities = 8
 // MaxSnapshotBytes bounds a signed PublisherSnapshot. It leaves room in a frame for the rest of a VoterState.
 const MaxSnapshotBytes = 640 << 10
 
+// maxPositionBytes is checkpoint.PositionBytes.
+const maxPositionBytes = round.TermBytes + 16
+
 func init() {
 	register[CheckpointProposal](73)
 	register[CheckpointVote](74)
@@ -44,7 +47,7 @@ func (m *CheckpointStored) Validate() error {
 
 // Validate implements Message.
 func (m *CheckpointRequest) Validate() error {
-	return checkRange("length of known_term", len(m.KnownTerm), 0, round.TermBytes)
+	return checkRange("length of known_position", len(m.KnownPosition), 0, maxPositionBytes)
 }
 
 // Validate implements Message.

@@ -224,9 +224,8 @@ func (x *CheckpointStored) GetCheckpointHash() []byte {
 type CheckpointRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// The term and the round of the newest checkpoint that the sender has, if any.
-	KnownTerm  []byte `protobuf:"bytes,2,opt,name=known_term,json=knownTerm,proto3" json:"known_term,omitempty"`
-	KnownRound uint64 `protobuf:"varint,3,opt,name=known_round,json=knownRound,proto3" json:"known_round,omitempty"`
+	// The position of the newest checkpoint that the sender has, if any.
+	KnownPosition []byte `protobuf:"bytes,2,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
 	// Asks for signed_checkpoint and granted_term too.
 	IncludesSigned bool `protobuf:"varint,4,opt,name=includes_signed,json=includesSigned,proto3" json:"includes_signed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -270,18 +269,11 @@ func (x *CheckpointRequest) GetRequestId() uint64 {
 	return 0
 }
 
-func (x *CheckpointRequest) GetKnownTerm() []byte {
+func (x *CheckpointRequest) GetKnownPosition() []byte {
 	if x != nil {
-		return x.KnownTerm
+		return x.KnownPosition
 	}
 	return nil
-}
-
-func (x *CheckpointRequest) GetKnownRound() uint64 {
-	if x != nil {
-		return x.KnownRound
-	}
-	return 0
 }
 
 func (x *CheckpointRequest) GetIncludesSigned() bool {
@@ -388,14 +380,11 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\x0eCheckpointPush\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\";\n" +
 	"\x10CheckpointStored\x12'\n" +
-	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\"\x9b\x01\n" +
+	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\"\x82\x01\n" +
 	"\x11CheckpointRequest\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1d\n" +
-	"\n" +
-	"known_term\x18\x02 \x01(\fR\tknownTerm\x12\x1f\n" +
-	"\vknown_round\x18\x03 \x01(\x04R\n" +
-	"knownRound\x12'\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
+	"\x0eknown_position\x18\x02 \x01(\fR\rknownPosition\x12'\n" +
 	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xb3\x01\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +

@@ -30,9 +30,8 @@ type KnownState struct {
 	NewestTerm      []byte   `protobuf:"bytes,1,opt,name=newest_term,json=newestTerm,proto3" json:"newest_term,omitempty"`
 	NewestRound     uint64   `protobuf:"varint,2,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
 	CommitteeHashes [][]byte `protobuf:"bytes,3,rep,name=committee_hashes,json=committeeHashes,proto3" json:"committee_hashes,omitempty"`
-	// The term and round of the sender's newest checkpoint.
-	CheckpointTerm  []byte `protobuf:"bytes,4,opt,name=checkpoint_term,json=checkpointTerm,proto3" json:"checkpoint_term,omitempty"`
-	CheckpointRound uint64 `protobuf:"varint,5,opt,name=checkpoint_round,json=checkpointRound,proto3" json:"checkpoint_round,omitempty"`
+	// The position of the sender's newest checkpoint.
+	CheckpointPosition []byte `protobuf:"bytes,4,opt,name=checkpoint_position,json=checkpointPosition,proto3" json:"checkpoint_position,omitempty"`
 	// Asks for VoterState.snapshot.
 	NeedsSnapshot bool `protobuf:"varint,6,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -90,18 +89,11 @@ func (x *KnownState) GetCommitteeHashes() [][]byte {
 	return nil
 }
 
-func (x *KnownState) GetCheckpointTerm() []byte {
+func (x *KnownState) GetCheckpointPosition() []byte {
 	if x != nil {
-		return x.CheckpointTerm
+		return x.CheckpointPosition
 	}
 	return nil
-}
-
-func (x *KnownState) GetCheckpointRound() uint64 {
-	if x != nil {
-		return x.CheckpointRound
-	}
-	return 0
 }
 
 func (x *KnownState) GetNeedsSnapshot() bool {
@@ -820,15 +812,14 @@ var File_terms_proto protoreflect.FileDescriptor
 
 const file_terms_proto_rawDesc = "" +
 	"\n" +
-	"\vterms.proto\x12\fcolonnade.v1\"\xf6\x01\n" +
+	"\vterms.proto\x12\fcolonnade.v1\"\xd3\x01\n" +
 	"\n" +
 	"KnownState\x12\x1f\n" +
 	"\vnewest_term\x18\x01 \x01(\fR\n" +
 	"newestTerm\x12!\n" +
 	"\fnewest_round\x18\x02 \x01(\x04R\vnewestRound\x12)\n" +
-	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\x12'\n" +
-	"\x0fcheckpoint_term\x18\x04 \x01(\fR\x0echeckpointTerm\x12)\n" +
-	"\x10checkpoint_round\x18\x05 \x01(\x04R\x0fcheckpointRound\x12%\n" +
+	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\x12/\n" +
+	"\x13checkpoint_position\x18\x04 \x01(\fR\x12checkpointPosition\x12%\n" +
 	"\x0eneeds_snapshot\x18\x06 \x01(\bR\rneedsSnapshot\"\x8f\x01\n" +
 	"\bTermPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x19\n" +

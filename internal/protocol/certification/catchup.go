@@ -63,9 +63,7 @@ func (c *VoterCatchUp) askSources() {
 		return
 	}
 	c.request = &wire.CheckpointRequest{RequestId: context.AllocateID()}
-	if known != nil {
-		c.request.KnownTerm, c.request.KnownRound = known.Term.Encode(), known.Round.Number
-	}
+	c.request.KnownPosition = known.GetPosition().Encode()
 	sources, _ := certificate.ListSources(context.Directory, newest.Number, context.Random.Shuffle)
 	sources = slices.DeleteFunc(sources, func(source *membership.Record) bool {
 		return source.NodeID == context.Config.NodeID

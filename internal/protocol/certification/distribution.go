@@ -23,10 +23,9 @@ const transferTimeRatio = 2
 // The other holders fetch theirs.
 type distribution struct {
 	context *core.Context
-	// push goes to holders of round number that have the capabilities.
-	push         wire.Control
-	number       round.Number
-	capabilities wire.Capabilities
+	// push goes to holders of round number.
+	push   wire.Control
+	number round.Number
 	// Nodes that were heard since releasedAt are preferred, because others may have died.
 	releasedAt time.Duration
 	// deadline ends the wait for ordinary members.
@@ -123,7 +122,7 @@ func (d *distribution) markStored(id identity.NodeID) {
 // answered gets another, because its write may have failed.
 func (d *distribution) isEligible(record *membership.Record) bool {
 	peer, earlier := d.context.Peers.Get(record.NodeID), d.receivers[record.NodeID]
-	return peer != nil && peer.Capabilities.Has(d.capabilities) &&
+	return peer != nil &&
 		(earlier == nil || !earlier.hasStored &&
 			(earlier.connection != peer || d.context.Now-earlier.pushedAt >= d.context.Config.GetVerdictTimeout()))
 }

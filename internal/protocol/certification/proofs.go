@@ -218,9 +218,7 @@ func (k *ProofKeeper) sendRequest(source *core.Peer) (isSent bool) {
 		return false
 	}
 	request := &wire.CheckpointRequest{RequestId: k.context.AllocateID()}
-	if known := k.context.Proof.GetCheckpoint(); known != nil {
-		request.KnownTerm, request.KnownRound = known.Term.Encode(), known.Round.Number
-	}
+	request.KnownPosition = k.context.Proof.GetCheckpoint().GetPosition().Encode()
 	k.requestID, k.source = request.RequestId, source.ID
 	k.context.Send(source.ID, request)
 	return true

@@ -29,6 +29,14 @@ type SnapshotSource interface {
 	SignSnapshots(proposed checkpoint.Contents) (full, short []byte)
 }
 
+// SectionSource maintains one of checkpoint.Sections on a publisher.
+type SectionSource interface {
+	// AmendProposal updates its section in next, which is committed with any rounds that are ready.
+	// It reports whether the change must be committed even without a new round. If no source says so
+	// and no round is ready, next is discarded. The first checkpoint of a term is never amended.
+	AmendProposal(committed checkpoint.Contents, next *checkpoint.Contents) (isDue bool)
+}
+
 // sentSnapshots describes the snapshots that a voter was sent on its present connection.
 type sentSnapshots struct {
 	// checkpointHash is that of the last proposal with one, and isFull is set if that had the full one.
@@ -89,6 +97,7 @@ type Proposer struct {
 	proofs    *ProofKeeper
 	headers   HeaderSource
 	snapshots SnapshotSource
+	sources   []SectionSource
 	disks     diskComparison
 	// proposerTerm is zero between terms.
 	proposerTerm
@@ -101,6 +110,9 @@ func NewProposer(
 	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers, snapshots: snapshots}
 }
 
+// AddSource lets source amend every later proposal.
+func (p *Proposer) AddSource(source SectionSource) { p.sources = append(p.sources, source) }
+
 // HandleEvent implements core.Component.
 func (p *Proposer) HandleEvent(event core.Event) {
 	switch event := event.(type) {
@@ -112,6 +124,8 @@ func (p *Proposer) HandleEvent(event core.Event) {
 		p.migration.stop()
 		p.disks.endTerm(p.context)
 		p.proposerTerm = proposerTerm{}
+	case core.SectionChanged:
+		p.proposeRounds()
 	case core.RoundReleased:
 		p.addRound(event.Header)
 	case core.RoundCertified:
@@ -204,12 +218,13 @@ func (p *Proposer) updateRound(id round.ID, update func(*undecidedRound)) {
 	}
 }
 
-// proposeRounds proposes the complete rounds up to the first stalled one that cannot be given up yet.
+// proposeRounds proposes the complete rounds up to the first stalled one that cannot be given up yet,
+// and the changes of the sections.
 func (p *Proposer) proposeRounds() {
 	if p.proposal != nil || p.committed == nil {
 		return
 	}
-	contents, next, decidedCount := p.committed.Contents, &proposal{mayCountData: p.lacksMajority}, 0
+	contents, next, decidedCount := p.committed.Contents, &proposal{releasedAt: p.context.Now, mayCountData: p.lacksMajority}, 0
 	overdueIndex := p.findLastOverdueRound()
 	for index, current := range p.undecided {
 		if current.completedAt == 0 || !contents.CanAddRound(p.context.Config.Parameters, current.id.Number) {
@@ -222,7 +237,14 @@ func (p *Proposer) proposeRounds() {
 		next.releasedAt, next.mayCountData = current.releasedAt, next.mayCountData || current.hasRows
 		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
 	}
-	if decidedCount > 0 {
+	isDue := decidedCount > 0
+	if !isDue {
+		contents.Revision++
+	}
+	for _, source := range p.sources {
+		isDue = source.AmendProposal(p.committed.Contents, &contents) || isDue
+	}
+	if isDue {
 		next.fullSnapshot, next.shortSnapshot = p.snapshots.SignSnapshots(contents)
 		p.undecided = slices.Delete(p.undecided, 0, decidedCount)
 		p.proposeContents(contents, next)
@@ -256,7 +278,7 @@ func (p *Proposer) sendProposal() {
 	remainingCount := max(minSnapshotVoterCount, snapshotBudgetBytes/max(1, len(current.fullSnapshot)))
 	current.sentAt = p.context.Now
 	for _, id := range p.Committee.ListVoters(p.context.Directory) {
-		if peer := p.context.Peers.Get(id); peer == nil || !peer.Capabilities.Has(wire.CapabilityCheckpoints) {
+		if p.context.Peers.Get(id) == nil {
 			continue
 		}
 		message, sent := &wire.CheckpointProposal{Checkpoint: encoded}, p.sentSnapshots[id]
@@ -328,8 +350,8 @@ func (p *Proposer) distributeProof(current *proposal) {
 	encoded := proof.Encode()
 	current.distribution = &distribution{
 		context: p.context, push: &wire.CheckpointPush{Proof: encoded}, number: proof.Checkpoint.Round.Number,
-		capabilities: wire.CapabilityCheckpoints, releasedAt: current.releasedAt,
-		deadline: getDistributionDeadline(p.context, current.isDurabilityReduced),
+		releasedAt: current.releasedAt,
+		deadline:   getDistributionDeadline(p.context, current.isDurabilityReduced),
 	}
 	current.distribution.start(current.mayCountData)
 	writeStartedAt := p.context.Now

@@ -3,6 +3,7 @@ package certification
 import (
 	"errors"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
@@ -78,7 +79,7 @@ func (s *Server) answerRequest(peer *core.Peer, request wire.Message) {
 
 func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
 	reply := &wire.CheckpointReply{RequestId: request.RequestId, HeldTerm: s.heldTerm}
-	if s.context.Proof.GetCheckpoint().IsAfter(round.DecodeTerm(request.KnownTerm), request.KnownRound) {
+	if s.context.Proof.GetCheckpoint().GetPosition().IsNewerThan(checkpoint.DecodePosition(request.KnownPosition)) {
 		reply.Proof = s.proofs.encoded
 	}
 	if request.IncludesSigned && s.voter != nil {

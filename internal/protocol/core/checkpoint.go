@@ -6,6 +6,7 @@ import "github.com/cobalt-relay/colonnade/internal/checkpoint"
 // committed, and that its proof is durable on enough members. Each one extends the
 // one before, and the first extends TermStarted.Checkpoint.
 //
+// Its Round is unchanged if it only revises checkpoint.Sections.
 // Every round up to Checkpoint.Round is now decided. One that counts has had its
 // RoundCertified and its seal. Any other is given up, and its data needs a new round.
 type CheckpointCommitted struct {
@@ -17,6 +18,9 @@ type CheckpointCommitted struct {
 	// IsDiskSlow is set if the commit was late, and a standby with a much faster disk should take over.
 	IsDiskSlow bool
 }
+
+// SectionChanged tells the active publisher's proposer to ask its sources for a change now, instead of at its next check.
+type SectionChanged struct{ EventMarker }
 
 // CheckpointLearned reports, on any node, a verified proof that is newer than all
 // that the process had. The node serves it from now on. The stored proof raises it after a start.

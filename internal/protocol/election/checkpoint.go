@@ -11,6 +11,17 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
+// VoteCondition is a rule for votes that depends on this node's state, and so is not part of checkpoint.Contents.Extends.
+type VoteCondition interface {
+	// AllowsVote reports whether this node may vote for proposed now. After a refusal the publisher
+	// repeats the proposal. committed holds the latest decisions that the node knows, or is nil.
+	// The node may have missed any number of commits since.
+	AllowsVote(publisher identity.NodeID, proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) bool
+}
+
+// AddCondition makes every later vote depend on condition.
+func (v *Voter) AddCondition(condition VoteCondition) { v.conditions = append(v.conditions, condition) }
+
 // GetNewestCheckpoint returns the newest checkpoint that this node has signed, is about
 // to sign, or knows to be committed, or nil.
 func (v *Voter) GetNewestCheckpoint() *checkpoint.Checkpoint {
@@ -48,11 +59,16 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 		return
 	}
 	committed := v.getCommittedContents(proposed.Term)
-	if committed == nil {
-		v.signCheckpoint(proposed, nil, message.Snapshot)
+	if committed != nil && !proposed.Extends(v.context.Config.Parameters, *committed) {
 		return
 	}
-	if !proposed.Extends(v.context.Config.Parameters, *committed) {
+	for _, condition := range v.conditions {
+		if !condition.AllowsVote(peer, proposed, committed) {
+			return
+		}
+	}
+	if committed == nil {
+		v.signCheckpoint(proposed, nil, message.Snapshot)
 		return
 	}
 	newest, isValid := v.context.NewestHeader, false
@@ -62,7 +78,7 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	}, func() {
 		v.isChecking = false
 		if isValid {
-			v.signCheckpoint(proposed, &committed.Round, message.Snapshot)
+			v.signCheckpoint(proposed, committed, message.Snapshot)
 		}
 	})
 }
@@ -71,11 +87,11 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 // A publisher makes a proposal only once its last one is committed.
 func (v *Voter) getCommittedContents(term round.Term) *checkpoint.Contents {
 	proven, newest := selectCheckpoint(v.context, nil), v.GetNewestCheckpoint()
-	switch last := v.promised.CommittedRound; {
+	switch {
 	case newest != nil && newest.Term == term:
 		return &newest.Contents
-	case newest.IsNewerThan(proven) && last != nil && (proven == nil || last.Number > proven.Round.Number):
-		return new(newest.Truncate(*last))
+	case newest.IsNewerThan(proven) && v.promised.isLaterThan(proven):
+		return v.promised.restoreContents(newest)
 	case proven != nil:
 		return &proven.Contents
 	default:
@@ -104,9 +120,9 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 	return id == ancestor
 }
 
-func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committedRound *round.ID, snapshot []byte) {
+func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committed *checkpoint.Contents, snapshot []byte) {
 	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
-		v.promised.signed, v.promised.CommittedRound = proposed, committedRound
+		v.promised.signed, v.promised.committedPart = proposed, describeCommitted(committed)
 		if len(snapshot) > 0 {
 			v.promised.Snapshot = snapshot
 			clear(v.snapshotClaims)
@@ -141,7 +157,7 @@ func (v *Voter) adoptCheckpoint(peer identity.NodeID, encoded []byte) bool {
 		return false
 	}
 	if adopted.IsNewerThan(v.promised.signed) {
-		v.promised.signed, v.promised.CommittedRound = adopted, nil
+		v.promised.signed, v.promised.committedPart = adopted, committedPart{}
 	}
 	return true
 }

@@ -248,7 +248,7 @@ func (k *knownState) describe() *wire.KnownState {
 		known.NewestTerm, known.NewestRound = parent.Term.Encode(), parent.Number
 	}
 	if newest := k.getCheckpoint(); newest != nil {
-		known.CheckpointTerm, known.CheckpointRound = newest.Term.Encode(), newest.Round.Number
+		known.CheckpointPosition = newest.GetPosition().Encode()
 	}
 	for _, committee := range k.committees {
 		known.CommitteeHashes = append(known.CommitteeHashes, committee.Hash[:])

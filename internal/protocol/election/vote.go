@@ -1,6 +1,7 @@
 package election
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -19,9 +20,9 @@ type vote struct {
 	// RecoveredHeader is the newest header at the end of the last recovery.
 	RecoveredHeader []byte
 	// Checkpoint is the encoding of signed, the newest checkpoint that the node has
-	// voted for or adopted. signed is known to be committed up to CommittedRound.
-	Checkpoint     []byte    `json:",omitempty"`
-	CommittedRound *round.ID `json:",omitempty"`
+	// voted for or adopted.
+	Checkpoint []byte `json:",omitempty"`
+	committedPart
 	// Snapshot is the last wire.CheckpointProposal.Snapshot that was not empty. It is
 	// stored under snapshotKey, because it could outgrow the vote's reserve on a full disk.
 	Snapshot []byte `json:"-"`
@@ -29,6 +30,35 @@ type vote struct {
 	StateID string `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
+}
+
+// committedPart describes the committed checkpoint that a signed one extends. It is zero if none is known.
+type committedPart struct {
+	CommittedRound    *round.ID `json:",omitempty"`
+	CommittedRevision uint64    `json:",omitempty"`
+	CommittedSections []byte    `json:",omitempty"`
+}
+
+// describeCommitted returns the part for committed, which may be nil.
+func describeCommitted(committed *checkpoint.Contents) committedPart {
+	if committed == nil {
+		return committedPart{}
+	}
+	return committedPart{&committed.Round, committed.Revision, committed.EncodeSections()}
+}
+
+// isLaterThan reports whether the part describes a later decision than proven, which may be nil.
+func (p committedPart) isLaterThan(proven *checkpoint.Checkpoint) bool {
+	return p.CommittedRound != nil && (proven == nil ||
+		cmp.Or(cmp.Compare(p.CommittedRound.Number, proven.Round.Number), cmp.Compare(p.CommittedRevision, proven.Revision)) > 0)
+}
+
+// restoreContents returns the committed contents, of which signed is an extension.
+func (p committedPart) restoreContents(signed *checkpoint.Checkpoint) *checkpoint.Contents {
+	committed := signed.Truncate(*p.CommittedRound)
+	committed.Revision = p.CommittedRevision
+	committed.Sections, _ = checkpoint.DecodeSections(p.CommittedSections) // This node has encoded them.
+	return &committed
 }
 
 type grant struct{ Claim, Committee []byte }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -28,6 +29,7 @@ type Membership interface {
 type Voter struct {
 	context    *core.Context
 	membership Membership
+	conditions []VoteCondition
 	isLoaded   bool
 	// promised is ahead of durable while a write is in progress or has failed.
 	promised, durable vote
@@ -159,9 +161,6 @@ func (v *Voter) handlePoll(peer identity.NodeID, poll *wire.TermPoll, isStoreFai
 	state := v.describeState(poll.Known)
 	state.IsStoreFailing, v.polledAt = isStoreFailing, cmp.Or(v.polledAt, v.context.Now)
 	state.PollId, state.IsLeased = poll.PollId, !isHolder && v.context.Now < v.leaseEndsAt && v.isCurrent(holder.getTerm())
-	// A publisher from before checkpoints must not start a claim, which would end the current term.
-	state.IsLeased = state.IsLeased ||
-		!v.context.Peers.Get(peer).Capabilities.Has(wire.CapabilityCheckpoints) && v.needsSealingTerm()
 	v.context.Send(peer, state)
 }
 
@@ -176,13 +175,6 @@ func (v *Voter) testStore(peer identity.NodeID, poll *wire.TermPoll) {
 			v.handlePoll(peer, poll, err != nil)
 		}
 	})
-}
-
-// needsSealingTerm reports whether the network has a checkpoint. No later one would
-// count the rounds that a publisher from before checkpoints acknowledges.
-func (v *Voter) needsSealingTerm() bool {
-	newest := v.GetNewestCheckpoint()
-	return newest != nil && (newest.Term.IsSealing() || newest.Term.Counter == 0)
 }
 
 func (v *Voter) isCurrent(term round.Term) bool {
@@ -200,8 +192,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 		}
 	}
 	term := claimed.getTerm()
-	if claimed.getNodeID() != peer || !v.isCurrent(term) || v.context.Config.Network.IsSuspended ||
-		!term.IsSealing() && v.needsSealingTerm() ||
+	if claimed.getNodeID() != peer || !v.isCurrent(term) || v.context.Config.Network.IsSuspended || !term.IsSealing() ||
 		term.Compare(v.promised.getClaim().getTerm()) < 0 || v.recoveryNonce != 0 && v.recoveryNonce != message.RecoveryNonce {
 		v.answerClaim(peer, claimed, message.Known)
 		return
@@ -315,7 +306,7 @@ func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
 		state.NewestHeader = v.context.NewestHeader.Encode()
 	}
 	newest := v.GetNewestCheckpoint()
-	if newest.IsAfter(round.DecodeTerm(known.GetCheckpointTerm()), known.GetCheckpointRound()) {
+	if newest.GetPosition().IsNewerThan(checkpoint.DecodePosition(known.GetCheckpointPosition())) {
 		state.NewestCheckpoint = newest.Encode()
 	}
 	for _, granted := range v.durable.Grants {
