@@ -56,9 +56,6 @@ func writeAudit(output io.Writer, result reader.Audit) error {
 	}
 	writeVersions(&text, result.Versions)
 	writeMargins(&text, result.Margins)
-	if result.Upgraded != nil {
-		writeUpgrade(&text, *result.Upgraded)
-	}
 	writeRounds(&text, result)
 	_, err := text.WriteTo(output)
 	return err
@@ -100,9 +97,6 @@ func writeRoster(text *bytes.Buffer, roster []coverage.RosterEntry) {
 		if entry.IsVoter {
 			voter = "yes"
 		}
-		if entry.IsOutdated {
-			version += " (cannot seal)"
-		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", entry.NodeID, entry.State, cmp.Or(entry.Role, "-"), voter, version)
 	}
 	_ = table.Flush() // A bytes.Buffer never fails.
@@ -127,16 +121,6 @@ func writeMargins(text *bytes.Buffer, margins coverage.Margins) {
 	for _, risk := range margins.Risks {
 		fmt.Fprintf(text, "%s%s %s\n", quorumLabels[risk.State], risk.Message, risk.Remedy)
 	}
-}
-
-// writeUpgrade says whether the upgraded members could carry a publisher that seals.
-func writeUpgrade(text *bytes.Buffer, upgraded coverage.Margins) {
-	quorum, advice := upgraded.Quorum, "Upgrade more members before the publishers."
-	if quorum.State == coverage.QuorumSafe && quorum.ElectionState == coverage.QuorumSafe && upgraded.Sealing.State == coverage.QuorumSafe {
-		advice = "The publishers can be upgraded."
-	}
-	fmt.Fprintf(text, "Upgrade: the publishers do not seal yet. Upgraded members hold %d columns (%d needed) and are %d voters (%d needed). %s\n",
-		upgraded.Sealing.ColumnCount, round.DataColumnCount, quorum.LiveCount, quorum.ElectionQuorum, advice)
 }
 
 func writeRounds(text *bytes.Buffer, result reader.Audit) {

@@ -29,15 +29,10 @@ const (
 type Committees struct {
 	// Acting is that of the newest term, or nil if it is unknown. Registered may be nil too.
 	Acting, Registered *membership.Committee
-	// IsSealing is set if the newest term needs seals and checkpoints, which outdated members do not sign.
+	// IsSealing is set if the newest term needs seals and checkpoints.
 	IsSealing bool
 	// IsSuspended is set while an update keeps every term from starting.
 	IsSuspended bool
-}
-
-// CountsAsLive reports whether a member with finding counts toward the Margins.
-func (c Committees) CountsAsLive(finding Finding) bool {
-	return !finding.IsDown() && (!finding.IsOutdated || !c.IsSealing)
 }
 
 // FindCommittees looks for the newest term's committee in registry, proof and previous, an
@@ -107,7 +102,7 @@ type Sealing struct {
 
 // AssessMargins combines the findings on the members of directory.
 func AssessMargins(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) (m Margins) {
-	isLive := func(record *membership.Record) bool { return committees.CountsAsLive(getFinding(record.NodeID)) }
+	isLive := func(record *membership.Record) bool { return !getFinding(record.NodeID).IsDown() }
 	m.Sealing = assessSealing(directory, isLive)
 	if acting := committees.Acting; acting != nil {
 		canVote := func(record *membership.Record) bool {
@@ -128,16 +123,6 @@ func AssessMargins(directory *membership.Directory, committees Committees, getFi
 	}
 	m.Risks = m.listRisks(committees.IsSuspended)
 	return m
-}
-
-// AssessUpgrade returns the margins if the publishers, and no other outdated members, were upgraded now.
-func AssessUpgrade(directory *membership.Directory, committees Committees, getFinding func(identity.NodeID) Finding) Margins {
-	committees.IsSealing = true
-	return AssessMargins(directory, committees, func(id identity.NodeID) Finding {
-		finding := getFinding(id)
-		finding.IsOutdated = finding.IsOutdated && !directory.GetRecord(id).IsPublisher
-		return finding
-	})
 }
 
 func classifyMargin(margin, fullMargin int) QuorumState {

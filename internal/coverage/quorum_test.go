@@ -11,7 +11,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -74,28 +73,6 @@ func TestMarginsAreThoseOfTheActingCommittee(t *testing.T) {
 	}
 	unknown := FindCommittees(&network.File{}, registry, newest, nil, nil)
 	require.Equal(t, QuorumUnknown, AssessMargins(directory, unknown, markDown(nil)).Quorum.State)
-}
-
-func TestOutdatedMembersCountOnlyUntilThePublisherSeals(t *testing.T) {
-	records := newRecords(100)
-	committees := Committees{Acting: signRegistry(t, 1, records).GetCommittee()}
-	getFinding := assignFinding(Finding{IsLive: true, IsOutdated: true}, records[:70])
-	require.Empty(t, AssessMargins(membership.NewDirectory(records), committees, getFinding).Risks)
-	committees.IsSealing = true
-	margins := AssessMargins(membership.NewDirectory(records), committees, getFinding)
-	require.Equal(t, []string{"committing lost", "electing lost", "sealing lost"}, describeRisks(margins))
-}
-
-func TestUpgradeCountsThePublisherAsUpgraded(t *testing.T) {
-	records := newRecords(2)
-	for index := range byte(2) {
-		records = append(records, membership.NewRecord([]byte{0, index}, nil, 0, custody.NewHistory(round.ColumnCount)))
-	}
-	records[3].IsPublisher = true
-	directory, committees := membership.NewDirectory(records), Committees{Acting: signRegistry(t, 1, records).GetCommittee()}
-	outdated := Finding{IsLive: true, IsOutdated: true}
-	require.Empty(t, AssessUpgrade(directory, committees, assignFinding(outdated, records[3:])).Risks)
-	require.Equal(t, QuorumLost, AssessUpgrade(directory, committees, assignFinding(outdated, records[2:])).Sealing.State)
 }
 
 func TestSealingSurvivesItsMarginAndIsAtRiskBeforeItIsLost(t *testing.T) {

@@ -14,8 +14,6 @@ import (
 // Finding is what an auditor knows about one custodian. The zero value is nothing.
 type Finding struct {
 	IsLive bool
-	// IsOutdated is set if the member is known to run a version without seals and checkpoints.
-	IsOutdated bool
 	// IsVoteRecovering is set for a voter with a new or restored disk that no publisher has readmitted.
 	IsVoteRecovering bool
 	Outcome          Outcome

@@ -24,8 +24,7 @@ type RosterEntry struct {
 	Role    string `json:"role"`
 	Version string `json:"version"`
 	// IsVoter refers to the acting committee.
-	IsVoter    bool `json:"is_voter"`
-	IsOutdated bool `json:"is_outdated"`
+	IsVoter bool `json:"is_voter"`
 }
 
 // BuildRoster returns an entry for each member of registry.
@@ -37,7 +36,7 @@ func BuildRoster(
 		entry := RosterEntry{NodeID: member.NodeID, State: StateNeverStarted, IsVoter: acting.HasSeat(member.NodeID)}
 		if record := directory.GetRecord(member.NodeID); record != nil {
 			finding := getFinding(member.NodeID)
-			entry.State, entry.IsOutdated = cmp.Or(string(finding.Outcome), StateLive), finding.IsOutdated
+			entry.State = cmp.Or(string(finding.Outcome), StateLive)
 			if finding.Outcome == OutcomePassed {
 				entry.State = StateAudited
 			}

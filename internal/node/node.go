@@ -33,7 +33,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/transport/gossip"
 	"github.com/cobalt-relay/colonnade/internal/version"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // The subdirectories of a data directory.
@@ -206,7 +205,6 @@ func (n *Node) openTransport() (err error) {
 		AdvertisedAddresses: n.Config.AnnounceAddresses, EnablePortMapping: n.Config.IsPortMappingEnabled,
 		ListBootstrapNodes: func() []network.BootstrapNode { return n.GetNetwork().Bootstrap },
 		IsMember:           n.isMember, EnableDatagrams: transport.IsDatagramPathEnabled(), IsFlushExplicit: true,
-		Capabilities: wire.ProtocolCapabilities,
 	})
 	if err != nil {
 		return err

@@ -16,7 +16,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -67,9 +66,7 @@ type Audit struct {
 	// ConflictingMembers have proven an update that conflicts with the auditor's. Report counts them as live.
 	ConflictingMembers []identity.NodeID `json:"conflicting_members,omitempty"`
 	coverage.Report
-	// Upgraded is nil unless the publishers run a version without seals. It then counts only the upgraded members.
-	Upgraded *coverage.Margins      `json:"upgraded,omitempty"`
-	Roster   []coverage.RosterEntry `json:"roster"`
+	Roster []coverage.RosterEntry `json:"roster"`
 }
 
 // auditRun is the state that the checks of one audit share.
@@ -277,23 +274,19 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	result.UnobtainableRounds = a.listUnobtainableRounds(unrecoverable)
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
-	if a.newestRound > 0 && !committees.IsSealing {
-		result.Upgraded = new(coverage.AssessUpgrade(directory, committees, getFinding))
-	}
 	if r.client != nil && committees.IsSealing && a.hasMissedMembers(ctx, directory, committees, findings) {
 		return Audit{}, errMembersMissed
 	}
-	result.ConflictingMembers, err = a.findConflicts(ctx, findings)
+	result.ConflictingMembers, err = a.findConflicts(ctx)
 	return result, cmp.Or(context.Cause(ctx), err)
 }
 
 // findConflicts returns the live members with conflicting updates. It can adopt updates, so it follows all other checks.
-func (a *auditRun) findConflicts(ctx context.Context, findings map[identity.NodeID]coverage.Finding) ([]identity.NodeID, error) {
+func (a *auditRun) findConflicts(ctx context.Context) ([]identity.NodeID, error) {
 	if a.GetNetwork().GetConfigurationVersion() == 0 {
 		return nil, nil
 	}
-	isOutdated := func(member *membership.Record) bool { return findings[member.NodeID].IsOutdated }
-	return a.ListConflictingMembers(ctx, slices.DeleteFunc(slices.Clone(a.liveMembers), isOutdated))
+	return a.ListConflictingMembers(ctx, slices.Clone(a.liveMembers))
 }
 
 // checkNothingCommitted is for a caller that has found no header. A node that has lost its log still has its checkpoint.
@@ -468,10 +461,6 @@ func (a *auditRun) auditMember(ctx context.Context, member *membership.Record, a
 	}
 	check.isComplete = check.areCellsChecked
 	if check.hasInventory() {
-		check.finding.IsOutdated, _ = inspectEngine(ctx, a.Reader, func(engine *fetch.Engine) bool { // Audit reports the error.
-			peer := engine.GetContext().Peers.Get(member.NodeID)
-			return check.finding.IsOutdated || peer != nil && !peer.Capabilities.Has(wire.CapabilitySeals)
-		})
 		check.inventoryIndex, check.isComplete = a.readInventory(ctx, member, &a.inventory, check.inventoryIndex)
 	}
 	if !check.finding.IsDown() && !check.finding.IsVoteRecovering {

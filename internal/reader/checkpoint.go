@@ -216,10 +216,8 @@ func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membersh
 func (r *Reader) readProofFrom(source *membership.Record) (round.Term, error) {
 	ctx, cancel := r.withTimeoutCause(r.lifetime, certificateTimeout, context.DeadlineExceeded)
 	defer cancel()
-	message, err := r.requestIfCapable(ctx, source, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
-		request := &wire.CheckpointRequest{RequestId: requestID}
-		request.KnownPosition = r.getCheckpoint().GetPosition().Encode()
-		return request
+	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
+		return &wire.CheckpointRequest{RequestId: requestID, KnownPosition: r.getCheckpoint().GetPosition().Encode()}
 	})
 	reply, _ := message.(*wire.CheckpointReply) // Another type counts as an empty reply.
 	heldTerm := round.DecodeTerm(reply.GetHeldTerm())

@@ -113,7 +113,7 @@ func (r *Reader) readInventory(ctx context.Context, member *membership.Record, c
 func (r *Reader) readInventoryPage(ctx context.Context, member *membership.Record, first round.Number, count int) ([]round.ColumnSet, error) {
 	ctx, cancel := r.withTimeout(ctx, r.timeout, "no reply")
 	defer cancel()
-	message, err := r.requestIfCapable(ctx, member, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
+	message, err := r.Request(ctx, member, func(requestID uint64) wire.Control {
 		return &wire.InventoryRequest{RequestId: requestID, FirstRound: first, RoundCount: uint32(count)}
 	})
 	reply, _ := message.(*wire.InventoryReply)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -19,9 +18,8 @@ import (
 const extraBootstrapDials = 7
 
 var (
-	errNoReply     = errors.New("no reply")
-	errUnsupported = errors.New("the node runs an earlier version")
-	errDialFailed  = errors.New("cannot connect")
+	errNoReply    = errors.New("no reply")
+	errDialFailed = errors.New("cannot connect")
 )
 
 // reply is the answer to a query. It has no messages if the query failed.
@@ -99,39 +97,13 @@ func (r *Reader) tryPeers(ctx context.Context, listPeers func() []*membership.Re
 
 // Request sends the message that buildRequest returns to peer, and returns the
 // first message from peer whose GetRequestId is requestID. It does not verify the reply.
-func (r *Reader) Request(ctx context.Context, peer *membership.Record, buildRequest func(requestID uint64) wire.Control) (wire.Message, error) {
-	return r.requestIfCapable(ctx, peer, 0, buildRequest)
-}
-
-// RequestOptional is Request, but returns no message and no error if peer lacks capability.
-func (r *Reader) RequestOptional(
-	ctx context.Context, peer *membership.Record, capability wire.Capabilities, buildRequest func(requestID uint64) wire.Control,
-) (wire.Message, error) {
-	message, err := r.requestIfCapable(ctx, peer, capability, buildRequest)
-	if errors.Is(err, errUnsupported) {
-		err = nil
-	}
-	return message, err
-}
-
-// requestIfCapable is Request, but fails with errUnsupported if peer lacks capability.
-func (r *Reader) requestIfCapable(
-	ctx context.Context, peer *membership.Record, capability wire.Capabilities, buildRequest func(requestID uint64) wire.Control,
+func (r *Reader) Request(
+	ctx context.Context, peer *membership.Record, buildRequest func(requestID uint64) wire.Control,
 ) (message wire.Message, err error) {
-	var isUnsupported atomic.Bool
-	listPeers := func(peers *core.PeerTable) []*membership.Record {
-		if connected := peers.Get(peer.NodeID); connected != nil && !connected.Capabilities.Has(capability) {
-			isUnsupported.Store(true)
-			return nil
-		}
-		return []*membership.Record{peer}
-	}
 	err = r.askPeer(ctx, peer.NodeID, func() error {
-		answer, err := r.runQueryAt(ctx, listPeers, fetch.Query{BuildMessage: buildRequest, WorkTime: r.timeout})
+		answer, err := r.runQuery(ctx, []*membership.Record{peer}, fetch.Query{BuildMessage: buildRequest, WorkTime: r.timeout})
 		if err == nil {
 			message = answer.messages[0]
-		} else if isUnsupported.Load() {
-			return errUnsupported
 		}
 		return err
 	})

@@ -33,10 +33,8 @@ func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Rec
 	s.mutex.Lock()
 	known := s.checkpoints.proof.GetCheckpoint()
 	s.mutex.Unlock()
-	message, err := s.source.RequestOptional(ctx, record, wire.CapabilityCheckpoints, func(requestID uint64) wire.Control {
-		request := &wire.CheckpointRequest{RequestId: requestID, IncludesSigned: true}
-		request.KnownPosition = known.GetPosition().Encode()
-		return request
+	message, err := s.source.Request(ctx, record, func(requestID uint64) wire.Control {
+		return &wire.CheckpointRequest{RequestId: requestID, KnownPosition: known.GetPosition().Encode(), IncludesSigned: true}
 	})
 	reply, _ := message.(*wire.CheckpointReply)
 	var proof *checkpoint.Proof

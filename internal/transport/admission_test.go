@@ -127,7 +127,7 @@ func TestUnregisteredNodesLeaveCapacityForClients(t *testing.T) {
 	})
 	go runEventLoop(node, func(core.Event) {})
 	dialAsNode := func(keyIndex int) *Transport {
-		dialer := openTestTransport(t, keyIndex, Options{Capabilities: wire.ProtocolCapabilities})
+		dialer := openTestTransport(t, keyIndex, Options{})
 		dialer.Perform(newDial(node))
 		waitForEvent(t, dialer)
 		return dialer

@@ -2,9 +2,6 @@ package wire
 
 import "github.com/cobalt-relay/colonnade/internal/round"
 
-// CapabilityCheckpoints is set by a node that answers a CheckpointRequest.
-const CapabilityCheckpoints Capabilities = 8
-
 // MaxSnapshotBytes bounds a signed PublisherSnapshot. It leaves room in a frame for the rest of a VoterState.
 const MaxSnapshotBytes = 640 << 10
 

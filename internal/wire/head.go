@@ -6,9 +6,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// CapabilityChainHead is set by a node that answers ChainHead.
-const CapabilityChainHead Capabilities = 16
-
 func init() { register[ChainHead](13) }
 
 func (*ChainHead) isControl() {}

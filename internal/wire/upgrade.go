@@ -14,12 +14,7 @@ const (
 	CapabilityRelay Capabilities = 1 << iota
 	// CapabilityDatagrams is set by a node that accepts authenticated datagrams.
 	CapabilityDatagrams
-	// CapabilitySeals is set by a node that signs and relays attestations, and serves seals.
-	CapabilitySeals
 )
-
-// ProtocolCapabilities are the capabilities of every node of this version, whatever its transport.
-const ProtocolCapabilities = CapabilitySeals | CapabilityCheckpoints | CapabilityChainHead
 
 // Has reports whether c contains all of other.
 func (c Capabilities) Has(other Capabilities) bool { return c&other == other }

@@ -9,7 +9,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
@@ -74,7 +73,6 @@ func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
 	}
 	peer, known := a.context.Peers.Get(id), a.entries[id]
 	finding := coverage.Finding{IsLive: peer != nil && !peer.IsSuspect || a.isRecentlyHeard(id) && (known == nil || !known.isDown)}
-	finding.IsOutdated = peer != nil && !peer.Capabilities.Has(wire.CapabilitySeals)
 	if known == nil {
 		return finding
 	}

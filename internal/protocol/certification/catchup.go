@@ -62,8 +62,7 @@ func (c *VoterCatchUp) askSources() {
 		c.finishCatchUp()
 		return
 	}
-	c.request = &wire.CheckpointRequest{RequestId: context.AllocateID()}
-	c.request.KnownPosition = known.GetPosition().Encode()
+	c.request = &wire.CheckpointRequest{RequestId: context.AllocateID(), KnownPosition: known.GetPosition().Encode()}
 	sources, _ := certificate.ListSources(context.Directory, newest.Number, context.Random.Shuffle)
 	sources = slices.DeleteFunc(sources, func(source *membership.Record) bool {
 		return source.NodeID == context.Config.NodeID
@@ -83,7 +82,7 @@ func (c *VoterCatchUp) askSources() {
 }
 
 func (c *VoterCatchUp) sendRequest(source identity.NodeID) {
-	if peer := c.context.Peers.Get(source); peer != nil && peer.Capabilities.Has(wire.CapabilityCheckpoints) {
+	if c.context.Peers.Get(source) != nil {
 		c.context.Send(source, c.request)
 	} else {
 		c.removeSource(source)

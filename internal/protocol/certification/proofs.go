@@ -96,10 +96,10 @@ func (k *ProofKeeper) advanceSurvey() {
 		return
 	}
 	current.findNextSource(k.context, func(source *core.Peer) {
-		if source != nil && !k.sendRequest(source) {
-			current.addReply(source.ID)
-			k.advanceSurvey()
-		} else if current.isOpen() {
+		if source != nil {
+			k.sendRequest(source)
+		}
+		if current.isOpen() {
 			k.surveyTimer = k.context.After(requestTimeout, k.advanceSurvey)
 		}
 	})
@@ -212,16 +212,10 @@ func (k *ProofKeeper) requestProof() {
 	}
 }
 
-// sendRequest reports whether source knows checkpoints, and so was asked.
-func (k *ProofKeeper) sendRequest(source *core.Peer) (isSent bool) {
-	if !source.Capabilities.Has(wire.CapabilityCheckpoints) {
-		return false
-	}
-	request := &wire.CheckpointRequest{RequestId: k.context.AllocateID()}
-	request.KnownPosition = k.context.Proof.GetCheckpoint().GetPosition().Encode()
+func (k *ProofKeeper) sendRequest(source *core.Peer) {
+	request := &wire.CheckpointRequest{RequestId: k.context.AllocateID(), KnownPosition: k.context.Proof.GetCheckpoint().GetPosition().Encode()}
 	k.requestID, k.source = request.RequestId, source.ID
 	k.context.Send(source.ID, request)
-	return true
 }
 
 // findHeldRound returns the newest round above that of Context.Proof of which this node is a

@@ -46,8 +46,6 @@ type Peer struct {
 	IsRelayed bool
 	// BusyUntil is set if either end is a bootstrap node with many joiners. Optional requests avoid it.
 	BusyUntil time.Duration
-	// Capabilities is PeerConnected.Capabilities.
-	Capabilities wire.Capabilities
 	// KeptAliveAt is when a component last called KeepAlive.
 	KeptAliveAt time.Duration
 
@@ -266,7 +264,6 @@ func (t *PeerTable) addPeer(event PeerConnected) bool {
 	peer := &Peer{
 		ID: event.Peer, Record: t.context.Directory.GetRecord(event.Peer), IsRelayed: event.IsRelayed,
 		RoundTrip: min(event.RoundTrip, MaxRoundTrip), ConnectedAt: now, HeardAt: now, UsedAt: now, refusalCount: refusalCount,
-		Capabilities: event.Capabilities,
 	}
 	if peer.RoundTrip <= 0 {
 		peer.RoundTrip = defaultRoundTrip

@@ -92,20 +92,13 @@ func TestRecoveringVoterAdoptsTheNewestCheckpoint(t *testing.T) {
 	require.Equal(t, message.NewestCheckpoint, state.NewestCheckpoint)
 }
 
-func TestVoterRefusesAnOlderPublisherAfterItsFirstCheckpoint(t *testing.T) {
+func TestVoterRefusesATermWithoutSeals(t *testing.T) {
 	s := newScript(t)
-	claimUnsealedTerm := func(counter uint64) *wire.VoterState {
-		signed := signClaim(s.getConfig(1), round.Term{
-			Counter: counter, Committee: s.Registry.GetCommittee().Hash, Publisher: round.Hash(s.Nodes[1].NodeID),
-		})
-		return s.sendMessage(1, &wire.TermClaim{Claim: signed[:]})
-	}
-	s.requireGranted(6, claimUnsealedTerm(6))
-	term, _ := s.grantTerm(7)
-	require.True(t, s.proposeRounds(term))
-	s.context.Now += getLeaseDuration(s.context.Config)
-	require.True(t, s.sendMessage(1, &wire.TermPoll{PollId: 1}).IsLeased)
-	s.requireGranted(7, claimUnsealedTerm(8))
+	s.grantTerm(7)
+	signed := signClaim(s.getConfig(1), round.Term{
+		Counter: 8, Committee: s.Registry.GetCommittee().Hash, Publisher: round.Hash(s.Nodes[1].NodeID),
+	})
+	s.requireGranted(7, s.sendMessage(1, &wire.TermClaim{Claim: signed[:]}))
 }
 
 func TestVoterAcceptsABaseBelowItsCommittedRound(t *testing.T) {

@@ -83,9 +83,9 @@ func (s *Syncer) compareHeads() {
 	for _, id := range s.chooseMembers(count, nil) {
 		s.comparedAt = now
 		// Members ignore the head of a node without a record.
-		isSupported := s.context.Peers.Get(id).Capabilities.Has(wire.CapabilityChainHead) && s.context.Directory.GetRecord(s.context.Config.NodeID) != nil
+		hasRecord := s.context.Directory.GetRecord(s.context.Config.NodeID) != nil
 		_, isClockAhead := s.getExpiryTime()
-		if isOverdue && !isSupported || isClockAhead || !s.HasComparedClocks() || now-s.polledAt >= floorPollIntervals*interval {
+		if isOverdue && !hasRecord || isClockAhead || !s.HasComparedClocks() || now-s.polledAt >= floorPollIntervals*interval {
 			s.polledAt = now
 			s.requestNewestHeader(id)
 		} else {

@@ -155,10 +155,9 @@ func (s *Service) handleCommit(batch store.Batch) {
 	}
 }
 
-// isUsable reports whether peer, which may be nil, is a connected member that knows seals.
+// isUsable reports whether peer, which may be nil, is a connected member.
 func (s *Service) isUsable(peer *core.Peer) bool {
-	return peer != nil && peer.Record != nil && peer.Capabilities.Has(wire.CapabilitySeals) &&
-		s.context.Peers.IsOpen(peer)
+	return peer != nil && peer.Record != nil && s.context.Peers.IsOpen(peer)
 }
 
 func (s *Service) isResponsive(peer *core.Peer) bool { return s.isUsable(peer) && !peer.IsSuspect }

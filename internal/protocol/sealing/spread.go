@@ -26,7 +26,7 @@ func (s *Service) sendSeals(peer *core.Peer, encoded []byte) {
 	case len(encoded) == 0:
 	case s.isUsable(peer):
 		s.context.Send(peer.ID, &wire.Seals{Seals: encoded})
-	case peer.Record == nil && peer.Capabilities.Has(wire.CapabilitySeals) && s.context.Peers.IsOpen(peer) && !s.hasUnsentReply[peer.ID]:
+	case peer.Record == nil && s.context.Peers.IsOpen(peer) && !s.hasUnsentReply[peer.ID]:
 		s.hasUnsentReply[peer.ID] = true
 		s.scheduler.Enqueue(&upload.Item{
 			Peer: peer.ID, Class: upload.ClassClient, Message: &wire.Seals{Seals: encoded}, OnSent: func() { delete(s.hasUnsentReply, peer.ID) },

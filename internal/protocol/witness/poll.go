@@ -89,14 +89,8 @@ func newPoll(context *core.Context, id round.ID) *poll {
 	}
 }
 
-// countMissing sets missing for the current directory. A connected member of a release
-// without inventories cannot be asked, so it counts as a witness until it is upgraded.
+// countMissing sets missing for the current directory.
 func (p *poll) countMissing() {
-	for _, peer := range p.context.Peers.List() {
-		if peer.Record != nil && !peer.Capabilities.Has(wire.CapabilityCheckpoints) {
-			p.reported[peer.ID] = peer.Record.GetColumns(p.id.Number)
-		}
-	}
 	majorities := p.countConnectedMajorities()
 	for column := range p.missing {
 		var custodianCount int16

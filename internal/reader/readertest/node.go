@@ -95,7 +95,6 @@ func (n *Node) hasFault(faults ...Fault) bool { return slices.Contains(faults, F
 func (n *Network) startNode(index int, socket net.PacketConn) *Node {
 	endpoint, err := transport.Open(transport.Options{
 		PrivateKey: n.Nodes[index].PrivateKey, NetworkID: n.File.NetworkID, PacketConn: socket,
-		Capabilities: wire.CapabilitySeals | wire.CapabilityCheckpoints,
 	})
 	require.NoError(n.t, err)
 	node := &Node{Record: membership.NewDirectory(n.Records).GetRecord(n.Nodes[index].NodeID), network: n, transport: endpoint}

@@ -118,7 +118,6 @@ func (p *process) getPeerID(peer *netmodel.Host) identity.NodeID {
 func (p *process) HandleConnected(peer *netmodel.Host, roundTrip time.Duration) {
 	p.step(core.PeerConnected{
 		Peer: p.getPeerID(peer), RoundTrip: roundTrip, IsRelayed: p.node.Host.NeedsRelay(peer),
-		Capabilities: wire.ProtocolCapabilities,
 	})
 }
 
