@@ -13,7 +13,8 @@ import (
 
 // Errors about certificates wrap these values.
 var (
-	// ErrNotCertified reports a round for which the network has no certificate.
+	// ErrNotCertified reports a round that no checkpoint counts, and whose certificate every possible holder
+	// denies having. If any of them is silent or still backfills, the error wraps ErrUnavailable instead.
 	ErrNotCertified = certificate.ErrNotCertified
 	// ErrInvalidCertificate reports a document that VerifyCertificates rejects.
 	ErrInvalidCertificate = certificate.ErrInvalid

@@ -74,7 +74,9 @@ func TestAcknowledgedDataOutlivesThePublisherAndTheFullCustodyNode(t *testing.T)
 		var reply json.RawMessage
 		require.NoError(t, member.GetClient().Call(t.Context(), http.MethodGet, fmt.Sprintf("/v1/rounds/%d/certificate", publication.Round), nil, &reply))
 		requireStatus(0, string(reply), "verify", "-")
-		require.ErrorContains(t, member.GetClient().Call(t.Context(), http.MethodGet, "/v1/rounds/9999/certificate", nil, &reply), "not_certified")
+		// A round without a header gets the refusal of the other routes, which says nothing about a certificate.
+		err := member.GetClient().Call(t.Context(), http.MethodGet, "/v1/rounds/9999/certificate", nil, &reply)
+		require.ErrorContains(t, err, "unknown_round")
 	}
 
 	for _, name := range []string{node.StoreDirectoryName, node.PublisherDirectoryName} {
@@ -100,13 +102,13 @@ func TestAvailableRoundWithoutACertificateFailsTheSample(t *testing.T) {
 	})
 	reference := round.Reference{Round: round.ID{Number: sampled.Round, Hash: sampled.HeaderHash}}.String()
 
-	exitStatus, stdout, stderr := runWithInput("", "sample", reference, "--network", network.NetworkFile)
+	exitStatus, stdout, stderr := runWithInput("", "sample", reference, "--network", network.NetworkFile, "--timeout", "5s")
 	require.Equal(t, 1, exitStatus)
 	require.Contains(t, stdout, "No certificate was found", stderr)
 	path := filepath.Join(t.TempDir(), "certificate.json")
-	exitStatus, _, stderr = runWithInput("", "certificate", reference, "--network", network.NetworkFile, "--output", path)
+	exitStatus, _, stderr = runWithInput("", "certificate", reference, "--network", network.NetworkFile, "--output", path, "--timeout", "5s")
 	require.Equal(t, 1, exitStatus)
-	require.Contains(t, stderr, "not certified")
+	require.Contains(t, stderr, "unavailable: no node supplied the certificate", "the stopped member may have one")
 	require.NoFileExists(t, path)
 }
 

@@ -83,7 +83,7 @@ func sampleReference(command *cobra.Command, reader *client.Client, reference cl
 		err = writeRoundVerdicts(command.OutOrStdout(), total.Rounds)
 	}
 	if err == nil && !total.IsAvailable {
-		return fmt.Errorf("the data is %w or not certified", client.ErrUnavailable)
+		return fmt.Errorf("the data or its certificate is %w", client.ErrUnavailable)
 	}
 	return err
 }

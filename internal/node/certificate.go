@@ -2,22 +2,17 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // ReadCertificate returns a round's certificate from the store or from its
-// holders. id is as in ReadHeader. The error wraps ErrExpired or certificate.ErrNotCertified.
+// holders. id is as in ReadHeader. The errors are those of ReadHeader and reader.Reader.ReadCertificate.
 func (n *Node) ReadCertificate(ctx context.Context, id round.ID) (*certificate.Bundle, error) {
 	found, err := n.findCertificate(ctx, id)
-	if errors.Is(err, ErrExpired) || errors.Is(err, certificate.ErrNotCertified) {
-		return nil, err
-	}
 	if err != nil {
-		return nil, fmt.Errorf("%w, as far as this node can tell: %s", certificate.ErrNotCertified, err.Error())
+		return nil, err
 	}
 	bundle := &certificate.Bundle{Updates: n.GetNetwork().EncodeUpdates()}
 	bundle.AddCertificate(found)

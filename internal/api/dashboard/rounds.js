@@ -109,7 +109,7 @@ async function updateTimeline({latest_round: last, oldest_round: oldest}) {
 }
 
 function describeCertificate(certificate) {
-  if (certificate.error === "not_certified") return "This node has none for this round yet.";
+  if (certificate.error === "not_certified") return "This round has none yet.";
   if (certificate.error) return certificate.message;
   const {receipt_count: receiptCount, voter_count: voterCount, column_count: columnCount} = certificate.rounds[0];
   if (!receiptCount) return "This round is from a version that had no certificates.";

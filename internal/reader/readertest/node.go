@@ -67,6 +67,8 @@ type Node struct {
 	ReplyLatency atomic.Int64
 	// Certificates maps a header hash to the encoded certificate that the node has.
 	Certificates sync.Map
+	// IsAwaitingCertificates makes the node reply as one that still backfills those that it lacks.
+	IsAwaitingCertificates atomic.Bool
 	// Proof is the proof that the node has, or nil.
 	Proof atomic.Pointer[checkpoint.Proof]
 	// Seal, if set, is part of every CertificateReply.
@@ -171,6 +173,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		stored, _ := n.Certificates.Load(round.Hash(request.HeaderHash))
 		encoded, _ := stored.([]byte)
 		reply := &wire.CertificateReply{RequestId: request.RequestId, Certificate: encoded}
+		reply.IsAbsent = encoded == nil && !n.IsAwaitingCertificates.Load()
 		if roundSeal := n.Seal.Load(); roundSeal != nil {
 			reply.Seal = roundSeal[:]
 		}
