@@ -1,0 +1,112 @@
+package receipts
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// minRequestPeriod is the least time between a publisher's requests to the voters for one round.
+const minRequestPeriod = time.Second
+
+// collectedReceipts is a publisher's part of an exchange. It is cleared when the set is formed.
+type collectedReceipts struct {
+	// receipts are verified, and columns holds the columns of each.
+	receipts map[identity.NodeID]seal.StorageReceipt
+	columns  map[identity.NodeID]round.ColumnSet
+	// groupCounts holds each voter's highest count in a receipt, which may still be unverified.
+	groupCounts map[identity.NodeID]int
+	// nextRequestAt is the earliest time of the next request to the voters.
+	nextRequestAt time.Duration
+}
+
+// getOwnCommittee returns the committee whose receipts this publisher collects, or nil.
+func (s *Service) getOwnCommittee() *membership.Committee {
+	return cmp.Or(s.termCommittee, s.membership.GetRegistry().GetCommittee())
+}
+
+func (s *Service) handleReceipt(peer *core.Peer, message *wire.StorageReceipt) {
+	e := s.findExchange(getRoundID(message))
+	if e == nil || e.set != nil || !s.context.Config.IsPublisher || !s.getOwnCommittee().HasSeat(peer.ID) {
+		return
+	}
+	c, signed := &e.collected, seal.SignedReceipt{Signer: peer.Record, Receipt: seal.StorageReceipt(message.Receipt)}
+	if c.groupCounts == nil {
+		c.receipts, c.columns = map[identity.NodeID]seal.StorageReceipt{}, map[identity.NodeID]round.ColumnSet{}
+		c.groupCounts = map[identity.NodeID]int{}
+	}
+	if signed.Receipt.GetGroupCount() <= c.groupCounts[peer.ID] {
+		return
+	}
+	c.groupCounts[peer.ID] = signed.Receipt.GetGroupCount()
+	job := &verifyJob{networkID: s.context.Config.NetworkID, id: e.id, receipts: []seal.SignedReceipt{signed}}
+	s.context.StartJob(job, func() {
+		if !job.isValid {
+			s.context.Peers.Ban(peer.ID, "storage receipt is invalid")
+		} else if c.receipts != nil && job.columns.Contains(c.columns[peer.ID]) {
+			c.receipts[peer.ID], c.columns[peer.ID] = signed.Receipt, job.columns
+			s.formSet(e)
+		}
+	})
+}
+
+// formSet spreads the collected receipts if they suffice.
+func (s *Service) formSet(e *exchange) {
+	c, committee, directory := &e.collected, s.getOwnCommittee(), s.context.Directory
+	if committee == nil || len(c.receipts) < membership.GetQuorum(len(committee.ListVoters(directory))) {
+		return
+	}
+	receipts := maps.Clone(c.receipts)
+	var columns round.ColumnSet
+	for id, signed := range c.columns {
+		if record := directory.GetRecord(id); record != nil && record.CanVote() && committee.HasSeat(id) {
+			columns = columns.Union(signed)
+		} else {
+			delete(receipts, id)
+		}
+	}
+	set := seal.NewReceiptSet(committee, receipts)
+	if _, err := set.ListQuorum(committee, directory); err == nil && columns.Len() >= round.DataColumnCount {
+		s.spreadSet(e, wire.NewReceiptSet(e.id, committee.Hash, set))
+	}
+}
+
+// collectIfUncertified starts a publisher's exchange for an old round that requester awaits,
+// unless the round is unknown or has a certificate that members take instead.
+func (s *Service) collectIfUncertified(requester *core.Peer, id round.ID) {
+	var header *round.Header
+	var variant store.Variant
+	s.context.RunFunction(core.QueueRead, func(resources core.Resources) {
+		header, _ = resources.Store.ReadHeader(id) // The requester repeats its request.
+		_, variant, _ = store.FindVariant(resources.Store, id)
+	}, func() {
+		if header != nil && (!variant.IsCertified || !s.isCommitteeOf(header)) && s.context.Peers.IsOpen(requester) {
+			e := s.ensureExchange(id)
+			s.addRequester(e, requester)
+			s.requestReceipts(e)
+		}
+	})
+}
+
+// requestReceipts asks the connected voters that may add a receipt or columns.
+func (s *Service) requestReceipts(e *exchange) {
+	// A change of the directory or the committee may have made the receipts suffice.
+	if s.formSet(e); e.set != nil || s.context.Now < e.collected.nextRequestAt {
+		return
+	}
+	e.collected.nextRequestAt = s.context.Now + max(minRequestPeriod, s.context.SamplingTime/2)
+	request := &wire.StorageReceiptRequest{Round: e.id.Number, HeaderHash: e.id.Hash[:]}
+	for _, id := range s.getOwnCommittee().ListVoters(s.context.Directory) {
+		if peer := s.context.Peers.Get(id); peer != nil && peer.Record != nil && e.collected.groupCounts[id] < peer.Record.Custody.GetCount(e.id.Number) {
+			s.context.Send(id, request)
+		}
+	}
+}

@@ -1,0 +1,76 @@
+package receipts
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// listCommittees returns the committees whose receipts count for any round. A header can name every
+// committee that was ever signed, and one colluding voter can forge the evidence of an early, small one.
+// So a node trusts only the committee of its registry, and the acting one, which may be a predecessor.
+func (s *Service) listCommittees() []*membership.Committee {
+	committees := []*membership.Committee{s.membership.GetRegistry().GetCommittee(), s.getActingCommittee()}
+	return slices.DeleteFunc(committees, func(committee *membership.Committee) bool { return committee == nil })
+}
+
+// getActingCommittee returns the committee that has committed a checkpoint in the newest known term,
+// or nil. Honest voters grant no term to an older committee than the one that they have served.
+func (s *Service) getActingCommittee() *membership.Committee {
+	proof, newest := s.context.Proof, s.context.NewestHeader
+	if proof == nil || newest == nil || proof.Checkpoint.Term.Compare(newest.Term) < 0 {
+		return nil
+	}
+	return proof.Committee
+}
+
+// findCommittee returns the one of listCommittees that has hash, or nil.
+func (s *Service) findCommittee(hash round.Hash) *membership.Committee {
+	for _, committee := range s.listCommittees() {
+		if committee.Hash == hash {
+			return committee
+		}
+	}
+	return nil
+}
+
+// isCommitteeOf reports whether a certificate of header, which is by the committee that its term names, counts.
+func (s *Service) isCommitteeOf(header *round.Header) bool {
+	return s.findCommittee(header.Term.Committee) != nil
+}
+
+// requestCheckpointFor asks for a newer checkpoint if the evidence for header may be by a committee that only that names.
+func (s *Service) requestCheckpointFor(header *round.Header) {
+	newest := s.context.NewestHeader
+	if newest != nil && !newest.Term.IsZero() && s.getActingCommittee() == nil && (!s.isCommitteeOf(header) || !s.isCommitteeOf(newest)) {
+		s.context.Notify(core.CheckpointNeeded{})
+	}
+}
+
+// hasTooFewVoterColumns reports whether this node's own directory shows that no receipts can cover 64 columns.
+// Such a network has no certificates either, and its members rely on the seal.
+func (s *Service) hasTooFewVoterColumns() bool {
+	return slices.ContainsFunc(s.listCommittees(), s.hasTooFewColumns) && !s.membership.IsDirectoryBehind()
+}
+
+// hasTooFewColumns needs the records of a quorum, so a peer that withholds records cannot make a large committee seem small.
+func (s *Service) hasTooFewColumns(committee *membership.Committee) bool {
+	var columns round.ColumnSet
+	voterCount, recordCount := 0, 0
+	for _, id := range committee.Seats {
+		record := s.context.Directory.GetRecord(id)
+		if !record.CanVote() {
+			continue
+		}
+		voterCount++
+		if record != nil {
+			recordCount++
+			if columns = columns.Union(record.Columns); columns.Len() >= round.DataColumnCount {
+				return false
+			}
+		}
+	}
+	return recordCount >= membership.GetQuorum(voterCount)
+}

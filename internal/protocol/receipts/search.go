@@ -1,0 +1,231 @@
+package receipts
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// minTimeout is the timeout of a search's first attempt. It doubles up to a quarter of an interval.
+	minTimeout = 250 * time.Millisecond
+	// maxAttemptCount bounds the attempts in progress, and one peer's unanswered requests for certificates.
+	// A slower link has as many attempts as it carries certificates in minTimeout.
+	maxAttemptCount = 16
+	// typicalCertificateBytes is the size of a certificate with 255 seats.
+	typicalCertificateBytes = 28 << 10
+)
+
+// search is the state of a round whose verdict lacks only the evidence.
+type search struct {
+	header *round.Header
+	// hasCertificate is set once the store or a peer has supplied a valid certificate.
+	// It counts once a checkpoint names its committee.
+	hasCertificate bool
+	attemptCount   int
+	timeout        time.Duration
+	// timer ends the attempt in progress.
+	timer *core.Timer
+}
+
+type certificateRequest struct {
+	peer identity.NodeID
+	id   round.ID
+}
+
+// searchQueue holds the searches, which take turns.
+type searchQueue struct {
+	byRound map[round.ID]*search
+	// due holds the searches whose next attempt waits for activeCount to fall, the next one first.
+	due         []*search
+	activeCount int
+	// requests holds the unanswered requests to connected peers, also those of ended searches.
+	requests      map[uint64]certificateRequest
+	requestCounts map[identity.NodeID]int
+}
+
+func newSearchQueue() searchQueue {
+	return searchQueue{byRound: map[round.ID]*search{}, requests: map[uint64]certificateRequest{}, requestCounts: map[identity.NodeID]int{}}
+}
+
+func (q *searchQueue) removeRequests(peer identity.NodeID) {
+	if q.requestCounts[peer] > 0 {
+		maps.DeleteFunc(q.requests, func(_ uint64, request certificateRequest) bool { return request.peer == peer })
+	}
+	delete(q.requestCounts, peer)
+}
+
+// StartSearch seeks the evidence for header until Verified is raised, or the round is accepted or pruned.
+// isCertified is as for HasEvidence. It does nothing if that search is running.
+func (s *Service) StartSearch(header *round.Header, isCertified bool) {
+	q := &s.searches
+	if q.byRound[header.ID] != nil {
+		return
+	}
+	started := &search{header: header, hasCertificate: isCertified}
+	q.byRound[header.ID] = started
+	s.context.After(0, func() {
+		if header.Number >= s.context.GetChainHeight() {
+			s.startAttempt(started)
+		} else {
+			q.due = append(q.due, started)
+		}
+		s.startDueAttempts()
+	})
+}
+
+func (s *Service) removeSearch(id round.ID) {
+	q := &s.searches
+	if removed := q.byRound[id]; removed != nil && removed.timer.IsPending() {
+		removed.timer.Stop()
+		q.activeCount--
+		s.context.After(0, s.startDueAttempts)
+	}
+	delete(q.byRound, id)
+}
+
+// getTransferTime returns how long a certificate occupies this node's downlink.
+func (s *Service) getTransferTime() time.Duration {
+	return upload.GetTransferTime(typicalCertificateBytes, s.context.Link.GetDownlink())
+}
+
+func (s *Service) startDueAttempts() {
+	q, limit := &s.searches, min(maxAttemptCount, 1+int(minTimeout/max(1, s.getTransferTime())))
+	for len(q.due) > 0 && q.activeCount < limit {
+		next := q.due[0]
+		q.due = q.due[1:]
+		s.startAttempt(next)
+	}
+}
+
+func (s *Service) startAttempt(current *search) {
+	context, q, header := s.context, &s.searches, current.header
+	if q.byRound[header.ID] != current {
+		return
+	}
+	if s.HasEvidence(header, current.hasCertificate) {
+		s.markVerified(header.ID)
+		return
+	}
+	s.requestCheckpointFor(header)
+	s.askSource(current)
+	current.attemptCount++
+	current.timeout = max(minTimeout, min(2*current.timeout, context.Config.Interval/4))
+	q.activeCount++
+	current.timer = context.After(current.timeout+s.getTransferTime()+context.Peers.GetQueueingDelay()+context.GetRequestDelay(), func() {
+		q.activeCount--
+		q.due = append(q.due, current)
+		s.startDueAttempts()
+	})
+}
+
+// askSource asks one peer for the set and the certificate. The first attempt for a round whose
+// set was requested with its header sends nothing, because that set is probably on its way.
+func (s *Service) askSource(current *search) {
+	id := current.header.ID
+	e := s.ensureExchange(id)
+	if current.attemptCount == 0 && len(e.headerSenders) > 0 && len(e.isAsked)+len(e.unverified) > 0 {
+		return
+	}
+	source := s.chooseSource(id.Number, current.attemptCount)
+	if source == nil {
+		return
+	}
+	s.requestSet(e, source, true)
+	if q := &s.searches; !current.hasCertificate && !current.header.Term.IsZero() && q.requestCounts[source.ID] < maxAttemptCount {
+		requestID := s.context.AllocateID()
+		q.requests[requestID] = certificateRequest{peer: source.ID, id: id}
+		q.requestCounts[source.ID]++
+		s.context.Send(source.ID, &wire.CertificateRequest{RequestId: requestID, Round: id.Number, HeaderHash: id.Hash[:]})
+	}
+}
+
+// chooseSource returns in turn a full-custody node, one of a growing set of the certificate's holders, and
+// the publisher. If none of that kind is connected, it dials one, and returns a peer of the next kind or nil.
+func (s *Service) chooseSource(number round.Number, attemptCount int) *core.Peer {
+	directory, peers := s.context.Directory, s.context.Peers
+	kinds := [][]*membership.Record{
+		directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/6), nil), nil,
+	}
+	if publisher := s.context.GetPublisher(); publisher != nil {
+		kinds[2] = []*membership.Record{publisher}
+	}
+	for offset := range kinds {
+		records := kinds[(attemptCount+offset)%len(kinds)]
+		if len(records) == 0 {
+			continue
+		}
+		start := s.context.Random.IntN(len(records))
+		for _, record := range slices.Concat(records[start:], records[:start]) {
+			if peer := peers.Get(record.NodeID); peer != nil && !peer.IsSuspect && (record.IsPublisher || s.searches.requestCounts[peer.ID] < maxAttemptCount) {
+				return peer
+			}
+		}
+		if offset == 0 && attemptCount > 0 && records[start].NodeID != s.context.Config.NodeID && peers.HasDialCapacity() {
+			peers.Connect(records[start])
+		}
+	}
+	return nil
+}
+
+// observeCertificate lets a certificate that this node stores as a holder end a search.
+func (s *Service) observeCertificate(batch store.Batch) {
+	if len(batch.Certificate) > 0 {
+		s.addCertificate(batch.Header.ID)
+	}
+}
+
+func (s *Service) addCertificate(id round.ID) {
+	if current := s.searches.byRound[id]; current != nil {
+		if current.hasCertificate = true; s.isCommitteeOf(current.header) {
+			s.markVerified(id)
+		}
+	}
+}
+
+func (s *Service) handleCertificate(peer *core.Peer, reply *wire.CertificateReply) {
+	q := &s.searches
+	request, isRequested := q.requests[reply.RequestId]
+	if !isRequested || request.peer != peer.ID {
+		return
+	}
+	delete(q.requests, reply.RequestId)
+	q.requestCounts[peer.ID]--
+	if current := q.byRound[request.id]; current == nil || current.hasCertificate || len(reply.Certificate) == 0 {
+		return
+	}
+	job := &certificateJob{config: s.context.Config, encoded: reply.Certificate}
+	s.context.StartJob(job, func() {
+		if job.err != nil {
+			s.context.RejectInput(peer.ID, job.err)
+		} else {
+			s.addCertificate(job.verified.Header.ID)
+		}
+	})
+}
+
+// certificateJob verifies a certificate.
+type certificateJob struct {
+	config   *core.Config
+	encoded  []byte
+	verified *certificate.Certificate
+	err      error
+}
+
+func (*certificateJob) GetQueue() core.Queue { return core.QueueRead }
+
+// CountSignatures implements core.SignatureJob. It is an upper bound.
+func (j *certificateJob) CountSignatures() int { return len(j.encoded) / certificate.ReceiptBytes }
+
+func (j *certificateJob) Run(core.Resources) {
+	j.verified, j.err = certificate.Verify(j.config.Network, j.encoded)
+}

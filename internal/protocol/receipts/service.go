@@ -1,0 +1,233 @@
+// Package receipts gives a member evidence, other than the publisher's word, that a round is stored:
+// receipts from a quorum of voters that cover 64 columns. A verdict needs that beside the seal.
+//
+// For a new round:
+//
+//  1. Each node asks the first two peers that sent it the header for the round's receipt set. The
+//     first senders form a tree whose root is the publisher, and the second ones a further path.
+//  2. Each voter sends a storage receipt to the publisher once its custody is durable.
+//  3. The publisher forms the set, and each node verifies it before it answers those requests.
+//
+// That does not wait for the seal. Sets stay in memory only. A node that still lacks the evidence when
+// its verdict needs nothing else searches for it: the round's certificate is a stored form of it, and
+// for a round without one, a publisher asks the present voters again.
+//
+// The publisher does not choose the committee: see committees.go.
+package receipts
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// The newest recentRoundCount rounds get receipts without a request.
+	recentRoundCount = 8
+	// maxExchangeCount has room for those and for the rounds that are searched at one time.
+	maxExchangeCount = recentRoundCount + 4*maxAttemptCount
+	// pathCount is the number of peers that a node asks for the set of a new round.
+	pathCount = 2
+)
+
+// Membership is what the package needs of the discovery component.
+type Membership interface {
+	GetRegistry() *membership.Registry
+	IsDirectoryBehind() bool
+}
+
+// Verified is a notice that Service.HasEvidence has become true for Round.
+type Verified struct {
+	core.EventMarker
+	Round round.ID
+}
+
+// Service is the receipts component.
+type Service struct {
+	// HasGrantedSeat, if not nil, reports whether this node is a voter of the last term that it granted.
+	HasGrantedSeat func() bool
+
+	context    *core.Context
+	scheduler  *upload.Scheduler
+	membership Membership
+	// exchanges is ordered by last use.
+	exchanges []*exchange
+	// isVerified holds the rounds whose evidence was verified, until they are accepted or pruned.
+	isVerified map[round.ID]bool
+	searches   searchQueue
+	// termCommittee is that of this publisher's running term, or nil.
+	termCommittee *membership.Committee
+	// signingCount counts the running jobs for requested storage receipts.
+	signingCount int
+}
+
+// exchange is what a node knows about the receipt set of a recent, searched or requested round.
+type exchange struct {
+	id round.ID
+	// header is nil unless the round is recent.
+	header *round.Header
+	// set is nil until the node has verified or formed it.
+	set *wire.ReceiptSet
+	// headerSenders have been asked for the set because they pushed the header.
+	headerSenders []identity.NodeID
+	// isAsked holds the peers whose set is expected. Any other is ignored, which bounds the signature checks.
+	isAsked map[identity.NodeID]bool
+	// unverified holds the received sets. The first is being verified.
+	unverified []receivedSet
+	// requesters get the set once it is known.
+	requesters []*core.Peer
+	// replies holds the last reply to each requester, which is nil until the set is known.
+	replies map[identity.NodeID]*reply
+	// hasSigned is set once this voter has sent its receipt unasked.
+	hasSigned bool
+	collected collectedReceipts
+}
+
+// NewService returns the component.
+func NewService(context *core.Context, scheduler *upload.Scheduler, membership Membership) *Service {
+	return &Service{
+		context: context, scheduler: scheduler, membership: membership,
+		isVerified: map[round.ID]bool{}, searches: newSearchQueue(),
+	}
+}
+
+// HasEvidence reports whether the verdict of header needs no further receipts. isCertified is set if
+// the store has its certificate. The evidence is against the holders of the publisher key, so those need none.
+func (s *Service) HasEvidence(header *round.Header, isCertified bool) bool {
+	return header.RowCount() == 0 || s.context.Config.IsPublisher || s.isVerified[header.ID] ||
+		isCertified && s.isCommitteeOf(header) || s.hasTooFewVoterColumns()
+}
+
+// RemoveRoundsBelow forgets the rounds with a lower number than floor.
+func (s *Service) RemoveRoundsBelow(floor round.Number) {
+	maps.DeleteFunc(s.isVerified, func(id round.ID, _ bool) bool { return id.Number < floor })
+	for id := range s.searches.byRound {
+		if id.Number < floor {
+			s.removeSearch(id)
+		}
+	}
+}
+
+// HandleEvent implements core.Component.
+func (s *Service) HandleEvent(event core.Event) {
+	switch event := event.(type) {
+	case core.MessageReceived:
+		s.handleMessage(event)
+	case core.PeerDisconnected:
+		s.searches.removeRequests(event.Peer)
+	case core.HeaderVerified:
+		s.observeHeader(event.Header)
+	case core.RoundReleased:
+		s.observeHeader(event.Header)
+	case core.BatchCommitted:
+		s.offerReceipt(event.Batch)
+		s.observeCertificate(event.Batch)
+	case core.RoundAccepted:
+		delete(s.isVerified, event.Header.ID)
+		s.removeSearch(event.Header.ID)
+	case core.TermStarted:
+		s.termCommittee = event.Committee
+	case core.TermEnded:
+		s.termCommittee = nil
+	}
+}
+
+func (s *Service) handleMessage(event core.MessageReceived) {
+	switch event.Message.(type) {
+	case *wire.HeaderPush, *wire.StorageReceipt, *wire.StorageReceiptRequest, *wire.ReceiptSetRequest, *wire.ReceiptSet, *wire.CertificateReply:
+	default:
+		return
+	}
+	peer := s.context.Peers.Get(event.Peer)
+	if peer.Record == nil {
+		return
+	}
+	switch message := event.Message.(type) {
+	case *wire.HeaderPush:
+		// HeaderVerified, which starts the exchange, is delivered before this timer.
+		s.context.After(0, func() { s.addHeaderSender(peer, message.Header) })
+	case *wire.StorageReceipt:
+		s.handleReceipt(peer, message)
+	case *wire.StorageReceiptRequest:
+		s.handleReceiptRequest(peer, getRoundID(message))
+	case *wire.ReceiptSetRequest:
+		s.handleSetRequest(peer, message)
+	case *wire.ReceiptSet:
+		s.handleSet(peer, message)
+	case *wire.CertificateReply:
+		s.handleCertificate(peer, message)
+	}
+}
+
+// getRoundID returns the round of a valid message.
+func getRoundID(message interface {
+	GetRound() uint64
+	GetHeaderHash() []byte
+},
+) round.ID {
+	return round.ID{Number: message.GetRound(), Hash: round.Hash(message.GetHeaderHash())}
+}
+
+func (s *Service) isRecent(number round.Number) bool {
+	return number+recentRoundCount > s.context.GetChainHeight()
+}
+
+func (s *Service) observeHeader(header *round.Header) {
+	if header.RowCount() > 0 && s.isRecent(header.Number) {
+		s.ensureExchange(header.ID).header = header
+		s.requestCheckpointFor(header)
+	}
+}
+
+func (s *Service) addHeaderSender(peer *core.Peer, encoded []byte) {
+	for _, e := range slices.Backward(s.exchanges) {
+		if e.header == nil || !bytes.Equal(e.header.Encode(), encoded) {
+			continue
+		}
+		isOwn := identity.NodeID(e.header.Term.Publisher) == s.context.Config.NodeID
+		if e.set == nil && !isOwn && len(e.headerSenders) < pathCount && !slices.Contains(e.headerSenders, peer.ID) && s.context.Peers.IsOpen(peer) {
+			e.headerSenders = append(e.headerSenders, peer.ID)
+			s.requestSet(e, peer, false)
+		}
+		return
+	}
+}
+
+// findExchange returns the exchange of a round, or nil.
+func (s *Service) findExchange(id round.ID) *exchange {
+	for _, e := range slices.Backward(s.exchanges) {
+		if e.id == id {
+			return e
+		}
+	}
+	return nil
+}
+
+// ensureExchange returns the exchange of a round, and makes it the last to be evicted.
+func (s *Service) ensureExchange(id round.ID) *exchange {
+	e := s.findExchange(id)
+	if e == nil {
+		e = &exchange{id: id, isAsked: map[identity.NodeID]bool{}, replies: map[identity.NodeID]*reply{}}
+	}
+	s.exchanges = slices.DeleteFunc(s.exchanges, func(other *exchange) bool { return other == e })
+	if len(s.exchanges) >= maxExchangeCount {
+		index := max(0, slices.IndexFunc(s.exchanges, func(other *exchange) bool { return !s.isRecent(other.id.Number) }))
+		s.exchanges = slices.Delete(s.exchanges, index, index+1)
+	}
+	s.exchanges = append(s.exchanges, e)
+	return e
+}
+
+// markVerified ends the wait for the evidence of round id.
+func (s *Service) markVerified(id round.ID) {
+	s.isVerified[id] = true
+	s.removeSearch(id)
+	s.context.Notify(Verified{Round: id})
+}

@@ -1,0 +1,167 @@
+package receipts
+
+import (
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxJobSignatures keeps a job near 1 ms, so that all cores share a set.
+const maxJobSignatures = 16
+
+type receivedSet struct {
+	*wire.ReceiptSet
+	sender identity.NodeID
+}
+
+// reply is a set that was queued for a requester.
+type reply struct {
+	peer   *core.Peer
+	isSent bool
+}
+
+// verifyJob checks receipts of one round.
+type verifyJob struct {
+	networkID round.Hash
+	id        round.ID
+	receipts  []seal.SignedReceipt
+	// isValid is set if all receipts are, and columns is then their union.
+	isValid bool
+	columns round.ColumnSet
+}
+
+func (*verifyJob) GetQueue() core.Queue { return core.QueueVerify }
+
+// CountSignatures implements core.SignatureJob.
+func (j *verifyJob) CountSignatures() int { return len(j.receipts) }
+
+func (j *verifyJob) Run(core.Resources) {
+	for index := range j.receipts {
+		columns, isValid := j.receipts[index].Verify(j.networkID, j.id)
+		if !isValid {
+			return
+		}
+		j.columns = j.columns.Union(columns)
+	}
+	j.isValid = true
+}
+
+func (s *Service) requestSet(e *exchange, peer *core.Peer, isOverdue bool) {
+	e.isAsked[peer.ID] = true
+	s.context.Send(peer.ID, &wire.ReceiptSetRequest{Round: e.id.Number, HeaderHash: e.id.Hash[:], IsOverdue: isOverdue})
+}
+
+func (s *Service) handleSet(peer *core.Peer, message *wire.ReceiptSet) {
+	e := s.findExchange(getRoundID(message))
+	if e == nil || e.set != nil || !e.isAsked[peer.ID] {
+		return
+	}
+	delete(e.isAsked, peer.ID)
+	if e.unverified = append(e.unverified, receivedSet{message, peer.ID}); len(e.unverified) == 1 {
+		s.verifyNextSet(e)
+	}
+}
+
+// listQuorum returns the receipts of set, or nil unless they are from a quorum of a trusted committee.
+// The sender may know other records or another committee, so nil proves nothing against it.
+func (s *Service) listQuorum(set *wire.ReceiptSet) []seal.SignedReceipt {
+	committee := s.findCommittee(round.Hash(set.CommitteeHash))
+	if committee == nil {
+		return nil
+	}
+	receipts, _ := set.ToSet().ListQuorum(committee, s.context.Directory)
+	return receipts
+}
+
+// verifyNextSet verifies the received sets in turn, until one is valid.
+func (s *Service) verifyNextSet(e *exchange) {
+	for ; len(e.unverified) > 0; e.unverified = e.unverified[1:] {
+		if receipts := s.listQuorum(e.unverified[0].ReceiptSet); receipts != nil {
+			s.verifySet(e, e.unverified[0], receipts)
+			return
+		}
+	}
+}
+
+func (s *Service) verifySet(e *exchange, received receivedSet, receipts []seal.SignedReceipt) {
+	var columns round.ColumnSet
+	runningCount, isValid := 0, true
+	for part := range slices.Chunk(receipts, maxJobSignatures) {
+		job := &verifyJob{networkID: s.context.Config.NetworkID, id: e.id, receipts: part}
+		runningCount++
+		s.context.StartJob(job, func() {
+			columns, isValid = columns.Union(job.columns), isValid && job.isValid
+			switch runningCount--; {
+			case runningCount > 0 || len(e.unverified) == 0 || e.unverified[0] != received:
+			case isValid && columns.Len() >= round.DataColumnCount:
+				s.spreadSet(e, received.ReceiptSet)
+			default:
+				s.context.Peers.Ban(received.sender, "receipt set has an invalid receipt or under 64 columns")
+				e.unverified = e.unverified[1:]
+				s.verifyNextSet(e)
+			}
+		})
+	}
+}
+
+// spreadSet ends an exchange with a valid set.
+func (s *Service) spreadSet(e *exchange, set *wire.ReceiptSet) {
+	requesters := e.requesters
+	e.set, e.unverified, e.requesters, e.collected = set, nil, nil, collectedReceipts{}
+	// Hubs come first, because each has hundreds of requesters of its own.
+	for _, isFullCustody := range []bool{true, false} {
+		for _, peer := range requesters {
+			if peer.Record != nil && peer.Record.IsFullCustody() == isFullCustody {
+				s.sendSet(e, peer)
+			}
+		}
+	}
+	s.markVerified(e.id)
+}
+
+func (s *Service) handleSetRequest(peer *core.Peer, request *wire.ReceiptSetRequest) {
+	id, mayCollect := getRoundID(request), request.IsOverdue && s.context.Config.IsPublisher
+	e := s.findExchange(id)
+	// A signer's removal, or a new committee, makes members refuse a set.
+	if e != nil && e.set != nil && request.IsOverdue && s.listQuorum(e.set) == nil {
+		e.set = nil
+	}
+	switch {
+	case e != nil:
+		if s.addRequester(e, peer); mayCollect {
+			s.requestReceipts(e)
+		}
+	case mayCollect:
+		s.collectIfUncertified(peer, id)
+	}
+}
+
+// addRequester sends the set of e to peer: now, or when it is known.
+func (s *Service) addRequester(e *exchange, peer *core.Peer) {
+	if e.set != nil {
+		s.sendSet(e, peer)
+	} else if index := slices.IndexFunc(e.requesters, func(other *core.Peer) bool { return other.ID == peer.ID }); index >= 0 {
+		e.requesters[index] = peer
+	} else {
+		e.requesters = append(e.requesters, peer)
+	}
+}
+
+// sendSet queues at most one reply for a connection. Only the first for a peer precedes the chunks of a new round.
+func (s *Service) sendSet(e *exchange, peer *core.Peer) {
+	earlier, class := e.replies[peer.ID], upload.ClassRelay
+	if !s.context.Peers.IsOpen(peer) || earlier != nil && earlier.peer == peer && !earlier.isSent {
+		return
+	}
+	if earlier != nil || !s.isRecent(e.id.Number) {
+		class = upload.ClassBulk
+	}
+	queued := &reply{peer: peer}
+	e.replies[peer.ID] = queued
+	s.scheduler.Enqueue(&upload.Item{Peer: peer.ID, Class: class, Message: e.set, OnSent: func() { queued.isSent = true }})
+}
