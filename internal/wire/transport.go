@@ -26,7 +26,7 @@ func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {
 	switch message := message.(type) {
 	case *HeaderPush, *HeaderQuery, *ChainHead, *Subscribe, *SubscribeReply, *ChunkControl, *Ping, *Pong, *ProbeRequest, *ProbeReport, *Receipt:
 		return datagram.LaneControl, true
-	case *Attestations, *AttestationRequest, *Seals, *SealRequest:
+	case *Attestations, *AttestationRequest, *Seals, *SealRequest, *StorageReceipt, *StorageReceiptRequest, *ReceiptSetRequest, *ReceiptSet:
 		return datagram.LaneControl, true
 	case *Probe:
 		return datagram.LaneBulk, true

@@ -26,6 +26,8 @@ type ProofKeeper struct {
 	// requestID and source belong to the last request, until it is answered.
 	requestID uint64
 	source    identity.NodeID
+	// requestedAt is when that request was sent.
+	requestedAt time.Duration
 	// attemptCount counts the requests since Context.Proof changed.
 	attemptCount int
 	// survey is the last search for the proof that a backfill needs, or nil.
@@ -47,6 +49,8 @@ func (k *ProofKeeper) HandleEvent(event core.Event) {
 		if proof := k.context.Proof; proof != nil && proof.Checkpoint.IsReplaced(event.Config.Network) {
 			k.context.Proof, k.encoded = nil, nil
 		}
+	case core.ProofNeeded:
+		k.requestNeededProof(event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointPush:
@@ -212,9 +216,23 @@ func (k *ProofKeeper) requestProof() {
 	}
 }
 
+func (k *ProofKeeper) requestNeededProof(preferred identity.NodeID) {
+	if k.source != (identity.NodeID{}) && k.context.Now-k.requestedAt < retryPeriod {
+		return
+	}
+	source := k.context.Peers.Get(preferred)
+	if source == nil {
+		source = chooseSource(k.context, k.context.GetChainHeight(), k.attemptCount%maxAttemptCount)
+		k.attemptCount++
+	}
+	if source != nil {
+		k.sendRequest(source)
+	}
+}
+
 func (k *ProofKeeper) sendRequest(source *core.Peer) {
 	request := &wire.CheckpointRequest{RequestId: k.context.AllocateID(), KnownPosition: k.context.Proof.GetCheckpoint().GetPosition().Encode()}
-	k.requestID, k.source = request.RequestId, source.ID
+	k.requestID, k.source, k.requestedAt = request.RequestId, source.ID, k.context.Now
 	k.context.Send(source.ID, request)
 }
 

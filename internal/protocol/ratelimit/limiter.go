@@ -89,7 +89,7 @@ func getCost(message wire.Message) int {
 			return packetCost
 		}
 		return 0
-	case *wire.Ping, *wire.ProbeRequest, *wire.HeaderQuery, *wire.AttestationRequest, *wire.SealRequest:
+	case *wire.Ping, *wire.ProbeRequest, *wire.HeaderQuery, *wire.AttestationRequest, *wire.SealRequest, *wire.ReceiptSetRequest:
 		return packetCost
 	case *wire.ChunkControl:
 		// A reply repeats these entries, at about 2 bytes each.

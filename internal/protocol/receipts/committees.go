@@ -45,7 +45,7 @@ func (s *Service) isCommitteeOf(header *round.Header) bool {
 func (s *Service) requestCheckpointFor(header *round.Header) {
 	newest := s.context.NewestHeader
 	if newest != nil && !newest.Term.IsZero() && s.getActingCommittee() == nil && (!s.isCommitteeOf(header) || !s.isCommitteeOf(newest)) {
-		s.context.Notify(core.CheckpointNeeded{})
+		s.context.Notify(core.ProofNeeded{})
 	}
 }
 

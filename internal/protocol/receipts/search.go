@@ -77,7 +77,7 @@ func (s *Service) StartSearch(header *round.Header, isCertified bool) {
 		if header.Number >= s.context.GetChainHeight() {
 			s.startAttempt(started)
 		} else {
-			q.due = append(q.due, started)
+			q.due = slices.Insert(q.due, 0, started)
 		}
 		s.startDueAttempts()
 	})

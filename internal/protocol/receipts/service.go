@@ -227,6 +227,9 @@ func (s *Service) ensureExchange(id round.ID) *exchange {
 
 // markVerified ends the wait for the evidence of round id.
 func (s *Service) markVerified(id round.ID) {
+	if s.context.Config.IsPublisher {
+		return
+	}
 	s.isVerified[id] = true
 	s.removeSearch(id)
 	s.context.Notify(Verified{Round: id})
