@@ -27,7 +27,7 @@ func CheckStateKey(key string) error {
 }
 
 // CheckBatches returns an error unless every batch has a header and only whole
-// columns of that header.
+// columns of that header, all within the limits up to which a record can be read back.
 func CheckBatches(batches []Batch) error {
 	for index, batch := range batches {
 		if batch.Header == nil {
@@ -39,9 +39,16 @@ func CheckBatches(batches []Batch) error {
 		if size, limit := max(len(batch.Certificate), len(batch.Seal)), maxItemBytes-crc32.Size; size > limit {
 			return fmt.Errorf("batches[%d]: seal or certificate has %d bytes, expected at most %d", index, size, limit)
 		}
+		if size, limit := len(batch.Header.Encode()), maxItemBytes-crc32.Size; size > limit {
+			return fmt.Errorf("batches[%d]: header has %d bytes, expected at most %d", index, size, limit)
+		}
 		for _, chunks := range batch.Columns {
 			if err := commitment.CheckColumn(batch.Header, chunks); err != nil {
 				return fmt.Errorf("batches[%d]: %w", index, err)
+			}
+			if chunk := chunks[0].Chunk(); len(chunk.Data)/chunk.Rows.Count > round.CellBytes+maxProofBytes {
+				return fmt.Errorf("batches[%d]: a proof of column %d has %d bytes, expected at most %d",
+					index, chunk.Column, len(chunk.Data)/chunk.Rows.Count-round.CellBytes, maxProofBytes)
 			}
 		}
 	}
