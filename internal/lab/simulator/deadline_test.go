@@ -56,7 +56,8 @@ func TestRestartsOnSlowUplinksWithoutHubsMissNoDeadline(t *testing.T) {
 
 func TestPartitionOfARestartedPublisherDuringAReleaseMissesNoDeadline(t *testing.T) {
 	t.Parallel()
-	runSeedsWithDelays(t, "P53", 961261)
+	longtest.SkipUnlessEnabled(t)
+	runWithDelays(t, resolvePlan(t, AddCustomer(961261, GenerateScenarioWithLinks(961261))), HostLayout{})(t)
 }
 
 func TestPartitionDuringARebuildWithoutHubsMissesNoDeadline(t *testing.T) {

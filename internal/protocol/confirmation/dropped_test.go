@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -70,7 +69,7 @@ func TestChunksDroppedBeforeTheHeaderAreSentAgain(t *testing.T) {
 }
 
 // Nobody gets the header before the publisher has sent its chunks to the full-custody node and stopped.
-func TestChunksDroppedBeforeTheHeaderNeedNoLivePublisherWithPull(t *testing.T) {
+func TestChunksThatOvertakeTheHeaderNeedNoLivePublisher(t *testing.T) {
 	isRebuilt := func(areChunksDelayed bool) bool {
 		network := protocoltest.NewNetwork(t, 0, 1, func(options *engine.Options) { options.Design = core.DesignPull })
 		hub, isDelaying := network.FullNodes[0], false
@@ -98,8 +97,7 @@ func TestChunksDroppedBeforeTheHeaderNeedNoLivePublisherWithPull(t *testing.T) {
 		return network.RunUntil(2*protocoltest.Interval, func() bool { return protocoltest.ListStoredColumns(hub, header.ID) == round.AllColumns() })
 	}
 	require.True(t, isRebuilt(true), "the same messages suffice in their original order")
-	isRebuiltAfterReordering := isRebuilt(false)
-	knownbug.ExpectFailure(t, "P6", func(t testing.TB) { require.True(t, isRebuiltAfterReordering) })
+	require.True(t, isRebuilt(false))
 }
 
 func TestReconnectingRenewsTheRequestLimitsOnlyAFewTimes(t *testing.T) {

@@ -2,10 +2,12 @@ package confirmation
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -27,17 +29,22 @@ const (
 )
 
 type earlyMessage struct {
-	peer       *core.Peer
-	message    wire.Message
-	number     round.Number
-	size       int
-	receivedAt time.Duration
+	peer    *core.Peer
+	message wire.Message
+	number  round.Number
+	size    int
+	// isSeed is set for a publisher's chunk that is charged to seedBytes.
+	isSeed    bool
+	expiresAt time.Duration
 }
 
-// earlyMessages holds messages about headers that this node does not have yet.
+// earlyMessages holds messages about headers that this node does not have yet. A chunk from a publisher
+// may be the only copy, and the publisher may stop before it can be asked again. Such chunks therefore have their
+// own budget, which holds this node's custody columns of one round for at least an interval.
 type earlyMessages struct {
 	entries    []earlyMessage
 	totalBytes int
+	seedBytes  int
 	peerBytes  map[*core.Peer]int
 	queriedAt  map[*core.Peer]time.Duration
 	queryTimer *core.Timer
@@ -119,28 +126,40 @@ func (c *Confirmer) bufferEarlyMessage(peer *core.Peer, message wire.Message, nu
 		return false
 	}
 	early := &c.early
-	size := wire.GetFrameBytes(message) + earlyEntryBytes
-	peerBytes := early.peerBytes[peer] + size
-	if peerBytes > maxEarlyBytesPerPeer || peerBytes > reservedEarlyBytes && early.totalBytes+size > maxEarlyBytes {
-		c.recordDroppedMessage(peer, message)
-		return true
-	}
 	if early.peerBytes == nil {
 		early.peerBytes, early.queriedAt = map[*core.Peer]int{}, map[*core.Peer]time.Duration{}
 	}
-	early.entries = append(early.entries, earlyMessage{peer, message, number, size, c.context.Now})
-	early.totalBytes += size
-	early.peerBytes[peer] += size
+	entry := earlyMessage{peer: peer, message: message, number: number, size: wire.GetFrameBytes(message) + earlyEntryBytes}
+	_, isChunk := message.(*wire.Chunk)
+	switch peerBytes := early.peerBytes[peer] + entry.size; {
+	case isChunk && peer.Record != nil && peer.Record.IsPublisher && early.seedBytes+entry.size <= c.getMaxSeedBytes(number):
+		entry.isSeed, entry.expiresAt = true, c.context.Now+max(earlyTimeout, c.context.Config.Interval)
+		early.seedBytes += entry.size
+	case peerBytes <= reservedEarlyBytes || peerBytes <= maxEarlyBytesPerPeer && early.totalBytes+entry.size <= maxEarlyBytes:
+		entry.expiresAt = c.context.Now + earlyTimeout
+		early.totalBytes, early.peerBytes[peer] = early.totalBytes+entry.size, peerBytes
+	default:
+		c.recordDroppedMessage(peer, message)
+		return true
+	}
+	early.entries = append(early.entries, entry)
 	if !early.queryTimer.IsPending() {
 		early.queryTimer = c.context.After(queryDelay, c.queryHeader)
 	}
 	return true
 }
 
+// getMaxSeedBytes returns the memory that is charged for this node's custody columns of a full round.
+func (c *Confirmer) getMaxSeedBytes(number round.Number) int {
+	config := c.context.Config
+	overheadBytes := config.CountStripes(config.MaxRows) * (upload.ChunkOverheadBytes + earlyEntryBytes)
+	return c.context.GetCustodyColumns(number).Len() * (config.GetChunkBytes(config.MaxRows) + overheadBytes)
+}
+
 // queryHeader asks one more sender of an early message for its header.
 func (c *Confirmer) queryHeader() {
 	early, now := &c.early, c.context.Now
-	for _, expired := range early.takeEntries(func(entry earlyMessage) bool { return now-entry.receivedAt > earlyTimeout }) {
+	for _, expired := range early.takeEntries(func(entry earlyMessage) bool { return now > entry.expiresAt }) {
 		c.recordDroppedMessage(expired.peer, expired.message)
 	}
 	for _, entry := range early.entries {
@@ -162,14 +181,23 @@ func (e *earlyMessages) takeEntries(isSelected func(earlyMessage) bool) []earlyM
 			return false
 		}
 		taken = append(taken, entry)
+		if entry.isSeed {
+			e.seedBytes -= entry.size
+			return true
+		}
 		e.totalBytes -= entry.size
-		e.peerBytes[entry.peer] -= entry.size
-		if e.peerBytes[entry.peer] == 0 {
+		if e.peerBytes[entry.peer] -= entry.size; e.peerBytes[entry.peer] == 0 {
 			delete(e.peerBytes, entry.peer)
-			delete(e.queriedAt, entry.peer)
 		}
 		return true
 	})
+	if len(taken) > 0 {
+		isWaiting := map[*core.Peer]bool{}
+		for _, entry := range e.entries {
+			isWaiting[entry.peer] = true
+		}
+		maps.DeleteFunc(e.queriedAt, func(peer *core.Peer, _ time.Duration) bool { return !isWaiting[peer] })
+	}
 	return taken
 }
 
