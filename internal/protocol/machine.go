@@ -83,6 +83,7 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m.Fetch = fetch.NewEngine(context)
 	m.Rebuild = rebuild.NewRebuilder(context, m.Fetch)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, m.Rounds, m.Fetch, m.Rebuild)
+	m.Backfill.IsOfferUndecided = m.Discovery.IsOfferUndecided
 	m.Retention = retention.NewKeeper(context, initial, m.Headers)
 	m.Audit = audit.NewAuditor(context, initial, m.Fetch, m.Backfill)
 	m.Overlay = overlay.NewOverlay(context)

@@ -42,8 +42,9 @@ type VerdictRequested struct {
 // Backfiller is the backfill component.
 type Backfiller struct {
 	// IsSeekingEvidence reports whether certificates or the proof of a checkpoint are being backfilled.
-	// It must be set before the first call of GetStatus.
-	IsSeekingEvidence func() bool
+	// IsOfferUndecided reports whether the advertisement may still rise to the configured count.
+	// Both must be set before the first call of GetStatus.
+	IsSeekingEvidence, IsOfferUndecided func() bool
 
 	context   *core.Context
 	syncer    *headers.Syncer

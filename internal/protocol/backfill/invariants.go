@@ -31,7 +31,7 @@ func (b *Backfiller) CheckState() error {
 // checkInventory checks that something will continue each kind of incomplete round.
 func (b *Backfiller) checkInventory() error {
 	s, v := &b.schedule, &b.inventory
-	isScanDue := v.isScanning || v.scanTimer.IsPending()
+	isScanDue := v.scan != nil || v.scanTimer.IsPending()
 	isLoadDue := isScanDue || s.timer.IsPending() || s.suspension.IsPending() || s.changed != nil
 	switch {
 	case !isScanDue && slices.ContainsFunc(v.pages, func(p *page) bool { return p.staleLast > 0 }):

@@ -88,10 +88,14 @@ type inventory struct {
 	// newestRound is the highest round that has been marked for a scan.
 	newestRound round.Number
 	// isUncounted is set until the scans that may find much missing have ended.
-	isUncounted, isScanning  bool
+	isUncounted bool
+	// scan is the running job, or nil.
+	scan                     *listJob
 	isOldestNext             bool
 	scanTimer, fullScanTimer *core.Timer
 	stateScanTimer           *core.Timer
+	// missingPerPage is the number of missing columns in the whole page that was scanned last, while isUncounted is set.
+	missingPerPage int
 	// committedTerm is the term of the last committed batch.
 	committedTerm round.Term
 }
@@ -126,6 +130,29 @@ func (v *inventory) setState(number round.Number, state entryState) {
 	value := v.getEntry(number)
 	value.state = state
 	v.setEntry(number, value)
+}
+
+// countMissingColumns returns the missing columns of the rounds from first to last, which p must hold.
+func (p *page) countMissingColumns(first, last round.Number) (count int) {
+	for _, deficit := range p.entries[first-p.first : last-p.first+1] {
+		count += int(deficit.missingCount - deficit.givenUpCount)
+	}
+	return count
+}
+
+// estimateUncountedColumns returns how many further missing columns the scan will find,
+// if the pages that await it are like the last one.
+func (v *inventory) estimateUncountedColumns() (count int) {
+	for _, p := range v.pages {
+		first, last := p.staleFirst, p.staleLast
+		if v.scan != nil && v.scan.first-v.scan.first%pageRounds == p.first {
+			first, last = min(cmp.Or(first, v.scan.first), v.scan.first), max(last, v.scan.last)
+		}
+		if last > 0 {
+			count += max(0, v.missingPerPage*int(last-first+1)/pageRounds-p.countMissingColumns(first, last))
+		}
+	}
+	return count
 }
 
 func (v *inventory) countRounds(state entryState) (count int) {

@@ -88,7 +88,7 @@ func (b *Backfiller) scanRounds(first, last round.Number) {
 // the oldest, so that skipped numbers do not delay the real rounds below them.
 func (b *Backfiller) startScan() {
 	v := &b.inventory
-	if v.isScanning {
+	if v.scan != nil {
 		return
 	}
 	v.pages = slices.DeleteFunc(v.pages, func(p *page) bool {
@@ -96,7 +96,7 @@ func (b *Backfiller) startScan() {
 	})
 	index := slices.IndexFunc(v.pages, func(p *page) bool { return p.staleLast > 0 })
 	if index < 0 {
-		v.isUncounted = false
+		v.isUncounted, v.missingPerPage = false, 0
 		return
 	}
 	stale := v.pages[index]
@@ -107,9 +107,9 @@ func (b *Backfiller) startScan() {
 	}
 	job := &listJob{first: stale.staleFirst, last: stale.staleLast, parameters: b.context.Config.Parameters,
 		advertised: b.table.GetAdvertisedColumns(stale.staleFirst)}
-	stale.staleFirst, stale.staleLast, v.isScanning = 0, 0, true
+	stale.staleFirst, stale.staleLast, v.scan = 0, 0, job
 	b.context.StartJob(job, func() {
-		v.isScanning, v.isOldestNext = false, !v.isOldestNext && len(job.rounds) == 0
+		v.scan, v.isOldestNext = nil, !v.isOldestNext && len(job.rounds) == 0
 		if job.err != nil {
 			b.context.After(b.context.Config.Interval/2, func() { b.scanRounds(job.first, job.last) })
 		}
@@ -123,6 +123,9 @@ func (b *Backfiller) startScan() {
 				stored, job.rounds = job.rounds[0], job.rounds[1:]
 			}
 			b.updateEntry(stored, job)
+		}
+		if v.isUncounted && job.last-job.first+1 == pageRounds {
+			v.missingPerPage = stale.countMissingColumns(job.first, job.last)
 		}
 		b.scheduleTasks()
 		b.startScan()

@@ -18,7 +18,7 @@ type Status struct {
 	// MissingColumnCount is the number of advertised round and column pairs that
 	// are not stored, without those that confirmation is delivering, those of given-up variants, and the
 	// unobtainable ones of abandoned rounds. It is at least 1 while IsScanning is set or IsSeekingEvidence
-	// returns true, so 0 always means complete.
+	// returns true, so 0 always means complete. During a scan it includes an estimate for the remaining rounds.
 	MissingColumnCount int
 	// UnobtainableColumnCount of them are at no connected member. It is 0 while no member responds.
 	UnobtainableColumnCount int
@@ -33,7 +33,7 @@ type Status struct {
 	// JoinedRound is the first round that gets a verdict unasked, or 0 if undecided.
 	JoinedRound round.Number
 	// IsScanning is set until the store has been compared with the current
-	// advertisement and the network's newest round.
+	// advertisement and the network's newest round, and the configured custody count is applied or refused.
 	IsScanning bool
 	// StoreError is the error of the last commit, or nil.
 	StoreError error
@@ -75,7 +75,7 @@ func (b *Backfiller) GetStatus() Status {
 	status := Status{
 		CompletedBytes: b.progress.completedBytes, ReceivedBytes: b.engine.GetStatus().RepairBytes,
 		JoinedRound: b.table.GetJoinedRound(), StoreError: b.schedule.storeError,
-		IsScanning: b.inventory.isUncounted || b.mayBeStale() || b.context.IsCustodyUnknown,
+		IsScanning: b.inventory.isUncounted || b.mayBeStale() || b.context.IsCustodyUnknown || b.IsOfferUndecided(),
 	}
 	var cellCount, sizedColumnCount int64
 	for _, p := range b.inventory.pages {
@@ -94,6 +94,7 @@ func (b *Backfiller) GetStatus() Status {
 			}
 		}
 	}
+	status.MissingColumnCount += b.inventory.estimateUncountedColumns()
 	for _, unproven := range b.syncer.ListUnprovenRounds() {
 		roundCount := min(unproven.Last-unproven.First+1, b.context.Config.RetentionRounds)
 		status.MissingColumnCount += int(roundCount) * b.table.GetAdvertisedColumns(unproven.Last).Len()

@@ -99,6 +99,9 @@ type advertiser struct {
 	conflictDelay time.Duration
 	spaceError    error
 	storeError    error
+	refused       refusedOffer
+	// backfilledAt is the time of the last commit for a round other than the newest.
+	backfilledAt time.Duration
 }
 
 func newAdvertiser(context *core.Context, initial core.InitialState) *advertiser {
@@ -167,6 +170,10 @@ func (a *advertiser) handleEvent(event core.Event) {
 		a.queueOffer(offer{CustodyOffered: event})
 	case core.RoundActivated:
 		a.observeRound(event.Header)
+	case core.BatchCommitted:
+		if event.Batch.Header.Number < a.context.NewestRound {
+			a.backfilledAt = a.context.Now
+		}
 	case core.RoundSealed:
 		a.observeEvidence(event.Header)
 	}
@@ -306,7 +313,7 @@ func (a *advertiser) updateAdvertisement() {
 		a.exposeStage(a.stage)
 	}
 	stakeCount := getStakeGroupCount(config, a.registry)
-	job := &advertisementJob{config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
+	job := &advertisementJob{startedAt: a.context.Now, config: config, newestRound: max(a.context.NewestRound, a.reportedRound)}
 	var current offer
 	hasOffer := len(a.offers) > 0 && !a.isDeferred(a.offers[0])
 	if hasOffer {
@@ -405,7 +412,8 @@ func (a *advertiser) finishWrite(job *advertisementJob, current offer) {
 	case job.isRefused():
 		if current.isConfigured {
 			a.spaceError = job.spaceError
-			a.repeatOfferLater(current)
+			a.refused = refusedOffer{current, job.startedAt, a.durable.OfferedCount, errors.Is(job.spaceError, errHeadersMissing)}
+			a.repeatOfferLater()
 		}
 		current.reportResult(job.spaceError)
 	case job.writeError != nil:

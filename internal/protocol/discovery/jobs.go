@@ -1,6 +1,8 @@
 package discovery
 
 import (
+	"time"
+
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -79,6 +81,7 @@ func (j *registryJob) Run(r core.Resources) {
 }
 
 type advertisementJob struct {
+	startedAt   time.Duration
 	config      *core.Config
 	newestRound round.Number
 	next        membership.Advertisement

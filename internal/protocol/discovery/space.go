@@ -1,7 +1,9 @@
 package discovery
 
 import (
+	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -19,6 +21,8 @@ const (
 	offerRetryIntervals = 25
 )
 
+var errHeadersMissing = errors.New("rounds count as full until their headers are backfilled")
+
 // checkSpace returns an ErrInsufficientSpace unless groupCount columns of every
 // retained round up to newest, and of the headroom, fit on the disk. A round whose
 // header is not stored counts as max_blobs rows. Without a retained round, only a count
@@ -34,12 +38,14 @@ func checkSpace(config *core.Config, s store.Store, newest round.Number, groupCo
 	}
 	windowRounds := config.GetWindowRounds(newest)
 	oldest = max(oldest, newest-min(newest, windowRounds)+1)
+	missingHeaderCount := newest - oldest + 1
 	rowCount := int64(newest-oldest+1+headroomRoundCount) * int64(config.MaxRows)
 	for first := oldest; first <= newest && first >= oldest; first += scanRoundCount {
 		rounds, err := s.ListRounds(first, first+min(newest-first, scanRoundCount-1))
 		if err != nil {
 			return err
 		}
+		missingHeaderCount -= round.Number(len(rounds))
 		for _, stored := range rounds {
 			rowCount -= int64(config.MaxRows)
 			for _, variant := range stored.Variants {
@@ -55,22 +61,52 @@ func checkSpace(config *core.Config, s store.Store, newest round.Number, groupCo
 		return err
 	}
 	neededBytes := custody.GetStorageBytes(groupCount, 1, storeOverhead*float64(rowCount), config.ProofBytes) - usedBytes
-	if neededBytes > freeBytes {
-		return fmt.Errorf("%w: group count %d needs %d more bytes, and %d are free", ErrInsufficientSpace, groupCount, neededBytes, freeBytes)
+	if neededBytes <= freeBytes {
+		return nil
 	}
-	return nil
+	err = fmt.Errorf("%w: group count %d needs %d more bytes, and %d are free", ErrInsufficientSpace, groupCount, neededBytes, freeBytes)
+	if missingHeaderCount > 0 {
+		return fmt.Errorf("%w; %d %w", err, missingHeaderCount, errHeadersMissing)
+	}
+	return err
 }
 
-// repeatOfferLater queues a refused offer again, unless another one has taken effect by then.
-// Backfilled headers may show that the rounds are smaller than checkSpace had to assume.
-func (a *advertiser) repeatOfferLater(refused offer) {
-	offeredCount := a.durable.OfferedCount
-	a.context.After(offerRetryIntervals*a.context.Config.Interval, func() {
-		if a.context.NewestRound > 0 {
-			a.reportedRound = 0 // A false claim must not refuse the offer for good.
-		}
-		if a.durable.OfferedCount == offeredCount {
-			a.queueOffer(refused)
+// refusedOffer is the configured offer, after the disk could not hold it.
+type refusedOffer struct {
+	offer
+	checkedAt time.Duration
+	// offeredCount is that of the advertisement at the time of the check.
+	offeredCount int
+	// lacksHeaders is set if checkSpace had to assume the size of some rounds.
+	lacksHeaders bool
+}
+
+// isRefusalOutdated reports whether headers that were backfilled since may show that the refused offer fits.
+func (a *advertiser) isRefusalOutdated() bool {
+	return a.refused.lacksHeaders && a.backfilledAt >= a.refused.checkedAt
+}
+
+// repeatOfferLater queues the refused offer again, unless another one takes effect first.
+func (a *advertiser) repeatOfferLater() {
+	refused := a.refused
+	a.context.After(a.context.Config.Interval, func() {
+		switch {
+		case a.durable.OfferedCount != refused.offeredCount:
+			a.refused.lacksHeaders = false
+		case a.isRefusalOutdated() || a.context.Now-refused.checkedAt >= offerRetryIntervals*a.context.Config.Interval:
+			if a.context.NewestRound > 0 {
+				a.reportedRound = 0 // A false claim must not refuse the offer for good.
+			}
+			a.queueOffer(refused.offer)
+		default:
+			a.repeatOfferLater()
 		}
 	})
+}
+
+// IsOfferUndecided reports whether the configured custody count is above the advertised one, and not known to exceed the disk.
+func (s *Service) IsOfferUndecided() bool {
+	a, configured := s.advertiser, s.context.Config.OfferedGroupCount
+	return configured != a.durable.ConfiguredCount && configured > s.context.Custody.GetCurrentCount() &&
+		(!a.refused.isConfigured || a.isRefusalOutdated())
 }
