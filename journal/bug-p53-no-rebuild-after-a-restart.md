@@ -8,3 +8,10 @@
 With the cut at 20, 50, 80, 100, 150, 250 or 500 ms, the schedule fails at 80 to 150 ms. 81e0f60 passes all seven, so a later fix probably caused it. 2a4cf5b already has it. No fix was tried.
 
 **Test.** `TestPartitionOfARestartedPublisherDuringAReleaseMissesNoDeadline` may fail.
+
+**Closed.** The cause is that of P6. A trace of the seed at a6211bf showed one full-custody node receiving 482 chunks from the publisher up to 170 ms before the header, and the other all of its 154. The header travels on a QUIC stream and the chunks as datagrams. Each node kept only 256 KiB of them.
+The limit is older than 81e0f60, so that version probably passed only through other timing. The seed also stopped failing after the change of the checkpoint format, which is why it was traced at a6211bf.
+
+Chunks from publishers now have their own buffer, which holds the node's custody columns of one round for an interval. With only that change on a6211bf, the cuts at 80, 100 and 150 ms went from 8 violations each to none (simulation).
+The P6 journal had rejected a larger buffer because it "would only move the limit". This limit is the most that an honest publisher sends, so nothing lies beyond it. Other peers keep the small limit, since their chunks have another copy.
+`TestChunksThatOvertakeTheHeaderNeedNoLivePublisher` is the deterministic test.

@@ -14,3 +14,5 @@ A larger buffer would only move the limit. Answering every repeated request woul
 Two stripes kept only 33 and 39 chunks, so the round was unavailable until the publisher resumed 40 s later. Nobody accepted it meanwhile. The checker reports promise 4, because the dropped chunks had arrived.
 81e0f60 has the same 63 violations. With the default design, the schedule drops chunks too, and has no violation. No fix was tried.
 `TestChunksDroppedBeforeTheHeaderNeedNoLivePublisherWithPull` is the expected failure. It also requires that the same messages suffice in their original order.
+
+**Closed** with [P53](bug-p53-no-rebuild-after-a-restart.md), which has the same cause. The expected failure is now `TestChunksThatOvertakeTheHeaderNeedNoLivePublisher`.
