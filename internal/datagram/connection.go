@@ -57,8 +57,6 @@ type Connection struct {
 	endpoint *Endpoint
 	driver   Driver
 	state    connectionState
-	// reportsFlood is set if the peer knows Packet.IsFlooded.
-	reportsFlood bool
 
 	sender
 	recovery

@@ -56,9 +56,6 @@ func (s *lossSpread) addOutcome(now time.Duration, c *Connection) {
 	}
 }
 
-// EnableFloodReports lets the connection set Packet.IsFlooded, which the peer must know.
-func (c *Connection) EnableFloodReports() { c.reportsFlood = true }
-
 // CountOtherPacket counts a packet that the node received beside those of its connections.
 func (e *Endpoint) CountOtherPacket(payloadBytes int) {
 	e.flood.period.bytes += payloadBytes + ipHeaderBytes

@@ -13,8 +13,7 @@ import (
 func newIncast(network *testNetwork, getDelays func(*Packet) []time.Duration) (senders []*testPeer) {
 	endpoint := network.addEndpoint()
 	for range 16 {
-		receiver, sender := network.connectPeer(endpoint)
-		receiver.EnableFloodReports()
+		_, sender := network.connectPeer(endpoint)
 		sender.getDelays, sender.isStreamAlive = getDelays, true
 		senders = append(senders, sender)
 	}
@@ -71,15 +70,13 @@ func TestCustodyCrossesAFloodWithinAnInterval(t *testing.T) {
 	}
 }
 
-func TestFloodIsReportedOnlyToPeersThatKnowTheFlag(t *testing.T) {
+func TestFloodIsReported(t *testing.T) {
 	network := &testNetwork{t: t, now: time.Second}
 	senders := newIncast(network, newFloodedQueue(network, 0))
-	senders[0].remote.reportsFlood = false
-	oldPeerCount, otherCount := countFloodReports(senders[:1]), countFloodReports(senders[1:])
+	reportCount := countFloodReports(senders)
 	sendStaggeredChunks(senders)
 	network.runFor(10 * time.Second)
-	require.Zero(t, *oldPeerCount)
-	require.Positive(t, *otherCount)
+	require.Positive(t, *reportCount)
 }
 
 func TestOwnOverflowIsNoFlood(t *testing.T) {
@@ -115,9 +112,8 @@ func TestFloodReportsOfMostPeersAreIgnored(t *testing.T) {
 		endpoint := network.addEndpoint()
 		var senders []*testPeer
 		for index := range 16 {
-			sender, receiver := network.connectPeer(endpoint)
+			sender, _ := network.connectPeer(endpoint)
 			if senders = append(senders, sender); index < lossyCount {
-				receiver.EnableFloodReports()
 				sender.dropPackets(func(packet *Packet) bool { return packet.Number%3 != 0 })
 			}
 			sender.sendMessages(LaneBulk, 1, chunkBytes)

@@ -221,7 +221,7 @@ func (c *Connection) startPacket(now time.Duration, ack Ack) *Packet {
 	packet := &c.endpoint.packet
 	clear(packet.Fragments)
 	*packet = Packet{Number: c.lastNumber, Ack: ack, Fragments: packet.Fragments[:0]}
-	packet.IsFlooded = c.reportsFlood && now < c.endpoint.flood.floodedUntil
+	packet.IsFlooded = now < c.endpoint.flood.floodedUntil
 	return packet
 }
 

@@ -153,14 +153,6 @@ func parseAdvertisedAddresses(configured []string) (addresses []string, err erro
 	return addresses, nil
 }
 
-func formatAddresses(addresses []netip.AddrPort) []string {
-	formatted := make([]string, len(addresses))
-	for index, address := range addresses {
-		formatted[index] = FormatAddress(address)
-	}
-	return formatted
-}
-
 // listSocketAddresses expands a wildcard address to those of the interfaces,
 // public ones first. It returns loopback only on a host that has no other.
 func listSocketAddresses(local netip.AddrPort) ([]netip.AddrPort, error) {

@@ -60,15 +60,17 @@ func (m *addressManager) recordChange(previousIPs, currentIPs []netip.Addr) {
 }
 
 func (m *addressManager) getChange() AddressChange {
-	switch {
-	case len(m.configured) > 0 && len(m.translated) > 0:
-		current := m.translated[0].address.Addr()
-		return AddressChange{Previous: findReplacedIP(listPublicIPs(parseAddressSet(m.configured).literals), current), Current: current, IsConfigured: true}
-	case time.Since(m.changedAt) < changeReportPeriod:
-		return m.lastChange
-	default:
-		return AddressChange{}
+	// An open address can differ from the one that peers see, as a load balancer's does.
+	isConfigurationOpen := slices.ContainsFunc(m.candidates, func(c candidate) bool { return c.isConfigured && c.isOpen() })
+	for _, current := range listElectedIPs(m.translated) {
+		if previous := findReplacedIP(listPublicIPs(m.listConfiguredAddresses()), current); previous.IsValid() && !isConfigurationOpen {
+			return AddressChange{Previous: previous, Current: current, IsConfigured: true}
+		}
 	}
+	if time.Since(m.changedAt) < changeReportPeriod {
+		return m.lastChange
+	}
+	return AddressChange{}
 }
 
 func (m *addressManager) refreshSocketAddresses() {
@@ -81,25 +83,49 @@ func (m *addressManager) refreshSocketAddresses() {
 	}
 }
 
-// pollObservers asks a few peers for this node's address, because a router does not announce a new one.
+// pollObservers asks a few peers for this node's address, because a router announces neither a new
+// IP address nor the loss of its mappings.
 func (m *addressManager) pollObservers() {
+	observations := m.transport.listObservations()
 	var polled []observation
-	for index, observed := range m.transport.listObservations() {
-		if index < polledObserverCount || m.reservations[observed.session] != nil {
+	for index, observed := range observations {
+		if index < polledObserverCount || !m.relays[observed.session].isEmpty() {
 			polled = append(polled, observed)
 		}
 	}
+	answers := slices.Clone(polled)
 	var queries sync.WaitGroup
-	for index := range polled {
+	for index := range answers {
 		queries.Go(func() {
-			address, err := polled[index].session.queryAddress(0)
-			polled[index].address, polled[index].isUnresponsive = address, err != nil
+			address, err := answers[index].session.queryAddress(0)
+			answers[index].address, answers[index].isUnresponsive = address, err != nil
 		})
 	}
 	queries.Wait()
-	answers := slices.DeleteFunc(polled, func(answer observation) bool { return answer.isUnresponsive || !isPublicAddress(answer.address.Addr()) })
+	m.isVerificationDue = m.isVerificationDue || m.hasLostMappings(observations, polled, answers)
+	answers = slices.DeleteFunc(answers, func(answer observation) bool { return answer.isUnresponsive || !isPublicAddress(answer.address.Addr()) })
 	electedIPs := listElectedIPs(m.elected)
 	m.recordChange(electedIPs, listElectedIPs(electAddresses(answers, electedIPs)))
+}
+
+// hasLostMappings reports whether most of the answers in a family with NAT show a new port. answers[i] is the
+// result of polling polled[i]. A session that began after the loss shows only another port than the elected one.
+// That is also normal for a forwarded port, so it counts only while some session does not answer.
+func (m *addressManager) hasLostMappings(observations, polled, answers []observation) bool {
+	hasSilentSession := slices.ContainsFunc(slices.Concat(observations, answers), func(o observation) bool { return o.isUnresponsive })
+	return slices.ContainsFunc(m.translated, func(translated electedAddress) bool {
+		answerCount, changedCount := 0, 0
+		for index, answer := range answers {
+			if answer.isUnresponsive || answer.address.Addr().Is4() != translated.address.Addr().Is4() {
+				continue
+			}
+			answerCount++
+			if answer.address != polled[index].address || hasSilentSession && translated.hasMajority && answer.address != translated.address {
+				changedCount++
+			}
+		}
+		return 2*changedCount > answerCount
+	})
 }
 
 // verifySessionsIfDue renews every observation after a change, and closes the sessions that

@@ -62,10 +62,10 @@ func (a *admission) admitPeer(isMember bool, address netip.Addr) (charged *quota
 }
 
 // admitNodeLocked moves an unregistered node's connection out of the clients' quota,
-// because a node never closes it. Only nodes announce capabilities.
+// because a node never closes it.
 func (s *session) admitNodeLocked() error {
 	c, a := s.connection, s.transport.admission
-	if c.quota != &a.clients || s.peerHello.capabilities == 0 {
+	if c.quota != &a.clients || !s.peerHello.hasFlag(flagNode) {
 		return nil
 	}
 	var evicted *session

@@ -20,16 +20,15 @@ const (
 	// protocolAddress replies with the caller's address, followed by the request.
 	protocolAddress protocol.ID = "/colonnade/address/1"
 	// protocolReserve makes the callee a relay for the caller until their session ends.
-	// The reply is the callee's public IPv4 address, or empty.
 	protocolReserve protocol.ID = "/colonnade/reserve/1"
+	// protocolRelayOffer carries the caller's new relayOffer.
+	protocolRelayOffer protocol.ID = "/colonnade/relay-offer/1"
 	// protocolDuplicate carries the address of another process with the callee's identity.
 	protocolDuplicate protocol.ID = "/colonnade/duplicate/1"
-	// protocolDialBack carries a nonce, which the callee sends back from another port.
+	// protocolDialBack carries a nonce and a public address, to which the callee sends the nonce from another port.
 	protocolDialBack protocol.ID = "/colonnade/dial-back/1"
-	// protocolDelegate carries a nonce, which a third node sends back. The reply is that node's address.
+	// protocolDelegate carries the same, which the callee passes to a third node. The reply is that node's address.
 	protocolDelegate protocol.ID = "/colonnade/delegate/1"
-	// protocolDelegatedDialBack carries that nonce and its destination to the third node.
-	protocolDelegatedDialBack protocol.ID = "/colonnade/delegated-dial-back/1"
 
 	controlTimeout = 5 * time.Second
 	// maxControlBytes bounds a request and a reply. It exceeds the largest packet.
@@ -40,7 +39,7 @@ func (t *Transport) registerControlHandlers() {
 	for id, handleCall := range map[protocol.ID]func(*session, []byte) (reply []byte, ok bool){
 		protocolAddress: (*session).handleAddressCall, protocolReserve: (*session).handleReserveCall,
 		protocolDuplicate: (*session).handleDuplicateCall, protocolDialBack: (*session).handleDialBackCall,
-		protocolDelegate: (*session).handleDelegateCall, protocolDelegatedDialBack: (*session).handleDelegatedDialBackCall,
+		protocolDelegate: (*session).handleDelegateCall, protocolRelayOffer: (*session).handleRelayOfferCall,
 	} {
 		t.host.SetStreamHandler(id, func(stream network.Stream) {
 			if err := t.answerCall(stream, handleCall); err != nil {

@@ -81,9 +81,6 @@ func (d *datagramSession) start() {
 	d.path.mutex.Lock()
 	early := d.early
 	d.isStarted, d.early = true, nil
-	if d.session.peerHello.capabilities.Has(wire.CapabilityFloodReports) {
-		d.connection.EnableFloodReports()
-	}
 	d.path.mutex.Unlock()
 	d.path.receivePackets(early)
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -26,64 +27,75 @@ type dialBack struct {
 	hasArrived, wasContacted bool
 }
 
-// handleDialBackCall sends to the session's validated address, so a caller cannot choose the destination.
+// parseDialBackRequest returns the destination. It is public, and only a member may name another IP address than its session's.
+func (s *session) parseDialBackRequest(request []byte) (destination netip.AddrPort, isAllowed bool) {
+	if len(request) != nonceBytes+addressBytes || !s.isObserver() {
+		return netip.AddrPort{}, false
+	}
+	destination = decodeAddress(request[nonceBytes:])
+	isOwnIP := destination.Addr() == s.connection.getRemoteAddress().Addr()
+	return destination, isPublicAddress(destination.Addr()) && (isOwnIP || s.transport.options.IsMember(s.state.id))
+}
+
+// handleDialBackCall sends one packet, which is smaller than the call.
 func (s *session) handleDialBackCall(request []byte) ([]byte, bool) {
-	return nil, len(request) == nonceBytes && s.isObserver() && s.transport.sendDialBack(request, s.connection.getRemoteAddress())
+	destination, isAllowed := s.parseDialBackRequest(request)
+	return nil, isAllowed && s.transport.writeDialBack(relayPacket{kind: kindPunch, payload: request[:nonceBytes]}.encode(), destination) == nil
 }
 
 // handleDelegateCall asks a random other peer for the dial-back, and replies with that peer's address.
 func (s *session) handleDelegateCall(request []byte) ([]byte, bool) {
-	if len(request) != nonceBytes || !s.isObserver() {
+	destination, isAllowed := s.parseDialBackRequest(request)
+	if !isAllowed {
 		return nil, false
 	}
-	caller := s.connection.getRemoteAddress()
+	callerIP := s.connection.getRemoteAddress().Addr()
 	others := slices.DeleteFunc(s.transport.listObservations(), func(other observation) bool {
-		return other.observer == caller.Addr() || other.observer.Is4() != caller.Addr().Is4()
+		return other.observer == callerIP || other.observer == destination.Addr() || other.observer.Is4() != destination.Addr().Is4()
 	})
 	if len(others) == 0 {
 		return nil, false
 	}
 	sender := others[rand.N(len(others))].session
-	_, err := sender.callPeer(protocolDelegatedDialBack, appendAddress(request, caller))
+	_, err := sender.callPeer(protocolDialBack, request)
 	return appendAddress(nil, sender.connection.getRemoteAddress()), err == nil
 }
 
-// handleDelegatedDialBackCall sends one packet, smaller than the call, for a member and only to a public address.
-func (s *session) handleDelegatedDialBackCall(request []byte) ([]byte, bool) {
-	if len(request) != nonceBytes+addressBytes || !s.isObserver() || !s.transport.options.IsMember(s.state.id) {
-		return nil, false
+func (t *Transport) writeDialBack(packet []byte, destination netip.AddrPort) error {
+	socket := t.options.dialBackSocket
+	if socket == nil {
+		if t.options.PacketConn != nil { // A socket of the host would bypass it, and its addresses may be virtual.
+			return errors.ErrUnsupported
+		}
+		var err error
+		socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(t.endpoint.localAddress.Addr(), 0)))
+		if err != nil {
+			return err
+		}
+		defer socket.Close()
 	}
-	return nil, s.transport.sendDialBack(request[:nonceBytes], decodeAddress(request[nonceBytes:]))
+	_, err := socket.WriteToUDPAddrPort(packet, destination)
+	return err
 }
 
-func (t *Transport) sendDialBack(nonce []byte, destination netip.AddrPort) (isSent bool) {
-	// A socket of the host would bypass a replacement, whose addresses may be virtual.
-	if t.options.PacketConn != nil || !isPublicAddress(destination.Addr()) {
-		return false
-	}
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(t.endpoint.localAddress.Addr(), 0)))
-	if err != nil {
-		return false
-	}
-	defer socket.Close()
-	_, err = socket.WriteToUDPAddrPort(relayPacket{kind: kindPunch, payload: nonce}.encode(), destination)
-	return err == nil
-}
-
-// requestDialBack asks the peer itself if that cannot delegate.
-func (s *session) requestDialBack() dialBack {
+// requestDialBack tests target. It asks the peer itself if that cannot delegate.
+func (s *session) requestDialBack(target netip.AddrPort) dialBack {
 	t := s.transport
 	ctx, cancel := context.WithCancel(t.context)
 	defer cancel()
 	receiver, result := t.endpoint.addRendezvous(ctx, &rendezvous{}), dialBack{sender: s.connection.getRemoteAddress().Addr()}
-	if reply, err := s.callPeer(protocolDelegate, receiver.nonce[:]); err == nil && len(reply) >= addressBytes {
+	request := appendAddress(slices.Clone(receiver.nonce[:]), target)
+	if reply, err := s.callPeer(protocolDelegate, request); err == nil && len(reply) >= addressBytes {
 		result.sender = decodeAddress(reply).Addr()
-	} else if _, err := s.callPeer(protocolDialBack, receiver.nonce[:]); err != nil {
+	} else if _, err := s.callPeer(protocolDialBack, request); err != nil {
 		return dialBack{}
 	}
 	select {
 	case reply := <-receiver.replies:
-		result.sender, result.hasArrived = reply.memberAddress.Addr(), true
+		result.hasArrived = true
+		if source := reply.memberAddress.Addr(); isPublicAddress(source) { // A proxy in front of the node replaces it.
+			result.sender = source
+		}
 	case <-ctx.Done():
 		return dialBack{}
 	case <-time.After(dialBackTimeout):

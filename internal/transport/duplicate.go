@@ -37,7 +37,7 @@ func (s *session) replacePreviousLocked(previous *session, isDeciding bool) erro
 		return errDuplicate
 	case isSameProcess:
 		previous.closeLocked(network.ConnSupplanted, errReplaced)
-	case s.peerHello.hasDuplicate && s.peerHello.uptime < previous.peerHello.uptime+time.Since(previous.openedAt):
+	case s.peerHello.hasFlag(flagDuplicate) && s.peerHello.uptime < previous.peerHello.uptime+time.Since(previous.openedAt):
 		// All peers prefer the process that started first, so that one keeps working.
 		s.transport.startGoroutineLocked(func() { previous.reportDuplicate(s.connection.getRemoteAddress()) })
 		return duplicateIdentityError{previous.connection.getRemoteAddress()}

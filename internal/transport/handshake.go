@@ -12,7 +12,6 @@ import (
 	"github.com/multiformats/go-multistream"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // The QUIC client opens the session stream, and each side sends a hello. The
@@ -100,6 +99,7 @@ func (s *session) exchangeHellos(negotiated io.ReadWriter) (err error) {
 	stopProbes := s.connection.startHelloProbes()
 	defer stopProbes()
 	own := s.newHello()
+	s.announcedOffer = own.relayOffer
 	if _, err := negotiated.Write(own.encode()); err != nil {
 		return fmt.Errorf("write hello: %w", err)
 	}
@@ -110,7 +110,7 @@ func (s *session) exchangeHellos(negotiated io.ReadWriter) (err error) {
 	if err := own.checkParameters(s.peerHello); err != nil {
 		return err
 	}
-	if !s.peerHello.capabilities.Has(wire.CapabilityDatagrams) {
+	if !s.peerHello.hasFlag(flagDatagrams) {
 		s.datagrams = nil
 	}
 	isDeciding := bytes.Compare(t.nodeID[:], s.connection.nodeID[:]) < 0
@@ -144,7 +144,7 @@ func (s *session) activate(isDeciding bool) error {
 			return err
 		}
 	}
-	s.observedAddress = s.peerHello.observedAddress
+	s.observedAddress, s.peerOffer = s.peerHello.observedAddress, s.peerHello.relayOffer
 	s.connection.sessionTimer.Stop()
 	t.versionMismatch.clearForPeer(s.state.id)
 	t.familyMismatch.clearForPeer(s.state.id)
@@ -154,7 +154,7 @@ func (s *session) activate(isDeciding bool) error {
 		s.state.dial = nil
 	}
 	connected := core.PeerConnected{
-		Peer: s.state.id, Capabilities: s.peerHello.capabilities, RoundTrip: s.connection.quic.ConnectionStats().MinRTT, IsRelayed: s.connection.isRelayed,
+		Peer: s.state.id, RoundTrip: s.connection.quic.ConnectionStats().MinRTT, IsRelayed: s.connection.isRelayed,
 	}
 	t.pushEventLocked(s.state, queuedEvent{event: connected, session: s})
 	if isDeciding {

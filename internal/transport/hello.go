@@ -11,12 +11,11 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
-	// helloBytes is the size of the fields that this version knows.
-	helloBytes    = 8 + addressBytes + 8 + 32 + 8 + 1
+	// helloBytes is the size of the fields before the relay offer.
+	helloBytes    = 8 + addressBytes + 32 + 8 + 1 + 1
 	maxHelloBytes = 4 << 10
 	// codeParameterMismatch closes a connection between different network files.
 	// libp2p reserves the codes from 0x1000 to 0x1fff.
@@ -26,51 +25,57 @@ const (
 // ErrParameterMismatch reports a peer with another Options.ParametersDigest.
 var ErrParameterMismatch = errors.New("the network file differs from the peer's in more than its bootstrap list")
 
-// hello is encoded, with big-endian integers, as the length of the rest (2 bytes),
-// incarnation (8), IP address (16), port (2), capabilities (8), parameters digest (32),
-// uptime in nanoseconds (8) and hasDuplicate (1). Further bytes are fields of later
-// versions, and are ignored.
+// The flags of a hello. Unknown ones are ignored.
+const (
+	// flagNode is set unless the sender is a client.
+	flagNode = 1 << iota
+	// flagDatagrams is set if the sender offers the datagram path.
+	flagDatagrams
+	// flagDuplicate is set if the sender knows of another process with its identity.
+	flagDuplicate
+)
+
+// hello is encoded, with big-endian integers, as the length of the rest (2 bytes), incarnation (8),
+// IP address (16), port (2), parameters digest (32), uptime in nanoseconds (8), flags (1), and the
+// length (1) and encoding of relayOffer. Further bytes are fields of later versions, and are ignored.
 type hello struct {
 	incarnation uint64
 	// observedAddress is the receiver's address as the sender sees it.
 	observedAddress  netip.AddrPort
-	capabilities     wire.Capabilities
 	parametersDigest round.Hash
 	uptime           time.Duration
-	// hasDuplicate is set if the sender knows of another process with its identity.
-	hasDuplicate bool
+	flags            byte
+	relayOffer       relayOffer
 }
+
+func (h hello) hasFlag(flag byte) bool { return h.flags&flag != 0 }
 
 func (s *session) newHello() hello {
 	t := s.transport
-	own := hello{
-		incarnation: t.incarnation, observedAddress: s.connection.getRemoteAddress(),
-		capabilities: t.options.Capabilities, parametersDigest: t.options.ParametersDigest, uptime: time.Since(t.startedAt),
-	}
-	if t.isRelay.Load() {
-		own.capabilities |= wire.CapabilityRelay
-	}
-	if s.datagrams != nil {
-		own.capabilities |= wire.CapabilityDatagrams | wire.CapabilityFloodReports
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.isRelay.Load() && t.location.ipv4Address.IsValid() {
-		own.capabilities |= wire.CapabilityIPv4Relay
+	own := hello{
+		incarnation: t.incarnation, observedAddress: s.connection.getRemoteAddress(),
+		parametersDigest: t.options.ParametersDigest, uptime: time.Since(t.startedAt), relayOffer: t.location.relayOffer,
 	}
-	own.hasDuplicate = t.getDuplicateAddressLocked().IsValid()
+	if !t.options.IsDialOnly {
+		own.flags |= flagNode
+	}
+	if s.datagrams != nil {
+		own.flags |= flagDatagrams
+	}
+	if t.getDuplicateAddressLocked().IsValid() {
+		own.flags |= flagDuplicate
+	}
 	return own
 }
 
 func (h hello) encode() []byte {
-	encoded := binary.BigEndian.AppendUint16(make([]byte, 0, 2+helloBytes), helloBytes)
+	offer := h.relayOffer.encode()
+	encoded := binary.BigEndian.AppendUint16(nil, uint16(helloBytes+len(offer)))
 	encoded = appendAddress(binary.BigEndian.AppendUint64(encoded, h.incarnation), h.observedAddress)
-	encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(h.capabilities)), h.parametersDigest[:]...)
-	encoded = binary.BigEndian.AppendUint64(encoded, uint64(h.uptime))
-	if h.hasDuplicate {
-		return append(encoded, 1)
-	}
-	return append(encoded, 0)
+	encoded = binary.BigEndian.AppendUint64(append(encoded, h.parametersDigest[:]...), uint64(h.uptime))
+	return append(append(encoded, h.flags, byte(len(offer))), offer...)
 }
 
 func readHello(reader io.Reader) (hello, error) {
@@ -85,14 +90,18 @@ func readHello(reader io.Reader) (hello, error) {
 	if _, err := io.ReadFull(reader, encoded); err != nil {
 		return hello{}, fmt.Errorf("read hello: %w", err)
 	}
-	if encoded[74] > 1 {
-		return hello{}, fmt.Errorf("hello has the duplicate flag %d, expected 0 or 1", encoded[74])
+	offerEnd := helloBytes + int(encoded[helloBytes-1])
+	if offerEnd > len(encoded) {
+		return hello{}, fmt.Errorf("hello has %d bytes, expected at least %d", length, offerEnd)
+	}
+	offer, err := parseRelayOffer(encoded[helloBytes:offerEnd])
+	if err != nil {
+		return hello{}, err
 	}
 	return hello{
-		incarnation:     binary.BigEndian.Uint64(encoded),
-		observedAddress: decodeAddress(encoded[8:]),
-		capabilities:    wire.Capabilities(binary.BigEndian.Uint64(encoded[26:])), parametersDigest: round.Hash(encoded[34:]),
-		uptime: time.Duration(binary.BigEndian.Uint64(encoded[66:])), hasDuplicate: encoded[74] == 1,
+		incarnation: binary.BigEndian.Uint64(encoded), observedAddress: decodeAddress(encoded[8:]),
+		parametersDigest: round.Hash(encoded[26:]), uptime: time.Duration(binary.BigEndian.Uint64(encoded[58:])),
+		flags: encoded[66], relayOffer: offer,
 	}, nil
 }
 

@@ -14,9 +14,10 @@ import (
 )
 
 func TestHelloOfALaterVersionIsReadWhole(t *testing.T) {
-	expected := hello{incarnation: 1, observedAddress: netip.MustParseAddrPort("203.0.113.1:9"), capabilities: 1 << 63, parametersDigest: round.Hash{2}}
+	expected := hello{incarnation: 1, observedAddress: netip.MustParseAddrPort("203.0.113.1:9"), flags: 1 << 7, parametersDigest: round.Hash{2}}
+	expected.relayOffer = relayOffer{addresses: dualStackTargets, isReliable: true}
 	encoded := append(expected.encode(), "new fieldnext"...)
-	binary.BigEndian.PutUint16(encoded, helloBytes+uint16(len("new field")))
+	binary.BigEndian.PutUint16(encoded, uint16(len(encoded)-2-len("next")))
 	stream := bytes.NewBuffer(encoded)
 	parsed, err := readHello(stream)
 	require.NoError(t, err)
@@ -24,11 +25,9 @@ func TestHelloOfALaterVersionIsReadWhole(t *testing.T) {
 	require.Equal(t, "next", stream.String())
 }
 
-func TestSessionSurvivesUnknownCapabilitiesTypesFieldsAndEnumValues(t *testing.T) {
-	node, newer := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{Capabilities: 1 << 40})
-	newer.Perform(newDial(node))
-	expectEvent[core.PeerConnected](t, newer)
-	require.True(t, expectEvent[core.PeerConnected](t, node).Capabilities.Has(1<<40))
+func TestSessionSurvivesUnknownTypesFieldsAndEnumValues(t *testing.T) {
+	node, newer := openTestTransport(t, 1, Options{}), openTestTransport(t, 2, Options{})
+	connectPair(t, newer, node)
 
 	unknownType, pingWithField15 := []byte{3, 254, 255, 255}, []byte{5, 7, 1 << 3, 9, 15 << 3, 1}
 	frames, err := wire.AppendFrame(append(unknownType, pingWithField15...), &wire.ColumnResult{Status: 99})

@@ -15,13 +15,18 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
+const testPort = 7594
+
 // openInNamespace opens a transport whose socket is in host, with a responder.
 func openInNamespace(t *testing.T, host *netnstest.Host, keyIndex int, options Options) (*Transport, <-chan core.Event) {
 	t.Helper()
 	host.Enter(func() {
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(host.Address, 0)))
+		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(host.Address, testPort)))
 		require.NoError(t, err)
 		options.PacketConn = socket
+		options.dialBackSocket, err = net.ListenUDP("udp", nil)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, options.dialBackSocket.Close()) })
 	})
 	options.IsMember = acceptAllMembers
 	transport := openTestTransport(t, keyIndex, options)

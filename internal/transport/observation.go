@@ -5,8 +5,6 @@ import (
 	"maps"
 	"net/netip"
 	"slices"
-
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // observation is this node's address as the peer of session sees it.
@@ -17,6 +15,7 @@ type observation struct {
 	address  netip.AddrPort
 	// isUnresponsive is set if the peer did not answer the last queryAddress.
 	isUnresponsive bool
+	offer          relayOffer
 }
 
 // electedAddress is the most often observed IP address of one family, with its most often observed port.
@@ -33,7 +32,7 @@ func (t *Transport) listObservations() []observation {
 	t.mutex.Lock()
 	for _, state := range t.peers {
 		if s := state.current; s != nil && s.isObserver() && isPublicAddress(s.observedAddress.Addr()) {
-			observations = append(observations, observation{s, s.connection.getRemoteAddress().Addr(), s.observedAddress, s.isUnresponsive})
+			observations = append(observations, observation{s, s.connection.getRemoteAddress().Addr(), s.observedAddress, s.isUnresponsive, s.peerOffer})
 		}
 	}
 	t.mutex.Unlock()
@@ -49,7 +48,7 @@ func (o observation) getRank() int {
 	switch {
 	case o.isUnresponsive:
 		return 2
-	case getConnectionState(o.session.connection.quic).isInbound || !o.session.peerHello.capabilities.Has(wire.CapabilityRelay):
+	case getConnectionState(o.session.connection.quic).isInbound || o.offer.isEmpty():
 		return 1
 	default:
 		return 0

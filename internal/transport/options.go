@@ -6,10 +6,11 @@ import (
 	"log/slog"
 	"net"
 
+	madns "github.com/multiformats/go-multiaddr-dns"
+
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // Limits bound the connections that other nodes open. Connections that this
@@ -45,8 +46,6 @@ type Options struct {
 	// ParametersDigest is network.File.GetDigest. It must be equal at both ends,
 	// unless it is zero at one.
 	ParametersDigest round.Hash
-	// Capabilities are announced in addition to those of the transport itself.
-	Capabilities wire.Capabilities
 
 	// ListenAddress is "host:port" or "/ip4/IP/udp/PORT/quic-v1". Empty means
 	// every interface and a free port.
@@ -54,8 +53,8 @@ type Options struct {
 	// PacketConn, if not nil, replaces ListenAddress. Its LocalAddr must be a
 	// *net.UDPAddr. Close closes it, and so does an Open that fails.
 	PacketConn net.PacketConn
-	// AdvertisedAddresses, in the formats of ListenAddress, are reported by
-	// AddressesChanged. Empty means that the transport detects the addresses.
+	// AdvertisedAddresses, in the formats of ListenAddress, are reported first by
+	// AddressesChanged, in place of the interfaces' public addresses. They are tested like detected ones.
 	AdvertisedAddresses []string
 	// IsDialOnly makes a client: it accepts no connection and has no address.
 	IsDialOnly bool
@@ -81,12 +80,18 @@ type Options struct {
 	ListBootstrapNodes func() []network.BootstrapNode
 	// Logger defaults to no logging.
 	Logger *slog.Logger
+
+	// dialBackSocket lets a transport with a PacketConn send dial-backs. The caller closes it.
+	dialBackSocket *net.UDPConn
+	// resolver resolves the names in AdvertisedAddresses. Nil means the system's.
+	resolver *madns.Resolver
 }
 
 func (o *Options) applyDefaults() (err error) {
 	o.Limits.MemberConnections = cmp.Or(o.Limits.MemberConnections, GetMemberLimits().MemberConnections)
 	o.Limits.ClientConnections = cmp.Or(o.Limits.ClientConnections, GetMemberLimits().ClientConnections)
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.resolver = cmp.Or(o.resolver, madns.DefaultResolver)
 	if o.IsMember == nil {
 		o.IsMember = func(identity.NodeID) bool { return false }
 	}

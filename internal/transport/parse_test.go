@@ -48,10 +48,10 @@ func FuzzReadFrame(f *testing.F) {
 }
 
 func FuzzReadHello(f *testing.F) {
-	f.Add(hello{incarnation: 1, observedAddress: netip.MustParseAddrPort("203.0.113.1:9"), capabilities: wire.CapabilityRelay}.encode())
+	f.Add(hello{incarnation: 1, observedAddress: netip.MustParseAddrPort("203.0.113.1:9"), relayOffer: relayOffer{addresses: dualStackTargets}}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if parsed, err := readHello(bytes.NewReader(encoded)); err == nil {
-			require.Equal(t, encoded[2:2+helloBytes], parsed.encode()[2:])
+			require.True(t, bytes.HasPrefix(encoded[2:], parsed.encode()[2:]))
 			_, err := multiaddr.NewMultiaddr(FormatAddress(parsed.observedAddress))
 			require.NoError(t, err)
 		}

@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -76,7 +77,7 @@ func TestIPv4ClientReachesAnIPv6OnlyMember(t *testing.T) {
 	dualStack, _ := openOnWildcard(t, host, 8, host.EnableIPv6(), internet.AddSecondAddress(host))
 	checkReachable(t, member, memberEvents, dualStack)
 	waitUntil(t, "member has an IPv4 relay", func() bool {
-		return findPublicIPv4(parseAddressSet(member.GetAddresses()).relays).IsValid()
+		return slices.ContainsFunc(listPublicIPs(parseAddressSet(member.GetAddresses()).relays), netip.Addr.Is4)
 	})
 	require.Len(t, listRelayAddresses(member), relayCount)
 	client, clientEvents := openOnWildcard(t, internet.AddHost(netnstest.PortRestrictedNAT), 9)
@@ -126,13 +127,13 @@ func TestDialBackComesFromAThirdNode(t *testing.T) {
 	}
 	node, peer, third := openAt(1), openAt(2), openAt(3)
 	connectPair(t, node, peer)
-	s := node.getReportedSession(peer.nodeID)
+	s, target := node.getReportedSession(peer.nodeID), node.endpoint.localAddress
 	require.Equal(t, dialBack{sender: peer.endpoint.localAddress.Addr(), hasArrived: true, wasContacted: true},
-		s.requestDialBack())
+		s.requestDialBack(target))
 	connectPair(t, third, peer)
-	require.Equal(t, dialBack{sender: third.endpoint.localAddress.Addr(), hasArrived: true}, s.requestDialBack())
+	require.Equal(t, dialBack{sender: third.endpoint.localAddress.Addr(), hasArrived: true}, s.requestDialBack(target))
 	connectPair(t, third, node)
-	require.True(t, s.requestDialBack().wasContacted)
+	require.True(t, s.requestDialBack(target).wasContacted)
 }
 
 func TestIPv6OnlyMemberReachesAnIPv4OnlyMember(t *testing.T) {

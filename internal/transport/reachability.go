@@ -3,6 +3,7 @@ package transport
 import (
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -15,7 +16,7 @@ type Reachability string
 const (
 	// ReachabilityLocal means that the node knows no public address of its own.
 	ReachabilityLocal Reachability = "local"
-	// ReachabilityPublic means that the node has a public or configured address.
+	// ReachabilityPublic means that the node has an open public address, on an interface or behind NAT.
 	ReachabilityPublic Reachability = "public"
 	// ReachabilityRelayed means that the node is behind NAT or a firewall, and has a relay.
 	ReachabilityRelayed Reachability = "relayed"
@@ -36,18 +37,17 @@ const (
 type location struct {
 	addresses    []string
 	reachability Reachability
-	// publicIPs are the elected ones. routableIPs adds those of the interfaces.
+	// publicIPs are the elected and the configured ones. routableIPs has those of the interfaces instead of the latter.
 	publicIPs, routableIPs []netip.Addr
-	// ipv4Address is the first public one of the direct addresses, or the zero value.
-	ipv4Address netip.AddrPort
+	relayOffer             relayOffer
+	// blockedAddress is Status.BlockedAddress.
+	blockedAddress netip.AddrPort
 	// relaySources maps each relay with a reservation for this node to the local address of that session.
 	relaySources map[netip.AddrPort]netip.Addr
 	change       AddressChange
 }
 
 func (t *Transport) setLocation(current location) {
-	t.isRelay.Store(current.reachability == ReachabilityPublic)
-	t.isUnfiltered.Store(current.reachability == ReachabilityPublic || current.reachability == ReachabilityLocal)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !slices.Equal(current.addresses, t.location.addresses) {
@@ -63,25 +63,34 @@ func (t *Transport) isOwnRelay(address netip.AddrPort) bool {
 	return isReserved
 }
 
-// addressManager derives the location. Only its goroutine uses it.
+// addressManager derives the location. Only its goroutine uses it, except for resolvedAddresses.
+//
+// It collects the node's candidates for a public address, and its prover tests each. A node with an
+// open one is public and relays for others. A node keeps relays of its own until one is proven.
 type addressManager struct {
 	transport *Transport
-	// configured is Options.AdvertisedAddresses.
-	configured      []string
-	socketAddresses []netip.AddrPort
+	// configured is Options.AdvertisedAddresses, and resolvedAddresses are those of its names.
+	configured        []string
+	resolvedAddresses atomic.Pointer[[]netip.AddrPort]
+	socketAddresses   []netip.AddrPort
 	// elected and translated outlive the sessions that reported them, so that an outage changes
-	// no address. translated are those of elected that are neither on an interface nor configured.
+	// no address. translated are those of elected that are not on an interface.
 	elected, translated []electedAddress
-	reservations        map[*session]*reservation
+	candidates          []candidate
+	relays              relaySet
 	refusedBy           map[*session]bool
 	mapper              *portMapper
-	firewall            familyFirewalls
+	prover              *addressProver
 	changeDetector
+}
+
+func newAddressManager(t *Transport) *addressManager {
+	return &addressManager{transport: t, refusedBy: map[*session]bool{}, mapper: newPortMapper(t), prover: newAddressProver(t)}
 }
 
 // startAddressManager reports the first addresses and keeps them current.
 func (t *Transport) startAddressManager() (err error) {
-	m := &addressManager{transport: t, reservations: map[*session]*reservation{}, refusedBy: map[*session]bool{}, mapper: newPortMapper(t)}
+	m := newAddressManager(t)
 	m.configured, err = parseAdvertisedAddresses(t.options.AdvertisedAddresses)
 	if err != nil {
 		return err
@@ -93,6 +102,8 @@ func (t *Transport) startAddressManager() (err error) {
 	m.updateLocation()
 	if !t.endpoint.localAddress.Addr().IsLoopback() {
 		t.goroutines.Go(m.runUpdates)
+		t.goroutines.Go(m.prover.runChecks)
+		t.goroutines.Go(m.resolveNames)
 		if t.options.EnablePortMapping && len(m.configured) == 0 {
 			t.goroutines.Go(m.mapper.maintainMapping)
 		}
@@ -113,7 +124,6 @@ func (m *addressManager) runUpdates() {
 		case <-ticker.C:
 			clear(m.refusedBy)
 			m.pollObservers()
-			m.checkFirewall()
 		}
 		m.refreshSocketAddresses()
 		m.updateLocation()
@@ -124,79 +134,64 @@ func (m *addressManager) runUpdates() {
 }
 
 func (m *addressManager) updateLocation() {
-	observations := m.transport.listObservations()
+	t, observations := m.transport, m.transport.listObservations()
 	if len(observations) > 0 {
 		previousIPs := listElectedIPs(m.elected)
 		m.elected = electAddresses(observations, previousIPs)
-		m.translated = slices.DeleteFunc(slices.Clone(m.elected), func(elected electedAddress) bool { return m.isOwnIP(elected.address.Addr()) })
+		m.translated = slices.DeleteFunc(slices.Clone(m.elected), func(elected electedAddress) bool {
+			return slices.Contains(listPublicIPs(m.socketAddresses), elected.address.Addr())
+		})
 		m.recordChange(previousIPs, listElectedIPs(m.elected))
+		if len(m.elected) > len(previousIPs) { // The addresses of a family can be tested from its first observer on.
+			defer sendSignal(m.prover.targetAdded)
+		}
 	}
+	m.updateCandidates()
 	m.updateReservations(observations)
-	current := location{reachability: m.getReachability(observations), publicIPs: listElectedIPs(m.elected), change: m.getChange()}
-	current.relaySources = map[netip.AddrPort]netip.Addr{}
-	for s := range m.reservations {
+	current := location{
+		addresses:    slices.Concat(m.listDirectAddresses(), m.relays.listAddresses()),
+		reachability: m.getReachability(observations), change: m.getChange(), blockedAddress: m.findBlockedAddress(),
+		publicIPs:   append(listElectedIPs(m.elected), listPublicIPs(m.listConfiguredAddresses())...),
+		routableIPs: listElectedIPs(m.elected), relaySources: map[netip.AddrPort]netip.Addr{},
+	}
+	for s := range m.relays {
 		current.relaySources[s.connection.getRemoteAddress()] = s.connection.getLocalIP()
 	}
-	direct := m.listDirectAddresses()
-	current.addresses = slices.Concat(direct, m.listRelayAddresses())
-	current.ipv4Address = findPublicIPv4(parseAddressSet(direct).literals)
-	current.routableIPs = slices.Clone(current.publicIPs)
 	for _, address := range m.socketAddresses {
 		current.routableIPs = append(current.routableIPs, address.Addr())
 	}
-	m.transport.setLocation(current)
-	if m.isAdvertisedAddressBlocked() {
-		m.transport.relay.closeReservations()
+	if current.reachability == ReachabilityPublic {
+		current.relayOffer = m.buildRelayOffer()
 	}
+	// An open address that only peers have observed may be a mapping that needs traffic to last.
+	t.isUnfiltered.Store(m.isLocal() || current.reachability == ReachabilityPublic &&
+		slices.ContainsFunc(m.candidates, func(c candidate) bool { return c.isPresumed && c.isOpen() }))
+	t.setLocation(current)
+	t.announceRelayOffer(observations)
 }
 
-// isOwnIP reports whether peers that see ip can connect to an advertised address.
-// Configured addresses are trusted unless each of ip's family is another public IP address.
-func (m *addressManager) isOwnIP(ip netip.Addr) bool {
-	if slices.ContainsFunc(m.socketAddresses, func(own netip.AddrPort) bool { return own.Addr() == ip }) {
-		return true
-	}
-	configured := parseAddressSet(m.configured)
-	return len(m.configured) > 0 && (len(configured.names) > 0 || !findReplacedIP(listPublicIPs(configured.literals), ip).IsValid())
+// isLocal reports whether the node has neither a public address to advertise nor a peer across the Internet.
+func (m *addressManager) isLocal() bool {
+	return len(m.elected) == 0 && !m.hasFamily(netip.Addr.IsValid)
 }
 
-func (m *addressManager) listDirectAddresses() []string {
-	if len(m.configured) > 0 {
-		return m.configured
-	}
-	direct := slices.Clone(m.socketAddresses)
-	for _, translated := range m.translated {
-		address := translated.address
-		if !translated.hasMajority {
-			// This works if the port is forwarded, and tells peers behind the same router that they are.
-			address = netip.AddrPortFrom(address.Addr(), m.transport.endpoint.localAddress.Port())
-		}
-		direct = append(direct, address)
-	}
-	// Nothing confirms that a mapping works, so it does not replace the relays.
-	if mapped, isMapped := m.mapper.getAddress(); isMapped && !slices.Contains(direct, mapped) {
-		direct = append(direct, mapped)
-	}
-	return formatAddresses(direct)
-}
-
+// getReachability describes IPv4, which most dialers need, or else IPv6.
 func (m *addressManager) getReachability(observations []observation) Reachability {
+	isFamily := netip.Addr.Is6
+	if m.hasFamily(netip.Addr.Is4) {
+		isFamily = netip.Addr.Is4
+	}
 	hasRelay := slices.ContainsFunc(observations, func(observed observation) bool {
-		return m.reservations[observed.session] != nil && !observed.isUnresponsive
+		return !m.relays[observed.session].isEmpty() && !observed.isUnresponsive
 	})
 	switch {
-	case len(m.configured) > 0 && !m.isAdvertisedAddressBlocked():
-		return ReachabilityPublic
-	case m.isFiltered() && hasRelay:
-		return ReachabilityRelayed
-	case m.isFiltered():
-		return ReachabilityUnreachable
-	case slices.ContainsFunc(m.socketAddresses, func(own netip.AddrPort) bool { return isPublicAddress(own.Addr()) }):
-		return ReachabilityPublic
-	default:
+	case m.isLocal():
 		return ReachabilityLocal
+	case m.hasCandidate(isFamily, candidate.isOpen):
+		return ReachabilityPublic
+	case hasRelay:
+		return ReachabilityRelayed
+	default:
+		return ReachabilityUnreachable
 	}
 }
-
-// isFiltered reports whether the node is known to be behind NAT or a firewall.
-func (m *addressManager) isFiltered() bool { return len(m.translated) > 0 || m.firewall.isFirewalled() }

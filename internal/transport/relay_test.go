@@ -102,7 +102,7 @@ func TestRelayGivesReservationsToMembersUpToItsLimit(t *testing.T) {
 			peer.Perform(newDial(relay))
 			expectEvent[core.PeerConnected](t, peer)
 			waitUntil(t, "relay has the session", func() bool { return len(relay.listSessions()) == index+1 })
-			_, err := peer.getReportedSession(relay.nodeID).reserveRelay()
+			_, err := peer.getReportedSession(relay.nodeID).callPeer(protocolReserve, nil)
 			isGranted = append(isGranted, err == nil)
 		}
 		require.Equal(t, []bool{name == "limit", false}, isGranted, name)

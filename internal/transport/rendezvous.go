@@ -189,7 +189,7 @@ func (e *endpoint) handleRelayPacket(packet relayPacket, source netip.AddrPort) 
 func (r *rendezvous) queueReply(packet relayPacket, source netip.AddrPort) {
 	var reply rendezvousReply
 	switch {
-	case packet.kind == kindPunch && isPublicAddress(source.Addr()):
+	case packet.kind == kindPunch && (isPublicAddress(source.Addr()) || !r.relay.IsValid()): // A dial-back has no relay.
 		reply = rendezvousReply{isDirect: true, memberAddress: source}
 	case packet.kind == kindAnswer && len(packet.payload) == nonceBytes+addressBytes:
 		reply = rendezvousReply{memberAddress: decodeAddress(packet.payload[nonceBytes:]), token: packet.token}

@@ -30,3 +30,26 @@ func TestRepeatedReserveCallsRetainNoMemory(t *testing.T) {
 	relay := relays[0].relay
 	waitUntil(t, "the reservation ends with its connection", func() bool { return relay.findReservation(relay.deriveReservationID(member.nodeID)) == nil })
 }
+
+func TestRelaySetPrefersIPv4AndThenReliableRelays(t *testing.T) {
+	member, relays := openRelayedMember(t, access.NATPortPreserving, relayCount)
+	first, second, added := member.getReportedSession(relays[0].nodeID), member.getReportedSession(relays[1].nodeID), &session{}
+	ipv4, ipv6 := dualStackTargets[:1], dualStackTargets[1:]
+	reliable, unreliable, reliableIPv6 := relayOffer{ipv4, true}, relayOffer{ipv4, false}, relayOffer{ipv6, true}
+	for name, test := range map[string]struct {
+		current  relaySet
+		offer    relayOffer
+		expected []*session
+	}{
+		"any second relay":        {relaySet{first: reliable}, unreliable, []*session{first, added}},
+		"reliable for unreliable": {relaySet{first: reliable, second: unreliable}, reliable, []*session{first, added}},
+		"the only IPv4 stays":     {relaySet{first: reliableIPv6, second: unreliable}, reliableIPv6, nil},
+		"no better relay":         {relaySet{first: reliable, second: reliable}, reliable, nil},
+	} {
+		improved := test.current.findImprovement(added, test.offer)
+		require.Len(t, improved, len(test.expected), name)
+		for _, s := range test.expected {
+			require.False(t, improved[s].isEmpty(), name)
+		}
+	}
+}

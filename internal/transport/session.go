@@ -60,6 +60,10 @@ type session struct {
 	observedAddress netip.AddrPort
 	// isUnresponsive is set if the last queryAddress failed.
 	isUnresponsive bool
+	// peerOffer is the peer's latest, and announcedOffer the latest of this node that the peer has.
+	peerOffer, announcedOffer relayOffer
+	// isAnnouncing is set during a call of protocolRelayOffer, so that offers arrive in order.
+	isAnnouncing bool
 }
 
 func (s *session) isOpenLocked() bool { return s.state.current == s }

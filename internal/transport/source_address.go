@@ -25,7 +25,7 @@ func (t *Transport) findRelaySource(token circuitToken, destination netip.AddrPo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if member != nil && destination.Addr().Is4() {
-		return t.location.ipv4Address.Addr()
+		return t.location.relayOffer.findAddress(true).Addr()
 	}
 	return t.location.relaySources[destination]
 }

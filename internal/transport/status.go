@@ -23,6 +23,8 @@ type Status struct {
 	ConnectionCount int          `json:"connection_count"`
 	// AddressChange is set for a short time after a change, and while a configured address is out of date.
 	AddressChange AddressChange `json:"address_change,omitzero"`
+	// BlockedAddress is a configured address at which test packets do not arrive, unless they arrive at another.
+	BlockedAddress netip.AddrPort `json:"blocked_address,omitzero"`
 	// DuplicateAddress is that of another process with this node's identity, if a peer has recently reported one.
 	DuplicateAddress netip.AddrPort `json:"duplicate_address,omitzero"`
 	// InboundMemberCount and InboundClientCount are the connections that count toward Limits.
@@ -103,7 +105,7 @@ func (t *Transport) GetStatus() Status {
 	defer t.mutex.Unlock()
 	status := Status{
 		Addresses: t.location.addresses, Reachability: t.location.reachability, AddressChange: t.location.change,
-		DuplicateAddress: t.getDuplicateAddressLocked(), ConnectionCount: len(t.connections),
+		BlockedAddress: t.location.blockedAddress, DuplicateAddress: t.getDuplicateAddressLocked(), ConnectionCount: len(t.connections),
 		InboundMemberCount: memberCount, InboundClientCount: clientCount + unregisteredCount, ParameterMismatchCount: t.parameterMismatchCount.Load(),
 		IncompatibleVersion: t.versionMismatch.getValue(), MissingFamily: t.familyMismatch.getValue(),
 		RefusedCount: refusedHandshakeCount + refusedMemberCount + refusedClientCount + refusedUnregisteredCount,

@@ -46,7 +46,6 @@ type Transport struct {
 	host        *sessionHost
 	admission   *admission
 	notifiee    network.Notifiee
-	isRelay     atomic.Bool
 	// isUnfiltered is set on a listening node that has found neither NAT nor a firewall.
 	isUnfiltered atomic.Bool
 	isStarved    atomic.Bool

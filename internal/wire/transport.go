@@ -17,9 +17,6 @@ func (m *Diverted) Validate() error {
 		checkRange("message length", len(m.Message), 1, datagram.MaxMessageBytes))
 }
 
-// CapabilityFloodReports is set by a node that knows datagram.Packet.IsFlooded.
-const CapabilityFloodReports Capabilities = 1 << 8
-
 // GetLane returns the lane of the datagram path that carries message, or false if the
 // stream carries it. It defines the ordering that core.PeerConnected describes.
 func GetLane(message Message) (lane datagram.Lane, isDatagram bool) {

@@ -5,7 +5,7 @@
 //
 // Later versions may add types, fields and enum values. A receiver ignores an
 // unknown type or field, and treats an unknown status as a refusal that proves
-// nothing. A sender that needs an answer checks the peer's Capabilities first.
+// nothing.
 package wire
 
 //go:generate sh -c "protoc --go_out=. --go_opt=paths=source_relative *.proto"

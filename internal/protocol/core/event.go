@@ -38,8 +38,6 @@ type PeerConnected struct {
 	Peer identity.NodeID
 	// RoundTrip is the transport's estimate, or 0 if it has none.
 	RoundTrip time.Duration
-	// Capabilities are those of the peer's hello.
-	Capabilities wire.Capabilities
 	// IsRelayed is set if NAT forces the connection through a third node.
 	IsRelayed bool
 }

@@ -33,7 +33,8 @@ const (
 table ip router {
 	chain translate { type nat hook postrouting priority srcnat; oifname "uplink" masquerade %s; }
 	chain filter_input { type filter hook input priority filter; iifname "uplink" drop; }
-	chain filter_forward { type filter hook forward priority filter; iifname "uplink" ct state new drop; }
+	chain filter_forward { type filter hook forward priority filter; iifname "uplink" ct state new ct status ! dnat drop; }
+	chain forward_ports { type nat hook prerouting priority dstnat; }
 }`
 	firewallRules = `
 table ip firewall {
@@ -132,6 +133,18 @@ func (n *Internet) ChangeAddress(host *Host) {
 	host.DisableIPv4()
 	host.Address = netip.AddrFrom4([4]byte{203, 0, 113, n.hostCount})
 	host.runCommand("", "ip address add %s/24 dev uplink", host.Address)
+}
+
+// ForwardPort makes the router of h forward a UDP port from the Internet, but not from its LAN (no hairpinning).
+func (h *Host) ForwardPort(externalPort, internalPort uint16) {
+	h.Router.runCommand("", "nft add rule ip router forward_ports iifname uplink udp dport %d dnat to %s:%d", externalPort, h.Address, internalPort)
+}
+
+// ChangePort makes a router lose its mappings, and give port to all new ones.
+func (h *Host) ChangePort(port uint16) {
+	h.runCommand("", "nft insert rule ip router translate oifname uplink meta l4proto udp masquerade to :%d", port)
+	h.DisableIPv4()
+	h.runCommand("", "ip address add %s/24 dev uplink", h.Address)
 }
 
 // SetInterfaceMTU sets the MTU of "uplink" at both ends, as a VPN client does. h must be behind a router.

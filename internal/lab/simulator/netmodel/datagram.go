@@ -45,7 +45,6 @@ func (e *endpoint) connectDatagrams() {
 	if e.host.GetLane != nil && e.peer.host.GetLane != nil && !e.isRelayed {
 		e.datagrams = &datagramDriver{endpoint: e}
 		e.datagrams.Connection = e.host.datagrams.Connect(e.datagrams, e.roundTrip.minimum, datagram.TrustedBufferBytes)
-		e.datagrams.EnableFloodReports()
 	}
 }
 
