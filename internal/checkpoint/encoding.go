@@ -172,5 +172,8 @@ func GetBase(file *network.File) *Checkpoint {
 	}
 	// This term is above those of earlier configurations, and below every elected one of its own.
 	base.Term = round.Term{Configuration: file.Base.Version}
+	if file.TokenDiscardVersion == file.Base.Version {
+		base.Tokens = Tokens{}
+	}
 	return base
 }

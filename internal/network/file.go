@@ -55,6 +55,10 @@ type File struct {
 	CommitteeReplacement CommitteeReplacement
 	// LaunchNonce is Change.LaunchNonce of the update LaunchVersion.
 	LaunchNonce string
+	// OperatorKeys holds each Change.OperatorKey, in order.
+	OperatorKeys []round.Hash
+	// TokenDiscardVersion is the last update with Change.DiscardsTokens, or 0.
+	TokenDiscardVersion uint64
 
 	// original is the file before its first update, or nil if it has none.
 	original *File

@@ -61,8 +61,10 @@ type Change struct {
 	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
 	// LaunchNonce is random, so that two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
-	// EncryptedEarlierKey has the revoked private keys that earlier updates lack, unless they were lost; see EncryptEarlierKey.
-	EncryptedEarlierKey []byte `json:"encrypted_earlier_key,omitempty"`
+	// OperatorKey replaces the operator's token by the one with this public key; see package tokens.
+	OperatorKey round.Hash `json:"operator_key,omitzero"`
+	// DiscardsTokens starts the token log again. It requires HasBase.
+	DiscardsTokens bool `json:"discards_tokens,omitempty"`
 }
 
 // updateBody is the signed content of an update.
@@ -83,8 +85,6 @@ type appliedUpdate struct {
 	hash              round.Hash
 	signingKey        ed25519.PublicKey
 	genuineCommittees []round.Hash
-	// encryptedEarlierKey is Change.EncryptedEarlierKey.
-	encryptedEarlierKey []byte
 }
 
 // Base is a header from which the registry key made the chain continue.
@@ -268,11 +268,13 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
 		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: body.GenuineCommittees,
-		encryptedEarlierKey: body.EncryptedEarlierKey,
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {
 		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
+	}
+	if body.OperatorKey != (round.Hash{}) {
+		next.OperatorKeys = append(slices.Clip(f.OperatorKeys), body.OperatorKey)
 	}
 	err = errors.Join(err, next.applyBase(body.Change), next.applyKeys(body.Change), next.applyLimits(body.Change), next.applyBootstrap(body.Change))
 	if err != nil {
@@ -290,6 +292,9 @@ func (f *File) applyBase(change Change) (err error) {
 	}
 	f.Base = Base{Version: f.GetConfigurationVersion(), Checkpoint: change.BaseCheckpoint}
 	f.BaseVersion = f.Base.Version
+	if change.DiscardsTokens {
+		f.TokenDiscardVersion = f.Base.Version
+	}
 	if len(change.Committee) > 0 {
 		f.CommitteeReplacement = CommitteeReplacement{Version: f.Base.Version, Committee: change.Committee}
 	}

@@ -308,37 +308,6 @@ func TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation(t *te
 	}
 }
 
-// The lost standby stays in the registry, and announces no other secret.
-func TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation(t *testing.T) {
-	for secret, expected := range map[string]error{"standby": tokens.ErrRevoked, "new": nil} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startWithStandby("standby")
-			h.revokeKey()
-			h.keepEarlierKey()
-			h.startWithStandby("")
-			require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
-			replacement := signRecord(t, 3, testKey)
-			h.startWithRecords(signRecord(t, 1, testKey), signRecord(t, 2, testKey), replacement)
-			h.injectEvent(core.PeerConnected{Peer: replacement.NodeID})
-			h.announceToken(replacement.NodeID, secret)
-			time.Sleep(2 * interval)
-			require.ErrorIs(t, h.checkToken(secret), expected)
-		})
-	}
-}
-
-func TestChosenTokenFromAfterARevocationSurvivesARotation(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startWithStandby("standby")
-		require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
-		h.startWithStandby("new")
-		h.revokeKey()
-		h.keepEarlierKey()
-		h.startWithStandby("new")
-		require.NoError(t, h.checkToken("new"))
-	})
-}
-
 func TestAnnouncementUnderARevokedKeyMakesNoTokenUnknown(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startWithStandby("standby")

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -30,48 +29,6 @@ func (h *host) startWithMemberRecord() {
 	time.Sleep(2 * interval)
 }
 
-func TestStandbyOfFormatVersion3KeepsItsTokenWhileItAwaitsTheRotatedKey(t *testing.T) {
-	for _, isUpgraded := range []bool{false, true} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			require.NoError(t, h.checkSecretOfFormatVersion3("standby"))
-			h.revokeKey()
-			h.keepEarlierKey()
-			h.startWithMemberRecord()
-			require.ErrorIs(t, h.checkToken("standby"), tokens.ErrSuspended)
-			if isUpgraded {
-				h.startWithStandby("standby")
-				require.NoError(t, h.checkToken("standby"))
-			} else {
-				require.NoError(t, h.checkSecretOfFormatVersion3("standby"))
-			}
-			h.startWithMemberRecord()
-			require.ErrorIs(t, h.checkToken("standby"), tokens.ErrRevoked, "the standby has had the current key")
-		})
-	}
-}
-
-func TestTokenOfAStandbyThatAwaitsTheRotatedKeyCanBeRevoked(t *testing.T) {
-	for _, isRemoved := range []bool{false, true} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			require.NoError(t, h.checkSecretOfFormatVersion3("standby"))
-			h.revokeKey()
-			h.keepEarlierKey()
-			if own := signRecord(t, 1, testKey); isRemoved {
-				var err error
-				h.network.registry, err = membership.SignRegistry(testKey, testParameters.NetworkID, 1, []membership.Member{{NodeID: own.NodeID}})
-				require.NoError(t, err)
-				h.startWithRecords(own)
-				time.Sleep(2 * interval)
-			} else {
-				h.startWithMemberRecord()
-				require.NoError(t, h.changeToken(tokens.Change{Name: round.DefaultNamespace}))
-			}
-			h.startWithStandby("standby")
-			require.ErrorIs(t, h.checkToken("standby"), tokens.ErrRevoked)
-		})
-	}
-}
-
 func TestRolledBackStandbyKeepsItsTokenWhileItAwaitsTheRotatedKey(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startWithStandby(generatedSecret)
@@ -81,19 +38,6 @@ func TestRolledBackStandbyKeepsItsTokenWhileItAwaitsTheRotatedKey(t *testing.T) 
 		require.ErrorIs(t, h.checkToken(generatedSecret), tokens.ErrSuspended)
 		require.NoError(t, h.checkSecretOfFormatVersion3(generatedSecret))
 	})
-}
-
-// Until the standby returns, the leader has the same inputs as for one that has become a member under this version.
-func TestRolledBackStandbyKeepsItsTokenIfNoLeaderHasRecordedItsRollback(t *testing.T) {
-	var err error
-	runOnHost(t, func(_ *testing.T, h *host) {
-		h.startWithStandby("standby")
-		h.revokeKey()
-		h.keepEarlierKey()
-		h.startWithMemberRecord()
-		err = h.checkSecretOfFormatVersion3("standby")
-	})
-	knownbug.ExpectFailure(t, "W106", func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestPublisherThatBecomesAMemberDuringARotationLosesItsToken(t *testing.T) {
@@ -138,41 +82,4 @@ func TestRevokedChosenTokenStaysRevokedOnAReplacementNodeWithoutTheEarlierKey(t 
 			})
 		})
 	}
-}
-
-func TestRotationDoesNotReviveTheReplacedTokenOfARolledBackStandby(t *testing.T) {
-	// An HMAC that is first announced under the new key does not show whether the secret has changed.
-	for isAnnouncedBeforeRotation, expected := range map[bool]error{true: tokens.ErrRevoked, false: tokens.ErrSuspended} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startWithStandby(generatedSecret)
-			require.NoError(t, h.checkSecretOfFormatVersion3(generatedSecret))
-			if isAnnouncedBeforeRotation {
-				require.NoError(t, h.checkSecretOfFormatVersion3("replacement"))
-			}
-			h.revokeKey()
-			h.keepEarlierKey()
-			h.startWithMemberRecord()
-			require.NoError(t, h.checkSecretOfFormatVersion3("replacement"))
-			require.ErrorIs(t, h.checkToken(generatedSecret), expected)
-			h.startWithStandby("replacement")
-			require.Equal(t, []error{nil, tokens.ErrRevoked}, []error{h.checkToken("replacement"), h.checkToken(generatedSecret)})
-		})
-	}
-}
-
-func TestRolledBackStandbyKeepsItsTokenIfItIsUpgradedAfterARotation(t *testing.T) {
-	errs := map[string]error{}
-	for _, secret := range []string{generatedSecret, "chosen"} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startWithStandby(secret)
-			require.NoError(t, h.checkSecretOfFormatVersion3(secret))
-			h.revokeKey()
-			h.keepEarlierKey()
-			require.NoError(t, h.checkSecretOfFormatVersion3(secret))
-			h.startWithStandby(secret)
-			errs[secret] = h.checkToken(secret)
-		})
-	}
-	require.NoError(t, errs[generatedSecret])
-	knownbug.ExpectFailure(t, "W106", func(t testing.TB) { require.NoError(t, errs["chosen"]) })
 }

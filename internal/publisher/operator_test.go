@@ -15,7 +15,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
-	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -282,74 +281,6 @@ func TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation(t *testing.T) {
 			require.NoError(t, errors.Join(h.checkToken("own"), h.checkToken("replacement")))
 		})
 	}
-}
-
-// keepEarlierKey gives h, after revokeKey, an update that has the revoked key.
-func (h *host) keepEarlierKey() {
-	var err error
-	file := &networkfile.File{Parameters: testParameters, RegistryKey: identity.GetPublicKey(newKey(7))}
-	h.config.Network, err = file.SignUpdate(newKey(7), networkfile.Change{EncryptedEarlierKey: networkfile.EncryptEarlierKey(testKey, newKey(9))})
-	require.NoError(h.network.t, err)
-}
-
-func TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey(t *testing.T) {
-	for name, test := range map[string]struct {
-		holderIndex byte
-		isRevoked   bool
-		secrets     []string
-		expected    error
-	}{
-		"revoked token on a new node": {3, true, []string{"standby"}, tokens.ErrRevoked},
-		"new token on a new node":     {3, true, []string{"new"}, nil},
-		"restored token file":         {3, true, []string{"new", "standby"}, tokens.ErrRevoked},
-		"valid token":                 {2, false, []string{"standby", "standby"}, nil},
-		"token restored on its node":  {2, true, []string{"new", "newer", "standby"}, tokens.ErrRevoked},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOnHost(t, func(t *testing.T, h *host) {
-				h.storeTokenOfFormatVersion3(test.holderIndex, test.isRevoked)
-				h.revokeKey()
-				h.keepEarlierKey()
-				for _, secret := range test.secrets {
-					standby := signRecord(t, 2, testKey)
-					h.startWithRecords(signRecord(t, 1, testKey), standby, signRecord(t, 3, nil))
-					h.injectEvent(core.PeerConnected{Peer: standby.NodeID})
-					h.announceToken(standby.NodeID, secret)
-					time.Sleep(interval + 2*time.Second)
-				}
-				require.ErrorIs(t, h.checkToken(test.secrets[len(test.secrets)-1]), test.expected)
-				require.NoError(t, h.checkToken("own"))
-			})
-		})
-	}
-}
-
-// After a rotation, a sole publisher of 81e0f60 revokes the entry of its valid token, and adds none.
-func TestEntryThatARotationRevokesDoesNotRevokeItsSecret(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		own := signRecord(t, 1, testKey)
-		h.storeToken(tokens.Token{Name: round.DefaultNamespace, Hash: h.getKeyedHash("own"), IsRevoked: true, Publisher: own.NodeID})
-		h.revokeKey()
-		h.keepEarlierKey()
-		h.startWithRecords(own)
-		time.Sleep(2 * interval)
-		require.NoError(t, h.checkToken("own"))
-	})
-}
-
-func TestRotationThatKeepsTheEarlierKeyRevokesNoEntry(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startWithStandby("standby")
-		h.revokeKey()
-		h.keepEarlierKey()
-		h.startWithStandby("standby")
-		table, _, err := tokens.LoadTable(h.disk)
-		require.NoError(t, err)
-		require.Len(t, table, 8)
-		for _, token := range table {
-			require.False(t, token.IsRevoked)
-		}
-	})
 }
 
 // The table cannot tell the two secrets apart: it has an HMAC of one of them, under a key that no node has.

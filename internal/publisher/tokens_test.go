@@ -77,10 +77,6 @@ func (h *host) announceTokenWithAge(sender identity.NodeID, secret string, age t
 		secretHash = newOperatorCredential(secret).OperatorHash
 	}
 	message := &wire.OperatorToken{Hash: keyedHash[:], SecretHash: secretHash[:], OwnerHash: ownerHash[:], AgeSeconds: uint32(age / time.Second)}
-	for _, key := range h.config.Network.DecryptEarlierKeys(h.config.PublisherPrivateKey) {
-		earlierHash := computeHMAC(key, secret)
-		message.EarlierHashes = append(message.EarlierHashes, earlierHash[:]...)
-	}
 	h.injectEvent(core.MessageReceived{Peer: sender, Message: message})
 }
 

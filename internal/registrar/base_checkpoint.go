@@ -204,6 +204,10 @@ func (r checkpointReports) encodeBase(
 	if selected == nil {
 		return nil, nil
 	}
+	// Only a proof shows that voters have the token log. The next publisher adds the later revocations that they have.
+	if selected.Tokens = (checkpoint.Tokens{}); proven != nil {
+		selected.Tokens = proven.Tokens
+	}
 	return selected.EncodeContents(), nil
 }
 

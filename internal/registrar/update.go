@@ -398,9 +398,6 @@ func (u *updater) prepareKeys() (ed25519.PrivateKey, error) {
 			return nil, err
 		}
 		u.Change.PublisherKey = identity.GetPublicKey(key)
-		u.Change.EncryptedEarlierKey = u.encryptEarlierKeys(key)
-	} else {
-		u.Change.EncryptedEarlierKey = u.encryptEarlierKeys(nil)
 	}
 	if !u.RotatesRegistryKey {
 		return u.key, nil

@@ -58,16 +58,6 @@ func (p Parameters) IsKeyRevoked(version uint64) bool {
 	return version < p.GetConfigurationVersion() && p.EarlierConfigurations[version].IsRevoked
 }
 
-// IsPredecessorKey reports whether key, which may be nil, is the publisher key that the current one replaced.
-func (p Parameters) IsPredecessorKey(key ed25519.PrivateKey) (isPredecessor bool) {
-	for _, earlier := range p.EarlierConfigurations {
-		if earlier.IsRevoked && key != nil {
-			isPredecessor = earlier.PublisherKey.Equal(key.Public())
-		}
-	}
-	return isPredecessor
-}
-
 // IsHeaderRevoked reports whether header has a revoked key, and is neither the last
 // valid header of that key, nor before it, nor an anchor.
 func (p Parameters) IsHeaderRevoked(header *Header) bool {

@@ -35,9 +35,7 @@ type Config struct {
 	IsPublisher bool
 	// PublisherPrivateKey countersigns the publisher's record. It is nil on other nodes.
 	PublisherPrivateKey ed25519.PrivateKey
-	// EncryptedKeptKey is empty, or the result of network.EncryptKeptKey for the last key that this node replaced while it ran.
-	EncryptedKeptKey []byte
-	Network          *network.File
+	Network             *network.File
 	// IsDirectorySupplied is set if the driver supplies the registry and the
 	// directory as events, as a large simulation does. The machine then exchanges neither.
 	IsDirectorySupplied bool

@@ -38,10 +38,10 @@ func (c *Context) SetNetwork(file *network.File) {
 	}
 }
 
-// SetPublisherKey is like SetNetwork, for Config.PublisherPrivateKey and Config.EncryptedKeptKey.
-func (c *Context) SetPublisherKey(key ed25519.PrivateKey, encryptedKeptKey []byte) {
+// SetPublisherKey is like SetNetwork, for Config.PublisherPrivateKey.
+func (c *Context) SetPublisherKey(key ed25519.PrivateKey) {
 	next := *c.Config
-	next.PublisherPrivateKey, next.EncryptedKeptKey = key, encryptedKeptKey
+	next.PublisherPrivateKey = key
 	c.replaceConfig(&next)
 }
 

@@ -106,7 +106,7 @@ func NewService(context *core.Context, scheduler *upload.Scheduler, initial core
 // HandleEvent implements core.Component.
 func (s *Service) HandleEvent(event core.Event) {
 	if loaded, isLoaded := event.(PublisherKeyLoaded); isLoaded {
-		s.replacePublisherKey(loaded.Key)
+		s.context.SetPublisherKey(loaded.Key)
 	}
 	s.advertiser.handleEvent(event)
 	if s.exchange != nil {

@@ -100,11 +100,6 @@ func LoadInitialState(config *core.Config, s store.Store) (core.InitialState, er
 			return initial, fmt.Errorf("load directory: %w", err)
 		}
 	}
-	if config.IsPublisher {
-		if config.EncryptedKeptKey, err = readState(s, keptKeyStateKey); err != nil {
-			return initial, fmt.Errorf("load %s: %w", keptKeyStateKey, err)
-		}
-	}
 	initial.Advertisement, err = loadAdvertisement(config, s, initial)
 	if err != nil {
 		return initial, fmt.Errorf("load custody advertisement: %w", err)

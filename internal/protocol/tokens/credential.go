@@ -13,7 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const operatorDomain = "colonnade/operator-token/v1"
@@ -78,11 +77,6 @@ func (c Credential) getHashes(config *core.Config) operatorHashes {
 	hashes := operatorHashes{secret: keyed, keyed: keyed, owner: c.computeHMAC(config.PrivateKey), storedAt: c.StoredAt}
 	if c.isGenerated() {
 		hashes.secret = c.OperatorHash
-	}
-	earlierKeys := config.Network.ListEarlierKeys(config.PublisherPrivateKey, config.EncryptedKeptKey)
-	for _, key := range earlierKeys[:min(len(earlierKeys), wire.MaxEarlierHashCount)] {
-		earlier := c.computeHMAC(key)
-		hashes.earlier = append(hashes.earlier, earlier[:]...)
 	}
 	return hashes
 }
