@@ -34,6 +34,8 @@ type hashingReader struct {
 	// announcedLength is the result of fixLength.
 	announcedLength int64
 	hasReachedEOF   atomic.Bool
+	// onComplete, if not nil, is called before Read returns the end of the body. Its error replaces that.
+	onComplete func(ctx context.Context, digest [sha256.Size]byte) error
 }
 
 func newHashingReader(ctx context.Context, source io.Reader) *hashingReader {
@@ -85,6 +87,11 @@ func (r *hashingReader) Read(buffer []byte) (int, error) {
 		err = fmt.Errorf("%w: it shrank from %d to %d bytes during the upload", errSource, r.announcedLength, length)
 	case err != nil:
 		r.hasReachedEOF.Store(true)
+	}
+	if r.onComplete != nil && r.isComplete() {
+		if err := r.onComplete(r.ctx, [sha256.Size]byte(r.digest.Sum(nil))); err != nil {
+			return 0, err
+		}
 	}
 	return count, err
 }
@@ -144,7 +151,18 @@ func makeSeekable(ctx context.Context, data io.Reader) (source io.ReadSeeker, st
 			os.Remove(file.Name())
 		}
 	}
-	if _, err := io.Copy(file, newHashingReader(ctx, data)); err != nil {
+	stream, copied := newHashingReader(ctx, data), make(chan error, 1)
+	go func() {
+		_, err := io.Copy(file, stream)
+		copied <- err
+	}()
+	select {
+	case err = <-copied:
+	case <-ctx.Done():
+		stream.detachSource()
+		err = ctx.Err()
+	}
+	if err != nil {
 		release()
 		return nil, 0, nil, err
 	}

@@ -2,9 +2,13 @@ package client_test
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/sha256"
+	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +58,23 @@ func TestRangeDetectsOtherBytes(t *testing.T) {
 	reader, reference := certifyData(t, []byte("fake"), []byte("data"))
 	err := reader.FetchRange(t.Context(), reference, 0, 2, io.Discard)
 	knownbug.ExpectFailure(t, "S13", func(t testing.TB) { require.ErrorIs(t, err, client.ErrUnknown) })
+}
+
+func TestVerifierRefusesAReferenceToOtherBytes(t *testing.T) {
+	for stored, expected := range map[string]error{"data": nil, "fake": client.ErrOtherBytesStored} {
+		reader, reference := certifyData(t, []byte(stored), []byte("data"))
+		keys := map[string]bool{}
+		acknowledge := roundTripFunc(func(request *http.Request) (int, string, error) {
+			keys[request.Header.Get("Idempotency-Key")] = true
+			_, err := io.Copy(io.Discard, request.Body)
+			return http.StatusOK, fmt.Sprintf(`{"reference": %q}`, reference), err
+		})
+		publisher := client.Publisher{URL: "http://first", Token: rand.Text(), HTTPClient: &http.Client{Transport: acknowledge}, Verifier: reader}
+		for range 2 {
+			published, err := publisher.Publish(t.Context(), strings.NewReader("data"))
+			require.ErrorIs(t, err, expected)
+			require.Equal(t, expected == nil, published == reference)
+		}
+		require.Len(t, keys, 2, "the second call must not get the first reference")
+	}
 }

@@ -36,7 +36,7 @@ type activePublisher struct {
 }
 
 // submitWithFailover submits to the active publisher, and again to its successors.
-func (p Publisher) submitWithFailover(ctx context.Context, source io.ReadSeeker, start int64, options SubmitOptions) (_ Publication, err error) {
+func (p Publisher) submitWithFailover(ctx context.Context, source io.ReadSeeker, start int64, call *submission) (_ Publication, err error) {
 	timeout := cmp.Or(p.FailoverTimeout, DefaultFailoverTimeout)
 	var target, failed *activePublisher
 	var lastFailure error
@@ -60,8 +60,8 @@ func (p Publisher) submitWithFailover(ctx context.Context, source io.ReadSeeker,
 		if _, err := source.Seek(start, io.SeekStart); err != nil {
 			return Publication{}, err
 		}
-		published, successor, err := p.submitUntilReplaced(ctx, target, source, options)
-		if isQueueFull(err) { // A publisher that is cut off still claims its term, and its queue never drains.
+		published, successor, err := p.submitUntilReplaced(ctx, target, source, call)
+		if hasRefusalCode(err, "queue_full") { // A publisher that is cut off still claims its term, and its queue never drains.
 			if successor = p.findSuccessor(ctx, target); successor == nil {
 				return published, err
 			}
@@ -83,7 +83,7 @@ func (p Publisher) submitWithFailover(ctx context.Context, source io.ReadSeeker,
 
 // submitUntilReplaced gives up on target once another publisher has a higher
 // term, because one that is frozen or cut off never closes the connection.
-func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublisher, data io.Reader, options SubmitOptions) (_ Publication, successor *activePublisher, _ error) {
+func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublisher, data io.Reader, call *submission) (_ Publication, successor *activePublisher, _ error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
@@ -92,7 +92,7 @@ func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublis
 			successor, _ = p.findActive(ctx, target)
 		}
 	})
-	published, err := p.postData(ctx, target.url, data, options)
+	published, err := p.postData(ctx, target.url, data, call)
 	cancel()
 	watcher.Wait()
 	if successor != nil && errors.Is(err, context.Canceled) {
@@ -101,9 +101,9 @@ func (p Publisher) submitUntilReplaced(ctx context.Context, target *activePublis
 	return published, successor, err
 }
 
-func isQueueFull(err error) bool {
+func hasRefusalCode(err error, code string) bool {
 	refusal, isRefusal := errors.AsType[*APIError](err)
-	return isRefusal && refusal.Code == "queue_full"
+	return isRefusal && refusal.Code == code
 }
 
 // findSuccessor asks each other publisher once, and returns one with a higher term than previous, or nil.
@@ -123,7 +123,7 @@ func isRetryable(err error) bool {
 	if refusal, ok := errors.AsType[*APIError](err); ok {
 		return refusal.StatusCode > http.StatusNotImplemented
 	}
-	return err != nil && !errors.Is(err, errSource) && !errors.Is(err, ErrNoActivePublisher)
+	return err != nil && !isLocalFailure(err) && !errors.Is(err, ErrNoActivePublisher)
 }
 
 // findActive polls all publishers until one is active, in a higher term than

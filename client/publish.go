@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptrace"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -29,8 +27,14 @@ const maxReplyBytes = 64 << 10
 // Repeating the call publishes it again, and succeeds once enough ordinary members are up.
 var ErrReducedDurability = errors.New("reduced durability: too few ordinary members hold the data, so it depends on the full-custody nodes")
 
-// errSource wraps an error of the caller's reader.
-var errSource = errors.New("read data")
+// ErrOtherBytesStored reports that Publisher.Verifier found other bytes under the reference, or no entry for it.
+var ErrOtherBytesStored = errors.New("the network does not have the submitted bytes under the publisher's reference")
+
+// errSource wraps an error of the caller's reader, and errKeyStore one of SubmitOptions.KeyDirectory.
+var errSource, errKeyStore = errors.New("read data"), errors.New("keep the idempotency key")
+
+// isLocalFailure reports whether err would recur with any publisher and any connection.
+func isLocalFailure(err error) bool { return errors.Is(err, errSource) || errors.Is(err, errKeyStore) }
 
 // Publisher is the HTTP API of a network's publisher.
 type Publisher struct {
@@ -48,6 +52,9 @@ type Publisher struct {
 	// HTTPClient defaults to http.DefaultClient, with socket options that end a dead connection. A timeout
 	// on it must allow one round interval for each round that the data fills.
 	HTTPClient *http.Client
+	// Verifier, if not nil, checks each acknowledgement as Client.GetCertificates does, which downloads the
+	// data once. Without it, the publisher is trusted to have stored the bytes that its reference names.
+	Verifier *Client
 }
 
 // SubmitOptions configure Publisher.Submit. The zero value is valid.
@@ -56,16 +63,23 @@ type SubmitOptions struct {
 	// key and data with the first call's reference, for an hour.
 	IdempotencyKey string
 
-	// ResubmitsIfTaken keeps a call without IdempotencyKey separate from concurrent ones with the same
-	// data: it uploads again if the publisher takes one of those for its retry. It must not be set by
-	// a server whose caller may have given up unnoticed, because that caller's retry is then published twice.
-	ResubmitsIfTaken bool
+	// KeyDirectory, if not empty, holds the keys that calls without IdempotencyKey generate,
+	// so that another process can repeat a failed call. Otherwise they are kept in memory.
+	KeyDirectory string
 
-	isKeyGenerated bool
-	// startedAt is zero unless the call can resubmit.
-	startedAt time.Time
-	// lastUpload is the call's last complete upload, so that a later attempt sends the same bytes of a growing file.
-	lastUpload *uploadSummary
+	// OnPublished, if not nil, stores or reports the result. Until it has returned nil, the
+	// call counts as failed, so a crash before that does not make the repetition a new entry.
+	OnPublished func(Publication) error
+
+	// ResubmitsIfTaken has no effect: concurrent calls with the same data are always separate.
+	ResubmitsIfTaken bool
+}
+
+// submission is the state of one call of Submit.
+type submission struct {
+	key *callKey
+	// lastUpload is the last complete upload, so that a later attempt sends the same bytes of a growing file.
+	lastUpload uploadSummary
 }
 
 // Publication is the acknowledgement of data whose rounds are all certified and committed.
@@ -100,11 +114,13 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 }
 
 // Submit streams data to the publisher, and returns once a committed checkpoint counts all
-// its rounds. After an error the data may still be published. Repeating the call
-// within an hour then returns that copy's reference, unless the publisher had sent
-// a reply that was lost: options.IdempotencyKey covers that case too. Submit waits for
-// a running data.Read, so the caller may rewind data as soon as it returns. If data cannot
-// seek, Submit waits for at most a second, and discards what that Read returns.
+// its rounds. After an error the data may still be published. Repeating the call with the same
+// token and data within an hour then returns that copy's reference, because it sends the same
+// idempotency key. Every other call is a new entry. To recognize a repetition, Submit reads data twice
+// while the key of a failed call is kept, and first copies it to a temporary file unless it can seek.
+//
+// Submit waits for a running data.Read, so the caller may rewind data as soon as it returns. If data
+// cannot seek, Submit waits for at most a second, and discards what that Read returns.
 func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOptions) (Publication, error) {
 	if !httpguts.ValidHeaderFieldValue(options.IdempotencyKey) {
 		return Publication{}, fmt.Errorf("the idempotency key %.80q has a control character", options.IdempotencyKey)
@@ -112,39 +128,82 @@ func (p Publisher) Submit(ctx context.Context, data io.Reader, options SubmitOpt
 	if err := textfile.CheckToken(strings.TrimSpace(p.Token)); err != nil {
 		return Publication{}, err
 	}
-	if options.IdempotencyKey == "" {
-		options.IdempotencyKey, options.isKeyGenerated = rand.Text(), true
+	key, err := newCallKey(strings.TrimSpace(p.Token), options)
+	if err != nil {
+		return Publication{}, err
 	}
-	options.lastUpload = &uploadSummary{}
+	published, err := p.submitData(ctx, data, &submission{key: key})
+	if err == nil && p.Verifier != nil {
+		err = p.verifyReference(ctx, published.Reference)
+	}
+	if err == nil && options.OnPublished != nil {
+		err = options.OnPublished(published)
+	}
+	isKeyUnusable := errors.Is(err, ErrOtherBytesStored) || hasRefusalCode(err, "idempotency_key_reused")
+	if err = cmp.Or(err, key.finishCall(err != nil && !isKeyUnusable)); err != nil {
+		return Publication{}, err
+	}
+	return published, nil
+}
+
+func (p Publisher) verifyReference(ctx context.Context, reference Reference) error {
+	switch _, err := p.Verifier.GetCertificates(ctx, reference); {
+	case errors.Is(err, ErrUnknown):
+		return fmt.Errorf("%w: %w", ErrOtherBytesStored, err)
+	case err != nil:
+		return fmt.Errorf("the publisher has acknowledged the data in round %d, but it could not be verified: %w", reference.Round(), err)
+	}
+	return nil
+}
+
+func (p Publisher) submitData(ctx context.Context, data io.Reader, call *submission) (Publication, error) {
+	mayRepeat, err := call.key.mayRepeatFailedCall(ctx)
+	if err != nil {
+		return Publication{}, err
+	}
 	if _, _, isSeekable := getPosition(data); !isSeekable && len(p.StandbyURLs) == 0 {
-		return p.postData(ctx, p.URL, data, options)
+		if !mayRepeat {
+			return p.postData(ctx, p.URL, data, call)
+		}
+		if err := p.checkAdmission(ctx); err != nil {
+			return Publication{}, err
+		}
 	}
 	source, start, release, err := makeSeekable(ctx, data)
 	if err != nil {
 		return Publication{}, err
 	}
 	defer release()
-	if options.isKeyGenerated && options.ResubmitsIfTaken {
-		options.startedAt = time.Now()
+	if mayRepeat {
+		if _, err = source.Seek(start, io.SeekStart); err == nil {
+			call.lastUpload, err = call.key.takeReleased(ctx, source)
+		}
+		if err != nil {
+			return Publication{}, err
+		}
 	}
-	published, err := p.submitFrom(ctx, source, start, options)
-	// The request that took this call's copy was no retry of it. A key that is not marked as generated says so.
-	if refusal, isRefusal := errors.AsType[*APIError](err); isRefusal && refusal.Code == "taken_by_retry" && !options.startedAt.IsZero() {
-		return p.submitFrom(ctx, source, start, SubmitOptions{IdempotencyKey: rand.Text(), lastUpload: options.lastUpload})
+	return p.submitFrom(ctx, source, start, call)
+}
+
+// checkAdmission sends an empty submission, which is never published, so that an idle stream hides no refusal.
+func (p Publisher) checkAdmission(ctx context.Context) error {
+	_, err := p.postData(ctx, p.URL, strings.NewReader(""), &submission{key: &callKey{}})
+	if hasRefusalCode(err, "bad_request") {
+		return nil
 	}
-	return published, err
+	return err
 }
 
 // submitFrom submits the bytes of source from position start on.
-func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, options SubmitOptions) (Publication, error) {
+func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start int64, call *submission) (Publication, error) {
 	if len(p.StandbyURLs) > 0 {
-		return p.submitWithFailover(ctx, source, start, options)
+		return p.submitWithFailover(ctx, source, start, call)
 	}
 	postSource := func() (Publication, error) {
 		if _, err := source.Seek(start, io.SeekStart); err != nil {
 			return Publication{}, err
 		}
-		return p.postData(ctx, p.URL, source, options)
+		return p.postData(ctx, p.URL, source, call)
 	}
 	published, err := postSource()
 	// The reply is lost with a connection that the publisher's kernel or the path has dropped. The same key gets it again.
@@ -160,7 +219,7 @@ func (p Publisher) submitFrom(ctx context.Context, source io.ReadSeeker, start i
 
 // shouldResend reports whether err is a reset, or another failure of an established connection while the publisher answers on a new one.
 func (p Publisher) shouldResend(ctx context.Context, err error) bool {
-	if errors.Is(err, errSource) {
+	if isLocalFailure(err) {
 		return false
 	}
 	failure, isSocketError := errors.AsType[*net.OpError](err)
@@ -172,12 +231,13 @@ func isConnectionReset(err error) bool {
 	return errors.Is(err, syscall.ECONNRESET) || errors.Is(err, syscall.EPIPE) || errors.Is(err, net.ErrClosed)
 }
 
-func (p Publisher) postData(ctx context.Context, url string, data io.Reader, options SubmitOptions) (published Publication, err error) {
+func (p Publisher) postData(ctx context.Context, url string, data io.Reader, call *submission) (published Publication, err error) {
 	body := newHashingReader(ctx, data)
+	body.onComplete = call.key.keepFor
 	defer func() {
 		body.detachSource()
 		if body.isComplete() {
-			options.lastUpload.length, options.lastUpload.digest = body.getSummary()
+			call.lastUpload.length, call.lastUpload.digest = body.getSummary()
 		}
 	}()
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -192,18 +252,14 @@ func (p Publisher) postData(ctx context.Context, url string, data io.Reader, opt
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket.Store(getSocket(info.Conn)) }}
 	request, err := p.newRequest(httptrace.WithClientTrace(ctx, trace), http.MethodPost, url, "/v1/data", body)
 	if err == nil {
-		request.ContentLength, err = body.fixLength(*options.lastUpload)
+		request.ContentLength, err = body.fixLength(call.lastUpload)
 	}
 	if err != nil {
 		return Publication{}, err
 	}
 	request.Header.Set("Content-Type", "application/octet-stream")
 	request.Header.Set("Expect", "100-continue") // A wrong token is refused before the upload.
-	request.Header.Set("Idempotency-Key", options.IdempotencyKey)
-	request.Header.Set("Idempotency-Key-Generated", strconv.FormatBool(options.isKeyGenerated))
-	if !options.startedAt.IsZero() {
-		request.Header.Set("Colonnade-Resubmitter-Start", options.startedAt.UTC().Format(time.RFC3339Nano))
-	}
+	request.Header.Set("Idempotency-Key", call.key.text)
 	if err := p.sendRequest(request, &published); err != nil {
 		if cause := context.Cause(ctx); errors.Is(cause, ErrNoActivePublisher) {
 			err = cause

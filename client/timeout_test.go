@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"io"
@@ -34,7 +35,7 @@ func (f roundTripFunc) RoundTrip(request *http.Request) (*http.Response, error) 
 }
 
 func submitInMemory(t *testing.T, standbyURLs []string, data io.Reader, handle roundTripFunc) error {
-	_, err := client.Publisher{URL: "http://first", StandbyURLs: standbyURLs, HTTPClient: &http.Client{Transport: handle}}.Publish(t.Context(), data)
+	_, err := client.Publisher{URL: "http://first", StandbyURLs: standbyURLs, Token: rand.Text(), HTTPClient: &http.Client{Transport: handle}}.Publish(t.Context(), data)
 	return err
 }
 
@@ -206,14 +207,6 @@ func TestProbeThatWaitsAtAConnectionLimitShowsNoSilence(t *testing.T) {
 		_, err := client.Publisher{URL: "http://first", HTTPClient: &http.Client{Transport: transport}}.Publish(t.Context(), strings.NewReader("data"))
 		require.NoError(t, err)
 	})
-}
-
-// A server such as alt-da may not notice that its caller has given up and retries.
-func TestDefaultCallDoesNotOfferToResubmit(t *testing.T) {
-	require.NoError(t, submitInMemory(t, nil, strings.NewReader("data"), func(request *http.Request) (int, string, error) {
-		assert.Empty(t, request.Header.Get("Colonnade-Resubmitter-Start"))
-		return answerAsActive(request, 1)
-	}))
 }
 
 func TestPublisherUsesTheConfiguredDefaultClient(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
 
@@ -69,17 +68,6 @@ func (s *submission) findAcknowledgement() (attempt, bool) {
 		return s.attempts[index], true
 	}
 	return attempt{}, false
-}
-
-// getMaxCopyCount returns how often the data may be listed. Only a caller's key covers a lost reply.
-func (s *submission) getMaxCopyCount() int {
-	count := 1
-	for _, sent := range s.attempts {
-		if s.key == "" && sent.getStatusCode() == 0 && !errors.Is(sent.err, syscall.ECONNREFUSED) {
-			count++
-		}
-	}
-	return count
 }
 
 type recordChecker struct {
@@ -152,7 +140,7 @@ func (c *recordChecker) checkCopies(submitted *submission) {
 	if revocation, isRevoked := c.revocations[submitted.token]; isRevoked && start > revocation.end && copyCount > 0 {
 		c.addViolation("%s is listed, although its token was revoked", description)
 	}
-	if copyCount > submitted.getMaxCopyCount() {
+	if copyCount > 1 {
 		c.addViolation("%s is listed %d times: %v", description, copyCount, submitted.attempts)
 	}
 }

@@ -43,3 +43,7 @@ A successor without a snapshot that distributes the certificate of the last roun
 `TestWarningSurvivesAWipeBeforeTheNextRound` used to expect a warning although the members had returned and stored the successor's proof. It now keeps them from storing that too, and also requires that the warning ends.
 
 `TestCertificateWarningSurvivesAWipeWithoutSnapshots` is expected to fail.
+
+## Closed
+
+[Only a key identifies a retry](decisions/retry-keys.md) now, and the checkpoint lists the rounds with full durability. That replaces the mechanisms above.

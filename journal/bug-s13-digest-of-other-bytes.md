@@ -33,3 +33,7 @@ The argument holds for `sample`, `verify` and ranges: a SHA-256 says nothing abo
 It overstates the case of `publish`, which needs no new format. With the network file, it could recompute the commitments of its own rows and download the two rows that it shares. That is a new option with the publisher's whole encoding cost, and proves no more than `certificate` does, so it was not built.
 
 A second model also checked the argument about skipped parts, and found that it holds.
+
+## Checking at the submission
+
+`publish --network` and `Publisher.Verifier` now run the check of `certificate` [before they return the reference](decisions/retry-keys.md#verifying-the-stored-bytes-s13). The limit of readers that skip data remains.

@@ -59,3 +59,7 @@ The attempt changed nothing, because the product already writes that row. `getRe
 `TestConcurrentEqualSubmissionsAreEachPublished`, `TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys` and `TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound` fail without the fix. `TestEqualBytesAreANewSubmissionAfterTheLossOfADelivery` is expected to fail.
 
 Three of 40 sweep seeds, such as 610040, then reported a repeated retry. In the lab, each publisher has a submitter of its own, and both send the same bytes without a key. One got its reply, so the other's request was rightly a second submission. The lab now treats those replies as lost, which keeps its requests and its check unchanged.
+
+## Closed
+
+[Only a key identifies a retry](decisions/retry-keys.md) now, and the checkpoint lists the rounds with full durability. That replaces the mechanisms above.

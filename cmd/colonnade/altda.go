@@ -67,11 +67,11 @@ type altDABackend struct {
 	allowsReducedDurability bool
 }
 
-func (b altDABackend) PublishInput(ctx context.Context, input io.Reader) (round.Reference, error) {
+func (b altDABackend) PublishInput(ctx context.Context, key string, input io.Reader) (round.Reference, error) {
 	if b.publisher.URL == "" {
 		return round.Reference{}, &api.Error{StatusCode: http.StatusForbidden, Code: "not_publisher", Message: "this server was started without --api and --token-file"}
 	}
-	published, err := b.publisher.Submit(ctx, input, client.SubmitOptions{})
+	published, err := b.publisher.Submit(ctx, input, client.SubmitOptions{IdempotencyKey: key})
 	if err == nil {
 		b.logger.Info("published", "bytes", published.Reference.Length(), "reference", published.Reference, "is_durability_reduced", published.IsDurabilityReduced)
 		if published.IsDurabilityReduced && !b.allowsReducedDurability {

@@ -25,10 +25,10 @@ func TestAltDAAcceptsReducedDurabilityOnlyOnRequest(t *testing.T) {
 	}))
 	defer server.Close()
 	backend := altDABackend{publisher: client.Publisher{URL: server.URL}, logger: slog.New(slog.DiscardHandler)}
-	_, err := backend.PublishInput(t.Context(), strings.NewReader("frame"))
+	_, err := backend.PublishInput(t.Context(), "first", strings.NewReader("frame"))
 	require.ErrorIs(t, err, api.ErrReducedDurability)
 	backend.allowsReducedDurability = true
-	reference, err := backend.PublishInput(t.Context(), strings.NewReader("frame"))
+	reference, err := backend.PublishInput(t.Context(), "second", strings.NewReader("frame"))
 	require.NoError(t, err)
 	require.Equal(t, expected, reference)
 }

@@ -6,6 +6,9 @@ import (
 	"io"
 	"net/url"
 	"os"
+	"path/filepath"
+	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -56,24 +59,60 @@ func validatePublisherFlags(urls []string, tokenPath string) error {
 
 func newPublishCommand() *cobra.Command {
 	var flags publisherFlags
+	var readerFlags *clientFlags
 	var options client.SubmitOptions
 	command := &cobra.Command{
-		Use:   "publish FILE --api URL --token-file PATH",
+		Use:   "publish FILE --api URL --token-file PATH [--network PATH]",
 		Short: "Publish a file and print its reference",
 		Long: "Publish FILE, or standard input if FILE is -, and print its reference on standard output.\n" +
-			"The command returns once a committed checkpoint counts all rounds that hold the data.",
+			"The command returns once a committed checkpoint counts all rounds that hold the data.\n" +
+			"With --network, it first reads the data back from the members and verifies its certificates.\n" +
+			"After a failure, repeat the command within an hour: the data is published once.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			publisher, err := flags.loadPublisher()
 			if err != nil {
 				return err
 			}
+			if command.Flags().Changed("network") {
+				if publisher.Verifier, err = readerFlags.openClient(); err != nil {
+					return err
+				}
+				defer publisher.Verifier.Close()
+			}
+			if options.IdempotencyKey == "" && options.KeyDirectory == "" {
+				if options.KeyDirectory, err = findKeyDirectory(); err != nil {
+					return err
+				}
+			}
 			return publishFile(command, publisher, arguments[0], options)
 		},
 	}
 	flags.addFlags(command)
 	command.Flags().StringVar(&options.IdempotencyKey, "idempotency-key", "", "publish once: a repeated key prints the first reference, for an hour")
+	command.Flags().StringVar(&options.KeyDirectory, "key-directory", "", "directory for the idempotency keys of failed commands (default: in the user's cache directory)")
+	readerFlags = addClientFlags(command, client.DefaultTimeout)
 	return command
+}
+
+// findKeyDirectory returns the first writable and private directory of those that every command of this user tries.
+func findKeyDirectory() (string, error) {
+	paths := []string{filepath.Join(os.TempDir(), fmt.Sprint("colonnade-idempotency-keys-", os.Getuid()))}
+	if cache, err := os.UserCacheDir(); err == nil {
+		paths = slices.Insert(paths, 0, filepath.Join(cache, "colonnade", "idempotency-keys"))
+	}
+	var causes error
+	for _, path := range paths {
+		err := os.MkdirAll(path, 0o700)
+		if err == nil {
+			err = os.Chmod(path, 0o700) // It fails on a read-only volume, and for the directory of another user.
+		}
+		if err == nil {
+			return path, nil
+		}
+		causes = errors.Join(causes, err)
+	}
+	return "", fmt.Errorf("no directory can hold the idempotency key; pass --key-directory or --idempotency-key: %w", causes)
 }
 
 func validateAPIURL(text string) error {
@@ -104,19 +143,23 @@ func publishFile(command *cobra.Command, publisher client.Publisher, path string
 	if _, err := (progressReader{input, progress}).Seek(0, io.SeekCurrent); err != nil {
 		input = cli.NewPipeReader(command.Context(), input)
 	}
-	options.ResubmitsIfTaken = true
-	stopProgress := progress.Start(command.ErrOrStderr())
-	published, err := publisher.Submit(command.Context(), progressReader{input, progress}, options)
-	stopProgress()
-	if err != nil {
-		return err
+	stopProgress := sync.OnceFunc(progress.Start(command.ErrOrStderr()))
+	defer stopProgress()
+	options.OnPublished = func(published client.Publication) error {
+		stopProgress()
+		return printPublication(command, published)
 	}
+	_, err := publisher.Submit(command.Context(), progressReader{input, progress}, options)
+	return err
+}
+
+func printPublication(command *cobra.Command, published client.Publication) error {
 	if published.IsDurabilityReduced {
 		command.PrintErrln("Warning: reduced durability. Too few ordinary members hold the data, so it depends on the full-custody nodes.")
 	}
 	reference := published.Reference
 	command.PrintErrf("Published %s, starting in round %d.\n", units.FormatBytes(reference.Length()), reference.Round())
-	_, err = fmt.Fprintln(command.OutOrStdout(), reference)
+	_, err := fmt.Fprintln(command.OutOrStdout(), reference)
 	return err
 }
 

@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
 	"errors"
@@ -41,30 +42,32 @@ var ErrReducedDurability = newError(http.StatusServiceUnavailable, "reduced_dura
 type altDAServer struct {
 	frontend
 	// getToken returns the token with which inputs are published, or "" if there is none.
-	getToken     func() string
-	publishInput func(http.ResponseWriter, *http.Request) (round.Reference, error)
+	getToken func() string
+	// publishInput calls deriveKey with the SHA-256 of the input.
+	publishInput func(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error)
 	writeInput   func(http.ResponseWriter, *http.Request, round.Reference) error
+	keys         inputKeys
 }
 
 // AltDABackend is the network as an alt-DA server without a node sees it.
 type AltDABackend interface {
 	// PublishInput may return an *Error to choose the response.
-	PublishInput(context.Context, io.Reader) (round.Reference, error)
+	PublishInput(ctx context.Context, idempotencyKey string, input io.Reader) (round.Reference, error)
 	FetchInput(context.Context, round.Reference, io.Writer) error
 }
 
 // ServeAltDA runs an alt-DA server on a loopback listener until ctx ends. token is
 // that of backend, or empty if it only reads.
 func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend, token string, logger *slog.Logger) error {
-	return altDAServer{
+	server := &altDAServer{
 		frontend: frontend{logger: logger},
 		getToken: func() string { return token },
-		publishInput: func(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
+		publishInput: func(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
 			input, err := io.ReadAll(limitBody(writer, request, maxForwardedInputBytes))
 			if err != nil {
 				return round.Reference{}, fmt.Errorf("%w: %w", publisher.ErrIncomplete, err)
 			}
-			return backend.PublishInput(request.Context(), bytes.NewReader(input))
+			return backend.PublishInput(request.Context(), deriveKey(sha256.Sum256(input)), bytes.NewReader(input))
 		},
 		writeInput: func(writer http.ResponseWriter, request *http.Request, reference round.Reference) error {
 			writer.Header().Set("Content-Type", contentTypeBytes)
@@ -72,10 +75,11 @@ func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend
 			writer.Header().Set("Content-Length", strconv.FormatInt(reference.Length, 10))
 			return backend.FetchInput(request.Context(), reference, writer)
 		},
-	}.serveInputs(ctx, listener)
+	}
+	return server.serveInputs(ctx, listener)
 }
 
-func (s altDAServer) serveInputs(ctx context.Context, listener net.Listener) error {
+func (s *altDAServer) serveInputs(ctx context.Context, listener net.Listener) error {
 	s.logger.Info("alt-DA server listening", "url", "http://"+listener.Addr().String())
 	return s.serveListener(ctx, listener, s.newHandler([]route{
 		{http.MethodPost, "/put", s.putInput},
@@ -86,7 +90,7 @@ func (s altDAServer) serveInputs(ctx context.Context, listener net.Listener) err
 
 // authorizePut admits a caller that has the token as its password, or that could read the token's
 // file: a process of root or of this user. The OP Stack sends a password only if its URL has one.
-func (s altDAServer) authorizePut(writer http.ResponseWriter, request *http.Request) error {
+func (s *altDAServer) authorizePut(writer http.ResponseWriter, request *http.Request) error {
 	if err := checkNotFromBrowser(writer, request); err != nil {
 		return err
 	}
@@ -116,11 +120,18 @@ func checkNotFromBrowser(_ http.ResponseWriter, request *http.Request) error {
 	return nil
 }
 
-func (s altDAServer) putInput(writer http.ResponseWriter, request *http.Request) error {
+func (s *altDAServer) putInput(writer http.ResponseWriter, request *http.Request) error {
 	if request.PathValue("commitment") != "" {
 		return newBadRequest("precomputed commitments are not supported; run the batcher with --altda.da-service=true")
 	}
-	reference, err := s.publishInput(writer, request)
+	var key inputKey
+	reference, err := s.publishInput(writer, request, func(digest round.Hash) string {
+		key = s.keys.getKey(digest)
+		return key.String()
+	})
+	if errors.Is(err, ErrReducedDurability) && key != (inputKey{}) {
+		s.keys.recordRefusal(key)
+	}
 	if err != nil {
 		return err
 	}
@@ -128,7 +139,7 @@ func (s altDAServer) putInput(writer http.ResponseWriter, request *http.Request)
 }
 
 // getInput answers 404, which stalls a rollup, only if waiting cannot help.
-func (s altDAServer) getInput(writer http.ResponseWriter, request *http.Request) error {
+func (s *altDAServer) getInput(writer http.ResponseWriter, request *http.Request) error {
 	reference, err := parseCommitment(request.PathValue("commitment"))
 	if err != nil {
 		return err

@@ -19,7 +19,7 @@ import (
 
 type acceptingBackend struct{ api.AltDABackend }
 
-func (acceptingBackend) PublishInput(context.Context, io.Reader) (round.Reference, error) {
+func (acceptingBackend) PublishInput(context.Context, string, io.Reader) (round.Reference, error) {
 	return round.Reference{}, nil
 }
 

@@ -2,9 +2,12 @@ package api_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/node"
@@ -66,6 +70,10 @@ func TestAltDAServer(t *testing.T) {
 			})
 		}
 		group.Wait()
+	})
+	t.Run("a repeated put gets the first commitment", func(t *testing.T) {
+		repeated, _ := putInput(t, publisher, []byte("frame"))
+		require.Equal(t, commitment, repeated)
 	})
 	t.Run("refusals", func(t *testing.T) {
 		requireRefusal(t, "400 bad_request", publisher, http.MethodPost, "/put", "", binaryContentType...)
@@ -136,4 +144,36 @@ func TestAltDARefusesReducedDurabilityUntilMembersCoverTheData(t *testing.T) {
 		statusCode, _ := sendRequest(t, server, http.MethodPost, "/put", "frame", binaryContentType...)
 		return statusCode == http.StatusOK
 	})
+}
+
+// refusingBackend refuses the first key that it gets for reduced durability.
+type refusingBackend struct {
+	api.AltDABackend
+	mutex sync.Mutex
+	keys  []string
+}
+
+// PublishInput returns a reference whose round is the index of the key's entry, from 1 on.
+func (b *refusingBackend) PublishInput(_ context.Context, key string, _ io.Reader) (round.Reference, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !slices.Contains(b.keys, key) {
+		b.keys = append(b.keys, key)
+	}
+	if key == b.keys[0] {
+		return round.Reference{}, api.ErrReducedDurability
+	}
+	return round.Reference{Round: round.ID{Number: round.Number(1 + slices.Index(b.keys, key))}, Length: 1}, nil
+}
+
+func TestRepeatedPutIsPublishedAgainOnlyAfterARefusal(t *testing.T) {
+	backend := &refusingBackend{}
+	for range 2 { // The second server has forgotten the refusal.
+		server := devnet.Node{APIURL: strings.Replace(serveAltDA(t, backend), "//", "//:secret@", 1)}
+		requireRefusal(t, "503 reduced_durability", server, http.MethodPost, "/put", "frame", binaryContentType...)
+		for _, input := range []string{"frame", "other", "frame"} {
+			_, reference := putInput(t, server, []byte(input))
+			require.Equal(t, map[string]round.Number{"frame": 2, "other": 3}[input], reference.Round.Number)
+		}
+	}
 }

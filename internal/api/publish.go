@@ -4,9 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"regexp"
 	"strconv"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
@@ -34,21 +32,6 @@ func getIdempotencyKey(request *http.Request) string {
 	return key
 }
 
-// generatedKeyPattern matches crypto/rand.Text, with which clients of earlier releases draw a key that they do not mark.
-var generatedKeyPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
-
-func isKeyGenerated(request *http.Request) bool {
-	marker := request.Header.Get("Idempotency-Key-Generated")
-	return marker == "true" || marker == "" && generatedKeyPattern.MatchString(getIdempotencyKey(request))
-}
-
-// markArrivals calls node.Node.MarkArrival before next, whose check of a token may wait for an election.
-func (s *Server) markArrivals(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		next.ServeHTTP(writer, request.WithContext(s.node.MarkArrival(request.Context())))
-	})
-}
-
 // discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
 func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
 	if request.Header.Get("Expect") == "" {
@@ -65,9 +48,6 @@ func (s *Server) publishBody(
 	}
 	body := limitBody(writer, request, maxBytes)
 	submission.IdempotencyKey = getIdempotencyKey(request)
-	submission.IsKeyGenerated = isKeyGenerated(request)
-	// A missing or invalid time leaves the request unable to resubmit.
-	submission.ResubmitterStart, _ = time.Parse(time.RFC3339Nano, request.Header.Get("Colonnade-Resubmitter-Start"))
 	published, err := s.node.Publish(request.Context(), submission, body)
 	if errors.Is(err, tokens.ErrRevoked) {
 		err = refuseToken(writer)
@@ -78,8 +58,8 @@ func (s *Server) publishBody(
 	return published, err
 }
 
-func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request) (round.Reference, error) {
-	published, err := s.publishBody(writer, request, publisher.Request{})
+func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
+	published, err := s.publishBody(writer, request, publisher.Request{DeriveKey: deriveKey})
 	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
 		err = ErrReducedDurability
 	}

@@ -65,7 +65,6 @@ var errorMappings = []struct {
 	{publishing.ErrNotReady, http.StatusServiceUnavailable, "not_ready"},
 	{publishing.ErrDiskFailure, http.StatusServiceUnavailable, "disk_failure"},
 	{publishing.ErrKeyReused, http.StatusUnprocessableEntity, "idempotency_key_reused"},
-	{publishing.ErrTakenByRetry, http.StatusConflict, "taken_by_retry"},
 	{publisher.ErrIncomplete, http.StatusBadRequest, "bad_request"},
 	{round.ErrInvalidNamespace, http.StatusBadRequest, "bad_request"},
 	{tokens.ErrExists, http.StatusConflict, "token_exists"},

@@ -3,8 +3,6 @@ package api_test
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -48,7 +46,7 @@ func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
 	var published [submissionCount]client.Publication
 	for index := range published {
 		group.Go(func() (err error) {
-			published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{ResubmitsIfTaken: true})
+			published[index], err = publisher.Submit(t.Context(), bytes.NewReader([]byte("equal")), client.SubmitOptions{})
 			return err
 		})
 	}
@@ -63,30 +61,22 @@ func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
 	require.Equal(t, 1+submissionCount, countPublished(t, active))
 }
 
-// A client of an earlier release draws a key for each call, and does not mark it.
-func TestUnmarkedGeneratedKeyDoesNotHideARetry(t *testing.T) {
+func TestRepeatedCallAfterAFailureIsPublishedOnce(t *testing.T) {
 	active, restoreQuorum := startWithoutQuorum(t)
-	authorization := getAuthorization(t, active)
+	publisher := client.Publisher{URL: active.APIURL, Token: strings.TrimPrefix(getAuthorization(t, active)[1], "Bearer ")}
 	ctx, cancel := context.WithCancel(t.Context())
-	first, err := http.NewRequestWithContext(ctx, http.MethodPost, active.APIURL+"/v1/data", strings.NewReader("batch"))
-	require.NoError(t, err)
-	first.Header.Set(authorization[0], authorization[1])
-	first.Header.Set("Idempotency-Key", rand.Text())
 	var group errgroup.Group
 	group.Go(func() error {
-		response, err := http.DefaultClient.Do(first)
-		if err == nil {
-			err = response.Body.Close()
-		}
+		_, err := publisher.Submit(ctx, strings.NewReader("batch"), client.SubmitOptions{})
 		return err
 	})
 	waitForQueuedCount(t, active, 1)
 	cancel()
-	_ = group.Wait() // The request fails by its context, or with not_certified.
+	require.Error(t, group.Wait())
 	restoreQuorum()
 	devnettest.WaitUntil(t, "the retry is acknowledged", func() bool {
-		statusCode, _ := sendRequest(t, active, "POST", "/v1/data", "batch", append(authorization, "Idempotency-Key", rand.Text())...)
-		return statusCode == http.StatusOK
+		_, err := publisher.Submit(t.Context(), bytes.NewBufferString("batch"), client.SubmitOptions{})
+		return err == nil
 	})
 	require.Equal(t, 2, countPublished(t, active))
 }

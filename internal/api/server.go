@@ -81,7 +81,7 @@ func (s *Server) GetAltDAURL() string {
 // Serve answers requests until ctx ends, which also cancels those in progress.
 func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	handler := s.markArrivals(s.newHandler(s.listRoutes(), s.checkToken))
+	handler := s.newHandler(s.listRoutes(), s.checkToken)
 	group.Go(func() error { return s.serveListener(ctx, s.listener, handler) })
 	group.Go(func() error {
 		s.watchToken(ctx)
@@ -93,7 +93,8 @@ func (s *Server) Serve(ctx context.Context) error {
 				secret, _ := s.node.GetOperatorToken()
 				return secret
 			}
-			return altDAServer{s.frontend, getToken, s.publishInput, s.writeData}.serveInputs(ctx, s.altDAListener)
+			server := &altDAServer{frontend: s.frontend, getToken: getToken, publishInput: s.publishInput, writeInput: s.writeData}
+			return server.serveInputs(ctx, s.altDAListener)
 		})
 	}
 	return group.Wait()

@@ -71,11 +71,11 @@ func DecodeSections(encoded []byte) (Sections, error) {
 // extendsSections reports whether s may follow earlier, as far as both show that by themselves.
 func (s Sections) extendsSections(earlier Sections) bool {
 	return s.Tokens.extends(earlier.Tokens) && s.Retention.extends(earlier.Retention) &&
-		s.Durability.extends(earlier.Durability) && s.Committees.extends(earlier.Committees)
+		s.Committees.extends(earlier.Committees)
 }
 
 // truncateSections returns s without its statements about the rounds after last.
 func (s Sections) truncateSections(last round.Number) Sections {
-	s.Retention, s.Durability, s.Committees = s.Retention.truncate(last), s.Durability.truncate(last), s.Committees.truncate(last)
+	s.Retention, s.Durability, s.Committees = s.Retention.truncate(last), s.Durability.Truncate(last), s.Committees.truncate(last)
 	return s
 }

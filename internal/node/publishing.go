@@ -33,16 +33,7 @@ func (n *Node) openPublisher() (err error) {
 		Parameters: n.config.Parameters, MaxQueueBytes: n.Config.GetMaxQueueBytes(), Now: n.Now,
 		Inject: n.Inject,
 	})
-	if err != nil {
-		return err
-	}
-	n.closers = append(n.closers, func() error {
-		if err := n.publisher.RecordDeliveries(); err != nil {
-			n.Logger.Warn("cannot record the last replies, so their bytes count as retries after the next start", "error", err)
-		}
-		return nil
-	})
-	return nil
+	return err
 }
 
 // isAwaitingRelease reports whether the publisher stored a round and stopped
@@ -74,7 +65,7 @@ func (n *Node) informPublisher(notice core.Event) {
 	case tokens.TableChanged:
 		n.publisher.SetTokens(notice.Table)
 	case publishing.Acknowledged:
-		if notice.UncheckedRound != (round.ID{}) {
+		if notice.IsRetry {
 			n.Logger.Info("queued data was published earlier", "namespace", notice.Namespace, "reference", notice.Reference)
 			break
 		}
@@ -138,14 +129,6 @@ func (n *Node) checkNotStandby(ctx context.Context) error {
 		return ErrStandby
 	}
 	return err
-}
-
-// MarkArrival is publisher.Publisher.MarkArrival. Any other node returns ctx.
-func (n *Node) MarkArrival(ctx context.Context) context.Context {
-	if n.publisher == nil {
-		return ctx
-	}
-	return n.publisher.MarkArrival(ctx)
 }
 
 // Publish queues data and returns once a committed checkpoint counts it.

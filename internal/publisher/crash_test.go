@@ -115,7 +115,7 @@ func TestUncertifiedSubmissionStartsAgainInTheNextTerm(t *testing.T) {
 				require.NoError(t, h.openPublisher())
 				content := generateContent(1, 2*roundBytes+1)
 				small := h.startSubmission([]byte{1})
-				h.abandonRequest(publisher.Request{}, content)
+				h.abandonRequest(publisher.Request{IdempotencyKey: getContentKey(content)}, content)
 				h.startTerm()
 				time.Sleep(interval + interval/2)
 				changeTerm(h)

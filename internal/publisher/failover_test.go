@@ -53,8 +53,8 @@ func TestSuccessorWithAnEmptyDiskAnswersRetriesFromTheChain(t *testing.T) {
 		large := generateContent(1, 2*roundBytes)
 		h.publishKeyed("a", large...)
 		h.publishKeyed("b", 2)
-		h.abandonRequest(publisher.Request{}, []byte{3})
-		h.abandonRequest(publisher.Request{IdempotencyKey: generateKey(), IsKeyGenerated: true}, []byte{4})
+		h.abandonRequest(publisher.Request{IdempotencyKey: "c"}, []byte{3})
+		h.abandonRequest(publisher.Request{IdempotencyKey: "d"}, []byte{4})
 		time.Sleep(publishing.RetryWindow - 3*interval)
 		h.stop()
 		expected := h.network.listCounted()
@@ -68,8 +68,8 @@ func TestSuccessorWithAnEmptyDiskAnswersRetriesFromTheChain(t *testing.T) {
 		require.Equal(t, expected[0], h.requirePublished(retry, large))
 		require.ErrorIs(t, (<-reuse).err, publishing.ErrKeyReused)
 
-		require.Equal(t, expected[2], h.publishKeyed("", 3))
-		require.Equal(t, expected[3], h.publishKeyed(generateKey(), 4))
+		require.Equal(t, expected[2], h.publishKeyed("c", 3))
+		require.Equal(t, expected[3], h.publishKeyed("d", 4))
 		expected = append(expected, h.publishKeyed("new key", 2), h.publishKeyed("", 3))
 		require.Equal(t, expected, h.network.listReferences(round.DefaultNamespace))
 	})
@@ -247,14 +247,41 @@ func TestLargestSubmissionFitsTheFirstRoundOfATermBesideItsKeyAndTokens(t *testi
 	})
 }
 
+// queueWithoutKey restarts h with a queue file of format version 1, and returns after its round's release.
+func (h *host) queueWithoutKey(content byte) {
+	require.NoError(h.network.t, h.openPublisher())
+	name := fmt.Sprintf("%020d-%#x", 1000+int(content), sha256.Sum256([]byte{content}))
+	require.NoError(h.network.t, os.WriteFile(filepath.Join(h.options.Directory, name), []byte{content}, 0o600))
+	h.startPublisher()
+	time.Sleep(interval + time.Second)
+}
+
+// publishWithoutKey makes the chain count a submission as earlier releases have published it.
+func (h *host) publishWithoutKey(content byte) round.Reference {
+	h.queueWithoutKey(content)
+	counted := h.network.listCounted()
+	h.network.requireFetchable(counted[len(counted)-1], []byte{content})
+	return counted[len(counted)-1]
+}
+
+func TestStoredFileWithoutAKeyIsPublishedOnce(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		expected := []round.Reference{h.publishKeyed("other", 1), h.publishWithoutKey(1)}
+		h.stop()
+		restored := h.newSuccessor()
+		restored.queueWithoutKey(1)
+		expected = append(expected, restored.publishKeyed("", 1))
+		require.Equal(t, expected, h.network.listCounted())
+	})
+}
+
 // The files are written in format version 2, for a chain whose rounds have no keys.
 func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 	runOnHost(t, func(t *testing.T, old *host) {
-		old.startPublisher()
-		answered, certified := old.publishKeyed("", 1), old.publishKeyed("", 2)
+		answered, certified := old.publishWithoutKey(1), old.publishWithoutKey(2)
 		old.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
-		old.startSubmission([]byte{3})
-		time.Sleep(interval)
+		old.queueWithoutKey(3)
 		old.stop()
 		uncertified := old.network.listReferences(round.DefaultNamespace)[2]
 		old.network.committed.FirstSealedRound = uncertified.Round.Number + 1
@@ -298,15 +325,11 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 		standby.startPublisher()
 		require.Equal(t, certified, standby.publishKeyed("2", 2))
 
-		// The chain now has the keys too, and they are written only once.
-		recordCount := len(h.network.listReferences(round.ReservedNamespace))
-		standby.startPublisher()
-		time.Sleep(2 * interval)
+		// Only those disks have the keys of the old rounds.
 		wiped := standby.failOver()
-		require.Equal(t, answered, wiped.publishKeyed("1", 1))
-		require.ErrorIs(t, (<-wiped.startKeyedSubmission("2", []byte{9})).err, publishing.ErrKeyReused)
-		time.Sleep(2 * interval)
-		require.Len(t, h.network.listReferences(round.ReservedNamespace), recordCount)
+		require.ErrorIs(t, (<-wiped.startKeyedSubmission("1", []byte{1})).err, publishing.ErrNotReady)
+		require.Equal(t, counted[3], wiped.publishKeyed("4", 4))
+		require.Equal(t, counted, h.network.listCounted())
 	})
 }
 

@@ -42,9 +42,8 @@ var errMismatch = errors.New("the file does not match its digest")
 const tokenIDBase = 36
 
 func getFileName(queued publishing.Submission) string {
-	return fmt.Sprintf("%020d.%d.%.1s.%s-%s-%s-%s",
-		queued.Sequence, queued.AfterRound, strconv.FormatBool(queued.IsKeyGenerated),
-		strconv.FormatUint(uint64(queued.TokenID), tokenIDBase), queued.Digest, queued.Key, queued.Namespace)
+	return fmt.Sprintf("%020d.%d.f.%s-%s-%s-%s",
+		queued.Sequence, queued.AfterRound, strconv.FormatUint(uint64(queued.TokenID), tokenIDBase), queued.Digest, queued.Key, queued.Namespace)
 }
 
 // parseFileName is the inverse of getFileName. It also parses format versions 1 and 2.
@@ -55,7 +54,7 @@ func parseFileName(name string, length int64) (parsed publishing.Submission, ok 
 	}
 	upload := strings.Split(fields[0], ".")
 	if len(upload) == 1 {
-		upload = append(upload, "0", "true") // These versions matched every submission by its content.
+		upload = append(upload, "0", "f")
 	}
 	if len(upload) == 3 {
 		upload = append(upload, "0")
@@ -67,7 +66,7 @@ func parseFileName(name string, length int64) (parsed publishing.Submission, ok 
 	var sequenceError, roundError, keyError error
 	parsed.Sequence, sequenceError = strconv.ParseUint(upload[0], 10, 63)
 	parsed.AfterRound, roundError = strconv.ParseUint(upload[1], 10, 64)
-	parsed.IsKeyGenerated, keyError = strconv.ParseBool(upload[2])
+	_, keyError = strconv.ParseBool(upload[2])
 	tokenID, tokenError := strconv.ParseUint(upload[3], tokenIDBase, 64)
 	parsed.TokenID = tokens.ID(tokenID)
 	err := errors.Join(sequenceError, roundError, keyError, tokenError, round.CheckNamespace(parsed.Namespace),

@@ -5,11 +5,10 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -62,14 +61,14 @@ type network struct {
 	isPruningDisabled bool
 	registry          *membership.Registry
 
-	mutex        sync.Mutex
-	term         round.Term
-	headers      []*round.Header
-	payloads     [][]byte
-	releaseTimes []time.Time
-	isCertified  map[round.ID]bool
-	committed    checkpoint.Contents
-	computeDelay func(*round.Header) time.Duration
+	mutex                  sync.Mutex
+	term                   round.Term
+	headers                []*round.Header
+	payloads               [][]byte
+	releaseTimes           []time.Time
+	isCertified, isReduced map[round.ID]bool
+	committed              checkpoint.Contents
+	computeDelay           func(*round.Header) time.Duration
 	// unreadable holds the numbers of the rounds whose payload no member supplies.
 	unreadable sync.Map
 	// lostHeader is 0, or the number of a round whose header no member supplies.
@@ -100,7 +99,7 @@ func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
 	if certified.Header.Term != n.term {
 		return nil
 	}
-	n.isCertified[certified.Header.ID] = true
+	n.isCertified[certified.Header.ID], n.isReduced[certified.Header.ID] = true, certified.IsDurabilityReduced
 	notices, isStalled := []core.Event{certified}, false
 	for _, header := range n.headers[n.committed.Round.Number:] {
 		if !n.isCertified[header.ID] || header.Term != n.term {
@@ -110,6 +109,7 @@ func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
 		if isStalled && time.Since(header.ReleasedAt) < giveUpDelay {
 			break
 		}
+		n.committed.Durability = n.committed.Durability.AddRound(n.committed.Round.Number, header.Number, header.RowCount() > 0, n.isReduced[header.ID])
 		n.committed, isStalled = n.committed.AddRound(testParameters, header.ID), false
 		notices = append(notices[:1], core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: n.committed}})
 	}
@@ -411,20 +411,20 @@ func (h *host) startRequest(ctx context.Context, request publisher.Request, cont
 	return finished
 }
 
+// getContentKey returns the key of a client that repeats equal bytes only as a retry.
+func getContentKey(content []byte) string { return fmt.Sprintf("%x", sha256.Sum256(content)) }
+
+// startSubmission uses getContentKey.
 func (h *host) startSubmission(content []byte) <-chan result {
 	return h.startCustomerSubmission("", content)
 }
 
 func (h *host) startCustomerSubmission(namespace string, content []byte) <-chan result {
-	return h.startRequest(context.Background(), publisher.Request{Namespace: namespace}, content)
+	return h.startRequest(context.Background(), publisher.Request{Namespace: namespace, IdempotencyKey: getContentKey(content)}, content)
 }
 
-const generatedKeyPrefix = "generated-"
-
-func generateKey() string { return generatedKeyPrefix + rand.Text() }
-
 func (h *host) startKeyedSubmission(key string, content []byte) <-chan result {
-	return h.startRequest(context.Background(), publisher.Request{IdempotencyKey: key, IsKeyGenerated: strings.HasPrefix(key, generatedKeyPrefix)}, content)
+	return h.startRequest(context.Background(), publisher.Request{IdempotencyKey: key}, content)
 }
 
 func (h *host) requirePublished(finished <-chan result, content []byte) round.Reference {
@@ -439,7 +439,7 @@ func (h *host) requirePublished(finished <-chan result, content []byte) round.Re
 func runOnHost(t *testing.T, test func(t *testing.T, h *host)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, newHost(t, &network{
-			t: t, isCertified: map[round.ID]bool{}, committed: checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1},
+			t: t, isCertified: map[round.ID]bool{}, isReduced: map[round.ID]bool{}, committed: checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1},
 			computeDelay: func(*round.Header) time.Duration { return 800 * time.Millisecond },
 		}))
 	})

@@ -2,7 +2,6 @@ package publisher_test
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -12,38 +11,22 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
-// A dead connection looks like a request that still waits.
+// A dead connection looks like a request that still waits, and a proxy may deliver a request after its retry.
 func TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait(t *testing.T) {
-	for _, first := range []publisher.Request{{}, {IdempotencyKey: generateKey(), IsKeyGenerated: true, ResubmitterStart: time.Unix(1, 0)}} {
-		for _, retryKey := range []string{"", generateKey()} {
-			runOnHost(t, func(t *testing.T, h *host) {
-				h.startPublisher()
-				unread := h.startRequest(t.Context(), first, []byte{1})
-				retried := h.publishKeyed(retryKey, 1)
-				time.Sleep(3 * interval)
-				require.Equal(t, []round.Reference{retried}, h.network.listCounted())
-				require.Equal(t, !first.ResubmitterStart.IsZero(), errors.Is((<-unread).err, publishing.ErrTakenByRetry))
-			})
-		}
-	}
-}
-
-func TestFailedRequestThatArrivesAfterItsRetryCausesNoResubmission(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		startRequest := func(start time.Time) <-chan result {
-			return h.startRequest(t.Context(), publisher.Request{IdempotencyKey: generateKey(), IsKeyGenerated: true, ResubmitterStart: start}, []byte{1})
-		}
-		retry, late := startRequest(time.Unix(2, 0)), startRequest(time.Unix(1, 0))
-		require.ErrorIs(t, (<-late).err, publishing.ErrTakenByRetry)
-		require.Equal(t, []round.Reference{h.requirePublished(retry, []byte{1})}, h.network.listCounted())
+		unread := h.startKeyedSubmission("key", []byte{1})
+		retried := h.publishKeyed("key", 1)
+		time.Sleep(3 * interval)
+		require.Equal(t, []round.Reference{retried}, h.network.listCounted())
+		require.Equal(t, retried, h.requirePublished(unread, []byte{1}))
 	})
 }
 
@@ -53,93 +36,67 @@ func TestHeldRequestIsNotPublishedAfterItsRetry(t *testing.T) {
 		h.startPublisher()
 		standby := h.newSuccessor()
 		require.NoError(t, standby.openPublisher())
-		held := standby.MarkArrival(t.Context())
-		ctx, cancel := context.WithCancel(held)
-		expected := []round.Reference{h.publishKeyed("", 1), h.publishKeyed("key", 2), h.publishKeyed("other", 3)}
+		expected := []round.Reference{h.publishKeyed("held", 1), h.publishKeyed("key", 2)}
 		h.stop()
 		standby.startTerm()
 		time.Sleep(2 * interval)
-		standby.startRequest(ctx, publisher.Request{}, []byte{1})
+		ctx, cancel := context.WithCancel(t.Context())
+		standby.startRequest(ctx, publisher.Request{IdempotencyKey: "held"}, []byte{1})
 		cancel()
 		time.Sleep(2 * interval)
 		require.Equal(t, expected, h.network.listCounted())
-		expected = append(expected, standby.requirePublished(standby.startRequest(held, publisher.Request{}, []byte{4}), []byte{4}), standby.publishKeyed("", 1))
+	})
+}
+
+func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		var submissions []<-chan result
+		for _, key := range []string{"", "", "own", "other"} {
+			submissions = append(submissions, h.startKeyedSubmission(key, []byte{1}))
+		}
+		var expected []round.Reference
+		for _, submission := range submissions {
+			expected = append(expected, h.requirePublished(submission, []byte{1}))
+		}
 		require.Equal(t, expected, h.network.listCounted())
 	})
 }
 
-func TestWaitingRequestWithItsOwnKeyIsNotRepeatedByContent(t *testing.T) {
+func TestEqualBytesWithoutTheKeyAreANewSubmissionAfterAnyFailure(t *testing.T) {
+	for _, key := range []string{"", "new"} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			require.NoError(t, h.openPublisher())
+			h.abandonRequest(publisher.Request{}, []byte{1})
+			h.abandonRequest(publisher.Request{}, []byte{1})
+			h.startPublisher()
+			h.publishKeyed("first", 1)
+			last := h.failOver().publishKeyed(key, 1)
+			require.Equal(t, []round.Reference{last}, h.network.listCounted()[3:])
+		})
+	}
+}
+
+// The term ends between the votes for a checkpoint and its notice.
+func TestRequestWithoutAKeyIsPublishedOnceAcrossTerms(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		keyed, keyless := h.startKeyedSubmission("own", []byte{1}), h.startSubmission([]byte{1})
-		expected := []round.Reference{h.requirePublished(keyed, []byte{1}), h.requirePublished(keyless, []byte{1})}
-		require.Equal(t, expected, h.network.listCounted())
-	})
-}
-
-// The second request is exactly that of TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait.
-func TestConcurrentEqualSubmissionsWithoutKeysAreEachPublished(t *testing.T) {
-	var references []round.Reference
-	runOnHost(t, func(_ *testing.T, h *host) {
-		h.startPublisher()
-		first, second := h.startSubmission([]byte{1}), h.startSubmission([]byte{1})
-		references = append(references, h.requirePublished(first, []byte{1}), h.requirePublished(second, []byte{1}))
-	})
-	knownbug.ExpectFailure(t, "W16", func(t testing.TB) { require.NotEqual(t, references[0], references[1]) })
-}
-
-func TestKeyedCopyDoesNotEndTheRetryOfItsBytes(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.abandonRequest(publisher.Request{}, []byte{1})
-		time.Sleep(2 * interval)
-		keyed, retried := h.publishKeyed("copy", 1), h.publishKeyed("", 1)
-		require.Equal(t, []round.Reference{retried, keyed}, h.network.listCounted())
-	})
-}
-
-func TestLaterRoundTellsASuccessorOfDeliveriesAndGeneratedKeys(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.abandonRequest(publisher.Request{}, []byte{1})
-		key := generateKey()
-		expected := []round.Reference{h.publishKeyed(key, 1), h.publishKeyed("", 2)}
-		h = h.failOver()
-		expected = append(expected, h.publishKeyed(generateKey(), 1))
-		require.Equal(t, expected[0], h.publishKeyed(key, 1))
-		require.Equal(t, expected, h.network.listCounted())
-	})
-}
-
-// The successor cannot know that the first reply was delivered.
-func TestEqualBytesAreANewSubmissionAfterTheLossOfADelivery(t *testing.T) {
-	var references []round.Reference
-	runOnHost(t, func(_ *testing.T, h *host) {
-		h.startPublisher()
-		references = append(references, h.publishKeyed(generateKey(), 1), h.failOver().publishKeyed(generateKey(), 1))
-	})
-	knownbug.ExpectFailure(t, "W16", func(t testing.TB) { require.NotEqual(t, references[0], references[1]) })
-}
-
-func TestStaleProofDoesNotEraseADelivery(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.publishKeyed("", 1)
-		stale := h.network.getCheckpoint()
-		delivered := h.publishKeyed("", 2)
-		time.Sleep(2 * time.Second)
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 		require.NoError(t, h.openPublisher())
-		h.learnCheckpoint(stale)
+		submission := h.startKeyedSubmission("", []byte{1})
 		h.startTerm()
-		require.NotEqual(t, delivered, h.publishKeyed("", 2))
+		time.Sleep(time.Second)
+		h.network.certifyRound(core.RoundCertified{Header: h.network.listHeaders()[0]})
+		h.endTerm()
+		h.startTerm()
+		require.Equal(t, h.network.listCounted(), []round.Reference{h.requirePublished(submission, []byte{1})})
 	})
 }
 
 func TestUndeletedQueueFileIsNotPublishedAgain(t *testing.T) {
 	for name, publishWithRetry := range map[string]func(h *host, isUnreadable *atomic.Bool){
 		"the retry joins a queued submission": func(h *host, _ *atomic.Bool) {
-			h.abandonRequest(publisher.Request{}, []byte{1})
-			h.publishKeyed("", 1)
+			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{1})
+			h.publishKeyed("key", 1)
 		},
 		"the first file is unreadable": func(h *host, isUnreadable *atomic.Bool) {
 			isUnreadable.Store(true)
@@ -192,8 +149,8 @@ func TestRetryDuringASlowSyncIsPublishedOnce(t *testing.T) {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.startPublisher()
 			h.delayNextUpload(delay)
-			h.abandonRequest(publisher.Request{}, []byte{1})
-			reference := h.publishKeyed("", 1)
+			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{1})
+			reference := h.publishKeyed("key", 1)
 			time.Sleep(delay + 2*interval)
 			require.Equal(t, []round.Reference{reference}, h.network.listCounted())
 		})

@@ -17,7 +17,7 @@ import (
 func TestLongestFileNameFitsAndIsParsed(t *testing.T) {
 	expected := publishing.Submission{
 		Sequence: math.MaxInt64, AfterRound: math.MaxUint64, Namespace: strings.Repeat("n", 64), Length: 1,
-		IsKeyGenerated: true, TokenID: tokens.Token{Hash: round.Hash{0xff}}.GetID(),
+		TokenID: tokens.Token{Hash: round.Hash{0xff}}.GetID(),
 	}
 	name := getFileName(expected)
 	require.LessOrEqual(t, len(name), 255)

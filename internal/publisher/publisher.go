@@ -4,12 +4,13 @@
 //
 // The directory holds one file for each submission, named
 // SEQUENCE.AFTER_ROUND.IS_KEY_GENERATED.TOKEN_ID-DIGEST-KEY-NAMESPACE, and the segments of the
-// ledger. Format version 2 has only SEQUENCE before DIGEST, and version 1 nothing after it.
+// ledger. IS_KEY_GENERATED is not used. Format version 2 has only SEQUENCE before DIGEST, and version 1 nothing after it.
 package publisher
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -92,8 +93,6 @@ type Publisher struct {
 	waiterCounts map[string]int
 	// lastUploads has the upload.injected of each namespace's newest upload, until that is closed.
 	lastUploads map[string]chan struct{}
-	// deliveries holds those of the last deliveryLifetime, oldest first.
-	deliveries []delivery
 }
 
 // Open recovers the queue. It starts no goroutine.
@@ -157,44 +156,47 @@ type Request struct {
 	// IdempotencyKey, if not empty, makes a later request with the same key and
 	// namespace a retry, for publishing.RetryWindow.
 	IdempotencyKey string
-	// IsKeyGenerated is that of publishing.Submission.
-	IsKeyGenerated bool
-	// ResubmitterStart is that of publishing.Submitted.
-	ResubmitterStart time.Time
+	// DeriveKey, if not nil, supplies a missing IdempotencyKey from the SHA-256 of the content.
+	DeriveKey func(digest round.Hash) string
 	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
 	TokenID tokens.ID
+}
+
+// hashKey returns publishing.Submission.Key. A request without a key gets a random one, by which
+// the publisher finds it in the chain after a crash, a restored disk or the end of a term.
+func (r Request) hashKey(digest round.Hash) round.Hash {
+	key := r.IdempotencyKey
+	if key == "" && r.DeriveKey != nil {
+		key = r.DeriveKey(digest)
+	}
+	if key == "" {
+		key = rand.Text()
+	}
+	return sha256.Sum256([]byte(key))
 }
 
 // Submit queues the content of source and returns once a committed checkpoint
 // counts it. Memory use does not depend on the size.
 //
 // Once source is read to its end the submission is durable, and stays queued even
-// if ctx ends or the process dies. Until a call has returned its acknowledgement,
-// the next with the same bytes in the same namespace is a retry, also while the queue is full,
-// unless the caller has chosen a new key.
+// if ctx ends or the process dies. A retry is answered also while the queue is full.
+// A request without a key is always a new submission.
 func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
 	described := publishing.Submission{
-		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID, AfterRound: p.getArrivalRound(ctx),
+		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID, AfterRound: p.committedRound.Load(),
 	}
 	if err := round.CheckNamespace(described.Namespace); err != nil {
 		return publishing.Acknowledgement{}, err
 	}
-	if request.IdempotencyKey != "" {
-		described.Key = sha256.Sum256([]byte(request.IdempotencyKey))
-		described.IsKeyGenerated = request.IsKeyGenerated
-	}
 	if err := p.WaitForStart(); err != nil {
 		return publishing.Acknowledgement{}, err
 	}
-	received := p.newUpload(described)
+	received := p.newUpload(described, request)
 	defer received.releaseWaiter()
 	var result publishing.Acknowledgement
-	var isDelivered atomic.Bool
 	finished := make(chan error, 1)
 	err := received.submitContent(ctx, source, publishing.Submitted{
-		IsAbandoned:      func() bool { return ctx.Err() != nil && !isDelivered.Load() },
-		ResubmitterStart: request.ResubmitterStart,
-		WasHeld:          described.AfterRound != p.committedRound.Load(),
+		IsAbandoned: func() bool { return ctx.Err() != nil },
 		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
 			result = acknowledgement
 			finished <- err
@@ -209,21 +211,16 @@ func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reade
 	case errors.Is(err, publishing.ErrTooSlow):
 		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
 	case err == nil:
-		isDelivered.Store(true)
 		p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
-		p.addDelivery(result)
-		// This fails only if the machine has stopped. RecordDeliveries then stores the delivery.
-		_ = p.options.Inject(context.WithoutCancel(ctx), publishing.Delivered{Acknowledgement: result})
 		return result, nil
 	}
 	return publishing.Acknowledgement{}, err
 }
 
-// waitForResult never succeeds after ctx has ended, because the acknowledgement may then have gone to a retry.
 func (p *Publisher) waitForResult(ctx context.Context, finished <-chan error) error {
 	select {
 	case err := <-finished:
-		return cmp.Or(ctx.Err(), err)
+		return err
 	case <-ctx.Done():
 	case <-p.stopped:
 	}

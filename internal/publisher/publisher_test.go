@@ -21,6 +21,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
@@ -66,11 +67,11 @@ func TestReleasesEveryIntervalAtTheSignedTime(t *testing.T) {
 func TestPacksSubmissionsIntoAndAcrossRounds(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		require.NoError(t, h.openPublisher())
-		entryBytes := round.GetIndexEntryBytes(round.DefaultNamespace)
-		contents := [][]byte{{1}, bytes.Repeat([]byte{0xff}, 1000), generateContent(1, 3*(roundBytes-entryBytes)-1001), generateContent(2, roundBytes), {2}}
+		entryBytes, capacity := publishing.GetEntryBytes(round.DefaultNamespace), publishing.GetRoundCapacity(maxRows, round.DefaultNamespace)
+		contents := [][]byte{{1}, bytes.Repeat([]byte{0xff}, 1000), generateContent(1, 3*capacity-1001), generateContent(2, capacity+entryBytes), {2}}
 		var submissions []<-chan result
 		for _, content := range contents {
-			h.abandonRequest(publisher.Request{}, content)
+			h.abandonRequest(publisher.Request{IdempotencyKey: getContentKey(content)}, content)
 		}
 		for _, content := range contents {
 			submissions = append(submissions, h.startSubmission(content))
@@ -208,7 +209,7 @@ func TestSubmitRefusals(t *testing.T) {
 		require.Empty(t, h.listQueueFiles())
 
 		content := generateContent(1, 100_000)
-		h.abandonRequest(publisher.Request{}, content)
+		h.abandonRequest(publisher.Request{IdempotencyKey: getContentKey(content)}, content)
 		require.ErrorIs(t, (<-h.startSubmission([]byte{1})).err, publisher.ErrQueueFull)
 		retry := h.startSubmission(content)
 		h.startTerm()
@@ -238,7 +239,7 @@ func TestCanceledSubmissionIsStillPublished(t *testing.T) {
 		require.NoError(t, h.openPublisher())
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := h.Submit(ctx, publisher.Request{}, bytes.NewReader([]byte("content")))
+		_, err := h.Submit(ctx, publisher.Request{IdempotencyKey: getContentKey([]byte("content"))}, bytes.NewReader([]byte("content")))
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		h.startTerm()
 		time.Sleep(time.Second)

@@ -2,18 +2,21 @@ package publisher_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // abandonRequest queues content and disconnects.
@@ -23,26 +26,24 @@ func (h *host) abandonRequest(request publisher.Request, content []byte) {
 	h.startRequest(ctx, request, content)
 }
 
-func TestBytesWithoutAReplyAreARetryForAnHourAndAcrossRestarts(t *testing.T) {
+func TestKeyIsARetryForAnHourAndAcrossRestarts(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		content, first, second := []byte("content"), generateKey(), generateKey()
-		h.abandonRequest(publisher.Request{IdempotencyKey: first, IsKeyGenerated: true}, content)
+		content := []byte("content")
+		h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, content)
 		time.Sleep(2 * interval)
 		h.stop()
 		time.Sleep(publishing.RetryWindow)
 		h.startPublisher()
-		reference := h.requirePublished(h.startKeyedSubmission(second, content), content)
+		reference := h.requirePublished(h.startKeyedSubmission("key", content), content)
 		require.Equal(t, []round.Reference{reference}, h.network.listReferences(round.DefaultNamespace))
 
 		time.Sleep(interval)
 		h.startPublisher()
-		for _, key := range []string{first, second} {
-			require.Equal(t, reference, h.requirePublished(h.startKeyedSubmission(key, content), content))
-		}
-		again := h.requirePublished(h.startSubmission(content), content)
+		require.Equal(t, reference, h.publishKeyed("key", content...))
+		again := h.publishKeyed("", content...)
 		require.NotEqual(t, reference, again)
-		require.NotEqual(t, again, h.requirePublished(h.startSubmission(content), content))
+		require.NotEqual(t, again, h.publishKeyed("", content...))
 		require.Equal(t, publisher.Volume{SubmissionCount: 3, Bytes: 21}, h.GetUsage()[round.DefaultNamespace].Acknowledged)
 	})
 }
@@ -131,16 +132,29 @@ func TestQueueIsDroppedForAnotherPublishersTermAtAnyClockOffset(t *testing.T) {
 	}
 }
 
-func TestRetryWithoutAnObtainableSealReportsReducedDurability(t *testing.T) {
+func TestRetryAtAWipedPublisherHasTheDurabilityOfEachOfItsRounds(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
-		h.initial.Directory = membership.NewDirectory([]*membership.Record{
-			membership.NewRecord(testParameters.PublisherKey, nil, 1, custody.NewHistory(round.DataColumnCount)),
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
+			return map[round.Number]time.Duration{2: never}[header.Number]
 		})
-		h.startPublisher()
-		reference := h.publishKeyed("key", 1)
-		retry := <-h.failOver().startKeyedSubmission("key", []byte{1})
-		require.Equal(t, reference, retry.Reference)
-		require.True(t, retry.IsDurabilityReduced)
+		h.onRelease = func(header *round.Header) {
+			time.AfterFunc(time.Second, func() {
+				h.network.certifyRound(core.RoundCertified{Header: header, IsDurabilityReduced: header.Number == 2})
+			})
+		}
+		require.NoError(t, h.openPublisher())
+		contents := [][]byte{{1}, generateContent(1, 2*roundBytes), {2}}
+		for _, content := range contents {
+			h.startSubmission(content)
+		}
+		h.startTerm()
+		time.Sleep(4 * interval)
+		wiped := h.failOver()
+		for index, content := range contents {
+			retry := <-wiped.startSubmission(content)
+			require.Equal(t, h.network.listCounted()[index], retry.Reference)
+			require.Equal(t, index == 1, retry.IsDurabilityReduced)
+		}
 	})
 }
 
@@ -157,13 +171,14 @@ func TestAnsweredRetryIsNotCountedAsQueued(t *testing.T) {
 	})
 }
 
-func TestRetryOfARoundFromBeforeSealsHasTheDurabilityOfItsAcknowledgement(t *testing.T) {
+// A checkpoint of format 1 says nothing about durability.
+func TestRetryOfARoundFromBeforeTheUpgradeHidesNoWarning(t *testing.T) {
 	for _, isReduced := range []bool{false, true} {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.startPublisher()
 			reference := h.publishKeyed("key", 1)
 			h.stop()
-			h.network.committed.FirstSealedRound = reference.Round.Number + 1
+			h.network.committed.Durability = checkpoint.Durability{}
 
 			former := h.newSuccessor()
 			require.NoError(t, former.openPublisher())
@@ -172,10 +187,35 @@ func TestRetryOfARoundFromBeforeSealsHasTheDurabilityOfItsAcknowledgement(t *tes
 				Reference:  reference, IsDurabilityReduced: isReduced,
 			}}))
 			former.startPublisher()
-			time.Sleep(2 * interval)
-			retry := <-former.failOver().startKeyedSubmission("key", []byte{1})
+			retry := <-former.startKeyedSubmission("key", []byte{1})
 			require.Equal(t, reference, retry.Reference)
 			require.Equal(t, isReduced, retry.IsDurabilityReduced)
+			require.True(t, (<-former.failOver().startKeyedSubmission("key", []byte{1})).IsDurabilityReduced)
 		})
 	}
+}
+
+// Earlier releases have bound further keys to a submission, in the ledger and in later rounds.
+func TestFurtherKeysOfEarlierReleasesStayValid(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		first := <-h.startKeyedSubmission("first", []byte{1})
+		first.Key = sha256.Sum256([]byte("in the ledger"))
+		require.NoError(t, h.Record([]publishing.Acknowledgement{first.Acknowledgement}))
+		// The record of this round has room for the inherited key in place of its own two.
+		h.startKeyedSubmission("a", []byte{2})
+		number := h.publishKeyed("b", 3).Round.Number
+		h.stop()
+		key, record := sha256.Sum256([]byte("in a round")), h.network.listReferences(round.ReservedNamespace)[1]
+		encoded, err := proto.Marshal(&wire.ReservedRecord{InheritedKeys: []*wire.InheritedKey{{Round: first.Reference.Round.Number, Hash: key[:]}}})
+		require.NoError(t, err)
+		unknownField := protowire.AppendTag(nil, 15, protowire.BytesType)
+		encoded = append(encoded, protowire.AppendBytes(unknownField, make([]byte, int(record.Length)-len(encoded)-2))...)
+		copy(h.network.payloads[number-1][record.Offset:], encoded)
+
+		h.startPublisher()
+		for _, key := range []string{"first", "in the ledger", "in a round"} {
+			require.Equal(t, first.Reference, h.publishKeyed(key, 1), key)
+		}
+	})
 }

@@ -43,7 +43,6 @@ func TestLostRecordIsAwaitedAfterASecondRestart(t *testing.T) {
 		require.True(t, h.getStatus().IsReady)
 		h.publishKeyed("new", 2)
 		require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
-		require.ErrorIs(t, (<-h.startKeyedSubmission("unknown", []byte{1})).err, publishing.ErrNotReady)
 
 		h.network.unreadable.Clear()
 		time.Sleep(interval)

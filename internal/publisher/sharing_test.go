@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -54,7 +55,7 @@ func TestBackloggedCustomersShareEveryRoundEqually(t *testing.T) {
 		for _, header := range h.network.listHeaders()[:3] {
 			require.Len(t, header.Fragments, 3)
 			for _, fragment := range header.Fragments {
-				require.Equal(t, 2*round.RowPayloadBytes, fragment.Length)
+				require.Equal(t, (publishing.GetRoundCapacity(6, "a")+publishing.GetEntryBytes("a"))/3, fragment.Length)
 			}
 		}
 	})

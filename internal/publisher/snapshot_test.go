@@ -34,21 +34,15 @@ func encodeToken(name string) []*wire.TokenEntry {
 	return tokens.Table{{Name: name, Hash: tokens.HashSecret(name)}}.EncodeEntries()
 }
 
-func TestSnapshotOfARevokedKeyRestoresWarningsButNoTokens(t *testing.T) {
+func TestSnapshotOfARevokedKeyRestoresNoTokens(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
 		reference := h.publishKeyed("key", 1)
-		// Only the snapshot can warn, because the submission's round needs no seal.
 		h.revokeKey()
-		h.network.committed.FirstSealedRound = reference.Round.Number + 1
 		h.config.EarlierConfigurations[0].PublisherKey = testParameters.PublisherKey
 		h = h.newSuccessor()
-		h.startWithSnapshot(reference.Round, &wire.PublisherSnapshot{
-			Tokens: encodeToken("thief"), Warnings: []*wire.InheritedKey{{Round: reference.Round.Number, Offset: uint32(reference.Offset)}},
-		})
-		retry := <-h.startKeyedSubmission("key", []byte{1})
-		require.Equal(t, reference, retry.Reference)
-		require.True(t, retry.IsDurabilityReduced)
+		h.startWithSnapshot(reference.Round, &wire.PublisherSnapshot{Tokens: encodeToken("thief")})
+		require.Equal(t, reference, h.publishKeyed("key", 1))
 		require.ErrorIs(t, h.checkToken("thief"), tokens.ErrUnknown)
 	})
 }

@@ -217,7 +217,6 @@ func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
 		require.NoError(t, (<-h.startKeyedSubmission("key", []byte{1})).err)
 		require.Empty(t, h.getStatus().Stall)
 		require.Equal(t, earlier, h.publishKeyed("earlier", 2))
-		require.ErrorIs(t, (<-h.startKeyedSubmission("unknown", []byte{2})).err, publishing.ErrNotReady, "the record may bind this key")
 
 		h.network.unreadable.Delete(lostRound)
 		time.Sleep(publishing.LossTimeout)
@@ -259,7 +258,6 @@ func TestLostRoundOfAnUnacknowledgedSubmissionHoldsBackNoOtherData(t *testing.T)
 			require.Empty(t, h.getStatus().Stall)
 			require.ErrorIs(t, (<-h.startKeyedSubmission("lost", []byte("lost"))).err, publishing.ErrNotReady)
 			require.ErrorIs(t, (<-h.startKeyedSubmission("lost", []byte("other"))).err, publishing.ErrNotReady)
-			require.ErrorIs(t, (<-h.startSubmission([]byte("lost"))).err, publishing.ErrNotReady)
 		}
 		h.network.unreadable.Clear()
 		time.Sleep(publishing.LossTimeout)

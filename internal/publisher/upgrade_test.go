@@ -1,7 +1,6 @@
 package publisher_test
 
 import (
-	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -19,31 +18,19 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// A former leader that still runs 0c6ec55 has the key of a round only on its disk, and sends nothing.
-func TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	for _, isUpgraded := range []bool{false, true} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startPublisher()
-			reference := h.publishKeyed("", 1)
-			h.stop()
-			h.network.committed.FirstSealedRound = reference.Round.Number + 1
-			h = h.newSuccessor()
-			h.startWithStandby("standby")
-			require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotReady)
-			h.publishKeyed("other bytes", 2)
-			if isUpgraded {
-				key := sha256.Sum256([]byte("key"))
-				h.injectEvent(core.MessageReceived{Peer: signRecord(t, 2, nil).NodeID, Message: &wire.UnwrittenRecords{Keys: []*wire.InheritedKey{
-					{Round: reference.Round.Number, HeaderHash: reference.Round.Hash[:], Offset: uint32(reference.Offset), Hash: key[:]},
-				}}})
-				require.Equal(t, reference, h.publishKeyed("key", 1))
-			} else {
-				time.Sleep(2 * publishing.RetryWindow)
-			}
-			require.NotEqual(t, reference, h.publishKeyed("new", 1))
-		})
-	}
+// 0c6ec55 kept the key of a round only on the publishers' disks.
+func TestRetryIsNotPublishedAgainByAPublisherThatLacksItsKey(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.config.Interval = time.Minute
+		reference := h.publishWithoutKey(1)
+		h.stop()
+		h.network.committed.FirstSealedRound = reference.Round.Number + 1
+		h = h.failOver()
+		require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotReady)
+		h.publishKeyed("other bytes", 2)
+		time.Sleep(2 * publishing.RetryWindow)
+		require.NotEqual(t, reference, h.publishKeyed("new", 1))
+	})
 }
 
 // prepareUpgradedStandby has h publish a round as 0c6ec55, stops it, and returns a standby that has stored token.

@@ -21,7 +21,8 @@ const minSyncBytesPerSecond = 5 << 20
 // upload is a submission that is being received into a temporary file.
 type upload struct {
 	publishing.Submission
-	owner *Publisher
+	owner   *Publisher
+	request Request
 	// file belongs to the running step. After a refusal, that may never end.
 	file *uploadFile
 	// refusal is why the bytes are not stored. They are still hashed, since they may be a retry.
@@ -41,10 +42,10 @@ type uploadFile struct {
 	output vfs.File
 }
 
-func (p *Publisher) newUpload(described publishing.Submission) *upload {
+func (p *Publisher) newUpload(described publishing.Submission, request Request) *upload {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return &upload{Submission: described, owner: p, file: &uploadFile{owner: p, queueFile: queueFile{
+	return &upload{Submission: described, owner: p, request: request, file: &uploadFile{owner: p, queueFile: queueFile{
 		allocation: &allocation{namespace: described.Namespace},
 		path:       filepath.Join(p.options.Directory, fmt.Sprint("upload-", p.allocateSequence(), vfs.TemporarySuffix)),
 	}}}
@@ -140,6 +141,7 @@ func (u *upload) receiveContent(ctx context.Context, source io.Reader) error {
 		return err
 	}
 	u.Digest = hasher.getDigest()
+	u.Key = u.request.hashKey(u.Digest)
 	u.file.Submission, u.file.checksums = u.Submission, hasher.checksums
 	if u.runStep(u.Length, u.file.commitFile); u.refusal == nil {
 		p.mutex.Lock()

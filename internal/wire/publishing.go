@@ -9,7 +9,7 @@ import (
 // MaxTokenEntries bounds a token table.
 const MaxTokenEntries = 8192
 
-// MaxUnwrittenCount bounds the tokens, and the keys, of an UnwrittenRecords.
+// MaxUnwrittenCount bounds the tokens of an UnwrittenRecords.
 const MaxUnwrittenCount = 128
 
 // MaxEarlierHashCount bounds the earlier hashes of an OperatorToken.
@@ -45,12 +45,7 @@ func (m *OperatorToken) Validate() error {
 
 // Validate implements Message.
 func (m *UnwrittenRecords) Validate() error {
-	for _, key := range m.Keys {
-		if err := errors.Join(checkLength("hash", key.Hash, len(round.Hash{})), checkRoundID(key.Round, key.HeaderHash)); err != nil {
-			return err
-		}
-	}
-	return errors.Join(checkRange("entry count", max(len(m.Tokens), len(m.Keys)), 0, MaxUnwrittenCount), checkTokens(m.Tokens))
+	return errors.Join(checkRange("entry count", len(m.Tokens), 0, MaxUnwrittenCount), checkTokens(m.Tokens))
 }
 
 // Validate implements Message.

@@ -121,23 +121,16 @@ func (x *ReservedRecord) GetTokenCount() uint32 {
 	return 0
 }
 
-// InheritedKey adds to a submission of an earlier round what its own record lacks: a key from
-// before rounds had records, the generated key of a retry, the delivery of its acknowledgement, or a warning.
+// InheritedKey is a further key of a submission of an earlier round. Only earlier releases have written it.
 type InheritedKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The round and the offset at which the submission starts.
 	Round  uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	Offset uint32 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	// The SHA-256 of the key, or zeros.
-	Hash []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	// Set if the acknowledgement has reached a submitter.
-	IsDelivered bool `protobuf:"varint,4,opt,name=is_delivered,json=isDelivered,proto3" json:"is_delivered,omitempty"`
-	// The hash of the round's header. Only UnwrittenRecords has it.
-	HeaderHash []byte `protobuf:"bytes,5,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
-	// Set if the acknowledgement warned of reduced durability although no seal does.
-	HasUnsealedWarning bool `protobuf:"varint,6,opt,name=has_unsealed_warning,json=hasUnsealedWarning,proto3" json:"has_unsealed_warning,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	Hash          []byte `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InheritedKey) Reset() {
@@ -191,27 +184,6 @@ func (x *InheritedKey) GetHash() []byte {
 	return nil
 }
 
-func (x *InheritedKey) GetIsDelivered() bool {
-	if x != nil {
-		return x.IsDelivered
-	}
-	return false
-}
-
-func (x *InheritedKey) GetHeaderHash() []byte {
-	if x != nil {
-		return x.HeaderHash
-	}
-	return nil
-}
-
-func (x *InheritedKey) GetHasUnsealedWarning() bool {
-	if x != nil {
-		return x.HasUnsealedWarning
-	}
-	return false
-}
-
 // PublisherSnapshot is what a successor needs if the newest round with rows is lost, or has no later one.
 // Voters store it without reading it, followed by the publisher key's signature as "snapshot".
 type PublisherSnapshot struct {
@@ -220,9 +192,7 @@ type PublisherSnapshot struct {
 	Round      uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
 	HeaderHash []byte `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
 	// The whole token table as of that round, or nothing.
-	Tokens []*TokenEntry `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// The warnings that no counted round has. Only round and offset are set.
-	Warnings      []*InheritedKey `protobuf:"bytes,4,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Tokens        []*TokenEntry `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,18 +248,10 @@ func (x *PublisherSnapshot) GetTokens() []*TokenEntry {
 	return nil
 }
 
-func (x *PublisherSnapshot) GetWarnings() []*InheritedKey {
-	if x != nil {
-		return x.Warnings
-	}
-	return nil
-}
-
 // UnwrittenRecords gives another publisher what the sender has and the chain lacks.
 type UnwrittenRecords struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Tokens []*TokenEntry          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	Keys   []*InheritedKey        `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// The sender has read the chain up to a checkpoint of this term.
 	AppliedTerm []byte `protobuf:"bytes,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	// Set if the chain has every revocation and every valid token that the sender has.
@@ -331,13 +293,6 @@ func (*UnwrittenRecords) Descriptor() ([]byte, []int) {
 func (x *UnwrittenRecords) GetTokens() []*TokenEntry {
 	if x != nil {
 		return x.Tokens
-	}
-	return nil
-}
-
-func (x *UnwrittenRecords) GetKeys() []*InheritedKey {
-	if x != nil {
-		return x.Keys
 	}
 	return nil
 }
@@ -753,26 +708,20 @@ const file_publishing_proto_rawDesc = "" +
 	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\x12+\n" +
 	"\x11awaited_publisher\x18\x06 \x01(\fR\x10awaitedPublisher\x12\x1f\n" +
 	"\vtoken_count\x18\a \x01(\rR\n" +
-	"tokenCount\"\xc6\x01\n" +
+	"tokenCount\"V\n" +
 	"\fInheritedKey\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hash\x12!\n" +
-	"\fis_delivered\x18\x04 \x01(\bR\visDelivered\x12\x1f\n" +
-	"\vheader_hash\x18\x05 \x01(\fR\n" +
-	"headerHash\x120\n" +
-	"\x14has_unsealed_warning\x18\x06 \x01(\bR\x12hasUnsealedWarning\"\xb4\x01\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hashJ\x04\b\x04\x10\a\"|\n" +
 	"\x11PublisherSnapshot\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
 	"\vheader_hash\x18\x02 \x01(\fR\n" +
 	"headerHash\x120\n" +
-	"\x06tokens\x18\x03 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x126\n" +
-	"\bwarnings\x18\x04 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\bwarnings\"\xd5\x01\n" +
+	"\x06tokens\x18\x03 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\"\xab\x01\n" +
 	"\x10UnwrittenRecords\x120\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12.\n" +
-	"\x04keys\x18\x02 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\x04keys\x12!\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12!\n" +
 	"\fapplied_term\x18\x04 \x01(\fR\vappliedTerm\x126\n" +
-	"\x17has_written_revocations\x18\x05 \x01(\bR\x15hasWrittenRevocationsJ\x04\b\x03\x10\x04\"?\n" +
+	"\x17has_written_revocations\x18\x05 \x01(\bR\x15hasWrittenRevocationsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"?\n" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
@@ -837,15 +786,13 @@ var file_publishing_proto_depIdxs = []int32{
 	6, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
 	1, // 2: colonnade.v1.ReservedRecord.inherited_keys:type_name -> colonnade.v1.InheritedKey
 	6, // 3: colonnade.v1.PublisherSnapshot.tokens:type_name -> colonnade.v1.TokenEntry
-	1, // 4: colonnade.v1.PublisherSnapshot.warnings:type_name -> colonnade.v1.InheritedKey
-	6, // 5: colonnade.v1.UnwrittenRecords.tokens:type_name -> colonnade.v1.TokenEntry
-	1, // 6: colonnade.v1.UnwrittenRecords.keys:type_name -> colonnade.v1.InheritedKey
-	6, // 7: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 4: colonnade.v1.UnwrittenRecords.tokens:type_name -> colonnade.v1.TokenEntry
+	6, // 5: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_publishing_proto_init() }

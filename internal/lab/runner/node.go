@@ -88,7 +88,6 @@ func (r *run) newNode(planned *scenario.Node, flooders []identity.NodeID) *node 
 	if planned.Role == scenario.RolePublisher {
 		n.spec.Config.PublisherKeyFile = filepath.Join(r.getNetworkDirectory(), network.PublisherKeyFileName)
 		n.publisher, n.spec.LastRound = newPublisher(n), r.plan.GetLastRound()
-		n.spec.HasStandby = r.plan.HasStandby()
 		n.spec.Workload, n.spec.Restrictions = r.source.Settings, behavior.ListRestrictions(r.plan)
 	}
 	for _, fault := range r.plan.Faults {

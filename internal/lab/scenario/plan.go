@@ -308,8 +308,3 @@ func (p *Plan) DeriveSeed(purpose string, index int) [32]byte {
 func (p *Plan) NewRandom(purpose string, index int) *rand.Rand {
 	return rand.New(rand.NewChaCha8(p.DeriveSeed(purpose, index)))
 }
-
-// HasStandby reports whether the plan has more than one publisher.
-func (p *Plan) HasStandby() bool {
-	return len(p.Nodes) > PublisherIndex+1 && p.Nodes[PublisherIndex+1].Role == RolePublisher
-}

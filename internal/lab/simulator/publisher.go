@@ -132,13 +132,9 @@ func (p *publisherState) submitData(submission *history.Submission) {
 		p.finishSubmission(submission, "standby")
 		return
 	}
-	var keyHash round.Hash
 	namespace, key := workload.DescribeRequest(*submission)
-	if key != "" {
-		keyHash = sha256.Sum256([]byte(key))
-	}
 	data := history.GenerateSubmission(p.node.simulation.plan.Seed, submission.Number, submission.ByteCount)
-	queued := p.spool.AddContent(namespace, data, keyHash)
+	queued := p.spool.AddContent(namespace, data, sha256.Sum256([]byte(key)))
 	p.observedSpool.AddSubmission(queued)
 	p.node.Inject(publishing.Submitted{
 		Submission: queued,
@@ -151,9 +147,6 @@ func (p *publisherState) handleReply(submission *history.Submission, acknowledge
 	case err == nil:
 		submission.Reference = acknowledgement.Reference
 		p.finishSubmission(submission, history.OutcomeOK)
-		if !workload.IsReplyLost(acknowledgement, p.node.simulation.plan.HasStandby()) {
-			p.node.Inject(publishing.Delivered{Acknowledgement: acknowledgement})
-		}
 		p.node.raiseSignal(scenario.SignalAcknowledgement, submission.Reference.Round.Number)
 	case errors.Is(err, publishing.ErrNotCertified):
 		p.finishSubmission(submission, "not_certified")

@@ -42,7 +42,6 @@ type Spec struct {
 	// IsRestart is set unless this is the node's first process, in which a publisher confirms the launch.
 	IsRestart bool
 	// The fields below are for a publisher.
-	HasStandby   bool
 	LastRound    round.Number
 	Workload     workload.Settings
 	Restrictions []behavior.Restriction

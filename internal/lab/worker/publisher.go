@@ -45,10 +45,6 @@ func (d *publisherDriver) Step(clock core.Clock, event core.Event) []core.Action
 		event = d.openQueue(clock)
 	case publishing.Submitted:
 		d.spool.AddSubmission(typed.Submission)
-	case publishing.Delivered:
-		if workload.IsReplyLost(typed.Acknowledgement, d.worker.spec.HasStandby) {
-			return nil
-		}
 	}
 	actions := d.Stepper.Step(clock, event)
 	for _, action := range actions {

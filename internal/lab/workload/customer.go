@@ -1,9 +1,9 @@
 package workload
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
@@ -45,12 +45,14 @@ func NewCustomer(plan *scenario.Plan, publishers []int) *Customer {
 	return &Customer{plan: plan, publishers: publishers, random: plan.NewRandom("customer", 0)}
 }
 
-// DescribeRequest returns the namespace of a submission, and its idempotency key or "".
+// DescribeRequest returns the namespace and the idempotency key of a submission. Every
+// retry has the same key, also that of another publisher's Submitter.
 func DescribeRequest(submission history.Submission) (namespace, key string) {
+	key = fmt.Sprint(submission.Number, "-", submission.ByteCount) // Two Submitters can give one number two lengths.
 	if submission.IsKeyed {
-		return CustomerNamespace, strconv.FormatUint(submission.Number, 10)
+		return CustomerNamespace, key
 	}
-	return GetNamespace(submission.Number), ""
+	return GetNamespace(submission.Number), key
 }
 
 // ListDue returns what to submit at a time of the plan.

@@ -3,7 +3,6 @@ package workload
 import (
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
@@ -17,12 +16,6 @@ const namespacePrefix = "round-"
 // GetNamespace returns the namespace of a submission. Each has its own, because
 // a withheld round delays all later acknowledgements of its namespace.
 func GetNamespace(number uint64) string { return namespacePrefix + strconv.FormatUint(number, 10) }
-
-// IsReplyLost reports whether a publisher must not learn of an acknowledgement's delivery. The Submitters of
-// several publishers send the same bytes without a key, which is a retry only if no earlier reply has arrived.
-func IsReplyLost(acknowledgement publishing.Acknowledgement, hasStandby bool) bool {
-	return hasStandby && strings.HasPrefix(acknowledgement.Namespace, namespacePrefix)
-}
 
 // Submitter decides what a client submits to one publisher: the data for each
 // round after the release of the one before, and again whatever failed. It is
@@ -84,7 +77,7 @@ func (s *Submitter) listDue(number round.Number) []history.Submission {
 	namespace := GetNamespace(next.Number)
 	next.ByteCount = publishing.GetRoundCapacity(s.plan.GetRound(number).RowCount, namespace) - s.backlogBytes
 	if s.backlogBytes > 0 {
-		next.ByteCount -= (len(s.pending) + len(due)) * round.GetIndexEntryBytes(namespace)
+		next.ByteCount -= (len(s.pending) + len(due)) * publishing.GetEntryBytes(namespace)
 	}
 	if next.ByteCount > 0 && number <= s.plan.GetLastRound() {
 		due, s.lastNumber, s.backlogBytes = append(due, next), next.Number, s.backlogBytes+next.ByteCount

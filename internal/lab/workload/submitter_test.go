@@ -25,7 +25,7 @@ func TestSubmitterRetriesAndRealignsAfterABacklog(t *testing.T) {
 	require.Equal(t, []history.Submission{{Number: 1, ByteCount: capacity}}, first)
 
 	second := submitter.ObserveRelease(&history.Release{Round: 1, DataBytes: capacity - 1000})
-	require.Equal(t, []history.Submission{{Number: 2, ByteCount: capacity - 1000 - round.GetIndexEntryBytes(GetNamespace(1))}}, second)
+	require.Equal(t, []history.Submission{{Number: 2, ByteCount: capacity - 1000 - publishing.GetEntryBytes(GetNamespace(1))}}, second)
 	require.Equal(t, []history.Submission{{Number: 3, ByteCount: capacity}}, submitter.ObserveRelease(&history.Release{Round: 2, DataBytes: 1000 + second[0].ByteCount}))
 
 	for number, outcome := range map[uint64]string{1: history.OutcomeOK, 2: history.OutcomeOK, 3: history.OutcomeUnreachable} {

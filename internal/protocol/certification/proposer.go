@@ -51,7 +51,7 @@ type undecidedRound struct {
 	id                                         round.ID
 	releasedAt                                 time.Duration
 	isCertified, isSealed, isDurabilityReduced bool
-	hasRows                                    bool
+	hasRows, isSealReduced                     bool
 	// completedAt is when the round was both certified and sealed, or 0.
 	completedAt time.Duration
 }
@@ -85,6 +85,8 @@ type proposerTerm struct {
 	proposal *proposal
 	// lacksMajority is set while no proof of this term has had full durability for the earlier terms' data.
 	lacksMajority bool
+	// durability is that of committed, without its new rounds if its proof had too few copies.
+	durability checkpoint.Durability
 	// undecided is ordered by round number.
 	undecided     []*undecidedRound
 	sentSnapshots map[identity.NodeID]sentSnapshots
@@ -133,7 +135,9 @@ func (p *Proposer) HandleEvent(event core.Event) {
 			updated.isCertified, updated.isDurabilityReduced = true, event.IsDurabilityReduced
 		})
 	case core.RoundSealed:
-		p.updateRound(event.Header.ID, func(updated *undecidedRound) { updated.isSealed = true })
+		p.updateRound(event.Header.ID, func(updated *undecidedRound) {
+			updated.isSealed, updated.isSealReduced = true, event.IsDurabilityReduced
+		})
 	case core.PeerConnected:
 		if p.proposal != nil {
 			p.proposal.distribution.handleConnection(event.Peer)
@@ -225,6 +229,7 @@ func (p *Proposer) proposeRounds() {
 		return
 	}
 	contents, next, decidedCount := p.committed.Contents, &proposal{releasedAt: p.context.Now, mayCountData: p.lacksMajority}, 0
+	contents.Durability = p.durability
 	overdueIndex := p.findLastOverdueRound()
 	for index, current := range p.undecided {
 		if current.completedAt == 0 || !contents.CanAddRound(p.context.Config.Parameters, current.id.Number) {
@@ -233,6 +238,8 @@ func (p *Proposer) proposeRounds() {
 		if index > decidedCount && index > overdueIndex {
 			break
 		}
+		contents.Durability = contents.Durability.AddRound(
+			contents.Round.Number, current.id.Number, current.hasRows, current.isDurabilityReduced || current.isSealReduced)
 		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
 		next.releasedAt, next.mayCountData = current.releasedAt, next.mayCountData || current.hasRows
 		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
@@ -376,6 +383,9 @@ func (p *Proposer) finishIfDistributed() bool {
 	}
 	isReduced := current.distribution.isDurabilityReduced()
 	p.lacksMajority = isReduced && current.mayCountData && (p.committed == nil || p.lacksMajority)
+	if p.durability = current.Checkpoint.Durability; isReduced && current.mayCountData && p.committed != nil {
+		p.durability = p.durability.Truncate(p.committed.Round.Number)
+	}
 	if p.committed == nil {
 		p.candidate.StartTerm(p.Parent, current.Checkpoint, isReduced)
 	} else {

@@ -78,7 +78,7 @@ func (p *Publisher) confirmTerm(committed round.ID) {
 	if p.producer == nil {
 		return
 	}
-	if signed := p.producer.observeRound(committed, warnings{}); signed != nil {
+	if signed := p.producer.findRound(committed); signed != nil {
 		p.exclusiveUntil = max(p.exclusiveUntil, signed.releaseAt+p.getRemainingLease())
 	}
 }

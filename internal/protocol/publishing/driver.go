@@ -14,7 +14,7 @@ import (
 // The errors that Submitted.OnFinished receives, besides tokens.ErrRevoked.
 var (
 	// ErrNotCertified reports that no round was committed in time. Unless another
-	// publisher has taken over, the submission stays queued, and a retry joins it.
+	// publisher has taken over, the submission stays queued, and a retry with its key joins it.
 	ErrNotCertified = errors.New("the network has not certified the data")
 	// ErrKeyReused reports an idempotency key that was used for other bytes.
 	ErrKeyReused = errors.New("the idempotency key was used for other data")
@@ -22,8 +22,6 @@ var (
 	ErrNotRetry = errors.New("the submission is not a retry")
 	// ErrDiskFailure reports that the Spool could not store or read the bytes. They are not published.
 	ErrDiskFailure = errors.New("the publisher's disk has failed")
-	// ErrTakenByRetry tells a submitter with Submitted.ResubmitterStart that its copy answers a later request.
-	ErrTakenByRetry = errors.New("a later request with the same bytes was taken for a retry of this one; send them again with a new key")
 	// ErrTooSlow reports a submission that was given up because its first round would expire too soon.
 	ErrTooSlow = errors.New("the start of the data would expire too soon after its end is published")
 
@@ -40,11 +38,9 @@ type Submission struct {
 	Namespace string     `json:"namespace"`
 	Length    int64      `json:"length"`
 	Digest    round.Hash `json:"digest"`
-	// Key is the hash of the idempotency key, or zero if there is none.
+	// Key is the hash of the idempotency key. The driver draws one for a request without
+	// a key, so it is zero only in what an earlier format has stored.
 	Key round.Hash `json:"key,omitzero"`
-	// IsKeyGenerated is set if a client drew the key at random for one call. The next
-	// call for the same bytes has another, so the content identifies a retry too.
-	IsKeyGenerated bool `json:"-"`
 	// AfterRound was committed before the upload, so no round up to it holds the bytes. It may be 0.
 	AfterRound round.Number `json:"-"`
 	// TokenID names the token that admitted the upload. It is 0 if there was none.
@@ -57,13 +53,7 @@ type Acknowledgement struct {
 	Reference round.Reference `json:"reference"`
 	// IsDurabilityReduced is set if the checkpoint, or a seal or certificate of any of the rounds, had it.
 	IsDurabilityReduced bool `json:"is_durability_reduced,omitzero"`
-	// HasUnsealedWarning is set if IsDurabilityReduced comes only from the checkpoint or a certificate.
-	HasUnsealedWarning bool `json:"has_unsealed_warning,omitzero"`
-	// IsDelivered is set after Delivered. Only Key then identifies a retry.
-	IsDelivered bool `json:"is_delivered,omitzero"`
-	// DeliveredRound is at least the round that was committed at the delivery.
-	DeliveredRound round.Number `json:"delivered_round,omitzero"`
-	// UncheckedRound is the submission's last round while IsDurabilityReduced awaits the seals, and otherwise zero.
+	// UncheckedRound is set only in a record of an earlier format, whose IsDurabilityReduced is then unknown.
 	UncheckedRound round.ID `json:"unchecked_round,omitzero"`
 	// IsRetry is set if Reference is that of an earlier submission, which this one repeated.
 	IsRetry bool `json:"is_retry,omitzero"`
@@ -86,7 +76,7 @@ type Spool interface {
 	// than were submitted.
 	Read(sequence uint64, offset int64, buffer []byte) error
 	// Record durably stores acknowledgements; see Acknowledgement.EndsSubmission.
-	// One may repeat a Sequence with another Key or with IsDelivered.
+	// One may repeat a Sequence with IsRetry.
 	// After an error, the next call stores them too.
 	Record([]Acknowledgement) error
 	// Remove deletes the bytes of submissions.
@@ -158,13 +148,8 @@ type Submitted struct {
 	DiskError error
 	// OnFinished, if not nil, is called once, during a step. It must not block.
 	OnFinished func(Acknowledgement, error)
-	// IsAbandoned, if not nil, reports whether the submitter has left without an acknowledgement. It must not block.
+	// IsAbandoned, if not nil, reports whether the submitter has left. It must not block.
 	IsAbandoned func() bool
-	// ResubmitterStart is when the submitter's call began by its own clock, if it repeats
-	// its request with a key of its own after ErrTakenByRetry. Otherwise it is zero.
-	ResubmitterStart time.Time
-	// WasHeld is set if a round was committed while the request waited unread. Its submitter may have left unnoticed.
-	WasHeld bool
 }
 
 // TokenChangeRequested is the event that creates or revokes a token.
@@ -174,13 +159,6 @@ type TokenChangeRequested struct {
 	// OnFinished is called once, during a step: with nil when a committed checkpoint counts
 	// the change, with ErrNotReady, or with a refusal of package tokens. It must not block.
 	OnFinished func(error)
-}
-
-// Delivered is the event that an acknowledgement reached a submitter, so that the
-// same bytes are a new submission from now on.
-type Delivered struct {
-	core.EventMarker
-	Acknowledgement
 }
 
 // Acknowledged is the notice of a queued submission that a committed checkpoint counts.
@@ -213,7 +191,7 @@ type EncodingFailed struct {
 const MaxOverheadBytes = 1000
 
 // GetRoundCapacity returns the length of the submission that fills rowCount rows by
-// itself, in a round without idempotency keys or tokens.
+// itself, in a round without tokens.
 func GetRoundCapacity(rowCount int, namespace string) int {
-	return max(0, rowCount*round.RowPayloadBytes-round.GetIndexEntryBytes(namespace))
+	return max(0, rowCount*round.RowPayloadBytes-GetEntryBytes(namespace)-emptyRecordBytes)
 }

@@ -13,8 +13,8 @@ import (
 
 const exchangePeriod = time.Second
 
-// sendUnwritten gives the other publishers what only this one has: the newest deliveries, and the keys
-// and tokens from before rounds had records. It repeats each until the chain holds it, so no reply is needed.
+// sendUnwritten gives the other publishers what only this one has: the
+// tokens from before rounds had records. It repeats each until the chain holds it, so no reply is needed.
 func (p *Publisher) sendUnwritten() {
 	var message *wire.UnwrittenRecords
 	for _, record := range p.context.Directory.ListPublishers() {
@@ -22,7 +22,7 @@ func (p *Publisher) sendUnwritten() {
 			continue
 		}
 		if message == nil {
-			message = &wire.UnwrittenRecords{Keys: p.queue.retries.inherited.listUnwritten(), AppliedTerm: p.follower.applied.Term.Encode()}
+			message = &wire.UnwrittenRecords{AppliedTerm: p.follower.applied.Term.Encode()}
 			unwritten := p.tokens.ListUnwritten()
 			message.HasWrittenRevocations = len(unwritten) == 0
 			if p.grant == nil {
@@ -37,14 +37,12 @@ func (p *Publisher) handleUnwritten(sender identity.NodeID, message *wire.Unwrit
 	if record := p.context.Directory.GetRecord(sender); record == nil || !record.IsPublisher {
 		return
 	}
-	p.queue.retries.mergeUnwritten(message.Keys, p.getNewestRound())
 	// A sender that has not read the earlier terms may lack a revocation that has expired since, or have tokens of given-up rounds.
 	if p.isReady() && round.DecodeTerm(message.AppliedTerm) == p.grant.Term {
 		p.tokens.MergeUnwritten(tokens.DecodeEntries(message.Tokens))
 		p.tokens.ApplyNameRevocations()
 		p.tokens.RevokeSuperseded(nil)
 		p.queue.dropRevoked(p.tokens)
-		p.queue.answerRetries(true)
 	}
 	if awaited, _ := p.tokens.GetAwaitedPublisher(); awaited == sender && message.HasWrittenRevocations &&
 		p.follower.isCurrent(round.DecodeTerm(message.AppliedTerm)) {

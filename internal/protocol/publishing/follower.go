@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -36,9 +35,7 @@ type follower struct {
 	isProbing         bool
 	// snapshotRounds holds the counted rounds after which the scans have found only empty ones, newest first.
 	snapshotRounds []round.ID
-	// dataConfiguration is the configuration version of the newest scanned round with rows.
-	dataConfiguration uint64
-	snapshots         reportedSnapshots
+	snapshots      reportedSnapshots
 }
 
 // isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
@@ -51,10 +48,9 @@ func (f *follower) markApplied(committed *checkpoint.Checkpoint) {
 	f.target, f.applied, f.targetSeenAt = committed, committed, f.context.Now
 }
 
-// discardRounds forgets the tokens and keys that were packed for the rounds from first on.
+// discardRounds forgets the tokens that were packed for the rounds from first on.
 func (f *follower) discardRounds(first round.Number) {
 	f.tokens.DiscardRounds(first)
-	f.queue.retries.inherited.discardRounds(first, math.MaxUint64)
 }
 
 // readUpTo raises target to committed, which may be nil. isOwn is set if this publisher has just committed it.
@@ -122,7 +118,6 @@ func (f *follower) reconcileTables() {
 	f.hasRestoredTokens = len(snapshot.GetTokens()) > 0
 	f.tokens.RevokeUnconfirmed(tokens.DecodeEntries(snapshot.GetTokens()))
 	f.tokens.ApplyNameRevocations()
-	f.queue.retries.mergeWarnings(snapshot.GetWarnings())
 	f.queue.dropRevoked(f.tokens)
 	f.queue.retries.deleteUncounted()
 	f.queue.answerRetries(true)
@@ -167,19 +162,16 @@ func (f *follower) applyTokens(scan *chainScan) {
 
 func (f *follower) applySubmissions(scan *chainScan) {
 	retries, unappliedRound := f.queue.retries, scan.getUnscannedRound()
-	var added []*retryEntry
+	retries.firstSealedRound = scan.target.FirstSealedRound
 	for _, counted := range slices.Backward(scan.rounds) {
 		if counted.age < entryLifetime {
-			added = append(added, f.addSubmissions(scan.target, counted)...)
+			f.addSubmissions(scan.target, counted)
 		} else {
 			unappliedRound = counted.id.Number
 		}
 	}
 	f.confirmUnreadableRecords(scan)
-	retries.applyInherited(scan)
-	for _, entry := range added {
-		retries.inherited.addEntry(entry)
-	}
+	retries.mergeInheritedKeys(scan.rounds)
 	f.queue.answerRetries(false)
 	if unappliedRound >= scan.target.FirstSealedRound {
 		f.queue.dropUnverifiable(unappliedRound)
@@ -203,32 +195,27 @@ func (f *follower) confirmUnreadableRecords(scan *chainScan) {
 		first := entry.Reference.Round
 		hash, isScanned := hashes[first.Number]
 		if first.Number <= scan.lostRound && scan.target.CountsRound(first.Number) && (!isScanned || hash == first.Hash) {
-			f.queue.retries.markCounted(entry)
+			entry.isCounted = true
 		}
 	}
 }
 
-func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) (added []*retryEntry) {
+func (f *follower) addSubmissions(committed *checkpoint.Checkpoint, counted *countedRound) {
 	keys := make([]round.Hash, len(counted.entries))
 	for _, key := range counted.record.GetKeys() {
 		keys[key.EntryIndex] = round.Hash(key.Hash)
-	}
-	var uncheckedRound round.ID
-	if counted.id.Number >= committed.FirstSealedRound {
-		uncheckedRound = counted.id
 	}
 	for index, entry := range counted.entries {
 		reference := entry.Reference
 		if !committed.CountsRange(reference.Round.Number, counted.id.Number) {
 			continue
 		}
-		added = append(added, f.queue.retries.mergeCounted(Acknowledgement{
+		f.queue.retries.mergeCounted(Acknowledgement{
 			Submission: Submission{
 				Namespace: entry.Namespace, Length: reference.Length, Digest: reference.Digest, Key: keys[index],
 			},
-			Reference: reference, UncheckedRound: uncheckedRound, IsForeign: true,
-		}, entryLifetime-counted.age))
+			Reference: reference, IsForeign: true,
+		}, counted.id.Number, entryLifetime-counted.age)
 		f.queue.lastAcknowledgedRound, f.queue.lastAcknowledgedAt = counted.id.Number, counted.releasedAt
 	}
-	return added
 }

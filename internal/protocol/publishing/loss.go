@@ -19,9 +19,9 @@ const LossTimeout = 2 * time.Minute
 type lostRound struct {
 	number    round.Number
 	expiresAt time.Duration
-	// hasOnlyRecord exempts new bytes: no submission ends in the round, but it may hold further keys of earlier ones.
+	// hasOnlyRecord exempts every submission, because none ends in the round.
 	hasOnlyRecord bool
-	// signedHashes is nil, or the round's element of storedRounds.signedHashes. Other new bytes are then exempt too.
+	// signedHashes is nil, or the round's element of storedRounds.signedHashes. Other keys are then exempt.
 	signedHashes map[retryKey]bool
 	// repeatRead repeats the read that failed.
 	repeatRead func(onFinished func(isRead bool))
@@ -35,7 +35,7 @@ type storedRounds struct {
 	firstRounds map[round.ID]bool
 	starts      map[position]bool
 	tokensRound round.Number
-	// signedHashes holds, by round, the digests and keys of all submissions that end in it.
+	// signedHashes holds, by round, the result of getRetryKey for all submissions that end in it.
 	signedHashes map[round.ID]map[retryKey]bool
 	// isTableIncomplete is set once a round up to tokensRound has shown a token that the table lacks.
 	isTableIncomplete bool
@@ -66,9 +66,7 @@ func collectSignedHashes(records []Acknowledgement) map[round.ID]map[retryKey]bo
 			if hashes[id] == nil {
 				hashes[id] = map[retryKey]bool{}
 			}
-			for _, hash := range appendKey([]round.Hash{record.Digest}, record.Key) {
-				hashes[id][retryKey{record.Namespace, hash}] = true
-			}
+			hashes[id][record.getRetryKey()] = true
 		}
 	}
 	return hashes
@@ -119,11 +117,7 @@ func (l lostRound) mayHoldAnyBytes() bool { return !l.hasOnlyRecord && l.signedH
 
 // checkLostOriginal returns ErrNotReady while only a lost round may show that added is a retry.
 func (f *follower) checkLostOriginal(added Submission) error {
-	digest, key := retryKey{added.Namespace, added.Digest}, retryKey{added.Namespace, added.Key}
-	mayRecordHoldKey := added.hasKey() && len(f.queue.retries.byDigest[digest]) > 0
-	return f.checkLosses(func(lost lostRound) bool {
-		return mayRecordHoldKey || lost.mayHoldAnyBytes() || lost.signedHashes[digest] || lost.signedHashes[key]
-	})
+	return f.checkLosses(func(lost lostRound) bool { return lost.mayHoldAnyBytes() || lost.signedHashes[added.getRetryKey()] })
 }
 
 // checkLosses returns ErrNotReady while a selected lost round is awaited.

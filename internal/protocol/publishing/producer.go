@@ -8,7 +8,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/backpressure"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -188,12 +187,10 @@ func (p *producer) countEncodableRows() int {
 // getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.
 func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
 	keeper := p.follower.tokens
-	requiredBytes, optionalBytes := p.queue.retries.inherited.countUnpackedBytes()
-	dueBytes := keeper.GetReservedBytes(p.tip.Number+1) + requiredBytes
-	if dueBytes == 0 && keeper.IsEmpty() && !slices.ContainsFunc(p.queue.listSubmissions(), (*submission).hasKey) {
+	dueBytes := keeper.GetReservedBytes(p.tip.Number + 1)
+	if dueBytes == 0 && keeper.IsEmpty() && len(p.queue.namespaces) == 0 {
 		return 0
 	}
-	dueBytes = max(dueBytes, min(dueBytes+optionalBytes, tokens.ReservedBytes))
 	return min(emptyRecordBytes+min(dueBytes, capacityBytes/2), max(0, capacityBytes-target.dataBytes-target.entryBytes))
 }
 

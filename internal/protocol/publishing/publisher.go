@@ -11,6 +11,9 @@
 //  3. Shortly before the release time the header is signed, and the round is stored.
 //  4. At the release time, core.RoundReleased is raised.
 //
+// Only its key identifies a submission: one with the key of a queued or counted submission of the
+// same namespace is a retry, and any other is a new entry, whatever its bytes are.
+//
 // No term outlives its process, so nothing about a round has to be durable to
 // prevent equivocation. The committed chain says which submissions are published,
 // under which idempotency keys, and which tokens are valid. Every publisher follows it,
@@ -83,8 +86,6 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.recordUpload(event)
 		p.addSubmission(event)
 		p.advanceProducer()
-	case Delivered:
-		p.queue.retries.markDelivered(event.Acknowledgement, p.getNewestRound())
 	case TokenQueried:
 		event.OnFinished(p.FindToken(event.Query))
 	case TokenChangeRequested:
@@ -135,8 +136,6 @@ func (p *Publisher) handleMessage(event core.MessageReceived) {
 		return
 	}
 	switch message := event.Message.(type) {
-	case *wire.Seals:
-		p.queue.seals.handleSeals(event.Peer, message)
 	case *wire.UnwrittenRecords:
 		p.handleUnwritten(event.Peer, message)
 	case *wire.TokenList:
@@ -152,15 +151,10 @@ func (p *Publisher) addSubmission(event Submitted) {
 	p.queue.addSubmission(event, p.isReady(), refusal)
 }
 
-// getNewestRound returns a number that no committed round known to this node exceeds.
-func (p *Publisher) getNewestRound() round.Number {
-	return max(p.context.NewestRound, p.queue.committedRound)
-}
-
 func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = p.context.Now+max(0, opened.NotBefore.Sub(p.context.Wall)), opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
-	p.queue.seals.isProofReduced = func() bool { return p.isProofReduced }
+	p.queue.hasFullDurability = p.hasFullDurability
 	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash, StoredAt: opened.OperatorStoredAt}
 	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensPosition, operator, p.source.GetRegistry)
 	p.follower = &follower{
@@ -180,6 +174,14 @@ func (p *Publisher) followCheckpoint(committed *checkpoint.Checkpoint, isOwn boo
 	if p.follower != nil {
 		p.follower.readUpTo(p.committed, isOwn)
 	}
+}
+
+// hasFullDurability reports whether the committed rounds from first to last have full durability.
+//
+// A proof with too few copies lowers checkpoint.Durability only in the next checkpoint. If its
+// publisher fails before that, the rounds depend on the proofs of the successor's term instead.
+func (p *Publisher) hasFullDurability(first, last round.Number) bool {
+	return !p.isProofReduced && p.follower.target.Durability.IsFull(first, last)
 }
 
 // isReady reports whether the publisher may pack submissions and tokens.

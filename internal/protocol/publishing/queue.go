@@ -33,8 +33,6 @@ func GetMaxRoundCount(parameters round.Parameters) uint64 {
 type submission struct {
 	Submission
 	progress
-	// keys holds Key, and the generated keys of the retries that have joined.
-	keys []round.Hash
 	// tokenIDs holds TokenID, and those of the retries that have joined.
 	tokenIDs []tokens.ID
 	queuedAt time.Duration
@@ -53,11 +51,7 @@ type progress struct {
 	firstReleasedAt time.Time
 	firstOffset     int
 	lastRound       round.Number
-	warnings
 }
-
-// warnings says which evidence of some round has reduced durability.
-type warnings struct{ isSealReduced, isCertificateReduced bool }
 
 func (s *submission) isPartlySigned() bool { return s.signedBytes > 0 && s.signedBytes < s.Length }
 
@@ -81,7 +75,8 @@ type queue struct {
 	context *core.Context
 	spool   Spool
 	retries *retryTable
-	seals   *sealReader
+	// hasFullDurability is that of the Publisher.
+	hasFullDurability func(first, last round.Number) bool
 	// closedRoundCount counts the closed drafts. Unlike round numbers, it never falls.
 	closedRoundCount uint64
 	// namespaces holds those with submissions.
@@ -98,7 +93,7 @@ type queue struct {
 }
 
 func newQueue(context *core.Context, source Source, opened QueueOpened) *queue {
-	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened), seals: newSealReader(context, source)}
+	q := &queue{context: context, spool: opened.Spool, retries: newRetryTable(context, source, opened.Acknowledgements)}
 	for _, recovered := range opened.Submissions {
 		q.addSubmission(Submitted{Submission: recovered}, false, nil)
 	}
@@ -211,16 +206,6 @@ func (q *queue) dropExpiring(newest round.Number) (hasDropped bool) {
 	return hasDropped
 }
 
-// markDurabilityReduced marks the submissions that depend on a round.
-func (q *queue) markDurabilityReduced(number round.Number, observed warnings) {
-	for _, queued := range q.listSubmissions() {
-		if queued.firstRound.Number <= number && number <= queued.lastRound {
-			queued.isSealReduced = queued.isSealReduced || observed.isSealReduced
-			queued.isCertificateReduced = queued.isCertificateReduced || observed.isCertificateReduced
-		}
-	}
-}
-
 // recordProgress handles the commit of the rounds up to last. hasRestarted is the result of restartUncounted.
 func (q *queue) recordProgress(last round.Number, hasRestarted bool) {
 	hasProgress := len(q.namespaces) == 0 || slices.ContainsFunc(q.listSubmissions(), func(queued *submission) bool {
@@ -239,13 +224,11 @@ func (q *queue) acknowledgeCommitted(event core.CheckpointCommitted) {
 		if queued.signedBytes < queued.Length || queued.lastRound > q.committedRound {
 			continue
 		}
-		isReduced := queued.warnings != (warnings{}) || event.IsDurabilityReduced
 		result := Acknowledgement{
-			Submission: queued.Submission, Reference: queued.getReference(), IsDurabilityReduced: isReduced, HasUnsealedWarning: isReduced && !queued.isSealReduced,
+			Submission: queued.Submission, Reference: queued.getReference(),
+			IsDurabilityReduced: event.IsDurabilityReduced || !event.Checkpoint.Durability.IsFull(queued.firstRound.Number, queued.lastRound),
 		}
-		entry := q.retries.mergeCounted(result, entryLifetime)
-		entry.addRecipients(queued)
-		q.retries.inherited.addWarning(entry)
+		q.retries.mergeCounted(result, queued.lastRound, entryLifetime).setFirstReply(result.IsDurabilityReduced)
 		q.removeSubmission(queued)
 		answers = append(answers, answer{queued, result})
 		q.lastAcknowledgedRound, q.lastAcknowledgedAt = max(q.lastAcknowledgedRound, queued.lastRound), q.context.Wall
@@ -265,10 +248,11 @@ func (q *queue) acknowledgeSubmissions(answers []answer) {
 	if len(answers) == 0 {
 		return
 	}
-	for _, finished := range answers {
-		q.retries.addRecord(finished.result, finished.queued.keys...)
+	records := make([]Acknowledgement, len(answers))
+	for index, finished := range answers {
+		records[index] = finished.result
 	}
-	q.retries.flushRecords(func() {
+	startWrite(q.context, func(core.Resources) error { return q.spool.Record(records) }, func() {
 		sequences := make([]uint64, len(answers))
 		for index, finished := range answers {
 			sequences[index] = finished.queued.Sequence

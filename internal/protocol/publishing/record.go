@@ -24,13 +24,10 @@ const (
 	maxCountedFirstRound = 1<<49 - 1
 )
 
-// getEntryBytes returns what a round needs for a submission that ends in it, besides the bytes.
-func (s Submission) getEntryBytes() int {
-	if s.hasKey() {
-		return round.GetIndexEntryBytes(s.Namespace) + retryKeyBytes
-	}
-	return round.GetIndexEntryBytes(s.Namespace)
-}
+// GetEntryBytes returns what a round needs for a submission that ends in it, besides the bytes.
+func GetEntryBytes(namespace string) int { return round.GetIndexEntryBytes(namespace) + retryKeyBytes }
+
+func (s Submission) getEntryBytes() int { return GetEntryBytes(s.Namespace) }
 
 // encodeTrailer sets the record and the index of a draft that takes no further data.
 // The record gets reservedBytes beyond its keys, and the padding of the last row.
@@ -51,9 +48,8 @@ func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedByt
 	usedBytes := d.dataBytes + d.entryBytes
 	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes - tables.tokens.GetAwaitedBytes()
 	packed, firstRound := tables.tokens.PackTokens(number, freeBytes)
-	record.InheritedKeys = tables.queue.retries.inherited.packKeys(number, freeBytes-packed.GetEncodedBytes())
 	awaited, isAwaitedChanged := tables.tokens.EncodeAwaitedPublisher(packed)
-	if len(packed) > 0 || entryCount > 0 || len(record.InheritedKeys) > 0 || isAwaitedChanged {
+	if len(packed) > 0 || entryCount > 0 || isAwaitedChanged {
 		record.Tokens, record.FirstTokenRound, record.AwaitedPublisher = packed.EncodeEntries(), firstRound, awaited
 		record.RevokedCount = uint32(tables.tokens.CountRevoked(firstRound))
 		if firstRound <= maxCountedFirstRound {

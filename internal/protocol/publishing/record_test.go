@@ -20,8 +20,6 @@ func TestRecordSizesAreBounded(t *testing.T) {
 	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
 	record = &wire.ReservedRecord{Keys: []*wire.RetryKey{{EntryIndex: 1<<21 - 1, Hash: make([]byte, 32)}}}
 	require.Equal(t, retryKeyBytes, proto.Size(record))
-	inherited := &wire.InheritedKey{Round: math.MaxUint64, Offset: math.MaxUint32, Hash: make([]byte, 32), IsDelivered: true}
-	require.Equal(t, inheritedKeyBytes, proto.Size(&wire.ReservedRecord{InheritedKeys: []*wire.InheritedKey{inherited}}))
 	largest := Submission{Namespace: strings.Repeat("n", 64), Key: round.Hash{1}}
 	require.LessOrEqual(t, largest.getEntryBytes()+emptyRecordBytes+tokens.ReservedBytes, MaxOverheadBytes)
 }

@@ -161,24 +161,21 @@ func (p *producer) handleEvent(event core.Event) {
 	p.window.HandleEvent(event)
 	switch event := event.(type) {
 	case core.RoundCertified:
-		if signed := p.observeRound(event.Header.ID, warnings{isCertificateReduced: event.IsDurabilityReduced}); signed != nil {
+		if signed := p.findRound(event.Header.ID); signed != nil {
 			signed.isCertified = true
 		}
 	case core.RoundSealed:
-		if signed := p.observeRound(event.Header.ID, warnings{isSealReduced: event.IsDurabilityReduced}); signed != nil {
+		if signed := p.findRound(event.Header.ID); signed != nil {
 			signed.isSealed = true
 		}
 	}
 }
 
-// observeRound records the durability of a round of this term and returns it, or else nil.
-func (p *producer) observeRound(id round.ID, observed warnings) *signedRound {
+// findRound returns a round of this term, or nil.
+func (p *producer) findRound(id round.ID) *signedRound {
 	index := slices.IndexFunc(p.rounds, func(signed *signedRound) bool { return signed.id == id })
 	if index < 0 {
 		return nil
-	}
-	if observed != (warnings{}) && p.rounds[index].hasRows {
-		p.queue.markDurabilityReduced(id.Number, observed)
 	}
 	return p.rounds[index]
 }
@@ -197,7 +194,6 @@ func (p *producer) findUndecidedRound() *signedRound {
 func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed := event.Checkpoint
 	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
-	p.queue.retries.inherited.decideRounds(committed)
 	hasRestarted := p.queue.restartUncounted(committed)
 	if p.queue.dropExpiring(p.tip.Number) || hasRestarted {
 		p.discardDrafts(0)

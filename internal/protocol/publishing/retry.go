@@ -14,13 +14,9 @@ const (
 	RetryWindow = time.Hour
 	// entryLifetime has a margin for the time from a round's release to its acknowledgements.
 	entryLifetime = RetryWindow * 5 / 4
-	// deliveryRecordDelay lets a reply leave the host before it is recorded as delivered.
-	deliveryRecordDelay = time.Second
-	// maxKeyCount bounds the generated keys that name one submission.
-	maxKeyCount = 64
 )
 
-// retryKey is a digest or the hash of an idempotency key, within one namespace.
+// retryKey is a Submission.Key or a Submission.Digest, within one namespace.
 type retryKey struct {
 	namespace string
 	hash      round.Hash
@@ -28,58 +24,36 @@ type retryKey struct {
 
 func (s Submission) hasKey() bool { return s.Key != round.Hash{} }
 
-// isMatchedByContent reports whether s repeats earlier bytes that got no reply. A key
-// that the submitter chose says instead which submission is meant.
-func (s Submission) isMatchedByContent() bool { return !s.hasKey() || s.IsKeyGenerated }
-
-// checkContent returns an error unless retry, which has the key of s, also has its bytes.
-func (s Submission) checkContent(retry Submission) error {
-	if s.Digest != retry.Digest {
-		return fmt.Errorf("%w: %d bytes with SHA-256 %s", ErrKeyReused, s.Length, s.Digest)
+// getRetryKey returns Key, or Digest for a submission that an earlier format has stored without a key.
+func (s Submission) getRetryKey() retryKey {
+	if s.hasKey() {
+		return retryKey{s.Namespace, s.Key}
 	}
-	return nil
+	return retryKey{s.Namespace, s.Digest}
 }
 
-// appendKey adds key to keys, unless it is zero or present.
-func appendKey(keys []round.Hash, key round.Hash) []round.Hash {
-	if key == (round.Hash{}) || len(keys) >= maxKeyCount || slices.Contains(keys, key) {
-		return keys
-	}
-	return append(keys, key)
+// position is where a submission starts. It identifies one that counts.
+type position struct {
+	number round.Number
+	offset int
+}
+
+func getPosition(reference round.Reference) position {
+	return position{reference.Round.Number, reference.Offset}
 }
 
 // retryEntry is a submission that counts, and that a later one can repeat.
 type retryEntry struct {
 	Acknowledgement
+	// keys has several elements only if an earlier format has stored them.
 	keys      []round.Hash
 	expiresAt time.Duration
 	// isCounted is set once the chain has confirmed the entry. One from the Spool may have been cut off since.
 	isCounted bool
-	// recipients are the submitters to whom the acknowledgement is being sent.
-	recipients []*waiter
-	// sharedKeys, isDeliveryShared and isWarningShared say what the chain has, or inheritedKeys will add to it.
-	sharedKeys                        []round.Hash
-	isDeliveryShared, isWarningShared bool
-}
-
-// isRepeatedBy reports whether retry, which has the same content and no key of e, repeats e.
-//
-// A submitter that waits takes an acknowledgement that no other has got. An upload without a
-// submitter has failed, so it is obsolete if the same bytes may have been acknowledged since.
-func (e *retryEntry) isRepeatedBy(retry *submission) bool {
-	if retry.isAwaited() {
-		return !e.IsDelivered && !slices.ContainsFunc(e.recipients, (*waiter).isPresent)
-	}
-	return !e.IsDelivered || e.mayFollowRound(retry.AfterRound)
-}
-
-// mayFollowRound reports whether e may have been acknowledged after the commit of round number.
-func (e *retryEntry) mayFollowRound(number round.Number) bool {
-	return number <= max(e.DeliveredRound, e.Reference.Round.Number)
-}
-
-func (e *retryEntry) setUnsealedWarning() {
-	e.IsDurabilityReduced, e.HasUnsealedWarning, e.UncheckedRound = true, true, round.ID{}
+	// hasFirstReply is set if IsDurabilityReduced is that of the first acknowledgement. Otherwise
+	// the checkpoint has the durability of the rounds up to lastRound, which is 0 if it is unknown.
+	hasFirstReply bool
+	lastRound     round.Number
 }
 
 // entryIndex holds all entries under each key, in the order of their insertion.
@@ -91,49 +65,49 @@ func (i entryIndex) insertEntry(entry *retryEntry, hash round.Hash) {
 }
 
 func (i entryIndex) removeEntry(entry *retryEntry, hash round.Hash) {
-	i.removeEntries(retryKey{entry.Namespace, hash}, func(other *retryEntry) bool { return other == entry })
-}
-
-func (i entryIndex) removeEntries(lookup retryKey, isSelected func(*retryEntry) bool) {
-	if i[lookup] = slices.DeleteFunc(i[lookup], isSelected); len(i[lookup]) == 0 {
+	lookup := retryKey{entry.Namespace, hash}
+	if i[lookup] = slices.DeleteFunc(i[lookup], func(other *retryEntry) bool { return other == entry }); len(i[lookup]) == 0 {
 		delete(i, lookup)
 	}
 }
 
-// retryTable recognizes a retry by its idempotency key or, until an acknowledgement
-// is delivered, by its content. The chain supplies the references and their first
-// keys. It has the deliveries only later, so without the Spool more submissions are retries.
+// retryTable finds the counted submission that has an idempotency key. The chain supplies
+// the entries. The Spool's records stand in for those of unreadable rounds.
 type retryTable struct {
-	context         *core.Context
-	spool           Spool
-	source          Source
-	byKey, byDigest entryIndex
+	context *core.Context
+	source  Source
+	byKey   entryIndex
+	// keylessByDigest holds the entries that an earlier format has stored without a key.
+	keylessByDigest entryIndex
 	byReference     map[round.Reference]*retryEntry
-	// byPosition holds the entries that the chain has confirmed.
-	byPosition map[position]*retryEntry
-	inherited  inheritedKeys
 	// history holds what was added to byReference, in order.
 	history []*retryEntry
 	// tentativeKeys holds the keys of the Spool's tentative records.
 	tentativeKeys map[round.Reference][]round.Hash
-	unwritten     []Acknowledgement
-	flushTimer    *core.Timer
+	// firstSealedRound is the first round that can have a record, and so the keys of its submissions.
+	firstSealedRound round.Number
 }
 
-func newRetryTable(context *core.Context, source Source, opened QueueOpened) *retryTable {
+func newRetryTable(context *core.Context, source Source, records []Acknowledgement) *retryTable {
 	t := &retryTable{
-		context: context, spool: opened.Spool, source: source,
-		byKey: entryIndex{}, byDigest: entryIndex{}, byPosition: map[position]*retryEntry{},
+		context: context, source: source, byKey: entryIndex{}, keylessByDigest: entryIndex{},
 		byReference: map[round.Reference]*retryEntry{}, tentativeKeys: map[round.Reference][]round.Hash{},
 	}
-	for _, record := range opened.Acknowledgements {
+	for _, record := range records {
 		if record.IsTentative() {
-			t.tentativeKeys[record.Reference] = appendKey(t.tentativeKeys[record.Reference], record.Key)
-		} else {
-			t.mergeRecord(record, entryLifetime, record.Key)
+			t.tentativeKeys[record.Reference] = append(t.tentativeKeys[record.Reference], record.Key)
+			continue
+		}
+		entry := t.mergeRecord(record, entryLifetime)
+		if !record.IsRetry && record.UncheckedRound == (round.ID{}) {
+			entry.setFirstReply(record.IsDurabilityReduced)
 		}
 	}
 	return t
+}
+
+func (e *retryEntry) setFirstReply(isDurabilityReduced bool) {
+	e.IsDurabilityReduced, e.hasFirstReply = isDurabilityReduced || e.hasFirstReply && e.IsDurabilityReduced, true
 }
 
 // findEntry returns the last of entries that is selected, and whose data has not expired.
@@ -146,126 +120,88 @@ func (t *retryTable) findEntry(entries []*retryEntry, isSelected func(*retryEntr
 	return nil
 }
 
-// findOriginal returns the entry that retry repeats, or nil.
-func (t *retryTable) findOriginal(retry *submission) (*retryEntry, error) {
-	for _, key := range retry.keys {
-		if found := t.findEntry(t.byKey[retryKey{retry.Namespace, key}], func(*retryEntry) bool { return true }); found != nil {
-			return found, found.checkContent(retry.Submission)
+// findOriginal returns the entry that retry repeats, or nil. An error refuses retry because of the returned entry.
+func (t *retryTable) findOriginal(retry Submission) (*retryEntry, error) {
+	keyless := t.keylessByDigest[retryKey{retry.Namespace, retry.Digest}]
+	if !retry.hasKey() {
+		// Nothing else shows whether this queue file was published before a crash or after a backup.
+		return t.findEntry(keyless, func(entry *retryEntry) bool { return entry.Reference.Round.Number > retry.AfterRound }), nil
+	}
+	if found := t.findEntry(t.byKey[retry.getRetryKey()], func(*retryEntry) bool { return true }); found != nil {
+		if found.Digest != retry.Digest {
+			return found, fmt.Errorf("%w: %d bytes with SHA-256 %s", ErrKeyReused, found.Length, found.Digest)
 		}
+		return found, nil
 	}
-	equal := t.byDigest[retryKey{retry.Namespace, retry.Digest}]
-	if retry.isMatchedByContent() {
-		return t.findEntry(equal, func(entry *retryEntry) bool { return entry.isRepeatedBy(retry) }), nil
-	}
-	if found := t.findEntry(equal, t.mayHaveUnknownKey); found != nil {
+	if found := t.findEntry(keyless, t.mayHaveUnknownKey); found != nil {
 		return found, fmt.Errorf("%w: round %d has the same bytes, and only the publisher that acknowledged it has their idempotency key; "+
-			"upgrade and start that publisher, or wait for %s", ErrNotReady, found.Reference.Round.Number, max(0, found.expiresAt-t.context.Now).Round(time.Second))
+			"let that publisher lead, or wait for %s", ErrNotReady, found.Reference.Round.Number, max(0, found.expiresAt-t.context.Now).Round(time.Second))
 	}
 	return nil, nil
 }
 
-// mayHaveRetryOf reports whether an entry may be a retry that the submitter of first has sent since.
-func (t *retryTable) mayHaveRetryOf(first Submission) bool {
-	return first.isMatchedByContent() &&
-		t.findEntry(t.byDigest[retryKey{first.Namespace, first.Digest}], func(entry *retryEntry) bool { return entry.mayFollowRound(first.AfterRound) }) != nil
-}
-
-// mayHaveUnknownKey reports whether entry is from before rounds had records, and its publisher has sent nothing about it.
+// mayHaveUnknownKey reports whether entry is from before rounds had records, and the Spool has no record of it.
 func (t *retryTable) mayHaveUnknownKey(entry *retryEntry) bool {
-	return entry.Reference.Round.Number < t.inherited.firstSealedRound && entry.IsForeign && !entry.IsDelivered && len(entry.keys) == 0
+	return entry.Reference.Round.Number < t.firstSealedRound && !entry.hasFirstReply && len(entry.keys) == 0
 }
 
-// mergeCounted adds a submission that the chain counts, with the key that its round has.
-func (t *retryTable) mergeCounted(record Acknowledgement, lifetime time.Duration) *retryEntry {
-	entry := t.mergeRecord(record, lifetime, appendKey(t.tentativeKeys[record.Reference], record.Key)...)
-	entry.sharedKeys = appendKey(entry.sharedKeys, record.Key)
-	t.markCounted(entry)
+// mergeCounted adds a submission that the chain counts, and that ends in lastRound.
+func (t *retryTable) mergeCounted(record Acknowledgement, lastRound round.Number, lifetime time.Duration) *retryEntry {
+	entry := t.mergeRecord(record, lifetime)
+	for _, key := range t.tentativeKeys[record.Reference] {
+		t.addKey(entry, key)
+	}
+	entry.isCounted, entry.lastRound = true, lastRound
 	return entry
 }
 
-func (t *retryTable) markCounted(entry *retryEntry) {
-	entry.isCounted, t.byPosition[getPosition(entry.Reference)] = true, entry
-}
-
-// forgetRounds undoes every markCounted, before the chain is read again.
-func (t *retryTable) forgetRounds() {
-	clear(t.byPosition)
-	t.inherited.keys = nil
-	for _, entry := range t.history {
-		entry.isCounted, entry.sharedKeys, entry.isDeliveryShared, entry.isWarningShared = false, nil, false, false
-	}
-}
-
-// mergeRecord adds record and keys to the entry of its reference. Records may come in any order.
-func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration, keys ...round.Hash) *retryEntry {
+// mergeRecord adds record to the entry of its reference. Records may come in any order.
+func (t *retryTable) mergeRecord(record Acknowledgement, lifetime time.Duration) *retryEntry {
 	entry := t.byReference[record.Reference]
 	if entry == nil {
 		entry = &retryEntry{Acknowledgement: record, expiresAt: t.context.Now + lifetime}
 		t.byReference[record.Reference], t.history = entry, append(t.history, entry)
-		t.byDigest.insertEntry(entry, entry.Digest)
+		if !record.hasKey() {
+			t.keylessByDigest.insertEntry(entry, entry.Digest)
+		}
 	}
-	t.addKeys(entry, keys...)
-	if record.HasUnsealedWarning {
-		entry.setUnsealedWarning()
-	}
-	if record.IsDelivered {
-		t.setDelivered(entry, record.DeliveredRound)
-	}
+	t.addKey(entry, record.Key)
 	return entry
 }
 
-// setDelivered also removes the earlier deliveries of the same bytes from byDigest, since entry matches whatever they do.
-func (t *retryTable) setDelivered(entry *retryEntry, number round.Number) {
-	entry.IsDelivered, entry.DeliveredRound, entry.recipients = true, max(entry.DeliveredRound, number), nil
-	t.byDigest.removeEntries(retryKey{entry.Namespace, entry.Digest}, func(other *retryEntry) bool {
-		return other.IsDelivered && other.DeliveredRound < entry.DeliveredRound
-	})
-}
-
-// addKeys reports whether any of keys was new to entry.
-func (t *retryTable) addKeys(entry *retryEntry, keys ...round.Hash) bool {
-	knownCount := len(entry.keys)
-	for _, key := range keys {
-		entry.keys = appendKey(entry.keys, key)
-	}
-	for _, key := range entry.keys[knownCount:] {
+// addKey ignores a key that is zero, or that entry has.
+func (t *retryTable) addKey(entry *retryEntry, key round.Hash) {
+	if key != (round.Hash{}) && !slices.Contains(entry.keys, key) {
+		entry.keys = append(entry.keys, key)
 		t.byKey.insertEntry(entry, key)
 	}
-	return len(entry.keys) > knownCount
 }
 
-// addRecord merges a record of this publisher. The next flush stores it.
-func (t *retryTable) addRecord(record Acknowledgement, keys ...round.Hash) {
-	t.mergeRecord(record, entryLifetime, keys...)
+// mergeInheritedKeys adds the keys that an earlier format has written into a later round than their submission's.
+func (t *retryTable) mergeInheritedKeys(rounds []*countedRound) {
+	keys := map[position][]round.Hash{}
+	for _, counted := range rounds {
+		for _, key := range counted.record.GetInheritedKeys() {
+			start := position{key.Round, int(key.Offset)}
+			keys[start] = append(keys[start], round.Hash(key.Hash))
+		}
+	}
 	if len(keys) == 0 {
-		t.unwritten = append(t.unwritten, record)
-	}
-	for _, key := range keys {
-		record.Key = key
-		t.unwritten = append(t.unwritten, record)
-	}
-}
-
-// markDelivered sets Acknowledgement.DeliveredRound to newest.
-func (t *retryTable) markDelivered(delivered Acknowledgement, newest round.Number) {
-	entry := t.byReference[delivered.Reference]
-	if entry == nil || entry.IsDelivered {
 		return
 	}
-	delivered.IsDelivered, delivered.DeliveredRound = true, newest
-	t.addRecord(delivered)
-	t.context.After(deliveryRecordDelay, func() { t.inherited.addEntry(entry) })
-	if !t.flushTimer.IsPending() {
-		t.flushTimer = t.context.After(deliveryRecordDelay, func() { t.flushRecords(nil) })
+	for _, entry := range t.history {
+		for _, key := range keys[getPosition(entry.Reference)] {
+			if entry.isCounted {
+				t.addKey(entry, key)
+			}
+		}
 	}
 }
 
-// flushRecords calls onFinished, which may be nil, after all writes so far.
-func (t *retryTable) flushRecords(onFinished func()) {
-	records := t.unwritten
-	t.unwritten = nil
-	if len(records) > 0 || onFinished != nil {
-		startWrite(t.context, func(core.Resources) error { return t.spool.Record(records) }, onFinished)
+// forgetRounds clears every isCounted, before the chain is read again.
+func (t *retryTable) forgetRounds() {
+	for _, entry := range t.history {
+		entry.isCounted = false
 	}
 }
 
@@ -290,11 +226,7 @@ func (t *retryTable) deleteUncounted() {
 
 func (t *retryTable) deleteEntry(entry *retryEntry) {
 	delete(t.byReference, entry.Reference)
-	if entry.isCounted {
-		entry.isCounted = false
-		delete(t.byPosition, getPosition(entry.Reference))
-	}
-	t.byDigest.removeEntry(entry, entry.Digest)
+	t.keylessByDigest.removeEntry(entry, entry.Digest)
 	for _, key := range entry.keys {
 		t.byKey.removeEntry(entry, key)
 	}

@@ -86,7 +86,6 @@ func (h *host) startSubmission(key byte) *round.Reference {
 		OnFinished: func(result publishing.Acknowledgement, err error) {
 			if err == nil {
 				*reference = result.Reference
-				h.Inject(publishing.Delivered{Acknowledgement: result})
 			}
 		},
 	})
@@ -157,5 +156,5 @@ func TestLateStandbyReadsTheKeysFromTheMembers(t *testing.T) {
 	standby := active.startStandby()
 	standby.waitForTerm()
 	require.Equal(t, reference, standby.requirePublished(1))
-	require.NotEqual(t, reference, standby.requirePublished(0), "delivered bytes are a new submission")
+	require.NotEqual(t, reference, standby.requirePublished(3), "another key is a new submission")
 }

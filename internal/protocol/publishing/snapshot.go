@@ -29,10 +29,10 @@ func (p *Publisher) SignSnapshots(proposed checkpoint.Contents) (full, short []b
 		return nil, nil
 	}
 	config := p.context.Config
-	snapshot := &wire.PublisherSnapshot{Round: proposed.Round.Number, HeaderHash: proposed.Round.Hash[:], Warnings: p.queue.listWarnings(proposed)}
+	snapshot := &wire.PublisherSnapshot{Round: proposed.Round.Number, HeaderHash: proposed.Round.Hash[:]}
 	signSnapshot := func(fallback []byte) []byte {
 		body, _ := proto.Marshal(snapshot) // Only a name that is not UTF-8 could fail.
-		if len(snapshot.Tokens)+len(snapshot.Warnings) == 0 || len(body)+ed25519.SignatureSize > wire.MaxSnapshotBytes {
+		if len(snapshot.Tokens) == 0 || len(body)+ed25519.SignatureSize > wire.MaxSnapshotBytes {
 			return fallback
 		}
 		return append(body, ed25519.Sign(config.PublisherPrivateKey, getSnapshotMessage(config.NetworkID, body))...)
@@ -40,35 +40,6 @@ func (p *Publisher) SignSnapshots(proposed checkpoint.Contents) (full, short []b
 	short = signSnapshot(nil)
 	snapshot.Tokens = p.tokens.GetProposedTable(proposed.CountsRound).EncodeEntries()
 	return signSnapshot(short), short
-}
-
-// listWarnings returns the submissions that proposed counts, and whose warnings are in no seal or counted round.
-func (q *queue) listWarnings(proposed checkpoint.Contents) (listed []*wire.InheritedKey) {
-	addWarning := func(start position) {
-		listed = append(listed, &wire.InheritedKey{Round: start.number, Offset: uint32(start.offset)})
-	}
-	for _, key := range q.retries.inherited.keys {
-		if key.isWarning {
-			addWarning(getPosition(key.entry.Reference))
-		}
-	}
-	for _, queued := range q.listSubmissions() {
-		if queued.isCertificateReduced && !queued.isSealReduced && queued.signedBytes == queued.Length &&
-			proposed.CountsRange(queued.firstRound.Number, queued.lastRound) {
-			addWarning(position{queued.firstRound.Number, queued.firstOffset})
-		}
-	}
-	return listed
-}
-
-// mergeWarnings merges the result of an earlier publisher's listWarnings.
-func (t *retryTable) mergeWarnings(listed []*wire.InheritedKey) {
-	for _, warning := range listed {
-		if entry := t.byPosition[position{warning.Round, int(warning.Offset)}]; entry != nil {
-			entry.setUnsealedWarning()
-			t.inherited.addWarning(entry)
-		}
-	}
 }
 
 // reportedSnapshots holds each voter's unverified snapshot, from an election until the chain is read.
@@ -88,24 +59,17 @@ func (r reportedSnapshots) findSnapshot(networkID round.Hash, key ed25519.Public
 	return nil
 }
 
-// selectSnapshot returns what the follower may use of the reported snapshots, or nil. Of a revoked key's
-// snapshot only the warnings count. Its thief could have had every voter store tokens of his own.
+// selectSnapshot returns the reported snapshot that the follower may use, or nil.
 func (f *follower) selectSnapshot() *wire.PublisherSnapshot {
-	config := f.context.Config
-	snapshot := f.snapshots.findSnapshot(config.NetworkID, config.PublisherKey, f.snapshotRounds)
-	if snapshot != nil || !config.IsKeyRevoked(f.dataConfiguration) {
-		return snapshot
-	}
-	revokedKey := config.EarlierConfigurations[f.dataConfiguration].PublisherKey
-	return &wire.PublisherSnapshot{Warnings: f.snapshots.findSnapshot(config.NetworkID, revokedKey, f.snapshotRounds).GetWarnings()}
+	return f.snapshots.findSnapshot(f.context.Config.NetworkID, f.context.Config.PublisherKey, f.snapshotRounds)
 }
 
-// updateSnapshotRounds applies a finished scan to snapshotRounds and dataConfiguration.
+// updateSnapshotRounds applies a finished scan to snapshotRounds.
 func (f *follower) updateSnapshotRounds(scan *chainScan) {
 	var scanned []round.ID
 	for _, counted := range scan.rounds {
 		if scanned = append(scanned, counted.id); counted.hasRows {
-			f.snapshotRounds, f.dataConfiguration = scanned, counted.term.Configuration
+			f.snapshotRounds = scanned
 			return
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -60,18 +59,6 @@ func (h *host) loseRounds(lost []round.ID, stored tokens.Table) {
 	opened := h.spool.Open()
 	opened.Encoder, opened.Tokens = engine.Encoder{}, stored
 	h.Inject(opened)
-}
-
-// collectNotices is protocoltest.CollectNotices, but keeps the present observer.
-func collectNotices[T core.Event](h *host) *[]T {
-	observe := h.Observe
-	notices := protocoltest.CollectNotices[T](h.Node)
-	collect := h.Observe
-	h.Observe = func(step engine.Step) {
-		observe(step)
-		collect(step)
-	}
-	return notices
 }
 
 func (h *host) waitForLossTimeout() {
@@ -228,51 +215,6 @@ func TestLargestTokenTableGoesToFewVotersAndSurvivesALoss(t *testing.T) {
 	h.loseRounds(h.released, nil)
 	h.waitForLossTimeout()
 	require.NoError(t, h.checkToken(table[len(table)-1].Name))
-}
-
-func TestCertificateWarningSurvivesAWipeBeforeTheReply(t *testing.T) {
-	require.True(t, retryAfterCertificateWarning(t, true).IsDurabilityReduced)
-}
-
-func TestCertificateWarningSurvivesAWipeWithoutSnapshots(t *testing.T) {
-	retry := retryAfterCertificateWarning(t, false)
-	knownbug.ExpectFailure(t, "L7", func(t testing.TB) { require.True(t, retry.IsDurabilityReduced) })
-}
-
-// retryAfterCertificateWarning returns the answer of a wiped publisher. The members sign their receipts, and then cannot
-// write until the certificate's distribution has ended. Unless hasSnapshots, the voters keep none, like those of 81e0f60.
-func retryAfterCertificateWarning(t *testing.T, hasSnapshots bool) publishing.Acknowledgement {
-	network := protocoltest.NewNetwork(t, 24, 1)
-	network.Run(time.Millisecond)
-	h := newHost(t, network, network.Publisher)
-	h.waitForTerm()
-	network.Run(protocoltest.Interval / 2)
-	certified := collectNotices[core.RoundCertified](h)
-	sealed := collectNotices[core.RoundSealed](h)
-	protocoltest.OnFirstSend[*wire.CertificatePush](h.Node, network.Interrupt)
-	reference := h.startSubmission(1)
-	network.Run(2 * protocoltest.Interval)
-	h.setMemberWriteError(errDiskFull)
-	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return len(*certified) > 0 }))
-	require.True(t, (*certified)[0].IsDurabilityReduced)
-	require.False(t, (*sealed)[0].IsDurabilityReduced)
-	h.setMemberWriteError(nil)
-	protocoltest.OnFirstSend[*wire.CheckpointPush](h.Node, network.Interrupt)
-	network.Run(2 * protocoltest.Interval)
-	require.Zero(t, *reference)
-
-	if !hasSnapshots {
-		h.Kill()
-		for _, node := range append(network.FullNodes, network.Members...) {
-			node.Kill()
-			require.NoError(t, node.Store.WriteState("snapshot", nil))
-			node.Start()
-		}
-	}
-	h.restartWithEmptyDisk()
-	retry := h.waitForAcknowledgement(1)
-	require.Equal(t, (*certified)[0].Header.ID, retry.Reference.Round)
-	return retry
 }
 
 func TestProposalOfAnEmptyRoundHasASnapshotOfThatRound(t *testing.T) {

@@ -61,7 +61,7 @@ func acknowledgeWithUnsealedWarning(t *testing.T) (*host, publishing.Acknowledge
 	network.Run(2 * protocoltest.Interval)
 	protocoltest.SetPartition(1, network.Members...)
 	result := h.waitForAcknowledgement(1)
-	require.True(t, result.HasUnsealedWarning && result.IsDurabilityReduced)
+	require.True(t, result.IsDurabilityReduced)
 	protocoltest.SetPartition(0, network.Members...)
 	return h, result
 }
@@ -81,7 +81,7 @@ func TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas(t *testing.T) {
 	require.Equal(t, expected.Reference, retry.Reference)
 	require.True(t, retry.IsDurabilityReduced)
 	h.network.Run(3 * protocoltest.Interval)
-	require.Len(t, h.released, 2, "the warning takes one row, once")
+	require.Len(t, h.released, 1, "the warning takes no row")
 }
 
 func TestWarningSurvivesAWipeBeforeTheNextRound(t *testing.T) {
@@ -120,6 +120,45 @@ func TestWarningEndsAfterAWipeOnlyOnceMostCustodiansOfAColumnStoreAProof(t *test
 	require.True(t, retry.IsDurabilityReduced || slices.Max(surplusCounts[:]) > 0)
 }
 
+// The members sign their receipts, and then cannot write until the certificate's distribution has ended.
+func TestCertificateWarningSurvivesAWipeBeforeTheReply(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 24, 1)
+	network.Run(time.Millisecond)
+	h := newHost(t, network, network.Publisher)
+	h.waitForTerm()
+	network.Run(protocoltest.Interval / 2)
+	certified := collectNotices[core.RoundCertified](h)
+	sealed := collectNotices[core.RoundSealed](h)
+	protocoltest.OnFirstSend[*wire.CertificatePush](h.Node, network.Interrupt)
+	reference := h.startSubmission(1)
+	network.Run(2 * protocoltest.Interval)
+	h.setMemberWriteError(errDiskFull)
+	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return len(*certified) > 0 }))
+	require.True(t, (*certified)[0].IsDurabilityReduced)
+	require.False(t, (*sealed)[0].IsDurabilityReduced)
+	h.setMemberWriteError(nil)
+	protocoltest.OnFirstSend[*wire.CheckpointPush](h.Node, network.Interrupt)
+	network.Run(2 * protocoltest.Interval)
+	require.Zero(t, *reference)
+
+	h.restartWithEmptyDisk()
+	retry := h.waitForAcknowledgement(1)
+	require.Equal(t, (*certified)[0].Header.ID, retry.Reference.Round)
+	require.True(t, retry.IsDurabilityReduced)
+}
+
+// collectNotices is protocoltest.CollectNotices, but keeps the present observer.
+func collectNotices[T core.Event](h *host) *[]T {
+	observe := h.Observe
+	notices := protocoltest.CollectNotices[T](h.Node)
+	collect := h.Observe
+	h.Observe = func(step engine.Step) {
+		observe(step)
+		collect(step)
+	}
+	return notices
+}
+
 var errDiskFull = errors.New("no space left on device")
 
 func (h *host) setMemberWriteError(err error) {
@@ -128,16 +167,15 @@ func (h *host) setMemberWriteError(err error) {
 	}
 }
 
-func TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas(t *testing.T) {
+func TestStandbySendsTheTokensThatOnlyItsDiskHas(t *testing.T) {
 	active := startPublisher(t)
 	leaked := tokens.Token{Name: "leaked", Hash: tokens.HashSecret("leaked"), IsRevoked: true}
 	active.Inject(publishing.TokenChangeRequested{Change: tokens.Change{Name: leaked.Name, Hash: leaked.Hash}, OnFinished: func(error) {}})
-	record := active.waitForAcknowledgement(0)
+	active.waitForAcknowledgement(1)
 
 	standby := &host{Node: active.network.StartStandby().Node, t: t, network: active.network, spool: publishingtest.NewSpool()}
-	record.Key, record.IsDelivered = round.Hash{1}, true
 	opened := standby.spool.Open()
-	opened.Encoder, opened.Acknowledgements = engine.Encoder{}, []publishing.Acknowledgement{record}
+	opened.Encoder = engine.Encoder{}
 	opened.Tokens = tokens.Table{leaked, {Name: "new", Hash: tokens.HashSecret("new")}}
 	standby.Inject(opened)
 	active.network.Run(4 * protocoltest.Interval)
@@ -148,22 +186,11 @@ func TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas(t *testing.T) {
 	active.openQueue()
 	changes := protocoltest.CollectNotices[tokens.TableChanged](active.Node)
 	active.waitForTerm()
-	require.Equal(t, record.Reference, active.requirePublished(1))
 	isRevoked := map[string]bool{}
 	for _, token := range (*changes)[len(*changes)-1].Table {
 		isRevoked[token.Name] = token.IsRevoked
 	}
 	require.Equal(t, map[string]bool{"leaked": true, "new": false}, isRevoked)
-}
-
-func TestStandbyLearnsOfTheLastDeliveryWithoutAFurtherRound(t *testing.T) {
-	active := startPublisher(t)
-	standby := active.startStandby()
-	delivered := active.requirePublished(0)
-	active.network.Run(protocoltest.Interval / 2)
-	protocoltest.KillAll(active.Node)
-	standby.waitForTerm()
-	require.NotEqual(t, delivered, standby.requirePublished(0))
 }
 
 func TestStandbyEndsNoWaitWhileItSendsValidTokens(t *testing.T) {

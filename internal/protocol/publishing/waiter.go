@@ -3,7 +3,6 @@ package publishing
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
@@ -12,20 +11,14 @@ import (
 type waiter struct {
 	onFinished func(Acknowledgement, error)
 	// isAbandoned may be nil.
-	isAbandoned           func() bool
-	timer                 *core.Timer
-	isFinished, hasFailed bool
-	// hasOwnKey is set if a retry would repeat the key. resubmitterStart is that of Submitted.
-	hasOwnKey        bool
-	resubmitterStart time.Time
+	isAbandoned func() bool
+	timer       *core.Timer
+	isFinished  bool
 }
 
 // newWaiter returns a waiter that fails once no round was committed for a whole timeout.
 func (q *queue) newWaiter(event Submitted) *waiter {
-	waiting := &waiter{
-		onFinished: event.OnFinished, isAbandoned: event.IsAbandoned,
-		hasOwnKey: !event.isMatchedByContent(), resubmitterStart: event.ResubmitterStart,
-	}
+	waiting := &waiter{onFinished: event.OnFinished, isAbandoned: event.IsAbandoned}
 	timeout := GetTimeout(q.context.Config.Interval)
 	var checkProgress func()
 	checkProgress = func() {
@@ -34,19 +27,19 @@ func (q *queue) newWaiter(event Submitted) *waiter {
 			return
 		}
 		waiting.finishRequest(Acknowledgement{}, fmt.Errorf(
-			"%w: no round with data was committed for %s; the data stays queued, and a retry does not publish it twice",
+			"%w: no round with data was committed for %s; the data stays queued, and a retry with the same idempotency key does not publish it twice",
 			ErrNotCertified, timeout))
 	}
 	waiting.timer = q.context.After(timeout, checkProgress)
 	return waiting
 }
 
-// isPresent reports whether the submitter still waits for an acknowledgement, or has got one.
-func (w *waiter) isPresent() bool { return !w.hasFailed && (w.isAbandoned == nil || !w.isAbandoned()) }
+// isPresent reports whether the submitter still waits.
+func (w *waiter) isPresent() bool { return !w.isFinished && (w.isAbandoned == nil || !w.isAbandoned()) }
 
 func (w *waiter) finishRequest(result Acknowledgement, err error) {
 	if !w.isFinished {
-		w.isFinished, w.hasFailed = true, err != nil
+		w.isFinished = true
 		w.timer.Stop()
 		w.onFinished(result, err)
 	}
@@ -63,36 +56,7 @@ func joinWaiters(waiters, added []*waiter) []*waiter {
 	}), added...)
 }
 
-func (e *retryEntry) addRecipients(answered *submission) {
-	if !e.IsDelivered {
-		e.recipients = joinWaiters(e.recipients, answered.waiters)
-	}
-}
-
 func (s *submission) isAwaited() bool { return slices.ContainsFunc(s.waiters, (*waiter).isPresent) }
-
-func (s *submission) isAwaitedWithOwnKey() bool {
-	return slices.ContainsFunc(s.waiters, func(waiting *waiter) bool { return waiting.hasOwnKey && waiting.isPresent() })
-}
-
-// precedesWaiterOf reports whether the submitter of s can resubmit, and began before one that awaits other.
-// A proxy may deliver a failed request after its retry.
-func (s *submission) precedesWaiterOf(other *submission) bool {
-	start := s.waiters[0].resubmitterStart
-	return !start.IsZero() && slices.ContainsFunc(other.waiters, func(waiting *waiter) bool {
-		return waiting.isPresent() && waiting.resubmitterStart.After(start)
-	})
-}
-
-// releaseResubmitters ends the requests of the submitters that can resubmit. One that is alive
-// then gets a copy of its own, and one whose connection is dead causes none.
-func (s *submission) releaseResubmitters() {
-	for _, waiting := range s.waiters {
-		if !waiting.resubmitterStart.IsZero() {
-			waiting.finishRequest(Acknowledgement{}, ErrTakenByRetry)
-		}
-	}
-}
 
 func (s *submission) finishWaiters(result Acknowledgement, err error) {
 	for _, waiting := range s.waiters {
