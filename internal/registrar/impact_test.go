@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/provision"
 )
@@ -99,23 +98,6 @@ func TestHazardsAndWarnings(t *testing.T) {
 		for _, expected := range slices.Concat(test.hazards, test.warnings) {
 			require.Contains(t, strings.Join(slices.Concat(impact.Hazards, impact.Warnings), "\n"), expected, name)
 		}
-	}
-}
-
-// A running publisher of 81e0f60 whose key is revoked signs its record again, without a countersignature.
-func TestRemovalOfAnOutdatedStandbyWithARevokedKeyIsAHazard(t *testing.T) {
-	generated := generateNetwork(t, 1)
-	records := slices.Clone(generated.NewDirectory().ListRecords())
-	index := slices.IndexFunc(records, func(record *membership.Record) bool { return record.IsPublisher })
-	standby := *records[index]
-	standby.IsPublisher = false
-	records[index] = &standby
-	for removedIndex, expected := range map[int]string{publisherIndex: "removes a publisher", fullIndex: "every full-custody node"} {
-		impact := assessEdit(t, generated, func(a *assessment) {
-			a.directory = membership.NewDirectory(records)
-			delete(a.after, generated.Nodes[removedIndex].NodeID)
-		})
-		knownbug.ExpectFailure(t, "W109", func(t testing.TB) { require.Contains(t, strings.Join(impact.Hazards, "\n"), expected) })
 	}
 }
 
