@@ -20,7 +20,7 @@ func TestVoterWithAFullDiskStopsNeitherARotationNorTheNextTerm(t *testing.T) {
 	publisher, voter := network.Nodes[0], network.Nodes[1]
 	volume := startOnSmallDisk(t, voter)
 	startBackground(t, executable, "node", "--data-dir", publisher.DataDirectory)
-	waitForStatus(t, publisher)
+	launchNetwork(t, network.NetworkFile, publisher)
 	requireSuccess(t, "publish", writeInputFile(t, []byte{1}), "--api", publisher.APIURL, "--token-file", publisher.TokenFile)
 	// A file that the voter replaces during a fill frees its blocks afterwards.
 	for _, name := range []string{"filler1", "filler2", "filler3"} {

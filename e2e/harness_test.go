@@ -121,3 +121,15 @@ func waitForStatus(t *testing.T, described devnet.Node) (status node.Status) {
 	})
 	return status
 }
+
+// isLaunchDue reports whether a publisher awaits a launch, and all voters have answered it.
+func isLaunchDue(status node.Status) bool {
+	return status.Publisher != nil && status.Publisher.PendingLaunch != nil && len(status.Publisher.PendingLaunch.SilentVoters) == 0
+}
+
+// launchNetwork runs 'network launch' once all voters have answered publisher.
+func launchNetwork(t *testing.T, networkFile string, publisher devnet.Node) {
+	t.Helper()
+	devnettest.WaitUntil(t, "a launch is pending", func() bool { return isLaunchDue(waitForStatus(t, publisher)) })
+	requireSuccess(t, "network", "launch", "--yes", "--network", networkFile, "--api", publisher.APIURL, "--token-file", publisher.TokenFile)
+}

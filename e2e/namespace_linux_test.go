@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,9 +40,10 @@ type hostedNode struct {
 	NodeID    string `json:"node_id"`
 	PublicKey string `json:"public_key"`
 
-	host      *netnstest.Host
-	directory string
-	stop      func()
+	host        *netnstest.Host
+	directory   string
+	isPublisher bool
+	stop        func()
 }
 
 func createHostedNetwork(t testing.TB, flags ...string) *hostedNetwork {
@@ -53,7 +55,7 @@ func createHostedNetwork(t testing.TB, flags ...string) *hostedNetwork {
 
 // addNode initializes and registers a node. A nil key lets init create one.
 func (n *hostedNetwork) addNode(nat netnstest.NAT, key ed25519.PrivateKey, flags ...string) *hostedNode {
-	added := &hostedNode{host: n.internet.AddHost(nat), directory: n.t.TempDir()}
+	added := &hostedNode{host: n.internet.AddHost(nat), directory: n.t.TempDir(), isPublisher: slices.Contains(flags, "--publisher-key-file")}
 	if key != nil {
 		require.NoError(n.t, identity.WriteKeyFile(filepath.Join(added.directory, identity.KeyFileName), key))
 	}
@@ -64,6 +66,7 @@ func (n *hostedNetwork) addNode(nat netnstest.NAT, key ed25519.PrivateKey, flags
 	return added
 }
 
+// startNodes starts all nodes, and launches the network at the first publisher.
 func (n *hostedNetwork) startNodes(bootstrapNodes ...*hostedNode) {
 	for _, bootstrap := range bootstrapNodes {
 		requireSuccess(n.t, "network", "add-bootstrap", "--network", n.file,
@@ -71,6 +74,14 @@ func (n *hostedNetwork) startNodes(bootstrapNodes ...*hostedNode) {
 	}
 	for _, started := range n.nodes {
 		started.stop = startBackground(n.t, started.host.NewCommand(executable, "node", "--data-dir", started.directory).Args...)
+	}
+	for _, started := range n.nodes {
+		if started.isPublisher {
+			started.waitForCondition(n.t, "a launch is pending", isLaunchDue)
+			runInHost(n.t, started.host, "network", "launch", "--yes", "--network", n.file,
+				"--api", defaultAPIURL, "--token-file", filepath.Join(started.directory, "api-token"))
+			return
+		}
 	}
 }
 

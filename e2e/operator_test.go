@@ -52,6 +52,16 @@ func copyFile(t *testing.T, source, destination string) {
 func getSiblingPath(path, name string) string { return filepath.Join(filepath.Dir(path), name) }
 
 func startOperatedNetwork(t *testing.T, interval time.Duration) *operatedNetwork {
+	n := createOperatedNetwork(t, interval)
+	for _, described := range n.Nodes {
+		n.startNode(described, executable)
+	}
+	launchNetwork(t, n.operatorFile, n.Nodes[0])
+	return n
+}
+
+// createOperatedNetwork starts no node.
+func createOperatedNetwork(t *testing.T, interval time.Duration) *operatedNetwork {
 	layout := devnet.Layout{MemberCount: 5, FullCount: 2, HasStandby: true, Scheme: "sha256", Interval: interval, MaxRows: 2}
 	n := &operatedNetwork{
 		Manifest: devnettest.CreateLayout(t, layout).Manifest, t: t, processes: map[string]*exec.Cmd{}, acknowledged: map[string][]byte{},
@@ -73,10 +83,22 @@ func startOperatedNetwork(t *testing.T, interval time.Duration) *operatedNetwork
 			}
 		}
 	})
-	for _, described := range n.Nodes {
-		n.startNode(described, executable)
-	}
 	return n
+}
+
+// loadOperatorFile returns the network file with the updates of the operator's directory.
+func (n *operatedNetwork) loadOperatorFile() *network.File {
+	file, err := network.Load(n.operatorFile)
+	require.NoError(n.t, err)
+	return file
+}
+
+// waitForConfiguration waits until nodes have the last update of the operator's directory.
+func (n *operatedNetwork) waitForConfiguration(nodes ...devnet.Node) {
+	version := n.loadOperatorFile().GetConfigurationVersion()
+	for _, described := range nodes {
+		devnettest.WaitUntil(n.t, described.Name+" has the last update", func() bool { return waitForStatus(n.t, described).ConfigurationVersion == version })
+	}
 }
 
 func (n *operatedNetwork) getLogPath(described devnet.Node) string {

@@ -70,7 +70,7 @@ func TestFailoverKeyRotationsAndNewLimitsUnderLoad(t *testing.T) {
 	devnettest.WaitForAcceptance(t, absent, large.Round.Number)
 	require.NoError(t, absent.GetClient().GetJSON(t.Context(), fmt.Sprintf("/v1/rounds/%d/header", large.Round.Number), &header))
 	require.Greater(t, len(header.Commitments), 2)
-	require.EqualValues(t, 5, n.waitUntilReady(absent).ConfigurationVersion)
+	require.Equal(t, n.loadOperatorFile().GetConfigurationVersion(), n.waitUntilReady(absent).ConfigurationVersion)
 	for _, publisher := range n.ListPublishers() {
 		n.stopNode(publisher, syscall.SIGKILL)
 	}

@@ -38,6 +38,7 @@ func TestSmallOrFullDiskAtThePublisherDoesNotStopRounds(t *testing.T) {
 	publisher := network.Nodes[0]
 	startBackground(t, executable, "node", "--data-dir", network.Nodes[1].DataDirectory)
 	volume := startOnSmallDisk(t, publisher)
+	launchNetwork(t, network.NetworkFile, publisher)
 
 	// 20 MB fit the disk, but their rounds of 46 MB do not.
 	_, err := newOperatorClient(t, publisher).Publish(t.Context(), bytes.NewReader(make([]byte, 20_000_000)))

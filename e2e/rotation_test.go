@@ -89,6 +89,7 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 	n.requirePublication(1000)
 	n.requirePublication(1000)
 	n.restartNodes(n.Nodes[3:8], n.Nodes[3:8])
+	launchVersion := n.loadOperatorFile().GetConfigurationVersion()
 	intervalChange := runCommand(t, "network", "update", "--network", n.operatorFile, "--round-interval=2s")
 	rotation := []string{"network", "update", "--network", n.operatorFile, "--rotate-publisher-key"}
 	result := runCommand(t, rotation...)
@@ -103,7 +104,7 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 	require.Contains(t, result.stderr, "expected all, or 6 that include half with intact disks")
 	require.Contains(t, replacement.stderr, "a certificate needs 64")
 	require.Contains(t, intervalChange.stderr, "needs the network's newest round")
-	require.NoFileExists(t, getSiblingPath(n.operatorFile, network.UpdatesFileName))
+	require.Equal(t, launchVersion, n.loadOperatorFile().GetConfigurationVersion())
 }
 
 func TestRotationDoesNotTakeVotersWithoutLogsForANewNetwork(t *testing.T) {
@@ -123,12 +124,12 @@ func TestRotationDoesNotTakeVotersWithoutLogsForANewNetwork(t *testing.T) {
 	require.NotContains(t, result.stderr, "--replace-committee")
 	n.requireRefusal("is committed, but no member", "--replace-committee", "--yes")
 	n.requireRefusal("is committed, but no member", "--replace-committee", "--rotate-publisher-key", "--yes")
-	require.NoFileExists(t, getSiblingPath(n.operatorFile, network.UpdatesFileName))
+	require.Len(t, n.loadOperatorFile().ListUpdatesAfter(0), 1, "an update follows that of the launch")
 }
 
 func TestNetworkWithoutARoundRotatesItsKey(t *testing.T) {
-	n := startOperatedNetwork(t, time.Second)
-	n.restartNodes(n.Nodes[1:8], n.Nodes)
+	n := createOperatedNetwork(t, time.Second)
+	n.restartNodes(n.Nodes[1:8], nil)
 	// No record shows that the silent seats are publishers.
 	arguments := append(n.listNodeIDs(n.ListPublishers()...), "--rotate-publisher-key", "--replace-committee")
 	n.requireRefusal("The newest reported round is 0. Rounds that only silent members know become invalid for good.", arguments...)
@@ -137,6 +138,7 @@ func TestNetworkWithoutARoundRotatesItsKey(t *testing.T) {
 	for _, described := range n.ListPublishers() {
 		n.startNode(described, executable)
 	}
+	launchNetwork(t, n.operatorFile, n.Nodes[0])
 	n.requirePublication(1000)
 	n.verifyAcknowledged()
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
@@ -180,9 +179,7 @@ func TestRotationWhoseLastUpdateWasNotSentCanBeRepeated(t *testing.T) {
 	require.NoError(t, remote.VisitBootstrapNodes(t.Context(), file, func(ctx context.Context, connection remote.Connection) error {
 		return remote.SubmitRegistry(ctx, connection, file, registry)
 	}))
-	for _, described := range n.Nodes {
-		devnettest.WaitUntil(t, described.Name+" has the suspension", func() bool { return waitForStatus(t, described).ConfigurationVersion == 1 })
-	}
+	n.waitForConfiguration(n.Nodes...)
 	source, err := reader.Open(reader.Options{Network: file})
 	require.NoError(t, err)
 	defer source.Close()
@@ -230,7 +227,8 @@ func TestChosenBaseIsSignedDuringASuspension(t *testing.T) {
 	n.updateNetwork("--rotate-publisher-key", fmt.Sprint("--base-round=", n.requirePublication(1000).Round.Number), "--yes")
 	file, err := network.Load(n.operatorFile)
 	require.NoError(t, err)
-	previous, err := file.WithoutUpdates().ApplyUpdates(slices.Concat(file.ListUpdatesAfter(0)[:file.Base.Version-1]...))
+	updates := file.ListUpdatesAfter(0)
+	previous, err := file.WithoutUpdates().ApplyUpdates(slices.Concat(updates[:len(updates)-1]...))
 	require.NoError(t, err)
 	require.True(t, previous.IsSuspended)
 }

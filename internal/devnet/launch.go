@@ -13,7 +13,7 @@ import (
 )
 
 // waitForElection returns once the publisher is active. Once all started nodes have answered
-// it, it confirms the launch that an absent standby or a copied directory needs.
+// it, it confirms the launch that a new network or a copied directory needs.
 func (s *supervisor) waitForElection(ctx context.Context) error {
 	file, err := network.Load(s.manifest.NetworkFile)
 	if err != nil {

@@ -132,6 +132,7 @@ func (r *faultRun) startFaulty() {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func(running *daemon.Daemon) { result <- running.Run(ctx) }(r.faulty)
+	go devnettest.LaunchNewChain(ctx, r.faulty)
 	stop := sync.OnceValue(func() error {
 		cancel()
 		return <-result

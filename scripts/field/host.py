@@ -4,6 +4,7 @@
 After a power loss, run the same command again: it starts the nodes and skips the past events.
 """
 import argparse
+import contextlib
 import json
 import lzma
 import os
@@ -15,11 +16,12 @@ from pathlib import Path
 
 import links
 from clients import Clients
-from layout import PUBLISHER_COUNT
+from layout import PUBLISHER_COUNT, run_command
 from nodes import INTERVAL, Node
 from recorder import Recorder, serve_clock, start_thread
 
 READER_HOST_STRIDE = 20
+LAUNCH_TIMEOUT = 20
 
 
 class Host:
@@ -86,6 +88,20 @@ class Host:
             start_thread(self.clients.follow_list)
             start_thread(self.clients.fetch_popular_references)
 
+    def launch_network(self):
+        """Launch the network once every voter has answered the publisher, or after LAUNCH_TIMEOUT without the others."""
+        node = self.nodes[0]
+        while self.clients.is_running:
+            time.sleep(1)
+            with contextlib.suppress(OSError, RuntimeError):  # The next iteration repeats a failed step.
+                status = json.loads(node.request("/v1/publisher"))
+                if status["state"] != "electing":
+                    return
+                pending = status.get("pending_launch")
+                if pending and (not pending.get("silent_voters") or time.time() > self.args.start_at + LAUNCH_TIMEOUT):
+                    run_command(self.args.colonnade, "network", "launch", "--yes", "--network", self.args.dir / "network.toml",
+                                "--api", "http://" + node.api_address, "--token-file", node.directory / "api-token")
+
     def run_timeline(self):
         links.shape_links(links.find_interface(self.addresses[self.args.host - 1]), self.nodes)
         for node in self.nodes:
@@ -100,6 +116,8 @@ class Host:
             node.start()
         start_thread(self.recorder.record_nodes, self.addresses[0])
         start_thread(self.recorder.record_cpu)
+        if self.args.host == 0:
+            start_thread(self.launch_network)
         for event in self.timeline.get("event", []):
             if self.args.start_at + event["at"] > time.time():
                 start_thread(self.apply_event, event)

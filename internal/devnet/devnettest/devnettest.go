@@ -19,11 +19,14 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Timeout bounds every wait. It is far above any expected duration.
 const Timeout = 2 * time.Minute
+
+const pollInterval = 25 * time.Millisecond
 
 // Network is a provisioned network. Its nodes are stopped when the test ends.
 type Network struct {
@@ -64,19 +67,34 @@ func (n *Network) StartNode(options node.Options) (running *daemon.Daemon, stop 
 	return StartNode(n.t, options)
 }
 
-// StartNode is Network.StartNode for any data directory.
+// StartNode is Network.StartNode for any data directory. It calls LaunchNewChain.
 func StartNode(t testing.TB, options node.Options) (running *daemon.Daemon, stop func()) {
 	running, err := daemon.Open(options)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error)
 	go func() { result <- running.Run(ctx) }()
+	go LaunchNewChain(ctx, running)
 	stop = sync.OnceFunc(func() {
 		cancel()
 		assert.NoError(t, <-result)
 	})
 	t.Cleanup(stop)
 	return running, stop
+}
+
+// LaunchNewChain confirms the launch of a publisher that knows no round, once all voters have answered it.
+// It signs no update. It returns when ctx ends or a publisher is active, and at once for any other node.
+func LaunchNewChain(ctx context.Context, running *daemon.Daemon) {
+	for ; ctx.Err() == nil; time.Sleep(pollInterval) {
+		status, err := running.GetPublisherStatus(ctx)
+		if err != nil || status.State != election.StateElecting {
+			return
+		}
+		if pending := status.PendingLaunch; pending != nil && pending.NewestRound == 0 && len(pending.SilentVoters) == 0 {
+			_ = running.Inject(ctx, election.LaunchConfirmed{}) // Inject fails only on a stopping node.
+		}
+	}
 }
 
 // StartAll starts every node and returns their stop functions.
@@ -103,7 +121,7 @@ func (n *Network) Publish(byteCount int) ([]byte, api.Publication) {
 // WaitUntil fails the test unless condition becomes true within Timeout.
 func WaitUntil(t testing.TB, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(25 * time.Millisecond) {
+	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(pollInterval) {
 		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
 	}
 }

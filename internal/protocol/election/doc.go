@@ -28,7 +28,7 @@
 // With under half of the voters intact, a poll needs the reply of every registered
 // seat. No timeout replaces those, because a wiped network looks like a new one. Only
 // LaunchConfirmed does. An election always needs it if that committee has signed rounds,
-// if no round is known and some member has no seat, or if the newest round is of term 0.
+// if no round is known, or if the newest round is of term 0.
 package election
 
 import (

@@ -129,6 +129,8 @@ func TestFirstCommitteeOfPublishersLetsNoWipedQuorumStartASecondChain(t *testing
 		network.Registry = registry
 	}
 	wipeDisks(publisher, network.FullNodes...)
+	requireNoTerm(t, network, publisher)
+	require.NoError(t, confirmLaunch(t, network, publisher, registry.GetHead().Version))
 	committed := publisher.ReleaseCommitted()
 	network.Run(protocoltest.Interval)
 
@@ -142,17 +144,15 @@ func TestFirstCommitteeOfPublishersLetsNoWipedQuorumStartASecondChain(t *testing
 	require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
 }
 
-func TestLaunchNeedsAConfirmationOnlyWithAbsentVoters(t *testing.T) {
+func TestEveryNewChainNeedsAConfirmation(t *testing.T) {
 	for absentCount := range 2 {
 		network, publisher := newNetwork(t, 5)
 		protocoltest.KillAll(network.Nodes...) // The engine confirms the launch of the first process.
 		network.Run(time.Second)
 		wipeDisks(publisher, network.FullNodes[absentCount:]...)
-		if absentCount > 0 {
-			requireNoTerm(t, network, publisher)
-			require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
-			require.NoError(t, confirmLaunch(t, network, publisher, 1))
-		}
+		requireNoTerm(t, network, publisher)
+		require.Contains(t, publisher.Machine.Candidate.ListProblems()[0].Remedy, "network launch")
+		require.NoError(t, confirmLaunch(t, network, publisher, 1))
 		require.EqualValues(t, 1, publisher.ReleaseCommitted().Number)
 		require.ErrorIs(t, confirmLaunch(t, network, publisher, 1), election.ErrLaunchRefused)
 	}

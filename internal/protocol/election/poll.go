@@ -171,8 +171,8 @@ func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replie
 	isInformed := c.hasAllHistory(votes, answers, voters)
 	if isInformed && !votes.isHalfIntact() && !voters.isLaunchConfirmed {
 		// The registry may be restored too, and the few intact voters may have missed a later committee.
-		// Members without a seat are not polled, and may have the rounds that no voter has.
-		isInformed = !c.known.isActive(incumbent) && (c.known.getParent() != nil || !voters.hasMemberWithoutSeat())
+		// Without a round, a new network looks like a wiped one whose updates are lost.
+		isInformed = !c.known.isActive(incumbent) && c.known.getParent() != nil
 	}
 	if !c.known.hasActed(incumbent) {
 		isInformed = isInformed || voters.isLaunchConfirmed

@@ -1,8 +1,6 @@
 package election
 
 import (
-	"slices"
-
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 )
@@ -27,13 +25,6 @@ type electorate struct {
 func (e electorate) isAwaited(committee *knownCommittee, id identity.NodeID) bool {
 	return e.directory.GetRecord(id) != nil ||
 		!e.isLaunchConfirmed && (e.registry.HasMember(id) || e.registry.GetHead().Version < committee.Version)
-}
-
-// hasMemberWithoutSeat reports whether the registry's committee lacks a member that is not known to be a publisher.
-func (e electorate) hasMemberWithoutSeat() bool {
-	return slices.ContainsFunc(e.registry.ListMembers(), func(member membership.Member) bool {
-		return !e.registry.GetCommittee().HasSeat(member.NodeID) && e.directory.GetRecord(member.NodeID).CanVote()
-	})
 }
 
 // tally counts the replies of one committee.
