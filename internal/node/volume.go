@@ -12,8 +12,11 @@ import (
 )
 
 // volumeFileName holds the mount point of the store, if that is not the data directory's.
-// A second line holds the result of vfs.FindMountRoot, if that is known.
+// If vfs.FindMountRoot has a result, a second line holds that, and mountMarker follows.
 const volumeFileName = "store-volume"
+
+// mountMarker is missing in the records of earlier releases, which took a btrfs subvolume for a mount.
+const mountMarker = "\nmounted"
 
 // checkStoreVolume refuses a store whose volume is not mounted. Backfill would otherwise fill the disk below
 // the mount point, and an old store there has outdated votes. An empty store on that volume is a wiped one.
@@ -24,7 +27,11 @@ func (n *Node) checkStoreVolume() error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	recorded, recordedRoot, _ := strings.Cut(strings.TrimSuffix(string(text), "\n"), "\n")
+	record, isMarked := strings.CutSuffix(strings.TrimSuffix(string(text), "\n"), mountMarker)
+	recorded, recordedRoot, _ := strings.Cut(record, "\n")
+	if !isMarked && recorded != "" && vfs.IsSubvolume(recorded) {
+		recorded, recordedRoot = "", ""
+	}
 	current := vfs.FindMountPoint(storePath)
 	if current == vfs.FindMountPoint(n.DataDirectory) && current != recorded {
 		current = ""
@@ -32,9 +39,9 @@ func (n *Node) checkStoreVolume() error {
 	currentRoot := vfs.FindMountRoot(current)
 	entries, _ := os.ReadDir(storePath) // A missing store is empty, and store.Open reports other errors.
 	switch {
-	case current == recorded && (currentRoot == recordedRoot || currentRoot == ""):
+	case current == "" && len(text) == 0, current != "" && current == recorded && (currentRoot == "" || currentRoot == recordedRoot && isMarked):
 		return nil
-	case current == recorded && !isRootChangeAllowed(recordedRoot, currentRoot, len(entries) == 0):
+	case current == recorded && currentRoot != recordedRoot && !isRootChangeAllowed(recordedRoot, currentRoot, len(entries) == 0):
 		return fmt.Errorf("store %s is now bound to directory %s of a disk, so its volume is not mounted at %s; "+
 			"mount it, or delete %s to use this directory", storePath, currentRoot, recorded, recordPath)
 	case recorded != "" && current != recorded && len(entries) == 0:
@@ -47,7 +54,7 @@ func (n *Node) checkStoreVolume() error {
 	case current == "":
 		err = vfs.RemoveIfExists(vfs.OS, recordPath)
 	case currentRoot != "":
-		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"+currentRoot+"\n"))
+		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"+currentRoot+mountMarker+"\n"))
 	default:
 		err = vfs.WriteFile(vfs.OS, recordPath, []byte(current+"\n"))
 	}

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/node"
 )
 
@@ -139,4 +141,41 @@ func openAndClose(options node.Options) error {
 		return err
 	}
 	return opened.Close()
+}
+
+func TestBtrfsSubvolumeIsNoVolume(t *testing.T) {
+	options, root := devnettest.Create(t, 0, 1).GetOptions(1), t.TempDir()
+	dataDirectory := filepath.Join(root, "disk", "member")
+	storePath, recordPath := filepath.Join(dataDirectory, node.StoreDirectoryName), filepath.Join(dataDirectory, "store-volume")
+	command := exec.Command("sh", "-ec", "mkdir disk; truncate -s 200M image; mkfs.btrfs -q image; mount -o loop image disk")
+	command.Dir = root
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Skipf("cannot mount a btrfs volume: %v: %s", err, output)
+	}
+	defer func() { require.NoError(t, unix.Unmount(filepath.Join(root, "disk"), unix.MNT_DETACH)) }()
+	require.NoError(t, os.CopyFS(dataDirectory, os.DirFS(options.DataDirectory)))
+	require.NoError(t, os.Chmod(filepath.Join(dataDirectory, identity.KeyFileName), 0o600))
+	require.NoError(t, os.RemoveAll(storePath))
+	require.NoError(t, exec.Command("btrfs", "subvolume", "create", storePath).Run())
+	options.Config.NetworkFile = node.ResolvePath(options.DataDirectory, options.Config.NetworkFile)
+	options.DataDirectory = dataDirectory
+
+	for _, boundPath := range []string{dataDirectory, storePath} { // systemd's StateDirectory and ReadWritePaths
+		for _, hasEarlierRecord := range []bool{false, true} {
+			require.NoError(t, openAndClose(options))
+			if hasEarlierRecord {
+				require.NoError(t, os.WriteFile(recordPath, []byte(storePath+"\n/\n"), 0o600))
+			}
+			require.NoError(t, unix.Mount(boundPath, boundPath, "", unix.MS_BIND, ""))
+			err := openAndClose(options)
+			require.NoError(t, unix.Unmount(boundPath, unix.MNT_DETACH))
+			require.NoError(t, err)
+			require.NoFileExists(t, recordPath)
+		}
+	}
+
+	unmountVolume := mountEmptyVolume(t, storePath)
+	require.NoError(t, openAndClose(options))
+	unmountVolume()
+	require.ErrorContains(t, openAndClose(options), "not mounted at "+storePath, "a subvolume below a missing volume")
 }

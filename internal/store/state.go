@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -132,4 +133,6 @@ func (d *Disk) runStateWrite(key string, write func() error) error {
 
 // IsCopied reports whether a value that was written with writtenID is now in another file. Without
 // a writtenID, as from an earlier release, that cannot be known.
-func IsCopied(writtenID, currentID string) bool { return writtenID != "" && writtenID != currentID }
+func IsCopied(writtenID, currentID string) bool {
+	return writtenID != "" && !slices.EqualFunc(strings.Split(writtenID, "/"), strings.Split(currentID, "/"), vfs.IsSameFile)
+}

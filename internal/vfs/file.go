@@ -43,7 +43,9 @@ func WriteFile(fileSystem FS, path string, content []byte) error {
 func GenerateFile(fileSystem FS, path string, generateContent func(temporaryPath string) ([]byte, error)) error {
 	temporaryPath := path + TemporarySuffix
 	file, err := fileSystem.OpenFile(temporaryPath, os.O_WRONLY|os.O_CREATE|os.O_TRUNC)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("create %s: directory %s: %w", path, filepath.Dir(path), fs.ErrNotExist)
+	} else if err != nil {
 		return err
 	}
 	content, err := generateContent(temporaryPath)

@@ -7,12 +7,17 @@ func FindMountPoint(path string) string {
 	path = resolvePath(path)
 	for path != "" {
 		parent := filepath.Dir(path)
-		if parent == path || !isSameDevice(path, parent) || isBindMount(path, parent) {
+		if parent == path || isMountPoint(path, parent) {
 			break
 		}
 		path = parent
 	}
 	return path
+}
+
+// IsSubvolume reports whether path has its own device number although nothing is mounted there, as a btrfs subvolume does.
+func IsSubvolume(path string) bool {
+	return resolvePath(path) == path && !isSameDevice(path, filepath.Dir(path)) && !isMountPoint(path, filepath.Dir(path))
 }
 
 // IsBelowMountPoint reports whether path exists in the directory mountPoint while nothing is mounted there or nearer to path.

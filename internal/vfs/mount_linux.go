@@ -21,16 +21,17 @@ func FindMountRoot(mountPoint string) string {
 	return ""
 }
 
-// isBindMount reports whether path shows another directory than the one that parent has under that name.
-// A directory that is bound to itself, as by systemd's ReadWritePaths, hides nothing.
-func isBindMount(path, parent string) bool {
+// isMountPoint reports whether path shows another directory than the one that parent has under that name.
+// A directory that is bound to itself, as by systemd's ReadWritePaths, hides nothing. Nor does a btrfs
+// subvolume, for which stat reports another device than the mount table.
+func isMountPoint(path, parent string) bool {
 	mounts, _ := procfs.GetMounts() // Without /proc, only the devices are compared.
 	inner, outer := findMount(mounts, path), findMount(mounts, parent)
-	if inner == nil || outer == nil || inner == outer {
-		return false
+	if inner == nil || outer == nil {
+		return !isSameDevice(path, parent)
 	}
 	relativePath, err := filepath.Rel(outer.MountPoint, inner.MountPoint)
-	return err == nil && inner.Root != filepath.Join(outer.Root, relativePath)
+	return inner.MajorMinorVer != outer.MajorMinorVer || err == nil && inner.Root != filepath.Join(outer.Root, relativePath)
 }
 
 // findMount returns the element of mounts that holds path, or nil.

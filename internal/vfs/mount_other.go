@@ -5,4 +5,4 @@ package vfs
 // FindMountRoot returns "", because only Linux reports the root of a mount.
 func FindMountRoot(string) string { return "" }
 
-func isBindMount(string, string) bool { return false }
+func isMountPoint(path, parent string) bool { return !isSameDevice(path, parent) }

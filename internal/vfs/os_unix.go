@@ -33,7 +33,7 @@ func getFreeBytes(path string) (int64, error) {
 	var volume unix.Statfs_t
 	err := unix.Statfs(path, &volume)
 	// The field types differ between systems. FreeBSD's Bavail is negative once reserved blocks are in use.
-	return max(0, int64(volume.Bavail)*int64(volume.Bsize)), err //nolint:unconvert
+	return max(0, int64(volume.Bavail)*getBlockBytes(&volume)), err //nolint:unconvert
 }
 
 func isSameDevice(firstPath, secondPath string) bool {

@@ -37,7 +37,7 @@ type FS interface {
 	// GetFreeBytes returns the space available on the volume that holds path.
 	GetFreeBytes(path string) (int64, error)
 	// GetFileID returns a value that a file or directory keeps when it is renamed, and
-	// that no copy of it has. It is empty if the file system provides none.
+	// that no copy of it has. It is empty if the file system provides none. IsSameFile compares two.
 	GetFileID(path string) (string, error)
 }
 
