@@ -28,6 +28,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/ratelimit"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
+	"github.com/cobalt-relay/colonnade/internal/protocol/receipts"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sealing"
@@ -66,6 +67,7 @@ type Machine struct {
 	Retention *retention.Keeper
 	Audit     *audit.Auditor
 	Sealing   *sealing.Service
+	Receipts  *receipts.Service
 	// Candidate is nil unless the node is a publisher.
 	Candidate  *election.Candidate
 	Publishing *publishing.Publisher
@@ -78,8 +80,9 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	m := &Machine{Context: context}
 	m.Discovery = discovery.NewService(context, scheduler, initial)
 	m.Headers = headers.NewSyncer(context, initial)
-	m.Rounds = rounds.NewTable(context, m.Headers)
-	m.Serving = serving.NewServer(context, scheduler, m.Headers, m.Rounds.GetJoinedRound)
+	m.Receipts = receipts.NewService(context, scheduler, m.Discovery)
+	m.Rounds = rounds.NewTable(context, m.Headers, m.Receipts)
+	m.Serving = serving.NewServer(context, scheduler, m.Headers)
 	m.Fetch = fetch.NewEngine(context)
 	m.Rebuild = rebuild.NewRebuilder(context, m.Fetch)
 	m.Backfill = backfill.NewBackfiller(context, m.Headers, m.Rounds, m.Fetch, m.Rebuild)
@@ -103,6 +106,6 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler)
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)
-	context.AddComponents(m.Sealing)
+	context.AddComponents(m.Sealing, m.Receipts)
 	return m
 }

@@ -11,6 +11,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	var voter *election.Voter
 	if !m.Config.IsPublisher {
 		voter = election.NewVoter(m.Context, m.Discovery)
+		m.Receipts.HasGrantedSeat = voter.HasSeat
 	}
 	proofs := certification.NewProofKeeper(m.Context)
 	keeper := certification.NewKeeper(m.Context, proofs)

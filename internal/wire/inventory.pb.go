@@ -26,12 +26,10 @@ const (
 
 // InventoryRequest asks which columns of consecutive rounds the receiver stores.
 type InventoryRequest struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	RequestId  uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	FirstRound uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	RoundCount uint32                 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
-	// If set, only the header with this hash counts, superseded or not. Earlier releases ignore it.
-	HeaderHash    []byte `protobuf:"bytes,4,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	FirstRound    uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	RoundCount    uint32                 `protobuf:"varint,3,opt,name=round_count,json=roundCount,proto3" json:"round_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,13 +83,6 @@ func (x *InventoryRequest) GetRoundCount() uint32 {
 		return x.RoundCount
 	}
 	return 0
-}
-
-func (x *InventoryRequest) GetHeaderHash() []byte {
-	if x != nil {
-		return x.HeaderHash
-	}
-	return nil
 }
 
 // InventoryRun describes consecutive rounds with the same stored columns. Superseded
@@ -159,10 +150,8 @@ type InventoryReply struct {
 	// those that the sender has accepted or has a seal of, and the others.
 	SealedSuperseded   []byte `protobuf:"bytes,3,opt,name=sealed_superseded,json=sealedSuperseded,proto3" json:"sealed_superseded,omitempty"`
 	UnsealedSuperseded []byte `protobuf:"bytes,4,opt,name=unsealed_superseded,json=unsealedSuperseded,proto3" json:"unsealed_superseded,omitempty"`
-	// The first round since the sender joined or lost its store, or 0 if unknown.
-	JoinedRound   uint64 `protobuf:"varint,5,opt,name=joined_round,json=joinedRound,proto3" json:"joined_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InventoryReply) Reset() {
@@ -223,38 +212,28 @@ func (x *InventoryReply) GetUnsealedSuperseded() []byte {
 	return nil
 }
 
-func (x *InventoryReply) GetJoinedRound() uint64 {
-	if x != nil {
-		return x.JoinedRound
-	}
-	return 0
-}
-
 var File_inventory_proto protoreflect.FileDescriptor
 
 const file_inventory_proto_rawDesc = "" +
 	"\n" +
-	"\x0finventory.proto\x12\fcolonnade.v1\"\x94\x01\n" +
+	"\x0finventory.proto\x12\fcolonnade.v1\"s\n" +
 	"\x10InventoryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\rR\n" +
-	"roundCount\x12\x1f\n" +
-	"\vheader_hash\x18\x04 \x01(\fR\n" +
-	"headerHash\"I\n" +
+	"roundCount\"I\n" +
 	"\fInventoryRun\x12\x1f\n" +
 	"\vround_count\x18\x01 \x01(\rR\n" +
 	"roundCount\x12\x18\n" +
-	"\acolumns\x18\x02 \x01(\fR\acolumns\"\xe0\x01\n" +
+	"\acolumns\x18\x02 \x01(\fR\acolumns\"\xbd\x01\n" +
 	"\x0eInventoryReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12.\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1a.colonnade.v1.InventoryRunR\x04runs\x12+\n" +
 	"\x11sealed_superseded\x18\x03 \x01(\fR\x10sealedSuperseded\x12/\n" +
-	"\x13unsealed_superseded\x18\x04 \x01(\fR\x12unsealedSuperseded\x12!\n" +
-	"\fjoined_round\x18\x05 \x01(\x04R\vjoinedRoundB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\x13unsealed_superseded\x18\x04 \x01(\fR\x12unsealedSupersededB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_inventory_proto_rawDescOnce sync.Once

@@ -100,7 +100,7 @@ func (b *Backfiller) HandleEvent(event core.Event) {
 	case rounds.PhaseChanged:
 		b.reconcileTasks()
 		b.scanRounds(event.Header.Number, event.Header.Number)
-	case rounds.WitnessesFound:
+	case rounds.ReceiptsFound:
 		b.scanRounds(event.Number, event.Number)
 	case core.BatchCommitted:
 		b.handleCommit(event.Batch)

@@ -52,8 +52,6 @@ type Round struct {
 	isSampled, isSealStored bool
 	// isNew is set by Open.
 	isNew bool
-	// hasPolled is set once seekWitnesses has started a poll.
-	hasPolled bool
 	// relayTimer is pending while the verdict waits for the certificate.
 	relayTimer *core.Timer
 	write      pendingWrite
@@ -133,9 +131,8 @@ func (r *Round) Close() {
 		if r.table.context.IsAcceptanceDeferred && r.hasColumns() {
 			r.table.awaitsRecovery[r.Header.ID] = true
 		}
-		if r.hasEvidence() && r.needsWitnesses() {
-			r.table.awaitsWitnesses[r.Header.ID] = true
-			r.seekWitnesses()
+		if r.seekReceipts() {
+			r.table.awaitsReceipts[r.Header.ID] = true
 		}
 		if sampled := r.verified.Intersect(r.Samples); r.state == statePending && !sampled.IsEmpty() {
 			r.table.sampled[r.Header.ID] = sampled
@@ -214,11 +211,13 @@ func (r *Round) hasColumns() bool {
 }
 
 // canAccept reports whether the next commit may carry the verdict.
-func (r *Round) canAccept() bool { return r.hasEvidence() && !r.needsWitnesses() }
+func (r *Round) canAccept() bool {
+	return r.hasSealAndColumns() && r.table.receipts.HasEvidence(r.Header, r.isCertified)
+}
 
-// hasEvidence reports whether the round lacks at most witnesses for its verdict. In a term
+// hasSealAndColumns reports whether the round lacks at most the receipts for its verdict. In a term
 // without seals a publisher needs the certificate, since its own copy proves nothing.
-func (r *Round) hasEvidence() bool {
+func (r *Round) hasSealAndColumns() bool {
 	if r.table.context.IsAcceptanceDeferred {
 		return false
 	}

@@ -13,8 +13,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
+	"github.com/cobalt-relay/colonnade/internal/protocol/receipts"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
-	"github.com/cobalt-relay/colonnade/internal/protocol/witness"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -44,27 +44,24 @@ type Table struct {
 	liveWriter, backgroundWriter writer
 	// awaitsRecovery holds the closed rounds that had their columns during Context.IsAcceptanceDeferred.
 	awaitsRecovery map[round.ID]bool
-	// awaitsWitnesses holds the closed rounds that lack only the end of their poll in witnesses.
-	awaitsWitnesses map[round.ID]bool
-	witnesses       *witness.Poller
+	// awaitsReceipts holds the closed rounds that lack only the end of their search in receipts.
+	awaitsReceipts map[round.ID]bool
+	receipts       *receipts.Service
 }
 
 // NewTable returns a table without open rounds.
-func NewTable(context *core.Context, syncer *headers.Syncer) *Table {
-	t := &Table{
-		context: context, syncer: syncer, columns: custody.NewColumnCache(context.Config.NodeID),
+func NewTable(context *core.Context, syncer *headers.Syncer, receipts *receipts.Service) *Table {
+	return &Table{
+		context: context, syncer: syncer, receipts: receipts, columns: custody.NewColumnCache(context.Config.NodeID),
 		open: map[round.ID]*Round{}, sampled: map[round.ID]round.ColumnSet{},
 		requested: map[round.Number]bool{}, deadlines: map[round.Number]*core.Timer{}, uncertified: map[round.ID]bool{},
-		isStoringSeal: map[round.ID]bool{}, awaitsRecovery: map[round.ID]bool{}, awaitsWitnesses: map[round.ID]bool{},
+		isStoringSeal: map[round.ID]bool{}, awaitsRecovery: map[round.ID]bool{}, awaitsReceipts: map[round.ID]bool{},
 		liveWriter: writer{jobQueue: core.QueueCommit}, backgroundWriter: writer{jobQueue: core.QueueBackground},
 	}
-	t.witnesses = witness.NewPoller(context, t.lacksOnlyWitnesses, t.handleWitnesses, t.GetJoinedRound)
-	return t
 }
 
 // HandleEvent implements core.Component.
 func (t *Table) HandleEvent(event core.Event) {
-	t.witnesses.HandleEvent(event)
 	switch event := event.(type) {
 	case core.Started:
 		t.loadJoinState()
@@ -82,6 +79,8 @@ func (t *Table) HandleEvent(event core.Event) {
 		}
 	case core.HeaderVerified:
 		t.includeLaterTerm(event.Header)
+	case receipts.Verified:
+		t.handleReceipts(event.Round)
 	case core.ChainRewound:
 		maps.DeleteFunc(t.deadlines, func(number round.Number, deadline *core.Timer) bool {
 			return number >= event.Header.Number && !deadline.IsPending()
@@ -94,8 +93,8 @@ func (t *Table) HandleEvent(event core.Event) {
 		}
 	case retention.RoundsPruned:
 		floor := t.syncer.GetFloorRound()
-		t.witnesses.RemoveRoundsBelow(floor)
-		maps.DeleteFunc(t.awaitsWitnesses, func(id round.ID, _ bool) bool { return id.Number < floor })
+		t.receipts.RemoveRoundsBelow(floor)
+		maps.DeleteFunc(t.awaitsReceipts, func(id round.ID, _ bool) bool { return id.Number < floor })
 		maps.DeleteFunc(t.sampled, func(id round.ID, _ round.ColumnSet) bool { return id.Number < floor })
 		maps.DeleteFunc(t.awaitsRecovery, func(id round.ID, _ bool) bool { return id.Number < floor })
 		maps.DeleteFunc(t.uncertified, func(id round.ID, _ bool) bool { return id.Number < floor })
@@ -138,7 +137,7 @@ func (t *Table) IsRequested(number round.Number) bool { return t.requested[numbe
 // NeedsVerdict reports whether a stored variant should be loaded for its verdict. One
 // that waits for a certificate is loaded only to start its deadline.
 func (t *Table) NeedsVerdict(stored store.Round, variant store.Variant) bool {
-	if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); t.awaitsRecovery[id] || t.awaitsWitnesses[id] {
+	if id := (round.ID{Number: stored.Number, Hash: variant.Hash}); t.awaitsRecovery[id] || t.awaitsReceipts[id] {
 		return false
 	}
 	if !variant.SampledAt.IsZero() {

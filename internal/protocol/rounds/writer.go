@@ -59,7 +59,7 @@ func (r *Round) needsWrite() bool {
 
 func (r *Round) scheduleWrite() {
 	write, context := &r.write, r.table.context
-	r.seekWitnesses()
+	r.seekReceipts()
 	if write.stage == stageCommitting || !r.needsWrite() {
 		return
 	}
@@ -148,7 +148,6 @@ func (r *Round) finishWrite(batch store.Batch, err error) {
 	if err == nil && batch.Verdict != nil {
 		r.state = stateAccepted
 		delete(t.requested, number)
-		t.witnesses.RemoveRound(r.Header.ID)
 	}
 	if err == nil {
 		r.MarkStored(batch.GetColumns())

@@ -212,18 +212,6 @@ func TestRequestsToAHubWithABlockedDiskDoNotGrowWithTheBacklog(t *testing.T) {
 	require.Less(t, queuedCount, roundCount/2)
 }
 
-// Without the hash, a witness would also report the columns of another variant.
-func TestWitnessRequestsNameTheHeader(t *testing.T) {
-	n := startNetwork(t, 6, 1)
-	requests := collectSent[*wire.InventoryRequest](n.Members[0])
-	header := n.publisher.Release(1)
-	n.waitForAcceptance(protocoltest.Interval, header, n.Members[0])
-	require.NotEmpty(t, *requests)
-	for _, request := range *requests {
-		require.Equal(t, header.Hash[:], request.HeaderHash)
-	}
-}
-
 // The hubs reply that they store nothing. With only three of them in each attempt, the timeouts add up to several intervals.
 func TestManyHubsWithFullDisksDoNotHoldBackAcceptance(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)

@@ -1,7 +1,6 @@
 package serving
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -39,7 +38,7 @@ func (j *inventoryJob) Run(resources core.Resources) {
 		if len(listed) > 0 && listed[0].Number == number {
 			variants, listed = listed[0].Variants, listed[1:]
 		}
-		columns = getInventoryColumns(variants, j.request.HeaderHash, columns)
+		columns = getInventoryColumns(variants, columns)
 		j.reply.AddRound(columns)
 		j.addSuperseded(number, variants)
 	}
@@ -57,10 +56,10 @@ func (j *inventoryJob) addSuperseded(number round.Number, variants []store.Varia
 	}
 }
 
-func getInventoryColumns(variants []store.Variant, hash []byte, previous round.ColumnSet) (columns round.ColumnSet) {
+func getInventoryColumns(variants []store.Variant, previous round.ColumnSet) (columns round.ColumnSet) {
 	for _, variant := range variants {
 		switch {
-		case len(hash) > 0 && !bytes.Equal(hash, variant.Hash[:]), len(hash) == 0 && variant.IsSuperseded:
+		case variant.IsSuperseded:
 		case variant.RowCount == 0:
 			columns = columns.Union(previous)
 		default:
@@ -71,7 +70,7 @@ func getInventoryColumns(variants []store.Variant, hash []byte, previous round.C
 }
 
 func (s *Server) prepareInventoryRead(reader *reader, request *wire.InventoryRequest) (core.Job, func() time.Duration) {
-	reply := &wire.InventoryReply{RequestId: request.RequestId, JoinedRound: s.getJoinedRound()}
+	reply := &wire.InventoryReply{RequestId: request.RequestId}
 	return &inventoryJob{request: request, advertised: s.getAdvertisedColumns(), reply: reply}, func() time.Duration {
 		s.enqueueMetadataReply(reader, request, reply)
 		return resultDelay + time.Duration(request.RoundCount)*inventoryRoundDelay

@@ -81,21 +81,3 @@ func TestInventoryListsSupersededHeaders(t *testing.T) {
 	require.Equal(t, ids[:1], round.DecodeIDs(reply.SealedSuperseded))
 	require.Equal(t, ids[1:2], round.DecodeIDs(reply.UnsealedSuperseded))
 }
-
-func TestInventoryWithAHeaderHashOmitsOtherVariants(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 1, 0)
-	node, built := network.Members[0], network.AppendRound(1)
-	network.StoreColumns(built, getCustody(node), node)
-	client := network.ConnectClients(node, 1)[0]
-	replies := map[uint64][]round.ColumnSet{}
-	client.Node.Observe = func(step engine.Step) {
-		received, _ := step.Event.(core.MessageReceived)
-		if reply, isReply := received.Message.(*wire.InventoryReply); isReply {
-			replies[reply.RequestId] = reply.ListRounds()
-		}
-	}
-	client.Send(&wire.InventoryRequest{RequestId: 1, FirstRound: 1, RoundCount: 1, HeaderHash: built.Header.Hash[:]})
-	client.Send(&wire.InventoryRequest{RequestId: 2, FirstRound: 1, RoundCount: 1, HeaderHash: make([]byte, len(round.Hash{}))})
-	network.Run(5 * time.Second)
-	require.Equal(t, map[uint64][]round.ColumnSet{1: {getCustody(node)}, 2: {{}}}, replies)
-}

@@ -68,15 +68,14 @@ type Server struct {
 	reviewTimer     *core.Timer
 	servedBytes     int64
 	clientLoad      clientLoad
-	getJoinedRound  func() round.Number
 }
 
 // NewServer returns a server without readers.
-func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *headers.Syncer, getJoinedRound func() round.Number) *Server {
+func NewServer(context *core.Context, scheduler *upload.Scheduler, syncer *headers.Syncer) *Server {
 	return &Server{
 		context: context, scheduler: scheduler, syncer: syncer, clientLoad: clientLoad{context: context},
 		groups:  [2]group{{class: upload.ClassBulk}, {class: upload.ClassClient}},
-		readers: map[identity.NodeID]*reader{}, getJoinedRound: getJoinedRound,
+		readers: map[identity.NodeID]*reader{},
 	}
 }
 
