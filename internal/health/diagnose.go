@@ -222,8 +222,8 @@ func (s Symptoms) diagnoseStall() []Problem {
 		return []Problem{RoundsNotAccepted.NewProblem("%s: peers have sent %s of columns since then. The link is too slow, or the columns were not released.",
 			lag, units.FormatBytes(s.Lag.ReceivedBytes))}
 	case s.SealLag.Duration > timeout:
-		return []Problem{RoundsNotSealed.NewProblem("This node sampled round %d %s ago, but neither it nor a later round has a seal that "+
-			"reachable custodians confirm, so none is accepted.",
+		return []Problem{RoundsNotSealed.NewProblem("This node sampled round %d %s ago, but neither it nor a later round has both a seal and "+
+			"the receipts of a quorum of voters for 64 columns, so none is accepted.",
 			s.SealLag.Round, s.SealLag.Duration.Round(time.Second))}
 	default:
 		return nil

@@ -93,6 +93,8 @@ func (s *script) drawBytes(name string) []byte {
 		return s.drawColumns()
 	case isPlausible && name == "attestations":
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.AttestationBytes)
+	case isPlausible && strings.HasPrefix(name, "receipt"):
+		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.StorageReceiptBytes)
 	case isPlausible && name == "seals":
 		return commitmenttest.GeneratePayload(byte(s.drawIndex(256)), seal.Bytes)
 	default:

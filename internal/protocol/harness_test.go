@@ -48,6 +48,7 @@ type fixture struct {
 	codec      commitment.Codec
 	keys       []ed25519.PrivateKey
 	ids        []identity.NodeID
+	registry   *membership.Registry
 	// rounds holds rounds 1 to roundCount, then the other variants of equivocatedRound.
 	rounds []commitmenttest.Round
 }
@@ -61,6 +62,12 @@ func newFixture(t testing.TB) *fixture {
 		f.ids = append(f.ids, identity.GetNodeID(f.keys[index]))
 	}
 	f.parameters = round.Parameters{PublisherKey: f.getPublicKey(publisherIndex), MaxRows: 5, StripeRows: 2, Interval: interval, RetentionRounds: 1000}
+	var members []membership.Member
+	for _, id := range f.ids[:firstClientIndex] {
+		members = append(members, membership.Member{NodeID: id})
+	}
+	f.registry, err = membership.SignRegistry(f.keys[publisherIndex], round.Hash{}, 1, members)
+	require.NoError(t, err)
 	addRound := func(parent round.ID, rowCount int) round.ID {
 		payload := commitmenttest.GeneratePayload(byte(len(f.rounds)), rowCount*round.RowPayloadBytes)
 		f.rounds = append(f.rounds, commitmenttest.BuildRound(t, codec, f.keys[publisherIndex], round.Hash{}, parent, payload))
@@ -146,7 +153,7 @@ func newHarness(t testing.TB, f *fixture, ownIndex int, design core.Design) *har
 	}
 	initial, err := discovery.LoadInitialState(config, h.store)
 	require.NoError(t, err)
-	initial.Directory = membership.NewDirectory(records)
+	initial.Directory, initial.Registry = membership.NewDirectory(records), f.registry
 	h.machine = protocol.NewMachine(config, initial)
 	h.step(core.Started{})
 	require.Equal(t, records[ownIndex].Columns, h.machine.GetCustodyColumns(1))

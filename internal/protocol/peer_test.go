@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
@@ -26,9 +28,19 @@ func (h *harness) answerHonestly(send core.Send) []wire.Message {
 		return h.answerControl(message)
 	case *wire.ColumnsRequest:
 		return h.answerColumnsRequest(message)
+	case *wire.ReceiptSetRequest:
+		return []wire.Message{h.signReceiptSet(round.ID{Number: message.Round, Hash: round.Hash(message.HeaderHash)})}
 	default:
 		return nil
 	}
+}
+
+func (f *fixture) signReceiptSet(id round.ID) *wire.ReceiptSet {
+	committee, receipts := f.registry.GetCommittee(), map[identity.NodeID]seal.StorageReceipt{}
+	for index := fullIndex; index < firstClientIndex; index++ {
+		receipts[f.ids[index]] = seal.SignStorageReceipt(f.keys[index], round.Hash{}, id, round.ColumnCount)
+	}
+	return wire.NewReceiptSet(id, committee.Hash, seal.NewReceiptSet(committee, receipts))
 }
 
 func (h *harness) answerHeadersRequest(request *wire.HeadersRequest) wire.Message {

@@ -12,6 +12,7 @@ import (
 func (f *Figures) WriteSummary(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	f.writeTrace(table)
+	f.writeWaitParts(table)
 	f.writeRoles(table)
 	fmt.Fprintln(table, "\nReceived per member and round\tmessages\tbytes")
 	for _, message := range f.Messages {
@@ -33,6 +34,8 @@ func (f *Figures) writeTrace(table io.Writer) {
 	writeSpread("last custody chunk", f.Stages.LastCustodyChunk)
 	writeSpread("last sample chunk", f.Stages.LastSampleChunk)
 	writeSpread("custody stored", f.Stages.CustodyStored)
+	writeSpread("seal", f.Stages.Seal)
+	writeSpread("receipts verified", f.Stages.Receipts)
 	writeSpread("accepted", f.Stages.Accepted)
 	writeSpread("  after the last chunk", f.Stages.VerifyAndCommit)
 	for _, group := range []struct {

@@ -21,6 +21,9 @@ const maxHopCount = 32
 // the round's release.
 type Trace struct {
 	Stages Stages `json:"stages"`
+	// MedianWait and TailWait divide the waits near the 50th and the 99th percentile.
+	MedianWait WaitParts `json:"median_wait"`
+	TailWait   WaitParts `json:"tail_wait"`
 	// Custody and Samples describe the first copy of each chunk that a verdict needed.
 	Custody ChunkFigures `json:"custody_chunks"`
 	Samples ChunkFigures `json:"sample_chunks"`
@@ -40,6 +43,8 @@ type Stages struct {
 	LastCustodyChunk Spread `json:"last_custody_chunk"`
 	LastSampleChunk  Spread `json:"last_sample_chunk"`
 	CustodyStored    Spread `json:"custody_stored"`
+	Seal             Spread `json:"seal"`
+	Receipts         Spread `json:"receipts"`
 	Accepted         Spread `json:"accepted"`
 	// VerifyAndCommit is the duration from the last needed chunk to acceptance.
 	VerifyAndCommit Spread `json:"verify_and_commit"`
@@ -206,9 +211,12 @@ func (s *simulation) buildTrace() Trace {
 		LastCustodyChunk: summarize(func(t *tracedRound) float64 { return t.getSeconds(t.lastCustodyAt) }),
 		LastSampleChunk:  summarize(func(t *tracedRound) float64 { return t.getSeconds(t.lastSampleAt) }),
 		CustodyStored:    summarize(func(t *tracedRound) float64 { return t.getSeconds(t.storedAt) }),
+		Seal:             summarize(func(t *tracedRound) float64 { return t.getSeconds(t.sealedAt) }),
+		Receipts:         summarize(func(t *tracedRound) float64 { return t.getSeconds(t.receiptsAt) }),
 		Accepted:         summarize((*tracedRound).getWait),
 		VerifyAndCommit:  summarize(func(t *tracedRound) float64 { return (t.acceptedAt - max(t.lastCustodyAt, t.lastSampleAt)).Seconds() }),
 	}
+	trace.MedianWait, trace.TailWait = s.divideWaits(traced, 0.5, 0.01), s.divideWaits(traced, 0.99, 0.005)
 	trace.DuplicateChunks = summarize(func(t *tracedRound) float64 { return t.countKind(KindDuplicate) })
 	trace.OtherChunks = summarize(func(t *tracedRound) float64 { return t.countKind(KindOther) })
 	trace.Custody, trace.Samples = s.describeChunks(traced, KindCustody), s.describeChunks(traced, KindSample)

@@ -62,6 +62,8 @@ type Service struct {
 	// isVerified holds the rounds whose evidence was verified, until they are accepted or pruned.
 	isVerified map[round.ID]bool
 	searches   searchQueue
+	// hasUnsentReply holds the connected non-members whose set waits for the uplink.
+	hasUnsentReply map[identity.NodeID]bool
 	// termCommittee is that of this publisher's running term, or nil.
 	termCommittee *membership.Committee
 	// signingCount counts the running jobs for requested storage receipts.
@@ -83,7 +85,7 @@ type exchange struct {
 	unverified []receivedSet
 	// requesters get the set once it is known.
 	requesters []*core.Peer
-	// replies holds the last reply to each requester, which is nil until the set is known.
+	// replies holds the last reply to each member.
 	replies map[identity.NodeID]*reply
 	// hasSigned is set once this voter has sent its receipt unasked.
 	hasSigned bool
@@ -94,7 +96,7 @@ type exchange struct {
 func NewService(context *core.Context, scheduler *upload.Scheduler, membership Membership) *Service {
 	return &Service{
 		context: context, scheduler: scheduler, membership: membership,
-		isVerified: map[round.ID]bool{}, searches: newSearchQueue(),
+		isVerified: map[round.ID]bool{}, searches: newSearchQueue(), hasUnsentReply: map[identity.NodeID]bool{},
 	}
 }
 
@@ -122,6 +124,7 @@ func (s *Service) HandleEvent(event core.Event) {
 		s.handleMessage(event)
 	case core.PeerDisconnected:
 		s.searches.removeRequests(event.Peer)
+		delete(s.hasUnsentReply, event.Peer)
 	case core.HeaderVerified:
 		s.observeHeader(event.Header)
 	case core.RoundReleased:
@@ -146,7 +149,7 @@ func (s *Service) handleMessage(event core.MessageReceived) {
 		return
 	}
 	peer := s.context.Peers.Get(event.Peer)
-	if peer.Record == nil {
+	if _, isRequest := event.Message.(*wire.ReceiptSetRequest); peer.Record == nil && !isRequest {
 		return
 	}
 	switch message := event.Message.(type) {

@@ -132,6 +132,8 @@ func (s *Service) handleSetRequest(peer *core.Peer, request *wire.ReceiptSetRequ
 		e.set = nil
 	}
 	switch {
+	case peer.Record == nil:
+		s.sendSetToClient(e, peer)
 	case e != nil:
 		if s.addRequester(e, peer); mayCollect {
 			s.requestReceipts(e)
@@ -149,6 +151,16 @@ func (s *Service) addRequester(e *exchange, peer *core.Peer) {
 		e.requesters[index] = peer
 	} else {
 		e.requesters = append(e.requesters, peer)
+	}
+}
+
+// sendSetToClient gives a non-member a client's share of the uplink, and one known set at a time. e may be nil.
+func (s *Service) sendSetToClient(e *exchange, peer *core.Peer) {
+	if e != nil && e.set != nil && !s.hasUnsentReply[peer.ID] {
+		s.hasUnsentReply[peer.ID] = true
+		s.scheduler.Enqueue(&upload.Item{
+			Peer: peer.ID, Class: upload.ClassClient, Message: e.set, OnSent: func() { delete(s.hasUnsentReply, peer.ID) },
+		})
 	}
 }
 

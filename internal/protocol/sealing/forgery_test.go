@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
@@ -61,7 +60,7 @@ func TestFalseSealOfThePublisherDoesNotMakeAMemberAccept(t *testing.T) {
 }
 
 // The full-custody nodes stand for the publisher's further identities.
-func TestThreeFalseWitnessesDoNotMakeAMemberOfALargeNetworkAccept(t *testing.T) {
+func TestThreeColludersDoNotMakeAMemberOfALargeNetworkAccept(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 192, 2)
 	member := n.Members[0]
@@ -77,7 +76,7 @@ func TestThreeFalseWitnessesDoNotMakeAMemberOfALargeNetworkAccept(t *testing.T) 
 	n.waitForAcceptance(3*protocoltest.Interval, header, member)
 }
 
-func TestTermWithoutSealsDoesNotAvoidTheWitnesses(t *testing.T) {
+func TestTermWithoutSealsStillNeedsReceipts(t *testing.T) {
 	n := startDenseNetwork(t)
 	member := n.Members[0]
 	term := &n.publisher.Terms[len(n.publisher.Terms)-1].Term
@@ -96,11 +95,11 @@ func TestFalseSealDoesNotMakeAMemberOfASmallNetworkAccept(t *testing.T) {
 	member := n.Members[0]
 	header := n.releaseInPartition(member)
 	n.forgeSeal(header, member)
-	knownbug.ExpectFailure(t, "W44", func(t testing.TB) { require.False(t, member.HasAccepted(header.ID)) })
+	n.requireAwaitingSeal(header, member)
 }
 
 // Full disks stand for custodians that the publisher starves, and the full-custody nodes for its further identities.
-func TestConnectedCustodiansOutnumberFalseWitnessesInASmallNetwork(t *testing.T) {
+func TestFalseSealOfARoundThatStarvesTheCustodiansIsNotAccepted(t *testing.T) {
 	for name, fullCount := range map[string]int{"one identity": 0, "three identities": 2} {
 		t.Run(name, func(t *testing.T) {
 			n := startNetwork(t, 24, fullCount)
@@ -126,7 +125,7 @@ func TestConnectedCustodiansOutnumberFalseWitnessesInASmallNetwork(t *testing.T)
 	}
 }
 
-func TestPublisherWithAFullDiskIsNotAwaitedAsAWitness(t *testing.T) {
+func TestReturningMemberDoesNotWaitForAPublisherWithAFullDisk(t *testing.T) {
 	n := startNetwork(t, 16, 0)
 	returning := n.Members[0]
 	returning.Kill()
@@ -162,7 +161,7 @@ func TestVerdictOfAnEarlierRoundDoesNotWaitForOtherJoiners(t *testing.T) {
 	n.waitForAcceptance(2*protocoltest.Interval, header, member)
 }
 
-func TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses(t *testing.T) {
+func TestReturningMemberAcceptsAfterHalfOfTheMembersAndAllHubsHaveFailed(t *testing.T) {
 	n := startDenseNetwork(t)
 	returning := n.Members[0]
 	returning.Kill()
@@ -173,12 +172,12 @@ func TestHalfOfTheOrdinaryCustodiansSufficeAsWitnesses(t *testing.T) {
 	n.waitForAcceptance(2*protocoltest.Interval, header, returning)
 }
 
-func TestMemberWithoutTheColumnsDoesNotRepeatItsPoll(t *testing.T) {
+func TestMemberWithoutTheColumnsDoesNotRepeatItsRequestsForReceipts(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	n := startDenseNetwork(t)
 	member, config := n.Members[0], n.Publisher.Machine.Config
 	header := n.releaseInPartition()
-	requests := collectSent[*wire.InventoryRequest](member)
+	requests := collectSent[*wire.ReceiptSetRequest](member)
 	forged := seal.Sign(config.Parameters, config.PublisherPrivateKey, header.ID, false)
 	for _, message := range []wire.Message{&wire.HeaderPush{Header: header.Encode()}, &wire.Seals{Seals: forged[:]}} {
 		member.Inject(core.MessageReceived{Peer: n.FullNodes[0].ID, Message: message})
@@ -191,7 +190,7 @@ func TestMemberWithoutTheColumnsDoesNotRepeatItsPoll(t *testing.T) {
 	require.Empty(t, *requests)
 }
 
-// A server bans a peer with too many unfinished requests.
+// A server disconnects a peer with too many unfinished requests.
 func TestRequestsToAHubWithABlockedDiskDoNotGrowWithTheBacklog(t *testing.T) {
 	const roundCount = 120
 	n := startNetwork(t, 6, 1)
@@ -203,16 +202,21 @@ func TestRequestsToAHubWithABlockedDiskDoNotGrowWithTheBacklog(t *testing.T) {
 		n.Run(time.Second)
 	}
 	hub.DiskDelay = time.Hour
+	queuedCount := 0
+	hub.Observe = func(step engine.Step) {
+		received, _ := step.Event.(core.MessageReceived)
+		if _, isRequest := received.Message.(*wire.CertificateRequest); isRequest && received.Peer == returning.ID {
+			queuedCount++
+		}
+	}
 	returning.Start()
 	for _, header := range headers {
 		n.waitForAcceptance(10*time.Minute, header, returning)
 	}
-	queuedCount := hub.Machine.Serving.GetStatus().QueuedRequestCount
 	require.Positive(t, queuedCount)
 	require.Less(t, queuedCount, roundCount/2)
 }
 
-// The hubs reply that they store nothing. With only three of them in each attempt, the timeouts add up to several intervals.
 func TestManyHubsWithFullDisksDoNotHoldBackAcceptance(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	n := startNetwork(t, 32, 24)

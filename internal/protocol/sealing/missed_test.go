@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
@@ -43,7 +42,7 @@ func TestMissedRoundDoesNotWaitForAddedColumnsInASmallNetwork(t *testing.T) {
 	requireAcceptanceAfterCustodyRise(t, 16, 72)
 }
 
-func TestMissedRoundDoesNotWaitForAddedColumnsInASurvey(t *testing.T) {
+func TestMissedRoundDoesNotWaitForAddedColumnsInALargeNetwork(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	requireAcceptanceAfterCustodyRise(t, 192, 14)
 }
@@ -78,13 +77,11 @@ func TestMissedRoundDoesNotWaitForMembersThatJoinedRoundsLater(t *testing.T) {
 	require.True(t, isAcceptedAfterMembersJoin(t, 3))
 }
 
-// The round is the first of these members, so they reply like any member whose disk is full.
 func TestMissedRoundDoesNotWaitForMembersThatJoinedLater(t *testing.T) {
-	isAccepted := isAcceptedAfterMembersJoin(t, 0)
-	knownbug.ExpectFailure(t, "H64", func(t testing.TB) { require.True(t, isAccepted) })
+	require.True(t, isAcceptedAfterMembersJoin(t, 0))
 }
 
-func TestMissedRoundDoesNotWaitForWipedMembersInASurvey(t *testing.T) {
+func TestMissedRoundDoesNotWaitForWipedMembersInALargeNetwork(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	const intactCount = 13
 	n := startNetwork(t, 192, 2)
