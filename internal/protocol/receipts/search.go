@@ -128,12 +128,22 @@ func (s *Service) startAttempt(current *search) {
 	})
 }
 
-// askSource asks one peer for the set and the certificate. The first attempt for a round whose
-// set was requested with its header sends nothing, because that set is probably on its way.
+// isSetExpected reports whether the set of e is being verified, or all its paths are intact.
+func (s *Service) isSetExpected(e *exchange) bool {
+	intactCount := 0
+	for _, id := range e.headerSenders {
+		if peer := s.context.Peers.Get(id); e.isAsked[id] && peer != nil && s.context.Peers.IsOpen(peer) && !peer.IsSuspect {
+			intactCount++
+		}
+	}
+	return intactCount == pathCount || len(e.unverified) > 0
+}
+
+// askSource asks one peer for the set and the certificate.
 func (s *Service) askSource(current *search) {
 	id := current.header.ID
 	e := s.ensureExchange(id)
-	if current.attemptCount == 0 && len(e.headerSenders) > 0 && len(e.isAsked)+len(e.unverified) > 0 {
+	if current.attemptCount == 0 && s.isSetExpected(e) {
 		return
 	}
 	source := s.chooseSource(id.Number, current.attemptCount)
@@ -166,7 +176,7 @@ func (s *Service) chooseSource(number round.Number, attemptCount int) *core.Peer
 		}
 		start := s.context.Random.IntN(len(records))
 		for _, record := range slices.Concat(records[start:], records[:start]) {
-			if peer := peers.Get(record.NodeID); peer != nil && !peer.IsSuspect && (record.IsPublisher || s.searches.requestCounts[peer.ID] < maxAttemptCount) {
+			if peer := peers.Get(record.NodeID); peer != nil && peers.IsOpen(peer) && !peer.IsSuspect && (record.IsPublisher || s.searches.requestCounts[peer.ID] < maxAttemptCount) {
 				return peer
 			}
 		}
