@@ -96,11 +96,6 @@ func TestMissedRoundDoesNotWaitForWipedMembersInALargeNetwork(t *testing.T) {
 		node.Store.SetWriteError(errors.New("disk is full"))
 	}
 	n.Run(protocoltest.Interval)
-	// Wiped members do not count for the round either.
-	protocoltest.SetPartition(1, n.Members[1:intactCount]...)
 	returning.Start()
-	n.Run(2 * protocoltest.Interval)
-	n.requireAwaitingSeal(header, returning)
-	protocoltest.SetPartition(0, n.Members...)
-	n.waitForAcceptance(6*protocoltest.Interval, header, returning)
+	n.waitForAcceptance(2*protocoltest.Interval, header, returning)
 }

@@ -26,6 +26,14 @@ func (s meteredStore) ReadColumn(id round.ID, column int) (commitment.VerifiedCh
 	return verified, err
 }
 
+func (s meteredStore) ReadCertificate(id round.ID) ([]byte, error) {
+	encoded, err := s.Store.ReadCertificate(id)
+	if err == nil {
+		s.chargeAccess(s.node.Costs.Seek, len(encoded))
+	}
+	return encoded, err
+}
+
 func (s meteredStore) Commit(batches ...store.Batch) error {
 	bytes := 0
 	for _, batch := range batches {
