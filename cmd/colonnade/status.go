@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/daemon"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -27,12 +29,18 @@ type statusReport struct {
 
 func newStatusCommand() *cobra.Command {
 	var client api.Client
+	var dataDirectory string
 	var isJSON, isChecking bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show one node's custody, backfill, recent rounds and problems",
 		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if !command.Flags().Changed("api") {
+				if client.URL, err = daemon.FindAPIURL(dataDirectory, os.LookupEnv); err != nil {
+					return fmt.Errorf("cannot find the node's API, so give --api: %w", err)
+				}
+			}
 			if err := validateAPIURL(client.URL); err != nil {
 				return err
 			}
@@ -51,7 +59,8 @@ func newStatusCommand() *cobra.Command {
 			return err
 		},
 	}
-	command.Flags().StringVar(&client.URL, "api", "http://"+node.DefaultConfig().APIAddress, "URL of the node's HTTP API")
+	command.Flags().StringVar(&client.URL, "api", "", "URL of the node's HTTP API (default: that of the node in --data-dir, COLONNADE_API_ADDRESS, or http://"+node.DefaultConfig().APIAddress+")")
+	command.Flags().StringVar(&dataDirectory, "data-dir", os.Getenv("COLONNADE_DATA_DIR"), "data directory of a node on this host")
 	command.Flags().BoolVar(&isJSON, "json", false, "print JSON")
 	command.Flags().BoolVar(&isChecking, "check", false, "exit with status 1 if the node is not ready or knows of lost data")
 	return command

@@ -99,7 +99,9 @@ func checkHost(host string, allowedHosts []string) error {
 	if name, _, err := net.SplitHostPort(host); err == nil {
 		host = name
 	}
-	isHost := func(name string) bool { return strings.EqualFold(name, host) }
+	isHost := func(name string) bool {
+		return strings.EqualFold(strings.TrimSuffix(name, "."), strings.TrimSuffix(host, "."))
+	}
 	address, _ := netip.ParseAddr(strings.Trim(host, "[]"))
 	if address.IsValid() || isHost("localhost") || slices.ContainsFunc(allowedHosts, isHost) {
 		return nil

@@ -35,6 +35,7 @@ func Open(options node.Options) (*Daemon, error) {
 // Run runs the node and its API until ctx ends or either fails, and closes both.
 func (d *Daemon) Run(ctx context.Context) error {
 	d.Logger.Info("HTTP API listening", "url", d.API.GetURL())
+	removeRecord := d.recordAPIAddress()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return d.Node.Run(ctx) })
 	group.Go(func() error { return d.API.Serve(ctx) })
@@ -47,5 +48,7 @@ func (d *Daemon) Run(ctx context.Context) error {
 	if d.isCollectionScheduled {
 		go d.collectBetweenRounds(ctx)
 	}
-	return errors.Join(group.Wait(), d.Close())
+	err := group.Wait()
+	removeRecord() // Close unlocks the data directory for the next process.
+	return errors.Join(err, d.Close())
 }

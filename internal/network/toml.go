@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"strconv"
 	"strings"
@@ -90,13 +91,21 @@ func Load(path string) (*File, error) {
 
 // Parse parses and validates the text of a network file.
 func Parse(text []byte) (*File, error) {
+	text, err := io.ReadAll(textfile.NewReader(bytes.NewReader(text)))
+	if err != nil {
+		return nil, err
+	}
+	if len(bytes.TrimSpace(bytes.Trim(text, "\x00"))) == 0 {
+		return nil, errors.New("the file is empty; get it again from the cooperative")
+	}
 	var parsed document
-	decoder := toml.NewDecoder(textfile.NewReader(bytes.NewReader(text)))
-	if err := decoder.DisallowUnknownFields().Decode(&parsed); err != nil {
-		return nil, DescribeDecodeError(err)
+	if err := textfile.DecodeTOML(text, &parsed); err != nil {
+		return nil, err
 	}
 	var zero round.Hash
 	switch {
+	case parsed.Version == 0:
+		return nil, fmt.Errorf("version is missing or 0, expected %d; this may be no network file", formatVersion)
 	case parsed.Version != formatVersion:
 		return nil, fmt.Errorf("version is %d, expected %d", parsed.Version, formatVersion)
 	case parsed.NetworkID == zero || parsed.PublisherKey == zero || parsed.RegistryKey == zero:
@@ -104,7 +113,7 @@ func Parse(text []byte) (*File, error) {
 	}
 	file := &File{RegistryKey: parsed.RegistryKey[:]}
 	file.NetworkID, file.PublisherKey = parsed.NetworkID, parsed.PublisherKey[:]
-	err := file.applySettings(Settings{
+	err = file.applySettings(Settings{
 		Scheme: parsed.Scheme, MaxRows: parsed.MaxBlobs, StripeRows: parsed.StripeRows,
 		Interval: parsed.RoundInterval.Duration, Retention: parsed.Retention.Duration, StakePerGroup: parsed.StakePerGroup,
 	})
@@ -123,29 +132,6 @@ func Parse(text []byte) (*File, error) {
 	}
 	file.Bootstrap = MergeBootstrapNodes(file.Bootstrap)
 	return file, nil
-}
-
-// LocateDecodeError returns the line number of an error of the TOML decoder and
-// its cause. For other errors, and nil, it returns 0 and err.
-func LocateDecodeError(err error) (line int, cause error) {
-	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		line, _ = unknown.Errors[0].Position()
-		return line, fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))
-	}
-	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ = decodeError.Position()
-		return line, errors.New(strings.TrimPrefix(decodeError.Error(), "toml: "))
-	}
-	return 0, err
-}
-
-// DescribeDecodeError prefixes an error of the TOML decoder with its line number.
-// Other errors, and nil, are returned unchanged.
-func DescribeDecodeError(err error) error {
-	if line, cause := LocateDecodeError(err); line > 0 {
-		return fmt.Errorf("line %d: %w", line, cause)
-	}
-	return err
 }
 
 // New returns the file of a new network without bootstrap nodes.

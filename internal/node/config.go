@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/textfile"
+	"github.com/cobalt-relay/colonnade/internal/transport"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
@@ -32,14 +34,19 @@ const (
 	maxLinkMbit  = 1e6
 	maxCoreCount = 4096
 	maxQueueMiB  = 1 << 24
+
+	expectedPath = "a path that does not begin with ~, which only a shell expands"
 )
+
+// hostNamePattern matches a DNS name, as a Host header has it before the port.
+var hostNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
 
 // Config is a node's configuration. A relative path is relative to the data
 // directory. Each key is also a flag and an environment variable: see AddFlags.
 type Config struct {
 	NetworkFile          string      `toml:"network_file" comment:"Path of the network file."`
 	ListenAddress        string      `toml:"listen_address" comment:"IP:PORT of the UDP socket for peers."`
-	AnnounceAddresses    []string    `toml:"announce_addresses" comment:"IP:PORT addresses that peers dial. Empty: detect them."`
+	AnnounceAddresses    []string    `toml:"announce_addresses" comment:"HOST:PORT addresses that peers dial, besides the detected ones behind NAT. Empty: detect them."`
 	IsPortMappingEnabled bool        `toml:"port_mapping" comment:"Ask the router for a port mapping by UPnP or NAT-PMP."`
 	UplinkMbit           float64     `toml:"uplink_mbit" comment:"Cap in Mbit/s on the measured upload rate. 0: no cap."`
 	DownlinkMbit         float64     `toml:"downlink_mbit" comment:"Cap in Mbit/s on the measured download rate. 0: no cap."`
@@ -114,14 +121,14 @@ func parseConfig(text []byte) (Config, error) {
 		return Config{}, ErrNoConfig
 	}
 	config := DefaultConfig()
-	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(&config)
+	err := textfile.DecodeTOML(text, &config)
 	if err == nil {
 		err = config.Validate()
 	}
 	if invalid, ok := errors.AsType[*invalidValueError](err); ok {
 		return Config{}, fmt.Errorf("line %d: %w", findKeyLine(text, invalid.key), err)
 	}
-	return config, network.DescribeDecodeError(err)
+	return config, err
 }
 
 // findKeyLine returns the number of the line that assigns a top-level key.
@@ -152,9 +159,11 @@ func (c Config) Validate() error {
 		isValid bool
 		invalidValueError
 	}{
-		{c.NetworkFile != "", invalidValueError{"network_file", c.NetworkFile, "a path"}},
+		{c.NetworkFile != "" && !hasTilde(c.NetworkFile), invalidValueError{"network_file", c.NetworkFile, expectedPath}},
+		{!hasTilde(c.PublisherKeyFile), invalidValueError{"publisher_key_file", c.PublisherKeyFile, expectedPath}},
 		{!isInvalidAddress(c.ListenAddress), invalidValueError{"listen_address", c.ListenAddress, expectedAddresses}},
-		{!slices.ContainsFunc(c.AnnounceAddresses, isUndialableAddress), invalidValueError{"announce_addresses", c.AnnounceAddresses, expectedAddresses + ", with a specific IP and port"}},
+		{!slices.ContainsFunc(c.AnnounceAddresses, isUndialableAddress), invalidValueError{"announce_addresses", c.AnnounceAddresses, "HOST:PORT or /ip4/IP/udp/PORT/quic-v1, with a specific host and port"}},
+		{len(c.AnnounceAddresses) <= transport.MaxDirectAddressCount, invalidValueError{"announce_addresses", c.AnnounceAddresses, fmt.Sprintf("at most %d addresses", transport.MaxDirectAddressCount)}},
 		{c.UplinkMbit == 0 || c.UplinkMbit >= minLinkMbit && c.UplinkMbit <= maxLinkMbit, invalidValueError{"uplink_mbit", c.UplinkMbit, expectedRate}},
 		{c.DownlinkMbit == 0 || c.DownlinkMbit >= minLinkMbit && c.DownlinkMbit <= maxLinkMbit, invalidValueError{"downlink_mbit", c.DownlinkMbit, expectedRate}},
 		{c.IsLinkMeasured || min(c.UplinkMbit, c.DownlinkMbit) > 0, invalidValueError{"measure_link", c.IsLinkMeasured, "true unless uplink_mbit and downlink_mbit are set"}},
@@ -163,8 +172,9 @@ func (c Config) Validate() error {
 		{c.CoreCount >= 0 && c.CoreCount <= maxCoreCount, invalidValueError{"core_count", c.CoreCount, fmt.Sprintf("0 to %d", maxCoreCount)}},
 		{c.MaxQueueMiB >= 1 && c.MaxQueueMiB <= maxQueueMiB, invalidValueError{"max_queue_mib", c.MaxQueueMiB, fmt.Sprintf("1 to %d", maxQueueMiB)}},
 		{isHostAndPort(c.APIAddress), invalidValueError{"api_address", c.APIAddress, "HOST:PORT"}},
+		{!slices.ContainsFunc(c.APIAllowedHosts, isInvalidHost), invalidValueError{"api_allowed_hosts", c.APIAllowedHosts, "one ASCII host name in each entry, without a scheme, a port or a wildcard"}},
 		{c.AltDAAddress == "" || altDAAddress.Addr().IsLoopback(), invalidValueError{"alt_da_address", c.AltDAAddress, "a loopback IP:PORT"}},
-		{c.TokenFile != "", invalidValueError{"token_file", c.TokenFile, "a path"}},
+		{c.TokenFile != "" && !hasTilde(c.TokenFile), invalidValueError{"token_file", c.TokenFile, expectedPath}},
 		{new(slog.Level).UnmarshalText([]byte(c.LogLevel)) == nil, invalidValueError{"log_level", c.LogLevel, "debug, info, warn or error"}},
 		{c.LogFormat == "text" || c.LogFormat == "json", invalidValueError{"log_format", c.LogFormat, "text or json"}},
 	} {
@@ -183,8 +193,22 @@ func isInvalidAddress(address string) bool {
 }
 
 func isUndialableAddress(address string) bool {
-	parsed, err := netip.ParseAddrPort(address)
-	return isInvalidAddress(address) || err == nil && (parsed.Addr().IsUnspecified() || parsed.Port() == 0)
+	converted := network.ConvertAddress(address)
+	if network.ValidateAddress(converted) != nil {
+		return true
+	}
+	parts := strings.Split(converted, "/") // "/ip4/HOST/udp/PORT/quic-v1"
+	ip, _ := netip.ParseAddr(parts[min(2, len(parts)-1)])
+	return len(parts) != 6 || isInvalidHost(parts[2]) || ip.IsUnspecified() || strings.Trim(parts[4], "0") == ""
+}
+
+func isInvalidHost(host string) bool {
+	ip, _ := netip.ParseAddr(strings.Trim(host, "[]"))
+	return !ip.IsValid() && !hostNamePattern.MatchString(host)
+}
+
+func hasTilde(path string) bool {
+	return path == "~" || strings.HasPrefix(filepath.ToSlash(path), "~/")
 }
 
 func isHostAndPort(address string) bool {

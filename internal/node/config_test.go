@@ -15,7 +15,7 @@ func TestConfigRoundTrip(t *testing.T) {
 	directory := t.TempDir()
 	config := DefaultConfig()
 	config.GroupCount, config.Dissemination = 16, core.DesignPull
-	config.AnnounceAddresses, config.APIAllowedHosts = []string{"/ip4/192.0.2.1/udp/1/quic-v1"}, []string{"node.example"}
+	config.AnnounceAddresses, config.APIAllowedHosts = []string{"/ip4/192.0.2.1/udp/1/quic-v1", "[2001:db8::1]:1", "node.example:1"}, []string{"node.example", "my_node", "::1"}
 	require.NoError(t, WriteConfig(directory, config))
 	loaded, err := LoadConfig(directory)
 	require.NoError(t, err)
@@ -35,18 +35,28 @@ func TestMissingOrEmptyConfigIsRefused(t *testing.T) {
 
 func TestConfigErrorsNameTheLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"uplink_mbit = 5\n\nuplink = 3":         `line 3: unknown key "uplink"`,
-		"# group_count = 9\ngroup_count = 129":  `line 2: group_count is "129", expected 0, or 8 to 128`,
-		"\ngroup_count = 'many'":                "line 2: ",
-		"\n\n\nlog_level = ":                    "line 4: ",
-		"uplink_mbit = 5\nmeasure_link = false": "line 2: measure_link",
-		"uplink_mbit = nan":                     "line 1: uplink_mbit",
-		"\nlisten_address = '7594'":             "line 2: listen_address",
-		"listen_address = '127.0.0.1:99999'":    "line 1: listen_address",
-		"api_address = '127.0.0.1:abc'":         "line 1: api_address",
-		"announce_addresses = ['0.0.0.0:7594']": "line 1: announce_addresses",
-		"max_queue_mib = 0":                     "line 1: max_queue_mib",
-		"dissemination = 'flood'":               "line 1: dissemination",
+		"uplink_mbit = 5\n\nuplink = 3":                                          `line 3: unknown key "uplink"`,
+		"# group_count = 9\ngroup_count = 129":                                   `line 2: group_count is "129", expected 0, or 8 to 128`,
+		"\ngroup_count = 'many'":                                                 "line 2: ",
+		"\n\n\nlog_level = ":                                                     "line 4: ",
+		"uplink_mbit = 5\nmeasure_link = false":                                  "line 2: measure_link",
+		"uplink_mbit = nan":                                                      "line 1: uplink_mbit",
+		"\nlisten_address = '7594'":                                              "line 2: listen_address",
+		"listen_address = '127.0.0.1:99999'":                                     "line 1: listen_address",
+		"api_address = '127.0.0.1:abc'":                                          "line 1: api_address",
+		"announce_addresses = ['0.0.0.0:7594']":                                  "line 1: announce_addresses",
+		"announce_addresses = [':7594']":                                         "line 1: announce_addresses",
+		"announce_addresses = ['node.example:0']":                                "line 1: announce_addresses",
+		"announce_addresses = ['/ip4/0.0.0.0/udp/1/quic-v1']":                    "line 1: announce_addresses",
+		"announce_addresses = ['a:1', 'a:2', 'a:3', 'a:4', 'a:5', 'a:6', 'a:7']": "line 1: announce_addresses",
+		"announce_addresses = '192.0.2.1:7594'":                                  "line 1: announce_addresses has the wrong form, expected a list",
+		"api_allowed_hosts = ['host:7595']":                                      "line 1: api_allowed_hosts",
+		"api_allowed_hosts = ['https://host']":                                   "line 1: api_allowed_hosts",
+		"api_allowed_hosts = ['*']":                                              "line 1: api_allowed_hosts",
+		"api_allowed_hosts = ['a.example, b.example']":                           "line 1: api_allowed_hosts",
+		"token_file = '~/token'":                                                 `line 1: token_file is "~/token", expected a path that does not begin with ~`,
+		"max_queue_mib = 0":                                                      "line 1: max_queue_mib",
+		"dissemination = 'flood'":                                                "line 1: dissemination",
 	} {
 		directory := t.TempDir()
 		require.NoError(t, os.WriteFile(filepath.Join(directory, ConfigFileName), []byte(text), 0o600))
@@ -86,6 +96,8 @@ func TestOverrideErrorsNameTheSource(t *testing.T) {
 	require.ErrorContains(t, err, `COLONNADE_CORE_COUNT: "all"`)
 	_, err = applyOverrides(t, nil, "--group-count=7")
 	require.ErrorContains(t, err, `--group-count: group_count is "7"`)
+	_, err = applyOverrides(t, nil, "--token-file=~/token")
+	require.ErrorContains(t, err, `--token-file: token_file is "~/token"`)
 }
 
 func TestOverridesNeedOnlyBeValidTogether(t *testing.T) {

@@ -51,14 +51,15 @@ func (c *Config) ApplyOverrides(flags *pflag.FlagSet, lookupEnv func(string) (st
 }
 
 func (c *Config) applyOverride(flag *pflag.Flag, text string) (err error) {
-	if strings.HasSuffix(flag.Name, "-file") && text != "" {
+	if strings.HasSuffix(flag.Name, "-file") && text != "" && !hasTilde(text) { // Validate refuses a tilde.
 		text, err = filepath.Abs(text)
 		if err != nil {
 			return err
 		}
 	}
 	if flag.Value.Set(text) != nil {
-		return fmt.Errorf("%q is not a valid %s", text, flag.Value.Type())
+		forms := map[string]string{"bool": "true or false", "int": "a whole number", "float64": "a number", "stringSlice": "a comma-separated list"}
+		return fmt.Errorf("%q is not %s", text, forms[flag.Value.Type()])
 	}
 	return nil
 }

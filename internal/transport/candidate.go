@@ -9,8 +9,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/membership"
 )
 
-// nameResolutionInterval is the period at which the node resolves its own configured names.
-const nameResolutionInterval = 30 * time.Second
+const (
+	// MaxDirectAddressCount leaves a record's other addresses to the relays.
+	MaxDirectAddressCount = membership.MaxAddressCount - relayCount
+	// nameResolutionInterval is the period at which the node resolves its own configured names.
+	nameResolutionInterval = 30 * time.Second
+)
 
 // candidate is a public address at which others may reach this node. It is configured, on an
 // interface, observed by peers or mapped by the router. Dial-backs test all of these alike.
@@ -77,7 +81,7 @@ func (m *addressManager) hasFamily(isFamily func(netip.Addr) bool) bool {
 	return m.hasCandidate(isFamily, func(candidate) bool { return true })
 }
 
-// listDirectAddresses returns the record's addresses other than relays, and leaves capacity for those.
+// listDirectAddresses returns the record's addresses other than relays.
 func (m *addressManager) listDirectAddresses() []string {
 	// Peers behind the same router need the LAN address if the router does not forward from inside (hairpinning).
 	literals := parseAddressSet(m.configured).literals
@@ -102,7 +106,7 @@ func (m *addressManager) listDirectAddresses() []string {
 			addAddress(c.address)
 		}
 	}
-	for len(direct) > max(len(m.configured), membership.MaxAddressCount-relayCount) {
+	for len(direct) > max(len(m.configured), MaxDirectAddressCount) {
 		direct = slices.Delete(direct, len(m.configured), len(m.configured)+1)
 	}
 	return direct

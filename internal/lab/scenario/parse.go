@@ -2,13 +2,12 @@ package scenario
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"strings"
 
-	"github.com/pelletier/go-toml/v2"
 	"github.com/pelletier/go-toml/v2/unstable"
 
-	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
@@ -27,12 +26,11 @@ func Load(path string) (*File, error) {
 // Parse is Load for text in memory. path names the scenario and its errors.
 func Parse(path string, text []byte) (*File, error) {
 	file := newDefaultFile()
-	if err := decodeFile(text, file); err != nil {
-		line, cause := network.LocateDecodeError(err)
-		if line == 0 {
-			line = findErrorLine(text, err)
+	if err := textfile.DecodeTOML(text, file); err != nil {
+		if located, ok := errors.AsType[*textfile.TOMLError](err); ok {
+			return nil, fmt.Errorf("%s:%d: %w", path, located.Line, located.Cause)
 		}
-		return nil, fmt.Errorf("%s:%d: %w", path, line, cause)
+		return nil, fmt.Errorf("%s:%d: %w", path, findErrorLine(text, err), err)
 	}
 	file.source = source{path: path, lines: indexKeyLines(text)}
 	if err := file.validate(); err != nil {
@@ -41,17 +39,13 @@ func Parse(path string, text []byte) (*File, error) {
 	return file, nil
 }
 
-func decodeFile(text []byte, file *File) error {
-	return toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(file)
-}
-
 // findErrorLine returns the line count of the shortest prefix of text that
 // fails with err, for the errors to which the decoder attaches no position.
 func findErrorLine(text []byte, err error) int {
 	lineCount, prefixBytes := 0, 0
 	for line := range bytes.Lines(text) {
 		lineCount, prefixBytes = lineCount+1, prefixBytes+len(line)
-		if prefixError := decodeFile(text[:prefixBytes], newDefaultFile()); prefixError != nil && prefixError.Error() == err.Error() {
+		if prefixError := textfile.DecodeTOML(text[:prefixBytes], newDefaultFile()); prefixError != nil && prefixError.Error() == err.Error() {
 			break
 		}
 	}

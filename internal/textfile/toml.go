@@ -1,0 +1,109 @@
+package textfile
+
+import (
+	"bytes"
+	"encoding"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"regexp"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/unicode/runenames"
+)
+
+var (
+	// typeErrorPattern matches the decoder's messages that name Go types.
+	typeErrorPattern = regexp.MustCompile(`cannot (decode TOML|store |be stored in)`)
+	// bytePattern matches how the decoder names the first byte of a character that is not ASCII.
+	bytePattern = regexp.MustCompile(`U\+00[C-F][0-9A-F]( '.')?`)
+)
+
+// TOMLError is an error in a TOML file.
+type TOMLError struct {
+	// Line counts from 1.
+	Line  int
+	Cause error
+}
+
+func (e *TOMLError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
+
+// DecodeTOML decodes text into the struct at target, and refuses unknown keys. An error
+// that has a position is a *TOMLError, in the terms of the file rather than those of Go.
+func DecodeTOML(text []byte, target any) error {
+	err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(target)
+	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
+		line, _ := unknown.Errors[0].Position()
+		return &TOMLError{line, fmt.Errorf("unknown key %q", strings.Join(unknown.Errors[0].Key(), "."))}
+	}
+	located, ok := errors.AsType[*toml.DecodeError](err)
+	if !ok {
+		return err
+	}
+	line, column := located.Position()
+	message := strings.TrimPrefix(located.Error(), "toml: ")
+	if name, fieldType := findField(reflect.TypeOf(target), located.Key()); name != "" && typeErrorPattern.MatchString(message) {
+		message = fmt.Sprintf("%s has the wrong form, expected %s", name, describeForm(fieldType))
+	} else if character := findCharacter(text, line, column); character >= utf8.RuneSelf {
+		message = bytePattern.ReplaceAllLiteralString(message, fmt.Sprintf("%U (%s)", character, strings.ToLower(runenames.Name(character))))
+	}
+	return &TOMLError{line, errors.New(message)}
+}
+
+// findCharacter counts lines and byte columns from 1. It returns utf8.RuneError if no character begins there.
+func findCharacter(text []byte, line, column int) rune {
+	lines := bytes.Split(text, []byte("\n"))
+	if line > len(lines) || column > len(lines[line-1]) {
+		return utf8.RuneError
+	}
+	character, _ := utf8.DecodeRune(lines[line-1][column-1:])
+	return character
+}
+
+// findField returns the longest prefix of key that names a field of parent, and that field's type.
+func findField(parent reflect.Type, key toml.Key) (name string, fieldType reflect.Type) {
+	for parent.Kind() == reflect.Pointer || parent.Kind() == reflect.Slice {
+		parent = parent.Elem()
+	}
+	if len(key) == 0 || parent.Kind() != reflect.Struct {
+		return "", nil
+	}
+	for _, field := range reflect.VisibleFields(parent) {
+		if tag, _, _ := strings.Cut(field.Tag.Get("toml"), ","); strings.EqualFold(tag, key[0]) {
+			if childName, childType := findField(field.Type, key[1:]); childName != "" {
+				return tag + "." + childName, childType
+			}
+			return tag, field.Type
+		}
+	}
+	return "", nil
+}
+
+// describeForm says how a value of valueType is written.
+func describeForm(valueType reflect.Type) string {
+	switch zero := reflect.Zero(valueType); {
+	case valueType.Kind() == reflect.Pointer:
+		return describeForm(valueType.Elem())
+	case valueType.Kind() == reflect.String || reflect.PointerTo(valueType).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		return "a text in quotes"
+	case valueType.Kind() == reflect.Bool:
+		return "true or false, without quotes"
+	case zero.CanInt():
+		return "a whole number without quotes"
+	case zero.CanUint():
+		return fmt.Sprintf("a whole number from 0 to %d, without quotes", min(math.MaxInt64, uint64(math.MaxUint64)>>(64-valueType.Bits())))
+	case zero.CanFloat():
+		return "a number without quotes"
+	case valueType.Kind() != reflect.Slice:
+		return "a table, under a [header]"
+	case valueType.Elem().Kind() == reflect.String:
+		return "a list of texts in brackets, such as ['first', 'second']"
+	case strings.HasPrefix(describeForm(valueType.Elem()), "a table"):
+		return "tables, each under a [[header]]"
+	default:
+		return "a list in brackets, each element " + describeForm(valueType.Elem())
+	}
+}
