@@ -56,3 +56,7 @@ If those voters return from snapshots too, no running node has the record. `Test
 Without the rise, promise 1 requires the member to accept with 8 columns, since the network seals rounds and the other members may never return. With it, the member must not. No input differs, so no rule satisfies both, and the test is expected to fail.
 A second model checked this argument, and found that it holds.
 A model tester found that one such voter from a snapshot is enough, if the others with the record are cut off.
+
+## Narrowed
+
+[A wider overlap and a quorum of readmitted voters](decisions/custody-rise-overlap.md) remove the triggers that were not impossible.

@@ -61,3 +61,7 @@ A model tester found one more case. The member's clock is behind, and a restored
 **Cost.** A recovering node that reaches too few intact members waits for about three rounds instead of one.
 
 **Remainder.** Two peers with successively newer backups that start an interval apart still look like a network that seals rounds, whatever the member's clock shows. `TestRiseSurvivesNewerBackupsThatStartAtThePaceOfRounds` is expected to fail. Ignoring, in addition, every round that a recovering peer's first summary reports has not been tried. One false report would then prolong the wait.
+
+## Narrowed
+
+[A wider overlap and a quorum of readmitted voters](decisions/custody-rise-overlap.md) remove the triggers that were not impossible.

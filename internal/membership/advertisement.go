@@ -10,7 +10,7 @@ type Advertisement struct {
 	// ConfiguredCount is the offer in the configuration when that was last
 	// applied. A later offer through the API survives restarts until it changes.
 	ConfiguredCount int
-	// HistoryBeforeRise is not empty from a rise through the API until enough members have
+	// HistoryBeforeRise is not empty from an offered rise until enough members have
 	// stored its record. It is what the node can promise meanwhile.
 	HistoryBeforeRise custody.History `json:",omitempty"`
 	// IsRecovering is set from a start with an empty or copied disk until a record check succeeds.

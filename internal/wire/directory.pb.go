@@ -54,15 +54,17 @@ type DirectorySummary struct {
 	ConfigurationHash uint64 `protobuf:"fixed64,12,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
 	// The sender's highest round, in the first summary. A new member sizes its disk by it.
 	NewestRound uint64 `protobuf:"varint,13,opt,name=newest_round,json=newestRound,proto3" json:"newest_round,omitempty"`
-	// The custody count in the receiver's record on the sender's disk, or 0. Earlier releases omit it.
-	StoredGroupCount *uint32 `protobuf:"varint,14,opt,name=stored_group_count,json=storedGroupCount,proto3,oneof" json:"stored_group_count,omitempty"`
+	// The custody count in the receiver's record on the sender's disk, or 0.
+	StoredGroupCount uint32 `protobuf:"varint,14,opt,name=stored_group_count,json=storedGroupCount,proto3" json:"stored_group_count,omitempty"`
 	// Set until most of the sender's sample have replied since its start, and it has downloaded their
-	// newer records. The first summary without it carries receiver_record again. Earlier releases omit it.
+	// newer records. The first summary without it carries receiver_record again.
 	IsDirectoryUnchecked bool `protobuf:"varint,15,opt,name=is_directory_unchecked,json=isDirectoryUnchecked,proto3" json:"is_directory_unchecked,omitempty"`
 	// Set while the sender's record check lacks a majority. It asks for a summary once is_directory_unchecked ends.
 	IsRecordUnconfirmed bool `protobuf:"varint,16,opt,name=is_record_unconfirmed,json=isRecordUnconfirmed,proto3" json:"is_record_unconfirmed,omitempty"`
 	// Set in a first summary if the sender's disk is new or restored, and its record check is unfinished.
-	IsRecovering  bool `protobuf:"varint,17,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,17,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// Set once after is_recovering, with receiver_record, when the sender has voted again and has checked its directory.
+	IsReadmitted  bool `protobuf:"varint,18,opt,name=is_readmitted,json=isReadmitted,proto3" json:"is_readmitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -189,8 +191,8 @@ func (x *DirectorySummary) GetNewestRound() uint64 {
 }
 
 func (x *DirectorySummary) GetStoredGroupCount() uint32 {
-	if x != nil && x.StoredGroupCount != nil {
-		return *x.StoredGroupCount
+	if x != nil {
+		return x.StoredGroupCount
 	}
 	return 0
 }
@@ -212,6 +214,13 @@ func (x *DirectorySummary) GetIsRecordUnconfirmed() bool {
 func (x *DirectorySummary) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *DirectorySummary) GetIsReadmitted() bool {
+	if x != nil {
+		return x.IsReadmitted
 	}
 	return false
 }
@@ -630,7 +639,7 @@ var File_directory_proto protoreflect.FileDescriptor
 
 const file_directory_proto_rawDesc = "" +
 	"\n" +
-	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xe4\x05\n" +
+	"\x0fdirectory.proto\x12\fcolonnade.v1\"\xed\x05\n" +
 	"\x10DirectorySummary\x12#\n" +
 	"\rregistry_head\x18\x01 \x01(\fR\fregistryHead\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12#\n" +
@@ -645,12 +654,12 @@ const file_directory_proto_rawDesc = "" +
 	" \x01(\fR\x0echangedBuckets\x121\n" +
 	"\x14changed_fingerprints\x18\v \x03(\x06R\x13changedFingerprints\x12-\n" +
 	"\x12configuration_hash\x18\f \x01(\x06R\x11configurationHash\x12!\n" +
-	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\x121\n" +
-	"\x12stored_group_count\x18\x0e \x01(\rH\x00R\x10storedGroupCount\x88\x01\x01\x124\n" +
+	"\fnewest_round\x18\r \x01(\x04R\vnewestRound\x12,\n" +
+	"\x12stored_group_count\x18\x0e \x01(\rR\x10storedGroupCount\x124\n" +
 	"\x16is_directory_unchecked\x18\x0f \x01(\bR\x14isDirectoryUnchecked\x122\n" +
 	"\x15is_record_unconfirmed\x18\x10 \x01(\bR\x13isRecordUnconfirmed\x12#\n" +
-	"\ris_recovering\x18\x11 \x01(\bR\fisRecoveringB\x15\n" +
-	"\x13_stored_group_count\"M\n" +
+	"\ris_recovering\x18\x11 \x01(\bR\fisRecovering\x12#\n" +
+	"\ris_readmitted\x18\x12 \x01(\bR\fisReadmitted\"M\n" +
 	"\x0fRegistryRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1b\n" +
@@ -724,7 +733,6 @@ func file_directory_proto_init() {
 	if File_directory_proto != nil {
 		return
 	}
-	file_directory_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -83,7 +83,7 @@ type advertiser struct {
 	isAdvanceDue    bool
 	// firstLive is the first round that arrived live in the term of the last one that did.
 	firstLive *round.Header
-	// hasSeenLiveRound is set once that round or a later one of its term is sealed, if the term has seals.
+	// hasSeenLiveRound is set once that round or a later one of its term is sealed.
 	hasSeenLiveRound bool
 	// secondLive and hasSeenSecondLiveRound are the same for the next round of that term that arrived live.
 	secondLive             *round.Header
@@ -139,8 +139,7 @@ func (a *advertiser) updateDeferral() {
 	wasDeferred := a.context.IsAcceptanceDeferred
 	mayLackColumns := a.context.IsCustodyUnconfirmed && a.context.Custody.GetCurrentCount() < round.ColumnCount
 	a.context.IsCustodyUnknown = mayLackColumns && a.durable.IsRecovering
-	needsNoVoters := a.hasSeenLiveRound && !a.firstLive.Term.IsSealing()
-	hasVotersRecord := (a.hasVoterQuorum || needsNoVoters) && !a.context.IsCustodyProvisional
+	hasVotersRecord := a.hasVoterQuorum && !a.context.IsCustodyProvisional
 	a.context.IsAcceptanceDeferred = a.context.IsCustodyUnknown || mayLackColumns && !hasVotersRecord && !a.context.Config.IsDirectorySupplied
 	if wasDeferred && !a.context.IsAcceptanceDeferred {
 		a.context.RecoveredGroupCount = a.context.Custody.GetCount(0)
@@ -175,7 +174,7 @@ func (a *advertiser) handleEvent(event core.Event) {
 			a.backfilledAt = a.context.Now
 		}
 	case core.RoundSealed:
-		a.observeEvidence(event.Header)
+		a.observeSeal(event.Header)
 	}
 }
 
@@ -211,9 +210,6 @@ func (a *advertiser) observeRound(header *round.Header) {
 	} else if isLive && a.secondLive == nil {
 		a.secondLive = header
 	}
-	if !header.Term.IsSealing() {
-		a.observeEvidence(header)
-	}
 	if isLive && len(a.durable.Schedule.Holds) > 0 {
 		// The delay keeps the write out of the round's confirmation.
 		a.context.After(a.context.Config.Interval/4, func() {
@@ -223,9 +219,8 @@ func (a *advertiser) observeRound(header *round.Header) {
 	}
 }
 
-// observeEvidence takes a sealed round, or any round of a term without seals. A publisher
-// without a quorum releases rounds too, so their arrival alone proves nothing.
-func (a *advertiser) observeEvidence(header *round.Header) {
+// observeSeal takes a sealed round. A publisher without a quorum releases rounds too, so their arrival alone proves nothing.
+func (a *advertiser) observeSeal(header *round.Header) {
 	isAtOrAfter := func(live *round.Header) bool {
 		return live != nil && header.Term == live.Term && header.Number >= live.Number
 	}
@@ -278,14 +273,12 @@ func (a *advertiser) getPromisedHistory() custody.History {
 
 // applyOffer returns next with a new offer. One through the API also replaces a configured one that was refused.
 func (a *advertiser) applyOffer(next membership.Advertisement, o offer) membership.Advertisement {
-	config, history := a.context.Config, next.Schedule.History
 	if o.isConfigured && next.ConfiguredCount == o.GroupCount { // An offer through the API has replaced it meanwhile.
 		return next
 	}
-	next.OfferedCount, next.ConfiguredCount = o.GroupCount, config.OfferedGroupCount
-	hasPeers := !config.IsDirectorySupplied && a.registry.HasMember(config.NodeID)
-	if hasPeers && !o.isConfigured && o.GroupCount > history.GetCurrentCount() && len(next.HistoryBeforeRise) == 0 {
-		next.HistoryBeforeRise, a.replicatedCount = history, 0
+	next, isRise := applyOfferedCount(a.context.Config, a.registry, next, o.GroupCount)
+	if isRise {
+		a.replicatedCount = 0
 	}
 	return next
 }

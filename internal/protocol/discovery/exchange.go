@@ -69,23 +69,20 @@ type peerState struct {
 	isNode, hasSentFirst bool
 	// hasState is set if the peer's first summary carried a record.
 	hasState bool
-	// wasRecovering is IsRecovering of the peer's first summary.
-	wasRecovering bool
+	// wasRecovering is IsRecovering of the peer's first summary, and hasSentRecovering that of the
+	// first to the peer, until one has had IsReadmitted.
+	wasRecovering, hasSentRecovering bool
+	// isReadmitted is set once a summary of the peer had IsReadmitted.
+	isReadmitted bool
 	// isDirectoryUnchecked and isRecordUnconfirmed are from the peer's last summary.
 	isDirectoryUnchecked, isRecordUnconfirmed bool
 	// hasSentUnchecked is IsDirectoryUnchecked of the last summary to the peer.
 	hasSentUnchecked bool
 	// storedGroupCount is from the peer's last summary, and sentGroupCount from the last to the peer.
-	storedGroupCount  *uint32
-	sentGroupCount    int
-	sentRecord        *membership.Record
-	nextRecordCheckAt time.Duration
-	skippedUntil      time.Duration
-}
-
-// hasCheckedDirectory is false for a peer of 81e0f60 or earlier, which reports neither a check nor a stored count.
-func (p *peerState) hasCheckedDirectory() bool {
-	return !p.isDirectoryUnchecked && p.storedGroupCount != nil
+	storedGroupCount, sentGroupCount int
+	sentRecord                       *membership.Record
+	nextRecordCheckAt                time.Duration
+	skippedUntil                     time.Duration
 }
 
 // exchange sends and handles summaries, and routes the other messages.
@@ -232,20 +229,22 @@ func (e *exchange) sendSummary(remote *peerState, expectsReply bool) {
 		summary.ChangedBuckets, summary.ChangedFingerprints = splitChanges(changes)
 	}
 	remote.listedCount = e.replica.totalCount
-	if !remote.hasSentFirst || remote.hasSentUnchecked && !summary.IsDirectoryUnchecked {
+	summary.IsReadmitted = remote.hasSentRecovering && e.recordCheck.isReadmitted()
+	if !remote.hasSentFirst || remote.hasSentUnchecked && !summary.IsDirectoryUnchecked || summary.IsReadmitted {
 		summary.ReceiverRecord = e.replica.getRecord(remote.peer).Encode()
 	}
-	remote.hasSentUnchecked = summary.IsDirectoryUnchecked
+	remote.hasSentUnchecked, remote.hasSentRecovering = summary.IsDirectoryUnchecked, remote.hasSentRecovering && !summary.IsReadmitted
 	if !remote.hasSentFirst {
 		remote.hasSentFirst, summary.IsFirst = true, true
 		summary.NewestRound = e.context.NewestRound
 		summary.IsRecovering = e.advertiser.stage != stageConfirmed && e.advertiser.durable.IsRecovering
+		remote.hasSentRecovering = summary.IsRecovering
 	}
 	if own := e.advertiser.durable.Record; own != remote.sentRecord {
 		remote.sentRecord, summary.SenderRecord = own, own.Encode()
 	}
 	remote.sentGroupCount = e.replica.getStoredGroupCount(remote.peer)
-	summary.StoredGroupCount = new(uint32(remote.sentGroupCount))
+	summary.StoredGroupCount = uint32(remote.sentGroupCount)
 	e.puller.markCovered(summary.Digest)
 	e.context.Send(remote.peer, summary)
 }
@@ -262,16 +261,16 @@ func (e *exchange) handleSummary(remote *peerState, summary *wire.DirectorySumma
 		remote.polledUntil = e.context.Now + pollLifetime
 		remote.subscribedUntil = remote.polledUntil
 	}
-	remote.isRecordUnconfirmed, remote.storedGroupCount = summary.IsRecordUnconfirmed, summary.StoredGroupCount
+	remote.isRecordUnconfirmed, remote.storedGroupCount = summary.IsRecordUnconfirmed, int(summary.StoredGroupCount)
 	// The reply goes first, so that it shows the peer's record as it was stored.
 	if summary.ExpectsReply || !remote.hasSentFirst || e.recordCheck.isReportDue(remote) {
 		e.sendSummary(remote, false)
 	}
-	if remote.isDirectoryUnchecked && !summary.IsDirectoryUnchecked {
+	if remote.isDirectoryUnchecked && !summary.IsDirectoryUnchecked || summary.IsReadmitted && !remote.isReadmitted {
 		if _, err := e.checkRecord(remote, summary.ReceiverRecord, e.context.Config.NodeID); err != nil {
 			return err
 		}
-		remote.isDirectoryUnchecked = false
+		remote.isDirectoryUnchecked, remote.isReadmitted = false, remote.isReadmitted || summary.IsReadmitted
 		e.recovery.checkCompletion()
 	}
 	if summary.IsFirst && !remote.isNode {

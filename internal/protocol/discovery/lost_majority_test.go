@@ -64,10 +64,25 @@ func TestRoundFromANewerBackupDoesNotEndTheRecordCheck(t *testing.T) {
 
 // Two peers with successively newer backups that start an interval apart look like a network that seals rounds.
 func TestRiseSurvivesNewerBackupsThatStartAtThePaceOfRounds(t *testing.T) {
-	n, _ := loseMajority(t, 24, false)
+	n, stopped := loseMajority(t, 24, false)
 	n.receiveNextRounds(2)
+	n.cluster.runFor(time.Minute)
+	require.True(t, n.context.IsCustodyUnknown, "the node confirmed %d groups", n.getPromisedCount())
+	startNodes(stopped...)
+	n.cluster.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
+	require.Equal(t, 24, n.getPromisedCount())
+}
+
+// The members with intact disks are gone for good, and a launch has readmitted the others.
+func TestQuorumOfReadmittedVotersEndsTheRecordCheck(t *testing.T) {
+	n, _ := loseMajority(t, 8, false)
+	n.receiveNextRounds(2)
+	for _, voter := range n.cluster.nodes[:7] {
+		require.True(t, n.context.IsCustodyUnknown)
+		voter.context.IsVoteIntact = true
+		n.cluster.runFor(20 * time.Second)
+	}
 	require.False(t, n.context.IsCustodyUnknown)
-	knownbug.ExpectFailure(t, "W79", func(t testing.TB) { require.Equal(t, 24, n.getPromisedCount()) })
 }
 
 func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {

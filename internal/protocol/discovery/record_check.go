@@ -26,7 +26,7 @@ type recordCheck struct {
 	registry   *membership.Registry
 	sampleSize int
 	grownAt    time.Duration
-	// hasCheckedReply is the subset of hasReplied for which peerState.hasCheckedDirectory was true.
+	// hasCheckedReply is the subset of hasReplied that had checked their directories.
 	hasReplied, hasCheckedReply map[identity.NodeID]bool
 	// hasReplyMajority is set once hasReplied has most of a sample, and
 	// isDirectoryChecked once no peer has further records after that.
@@ -35,6 +35,8 @@ type recordCheck struct {
 	hasCheckedMajority bool
 	// hasIntactReply is the subset of hasReplied whose disks were not recovering.
 	hasIntactReply map[identity.NodeID]bool
+	// hasReliableReply holds the voters that were not recovering, or that have since been readmitted.
+	hasReliableReply map[identity.NodeID]bool
 	// nextRound follows the highest round that peers had reported when hasCheckedMajority was set.
 	// sealedRound is the last round that was sealed as the newest, with a release time after this node's start.
 	nextRound, sealedRound round.Number
@@ -44,6 +46,7 @@ func newRecordCheck(e *exchange) recordCheck {
 	return recordCheck{
 		exchange: e, sampleSize: minSampleSize,
 		hasReplied: map[identity.NodeID]bool{}, hasCheckedReply: map[identity.NodeID]bool{}, hasIntactReply: map[identity.NodeID]bool{},
+		hasReliableReply: map[identity.NodeID]bool{},
 	}
 }
 
@@ -59,11 +62,13 @@ func (c *recordCheck) knowsRound() bool {
 }
 
 // awaitsIntactMembers reports whether this node and the members that replied may all have lost its record.
-// A new seal ends that wait, because it needs voters with intact disks, or the operator's confirmation of a launch.
+// A network that continues ends that wait, because it needs voters with intact disks, or the operator's confirmation of a launch.
 func (c *recordCheck) awaitsIntactMembers(members memberSample) bool {
-	// One round can come from a peer with a newer backup, which looks live if that peer starts an interval later.
-	hasNewSeal := c.nextRound == 1 && c.sealedRound == 1 || c.advertiser.hasSeenSecondLiveRound
-	if !c.advertiser.durable.IsRecovering || hasNewSeal || c.hasMajority(members, c.hasIntactReply) {
+	if !c.advertiser.durable.IsRecovering || c.nextRound == 1 && c.sealedRound == 1 || c.hasMajority(members, c.hasIntactReply) {
+		return false
+	}
+	// Seals alone can come from peers with newer backups. Their time lets the intact voters' records reach the readmitted ones.
+	if c.advertiser.hasSeenSecondLiveRound && c.pollVoters(c.isReliableVoter) {
 		return false
 	}
 	if !c.knowsRound() { // The network is new, unless a member has not started since the others were wiped.
@@ -88,16 +93,11 @@ func (c *recordCheck) knowsStartedMembers() bool {
 }
 
 func (c *recordCheck) collectReplies(members memberSample) {
-	isCheckedOrEarlier := map[identity.NodeID]bool{}
 	for _, id := range members {
 		if remote := c.peerStates[id]; remote != nil && remote.isNode {
-			isCheckedOrEarlier[id] = !remote.isDirectoryUnchecked
-			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || remote.hasCheckedDirectory()
+			c.hasReplied[id], c.hasCheckedReply[id] = true, c.hasCheckedReply[id] || !remote.isDirectoryUnchecked
 			c.hasIntactReply[id] = c.hasIntactReply[id] || !remote.wasRecovering
 		}
-	}
-	if c.hasMajority(members, isCheckedOrEarlier) { // Members of earlier releases will report no check.
-		c.sampleSize = maxSampleSize
 	}
 	c.hasReplyMajority = c.hasReplyMajority || c.hasMajority(members, c.hasReplied) || members.hasMajority(maxSampleSize, c.hasReplied)
 }
@@ -152,7 +152,7 @@ func (c *recordCheck) checkCompletion() {
 			c.hasCheckedMajority, c.nextRound = true, c.advertiser.reportedRound+1
 		}
 		if !c.awaitsIntactMembers(members) {
-			c.hasReplied, c.hasCheckedReply, c.hasIntactReply = nil, nil, nil
+			c.hasReplied, c.hasCheckedReply, c.hasIntactReply, c.hasReliableReply = nil, nil, nil, nil
 			c.advertiser.setStage(stageConfirmed)
 			return
 		}
@@ -173,30 +173,57 @@ func (c *recordCheck) checkCompletion() {
 }
 
 // checkVoterQuorum lets the node accept rounds before the check ends, once the network seals them and a quorum of
-// voters has replied. riseCheck has left its record with one of those. Until then, it dials the other voters.
+// voters has replied. riseCheck has left its record with some of those.
 func (c *recordCheck) checkVoterQuorum() {
-	a, directory := c.advertiser, c.context.Directory
+	a := c.advertiser
 	if !a.hasSeenLiveRound || !c.context.IsAcceptanceDeferred || c.context.IsCustodyUnknown {
 		return
 	}
-	var silent []identity.NodeID
-	hasReplied := func(voter *membership.Record) bool {
-		id, remote := voter.NodeID, c.peerStates[voter.NodeID]
-		if c.hasReplied[id] = c.hasReplied[id] || id == c.context.Config.NodeID || remote != nil && remote.isNode; !c.hasReplied[id] {
-			silent = append(silent, id)
-		}
+	hasReplied := func(id identity.NodeID) bool {
+		remote := c.peerStates[id]
+		c.hasReplied[id] = c.hasReplied[id] || id == c.context.Config.NodeID || remote != nil && remote.isNode
 		return c.hasReplied[id]
 	}
+	if c.pollVoters(hasReplied) {
+		a.hasVoterQuorum = true
+		a.updateDeferral()
+	}
+}
+
+// isReadmitted reports whether an election has accepted this node's vote, and it has the records that its sample has.
+func (c *recordCheck) isReadmitted() bool { return c.context.IsVoteIntact && c.isDirectoryChecked }
+
+func (c *recordCheck) isReliableVoter(id identity.NodeID) bool {
+	if id == c.context.Config.NodeID {
+		return c.isReadmitted()
+	}
+	if remote := c.peerStates[id]; remote != nil && remote.isNode && (!remote.wasRecovering || remote.isReadmitted) {
+		c.hasReliableReply[id] = true
+	}
+	return c.hasReliableReply[id]
+}
+
+// pollVoters reports whether isCounted holds for a quorum of a committee. Otherwise it contacts the other voters.
+func (c *recordCheck) pollVoters(isCounted func(identity.NodeID) bool) bool {
+	var awaited []identity.NodeID
 	for _, committee := range c.listCommittees() {
-		if committee.GetQuorumStatus(directory, hasReplied).Margin >= 0 {
-			a.hasVoterQuorum = true
-			a.updateDeferral()
-			return
+		status := committee.GetQuorumStatus(c.context.Directory, func(voter *membership.Record) bool {
+			if isCounted(voter.NodeID) {
+				return true
+			}
+			awaited = append(awaited, voter.NodeID)
+			return false
+		})
+		if status.Margin >= 0 {
+			return true
 		}
 	}
-	for _, id := range silent {
-		c.dialer.dialSampleMember(id, true)
+	for _, id := range awaited {
+		if id != c.context.Config.NodeID {
+			c.requestSummary(id)
+		}
 	}
+	return false
 }
 
 // listProblems leaves out a node without peers, which has another problem, and one that only awaits the network's first round.

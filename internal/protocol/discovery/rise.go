@@ -8,8 +8,8 @@ import (
 )
 
 // riseCheck decides when a rise of the custody count survives the loss of this node's disk:
-// once most members of every sample have stored its record. Each later record check asks one of them.
-// Every quorum of voters must include one that has, too, because its replies end the wait for that check.
+// once more than three fifths of every sample, and of the voters, have stored its record. A later record
+// check asks most of a sample or a quorum of voters. The overlap allows for members that are rolled back too.
 type riseCheck struct {
 	*exchange
 	// hasStored holds the members whose disks have a record with groupCount.
@@ -29,17 +29,13 @@ func (c *riseCheck) checkCompletion() {
 	members := c.sampler.getStartedSample()
 	for _, id := range slices.Concat(members, c.listAwaitedVoters()) {
 		remote := c.peerStates[id]
-		c.hasStored[id] = c.hasStored[id] || remote != nil && c.hasStoredRecord(remote)
-		switch {
-		case c.hasStored[id]:
-		case remote == nil:
-			c.dialer.dialSampleMember(id, true)
-		case remote.polledUntil-c.context.Now <= pollLifetime-pollInterval:
-			c.sendSummary(remote, true)
+		c.hasStored[id] = c.hasStored[id] || remote != nil && remote.storedGroupCount >= c.groupCount
+		if !c.hasStored[id] {
+			c.requestSummary(id)
 		}
 	}
 	for size := minSampleSize; size <= maxSampleSize; size = 2*size + 1 {
-		if !members.hasMajority(size, c.hasStored) {
+		if !members.hasSupermajority(size, c.hasStored) {
 			return
 		}
 	}
@@ -50,18 +46,27 @@ func (c *riseCheck) checkCompletion() {
 }
 
 // listAwaitedVoters returns the other voters that lack the record, in the registry's committee and in the acting
-// one, if they have a quorum there. This node counts toward that quorum, since it may lose the record.
+// one, if the rest is no election quorum there. This node counts as one that lacks it, since it may lose the record.
 func (c *riseCheck) listAwaitedVoters() (awaited []identity.NodeID) {
 	directory := c.context.Directory
 	lacksRecord := func(record *membership.Record) bool { return !c.hasStored[record.NodeID] }
 	for _, committee := range c.listCommittees() {
-		if committee.GetQuorumStatus(directory, lacksRecord).Margin >= 0 {
+		if lacking := committee.GetQuorumStatus(directory, lacksRecord); lacking.VoterCount-lacking.LiveCount < lacking.ElectionQuorum {
 			awaited = append(awaited, committee.ListVoters(directory)...)
 		}
 	}
 	return slices.DeleteFunc(awaited, func(id identity.NodeID) bool {
 		return id == c.context.Config.NodeID || c.hasStored[id] || directory.GetRecord(id) == nil
 	})
+}
+
+// requestSummary dials a member, or polls it at most once per pollInterval.
+func (e *exchange) requestSummary(id identity.NodeID) {
+	if remote := e.peerStates[id]; remote == nil {
+		e.dialer.dialSampleMember(id, true)
+	} else if remote.polledUntil-e.context.Now <= pollLifetime-pollInterval {
+		e.sendSummary(remote, true)
+	}
 }
 
 // listCommittees returns the registry's committee, and the acting one if that is known.
@@ -71,15 +76,6 @@ func (e *exchange) listCommittees() []*membership.Committee {
 		committees = append(committees, proof.Committee)
 	}
 	return committees
-}
-
-// hasStoredRecord must accept an equal directory from a peer of an earlier release, which reports nothing else.
-func (c *riseCheck) hasStoredRecord(remote *peerState) bool {
-	if remote.storedGroupCount != nil {
-		return int(*remote.storedGroupCount) >= c.groupCount
-	}
-	own := c.replica.getRecord(c.context.Config.NodeID)
-	return own != nil && own.Custody.GetCurrentCount() == c.groupCount && remote.digest == c.replica.getDigest()
 }
 
 // reportStoredCounts tells each peer whose rise has reached this node's disk.

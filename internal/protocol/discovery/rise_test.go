@@ -13,7 +13,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func (n *testNode) getPromisedCount() int {
@@ -54,17 +53,6 @@ func TestRiseIsPromisedOnceMostMembersHaveStoredIt(t *testing.T) {
 		c.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnknown })
 		require.Equal(t, 24, n.getPromisedCount())
 	}
-}
-
-func TestRiseIsPromisedAmongMembersOfAnEarlierRelease(t *testing.T) {
-	c := startCluster(t, 20, 3)
-	c.filterMessage = func(_ *testNode, message wire.Message) wire.Message {
-		if summary, isSummary := message.(*wire.DirectorySummary); isSummary {
-			summary.StoredGroupCount = nil
-		}
-		return message
-	}
-	require.NoError(t, c.nodes[10].offerCustody(24))
 }
 
 func TestOfferSurvivesADiskLossUnlessTheConfigurationChanges(t *testing.T) {
@@ -155,31 +143,48 @@ func TestRiseSurvivesTheRestoreOfMostOfTheSmallestSample(t *testing.T) {
 	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
 }
 
-// emulateEarlierPeers makes the other nodes omit the summary fields that 81e0f60 lacks for a rise and a record check.
-func (n *testNode) emulateEarlierPeers() {
-	n.cluster.filterMessage = func(sender *testNode, message wire.Message) wire.Message {
-		if summary, isSummary := message.(*wire.DirectorySummary); isSummary && sender != n {
-			summary.StoredGroupCount, summary.IsDirectoryUnchecked, summary.IsRecordUnconfirmed = nil, false, false
+// One of the members that store the rise is rolled back with n, and the others are cut off.
+func TestRiseSurvivesASnapshotOfOneOtherMember(t *testing.T) {
+	for informedCount := 4; informedCount <= 5; informedCount++ {
+		c := startCluster(t, 8, 8)
+		n, informed, uninformed := c.nodes[7], c.nodes[:informedCount], c.nodes[informedCount:7]
+		disks := []*storetest.Memory{n.store.Clone(), informed[0].store.Clone()}
+		for _, peer := range uninformed {
+			peer.stop()
 		}
-		return message
+		n.step(discovery.CustodyOffered{GroupCount: 24})
+		c.runFor(time.Minute)
+		promisedCount := n.getPromisedCount()
+		for _, node := range c.nodes {
+			node.stop()
+		}
+		n.restartWithDisk(disks[0])
+		informed[0].restartWithDisk(disks[1])
+		startNodes(uninformed...)
+		c.runFor(time.Minute)
+		require.True(t, n.context.IsCustodyUnconfirmed || n.getPromisedCount() >= promisedCount, "%d members had the record", informedCount)
+		require.Equal(t, informedCount == 5, promisedCount == 24)
 	}
 }
 
-func TestRecordCheckAmongPeersOfAnEarlierReleaseDoesNotWaitForTheSampleToGrow(t *testing.T) {
-	c := startCluster(t, 60, 3)
-	n := c.nodes[59]
-	n.emulateEarlierPeers()
-	n.restartWithDisk(n.copyState())
-	c.runFor(4 * time.Second)
-	require.False(t, n.context.IsCustodyUnconfirmed)
-}
+// The configuration file is in the data directory, so a snapshot rolls it back too.
+func TestConfiguredRiseIsPromisedOnceMostMembersHaveStoredIt(t *testing.T) {
+	c := startCluster(t, 4, 2)
+	n, peers := c.nodes[3], c.nodes[:3]
+	snapshot := n.store.Clone()
+	for _, peer := range peers {
+		peer.stop()
+	}
+	n.config.OfferedGroupCount = 24
+	n.restart()
+	c.runFor(time.Minute)
+	require.Equal(t, 24, n.context.Custody.GetCurrentCount())
+	require.Equal(t, 8, n.getPromisedCount())
 
-func TestRiseSurvivesTheRestoreOfASampleOfAnEarlierRelease(t *testing.T) {
-	c := startCluster(t, 60, 3)
-	n := c.nodes[59]
-	n.emulateEarlierPeers()
-	stopped := n.restoreSmallestSample(t)
-	require.True(t, n.context.IsCustodyUnconfirmed, "the node confirmed %d groups", n.getPromisedCount())
-	startNodes(stopped...)
-	c.waitUntil("the recovery of the rise", func() bool { return n.getPromisedCount() == 24 })
+	startNodes(peers...)
+	c.waitUntil("the promise", func() bool { return n.getPromisedCount() == 24 })
+	n.config.OfferedGroupCount = 0
+	n.restartWithDisk(snapshot)
+	c.waitUntil("the record check", func() bool { return !n.context.IsCustodyUnconfirmed })
+	require.Equal(t, 24, n.getPromisedCount())
 }

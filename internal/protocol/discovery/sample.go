@@ -20,13 +20,23 @@ func (s memberSample) getPrefix(size int) memberSample { return s[:min(size, len
 
 // hasMajority reports whether isCounted has most of the first size members, or the sample is empty.
 func (s memberSample) hasMajority(size int, isCounted map[identity.NodeID]bool) bool {
+	return s.hasCount(size, isCounted, membership.GetQuorum)
+}
+
+// hasSupermajority is hasMajority for more than three fifths. Those include at least
+// two members of every majority, unless there are only 1 or 3 members.
+func (s memberSample) hasSupermajority(size int, isCounted map[identity.NodeID]bool) bool {
+	return s.hasCount(size, isCounted, membership.GetElectionQuorum)
+}
+
+func (s memberSample) hasCount(size int, isCounted map[identity.NodeID]bool, getRequiredCount func(memberCount int) int) bool {
 	count := 0
 	for _, id := range s.getPrefix(size) {
 		if isCounted[id] {
 			count++
 		}
 	}
-	return len(s) == 0 || 2*count > len(s.getPrefix(size))
+	return len(s) == 0 || count >= getRequiredCount(len(s.getPrefix(size)))
 }
 
 // sampler caches the samples of all other members and of those with a record.

@@ -163,7 +163,7 @@ func loadAdvertisement(config *core.Config, s store.Store, initial core.InitialS
 	// A node without a record has yet to learn from its peers how many rounds are retained.
 	knowsRounds := next.Record != nil || config.IsDirectorySupplied || config.OfferedGroupCount <= custody.MinGroupCount
 	if offered := config.OfferedGroupCount; offered != next.ConfiguredCount && knowsRounds && fitsDisk(offered) {
-		next.OfferedCount, next.ConfiguredCount = offered, offered
+		next, _ = applyOfferedCount(config, initial.Registry, next, offered)
 	}
 	stakeCount := getStakeGroupCount(config, initial.Registry)
 	if !fitsDisk(stakeCount) {
@@ -219,6 +219,17 @@ func applyRequiredCount(a membership.Advertisement, stakeGroupCount int) members
 		a.HistoryBeforeRise = a.HistoryBeforeRise.Raise(stakeGroupCount)
 	}
 	return a
+}
+
+// applyOfferedCount returns a with an offer, which also replaces the configured one. It
+// reports whether that starts a rise, which riseCheck ends. The peers alone could restore it after a rollback.
+func applyOfferedCount(config *core.Config, registry *membership.Registry, a membership.Advertisement, groupCount int) (_ membership.Advertisement, isRise bool) {
+	a.OfferedCount, a.ConfiguredCount = groupCount, config.OfferedGroupCount
+	hasPeers := !config.IsDirectorySupplied && registry.HasMember(config.NodeID)
+	if isRise = hasPeers && groupCount > a.Schedule.History.GetCurrentCount() && len(a.HistoryBeforeRise) == 0; isRise {
+		a.HistoryBeforeRise = a.Schedule.History
+	}
+	return a, isRise
 }
 
 func isSameAdvertisement(a, b membership.Advertisement) bool {

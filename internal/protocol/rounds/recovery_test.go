@@ -17,7 +17,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -250,23 +249,4 @@ func checkLostRise(t testing.TB, backUp func(*storetest.Memory) *storetest.Memor
 	protocoltest.SetPartition(0, member, stale)
 	require.True(t, network.RunUntil(2*time.Minute, func() bool { return len(*accepted) > 0 }))
 	require.Equal(t, 24, (*accepted)[0].Verdict.CustodyColumns.Len())
-}
-
-// A publisher from before seals needs no voters.
-func TestRestartedMemberAcceptsLiveRoundsOfATermWithoutSealsWhileMostVotersAreDown(t *testing.T) {
-	network := protocoltest.NewNetwork(t, 8, 3, func(options *engine.Options) { options.HasDirectoryExchange = true })
-	member := network.Members[0]
-	network.Run(protocoltest.Interval)
-	protocoltest.KillAll(network.Members...)
-	accepted := protocoltest.CollectNotices[core.RoundAccepted](member)
-	member.Start()
-	key := network.Publisher.Machine.Config.PublisherPrivateKey
-	for range 4 {
-		header, err := round.SignHeader(key, network.GetParameters().NetworkID, network.GetNewestID(), engine.StartTime.Add(network.Now()), nil)
-		require.NoError(t, err)
-		require.NoError(t, network.ReleaseRound(engine.Round{Header: header}))
-		network.Run(protocoltest.Interval)
-	}
-	require.True(t, member.Machine.IsCustodyUnconfirmed)
-	require.Len(t, *accepted, 4)
 }
