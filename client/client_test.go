@@ -60,7 +60,7 @@ func TestPublishRejectsWrongReply(t *testing.T) {
 		fmt.Sprintf(`{"reference": %q}`, other): "SHA-256",
 		`{}`:                                    "SHA-256",
 		`{"reference": "0x00"}`:                 "malformed reference",
-		`<html>`:                                "invalid reply",
+		`<html>`:                                "not a Colonnade node",
 	} {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			_, _ = io.Copy(io.Discard, request.Body)

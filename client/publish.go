@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -18,6 +17,7 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
+	"github.com/cobalt-relay/colonnade/internal/httpreply"
 	"github.com/cobalt-relay/colonnade/internal/textfile"
 )
 
@@ -291,15 +291,13 @@ func (p Publisher) sendRequest(request *http.Request, reply any) error {
 		return err
 	}
 	defer response.Body.Close()
-	refusal := &APIError{StatusCode: response.StatusCode}
-	if refusal.StatusCode != http.StatusOK {
-		reply, err = refusal, refusal
+	response.Request = cmp.Or(response.Request, request) // A caller's RoundTripper need not set it.
+	refusal, err := httpreply.Decode(response, maxReplyBytes, reply)
+	if err != nil && response.StatusCode == http.StatusRequestEntityTooLarge {
+		refusal = &httpreply.Refusal{StatusCode: response.StatusCode, Code: "too_large", Message: err.Error()}
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(reply); err != nil {
-		if refusal.StatusCode == http.StatusRequestEntityTooLarge {
-			return &APIError{StatusCode: refusal.StatusCode, Code: "too_large", Message: "a proxy limits the size of request bodies"}
-		}
-		return fmt.Errorf("%s %s: invalid reply with status %d: %w", request.Method, request.URL.Redacted(), response.StatusCode, err)
+	if refusal != nil {
+		return (*APIError)(refusal)
 	}
 	return err
 }

@@ -2,13 +2,13 @@ package api
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/httpreply"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/textfile"
@@ -68,15 +68,11 @@ func (c Client) Call(ctx context.Context, method, path string, body io.Reader, r
 		return err
 	}
 	defer response.Body.Close()
-	var refusal error
-	if response.StatusCode != http.StatusOK {
-		body := &Error{StatusCode: response.StatusCode}
-		reply, refusal = body, body
+	refusal, err := httpreply.Decode(response, maxReplyBytes, reply)
+	if refusal != nil {
+		return (*Error)(refusal)
 	}
-	if err := json.NewDecoder(io.LimitReader(response.Body, maxReplyBytes)).Decode(reply); err != nil {
-		return fmt.Errorf("%s %s: reply with status %d is not from a Colonnade node: %w", method, request.URL, response.StatusCode, err)
-	}
-	return refusal
+	return err
 }
 
 // checkRedirect refuses a redirect that turns a request into a GET, whose success would hide that nothing was changed.

@@ -49,6 +49,8 @@ type Symptoms struct {
 	// NeedsRelay is set for a node behind NAT or a firewall that has no relay that answers.
 	NeedsRelay    bool
 	AddressChange AddressChange
+	// BlockedAddress is one of announce_addresses at which test packets do not arrive, or the zero value.
+	BlockedAddress netip.AddrPort
 	// DuplicateAddress is that of another process with NodeID, or the zero value.
 	DuplicateAddress netip.AddrPort
 	ClockOffset      time.Duration
@@ -82,7 +84,7 @@ type Symptoms struct {
 
 // Diagnose returns a node's state, and its problems with the most severe first.
 func Diagnose(s Symptoms) (State, []Problem) {
-	problems := slices.Concat(s.diagnosePublisher(), s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(),
+	problems := slices.Concat(s.diagnosePublisher(), s.Reported, s.diagnoseConnection(), s.diagnoseMismatch(), s.diagnosePaths(),
 		s.diagnoseDisk(), s.diagnoseHistory(), s.diagnoseQueue())
 	// A critical problem is the cause of a stall, and says more than the stall itself.
 	isEffect := func(problem Problem) bool { return problem.Code == NotAcknowledging.Code }

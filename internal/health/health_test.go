@@ -39,6 +39,8 @@ func TestEachSymptomGivesItsProblemAndState(t *testing.T) {
 		{StateDegraded, "not_registered", "not in the registry", func(s *Symptoms) { s.IsRegistered = false }},
 		{StateDegraded, "unreachable", "no relay", func(s *Symptoms) { s.NeedsRelay = true }},
 		{StateDegraded, "unreachable", "No peer has opened", func(s *Symptoms) { s.HasInboundPeer = false }},
+		{StateDegraded, "address_blocked", "203.0.113.2:9000", func(s *Symptoms) { s.BlockedAddress = netip.AddrPortFrom(current, 9000) }},
+		{StateDegraded, "hub_relayed", "0x0700", func(s *Symptoms) { s.Publisher.RelayedHubs = []identity.NodeID{{7}} }},
 		{StateDegraded, "address_changed", "from 203.0.113.1 to 203.0.113.2", func(s *Symptoms) { s.AddressChange = AddressChange{previous, current, false} }},
 		{StateDegraded, "address_changed", "announce_addresses has 203.0.113.1", func(s *Symptoms) { s.AddressChange = AddressChange{previous, current, true} }},
 		{StateDegraded, "duplicate_identity", "runs at 203.0.113.2:9", func(s *Symptoms) { s.DuplicateAddress = netip.AddrPortFrom(current, 9) }},

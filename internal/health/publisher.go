@@ -22,6 +22,8 @@ type PublisherSymptoms struct {
 	MissingSigners  []identity.NodeID
 	// QueueBlockedFor is how long submissions have waited while no round with data was committed.
 	QueueBlockedFor time.Duration
+	// RelayedHubs are the full-custody nodes with which the publisher has only a relayed session.
+	RelayedHubs []identity.NodeID
 }
 
 // NewStall returns a NotAcknowledging problem with a formatted cause, and the members whose signatures it awaits.

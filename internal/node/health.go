@@ -64,7 +64,7 @@ func (n *Node) diagnoseNode(status *Status, symptoms health.Symptoms, connection
 	symptoms.HasInboundPeer = n.Transport.HadInboundPeerWithin(health.InboundGrace)
 	symptoms.HasParameterMismatch = connections.ParameterMismatchCount > 0
 	symptoms.ProtocolVersion, symptoms.IncompatibleVersion = transport.ProtocolVersion, connections.IncompatibleVersion
-	symptoms.MissingFamily = connections.MissingFamily
+	symptoms.MissingFamily, symptoms.BlockedAddress = connections.MissingFamily, connections.BlockedAddress
 	symptoms.NeedsRelay = connections.Reachability == transport.ReachabilityUnreachable
 	symptoms.AddressChange, symptoms.DuplicateAddress = health.AddressChange(connections.AddressChange), connections.DuplicateAddress
 	symptoms.CommitDelay, symptoms.VerifyDelay = n.pools[core.QueueCommit].getBusyDuration(), n.pools[core.QueueVerify].getBusyDuration()

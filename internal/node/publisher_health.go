@@ -29,6 +29,11 @@ func (n *Node) readPublisherSymptoms(machine *protocol.Machine) health.Publisher
 		IsKeyRevoked: !machine.Config.HasPublisherKey(), IsSuspended: machine.Config.Network.IsSuspended,
 		QueueBlockedFor: min(queue.OldestQueuedFor, machine.Now-n.observed.dataCommittedAt),
 	}
+	for _, peer := range machine.Peers.List() {
+		if peer.IsRelayed && peer.Record != nil && peer.Record.IsFullCustody() && !peer.Record.IsPublisher {
+			symptoms.RelayedHubs = append(symptoms.RelayedHubs, peer.ID)
+		}
+	}
 	switch queue.Stall {
 	case publishing.StallNotSealed:
 		// With enough held columns the seal waits for voters, which packages certification and sealing report.

@@ -90,7 +90,9 @@ async function fetchBody(path, format) {
   try {
     const response = await fetch(path, {signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS), cache: "no-store"});
     if (!response.ok && format === "text") throw new Error(`HTTP status ${response.status}`);
-    return await response[format]();
+    return await response[format]().catch((error) => {
+      throw error instanceof SyntaxError ? new Error(`a proxy or another server replied with HTTP status ${response.status}`) : error;
+    });
   } catch (error) {
     throw new RequestError(error.message);
   }
