@@ -5,7 +5,6 @@ import (
 	"encoding"
 	"errors"
 	"fmt"
-	"math"
 	"reflect"
 	"regexp"
 	"strings"
@@ -94,7 +93,7 @@ func describeForm(valueType reflect.Type) string {
 	case zero.CanInt():
 		return "a whole number without quotes"
 	case zero.CanUint():
-		return fmt.Sprintf("a whole number from 0 to %d, without quotes", min(math.MaxInt64, uint64(math.MaxUint64)>>(64-valueType.Bits())))
+		return "a whole number without a sign or quotes"
 	case zero.CanFloat():
 		return "a number without quotes"
 	case valueType.Kind() != reflect.Slice:

@@ -28,7 +28,7 @@ func TestTOMLErrorsNameTheExpectedForm(t *testing.T) {
 		"count = 1.5":             "line 1: count has the wrong form, expected a whole number without quotes",
 		"count.a = 1":             "line 1: count has the wrong form, expected a whole number without quotes",
 		"[count]":                 "line 1: count has the wrong form, expected a whole number without quotes",
-		"port = -1":               "line 1: port has the wrong form, expected a whole number from 0 to 65535, without quotes",
+		"port = -1":               "line 1: port has the wrong form, expected a whole number without a sign or quotes",
 		"rate = '2'":              "line 1: rate has the wrong form, expected a number without quotes",
 		"on = 'true'":             "line 1: on has the wrong form, expected true or false, without quotes",
 		"hosts = 'a'":             "line 1: hosts has the wrong form, expected " + list,

@@ -28,8 +28,6 @@ type addressProof struct {
 	provenUntil int
 	// hasPassed is set from a check that found no filter until the address is blocked.
 	hasPassed bool
-	// isAddressDependent is set if only the dial-backs of contacted hosts arrived. Those then count for nothing.
-	isAddressDependent bool
 }
 
 func (p addressProof) isBlocked() bool { return p.failedCheckCount >= blockedCheckCount }
@@ -66,11 +64,11 @@ func (p *addressProof) recordCheck(results []dialBack) (isSent bool) {
 		return false
 	}
 	p.checkCount++
-	p.isAddressDependent = !isProven && (p.isAddressDependent || hasArrived && len(blockedSenders) > 1)
 	if isProven {
 		p.provenUntil = p.checkCount + proofCheckCount
 	}
-	if hasArrived && !p.isAddressDependent {
+	// An address-dependent filter passes only contacted hosts. One blocked sender may filter its own output.
+	if isProven || hasArrived && len(blockedSenders) <= 1 {
 		p.failedCheckCount, p.hasPassed = 0, true
 	} else {
 		p.failedCheckCount++

@@ -55,13 +55,17 @@ func TestAddressProof(t *testing.T) {
 	}
 }
 
-func TestAddressDependentNATStaysClosedWhenOnlyContactedHostsSend(t *testing.T) {
+func TestObservedAddressIsOpenOnlyWhileDialBacksArrive(t *testing.T) {
 	fromContacted := dialBack{sender: ipv4Sender, hasArrived: true, wasContacted: true}
 	var observed candidate
-	observed.recordCheck([]dialBack{fromContacted, {sender: ipv4Sender.Next()}, {sender: ipv4Sender.Prev()}})
-	for range proofCheckCount {
-		require.False(t, observed.isOpen() || observed.replacesRelays())
+	for range 2 { // Late dial-backs on a busy server must not close its address for good.
+		for range blockedCheckCount {
+			observed.recordCheck([]dialBack{fromContacted, {sender: ipv4Sender.Next()}, {sender: ipv4Sender.Prev()}})
+		}
+		require.False(t, observed.isOpen())
 		observed.recordCheck([]dialBack{fromContacted})
+		require.True(t, observed.isOpen())
+		require.False(t, observed.replacesRelays())
 	}
 }
 
