@@ -12,11 +12,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func newResponse(statusCode int, body ...io.Reader) *http.Response {
-	return &http.Response{
+func decodeReply(statusCode int, body ...io.Reader) (*Refusal, error) {
+	return Decode(&http.Response{
 		StatusCode: statusCode, Header: http.Header{"Server": {"nginx"}}, Body: io.NopCloser(io.MultiReader(body...)),
 		Request: httptest.NewRequest(http.MethodGet, "http://user:secret@node.example/v1/node", nil),
-	}
+	}, 1<<10, new(any))
 }
 
 func TestRepliesOfProxiesAreDescribed(t *testing.T) {
@@ -31,7 +31,7 @@ func TestRepliesOfProxiesAreDescribed(t *testing.T) {
 		{200, "<title>Sign in</title>", `status 200 and "Sign in"; check the URL`},
 		{404, "\x1b[2J", `status 404 and "\x1b[2J"`},
 	} {
-		refusal, err := Decode(newResponse(test.statusCode, strings.NewReader(test.body)), 1<<10, new(any))
+		refusal, err := decodeReply(test.statusCode, strings.NewReader(test.body))
 		require.Nil(t, refusal)
 		require.ErrorContains(t, err, `GET http://user:xxxxx@node.example/v1/node: a proxy or another server ("nginx"), not a Colonnade node, replied with `+test.expected)
 	}
@@ -39,9 +39,9 @@ func TestRepliesOfProxiesAreDescribed(t *testing.T) {
 
 func TestResetHidesOnlyAnIncompleteRefusal(t *testing.T) {
 	const body = `{"error":"too_large","message":"m"}`
-	refusal, err := Decode(newResponse(413, strings.NewReader(body), iotest.ErrReader(syscall.ECONNRESET)), 1<<10, new(any))
+	refusal, err := decodeReply(413, strings.NewReader(body), iotest.ErrReader(syscall.ECONNRESET))
 	require.NoError(t, err)
 	require.Equal(t, &Refusal{413, "too_large", "m"}, refusal)
-	_, err = Decode(newResponse(413, strings.NewReader(body[:9]), iotest.ErrReader(syscall.ECONNRESET)), 1<<10, new(any))
+	_, err = decodeReply(413, strings.NewReader(body[:9]), iotest.ErrReader(syscall.ECONNRESET))
 	require.ErrorIs(t, err, syscall.ECONNRESET)
 }

@@ -19,7 +19,7 @@ func TestIsCopied(t *testing.T) {
 		written:                              false,
 		"?:100.000000001/11:200.000000002":   false, // overlayfs
 		"10:100.000000001/11:0.000000000":    false, // btrfs after a power cut
-		"10:0.000000000/11:0.000000000":      false,
+		"10:0.000000000/11:0.000000002":      false,
 		"10:100.000000001/11:300.000000000":  true, // A restored file with a reused inode
 		"10:100.000000001/12:200.000000002":  true, // A copy that preserves birth times
 		"10:100.000000001/12:0.000000000":    true,

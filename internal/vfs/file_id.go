@@ -7,9 +7,9 @@ const (
 	// unstableInode replaces the inode number of a directory on overlayfs. That changes at each
 	// mount if the layers are on different file systems, unless the option xino is on.
 	unstableInode = "?"
-	// lostBirthTime is what btrfs before Linux 6.16.2 gives a file when it replays its log after
-	// a power cut. No new file has it, and so no copy.
-	lostBirthTime = "0.000000000"
+	// lostBirthSecond begins the birth time that btrfs before Linux 6.16.2 gives a file when it
+	// replays its log after a power cut. No new file has it, and so no copy.
+	lostBirthSecond = "0."
 )
 
 // IsSameFile reports whether currentID, a result of FS.GetFileID, is that of the file that had recordedID.
@@ -20,5 +20,5 @@ func IsSameFile(recordedID, currentID string) bool {
 	if recordedInode == unstableInode || currentInode == unstableInode {
 		return recordedBirthTime == currentBirthTime
 	}
-	return recordedInode == currentInode && (recordedBirthTime == currentBirthTime || currentBirthTime == lostBirthTime)
+	return recordedInode == currentInode && (recordedBirthTime == currentBirthTime || strings.HasPrefix(currentBirthTime, lostBirthSecond))
 }
