@@ -37,7 +37,11 @@ func newStatusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if !command.Flags().Changed("api") {
-				if client.URL, err = daemon.FindAPIURL(dataDirectory, os.LookupEnv); err != nil {
+				client.URL, err = daemon.FindAPIURL(dataDirectory, os.LookupEnv)
+				if err != nil && !command.Flags().Changed("data-dir") { // A flag of the node can have overridden the variable.
+					client.URL, err = daemon.FindAPIURL("", os.LookupEnv)
+				}
+				if err != nil {
 					return fmt.Errorf("cannot find the node's API, so give --api: %w", err)
 				}
 			}
