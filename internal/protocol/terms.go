@@ -16,11 +16,13 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	proofs := certification.NewProofKeeper(m.Context)
 	keeper := certification.NewKeeper(m.Context, proofs)
 	m.Backfill.IsSeekingEvidence = keeper.IsBackfilling
-	m.AddComponents(keeper, proofs, certification.NewServer(m.Context, scheduler, keeper, proofs, voter))
+	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
+	m.AddComponents(keeper, proofs, committees, certification.NewServer(m.Context, scheduler, keeper, proofs, committees, voter))
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
 		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing)
+		proposer.AddSource(committees)
 		m.AddComponents(proposer)
 		return
 	}

@@ -226,7 +226,7 @@ type CheckpointRequest struct {
 	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The position of the newest checkpoint that the sender has, if any.
 	KnownPosition []byte `protobuf:"bytes,2,opt,name=known_position,json=knownPosition,proto3" json:"known_position,omitempty"`
-	// Asks for signed_checkpoint and granted_term too.
+	// Asks for signed_checkpoint, granted_term and committee_ranges too.
 	IncludesSigned bool `protobuf:"varint,4,opt,name=includes_signed,json=includesSigned,proto3" json:"includes_signed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -294,9 +294,11 @@ type CheckpointReply struct {
 	// The highest term that the sender has granted.
 	GrantedTerm []byte `protobuf:"bytes,4,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
 	// The term that the sender has started and still holds. It then has that term's newest proof.
-	HeldTerm      []byte `protobuf:"bytes,5,opt,name=held_term,json=heldTerm,proto3" json:"held_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HeldTerm []byte `protobuf:"bytes,5,opt,name=held_term,json=heldTerm,proto3" json:"held_term,omitempty"`
+	// The committee that the sender first learned for each round, as encoded round.CommitteeRanges.
+	CommitteeRanges []byte `protobuf:"bytes,9,opt,name=committee_ranges,json=committeeRanges,proto3" json:"committee_ranges,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckpointReply) Reset() {
@@ -364,6 +366,13 @@ func (x *CheckpointReply) GetHeldTerm() []byte {
 	return nil
 }
 
+func (x *CheckpointReply) GetCommitteeRanges() []byte {
+	if x != nil {
+		return x.CommitteeRanges
+	}
+	return nil
+}
+
 var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
@@ -385,14 +394,15 @@ const file_checkpoints_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12%\n" +
 	"\x0eknown_position\x18\x02 \x01(\fR\rknownPosition\x12'\n" +
-	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xb3\x01\n" +
+	"\x0fincludes_signed\x18\x04 \x01(\bR\x0eincludesSigned\"\xde\x01\n" +
 	"\x0fCheckpointReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05proof\x18\x02 \x01(\fR\x05proof\x12+\n" +
 	"\x11signed_checkpoint\x18\x03 \x01(\fR\x10signedCheckpoint\x12!\n" +
 	"\fgranted_term\x18\x04 \x01(\fR\vgrantedTerm\x12\x1b\n" +
-	"\theld_term\x18\x05 \x01(\fR\bheldTermB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\theld_term\x18\x05 \x01(\fR\bheldTerm\x12)\n" +
+	"\x10committee_ranges\x18\t \x01(\fR\x0fcommitteeRangesB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_checkpoints_proto_rawDescOnce sync.Once

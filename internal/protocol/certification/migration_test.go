@@ -17,7 +17,11 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-type olderRound struct{ vouchesForParent, hasCertificate, isLost, isSignedByHolder bool }
+type olderRound struct {
+	vouchesForParent, hasCertificate, isLost, isSignedByHolder bool
+	// committee is that of a term before the registry's, or zero.
+	committee round.Hash
+}
 
 // storeOlderRounds stops all nodes, and gives the certificates to holder. It returns the IDs by round number.
 func storeOlderRounds(
@@ -35,6 +39,9 @@ func storeOlderRounds(
 		fields := round.HeaderFields{
 			NetworkID: config.NetworkID, Parent: ids[len(ids)-1], Term: round.Term{Counter: 1, Committee: committee.Hash},
 			ReleasedAt: engine.StartTime, Commitments: [][]byte{make([]byte, publisher.Costs.CommitmentBytes)},
+		}
+		if stored.committee != (round.Hash{}) {
+			fields.Term = round.Term{Nonce: 1, Committee: stored.committee}
 		}
 		if stored.isSignedByHolder {
 			fields.Term.Publisher = round.Hash(holder.ID)

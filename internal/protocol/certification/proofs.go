@@ -193,6 +193,10 @@ func (k *ProofKeeper) verifyAndStore(
 			onInvalid()
 			return
 		}
+		if known := k.context.Proof; proof.Checkpoint.IsNewerThan(known.GetCheckpoint()) && proof.IsOfRetiredCommittee(k.context.Config.Network, known) {
+			onInvalid()
+			return
+		}
 		k.storeProof(proof, encoded, func(err error) {
 			if err == nil {
 				onStored(proof.Checkpoint)

@@ -20,10 +20,11 @@ const maxQueuedRequests = 1024
 // Server is the component that answers requests for certificates and for the proofs
 // of checkpoints, one at a time for each peer.
 type Server struct {
-	context   *core.Context
-	scheduler *upload.Scheduler
-	keeper    *Keeper
-	proofs    *ProofKeeper
+	context    *core.Context
+	scheduler  *upload.Scheduler
+	keeper     *Keeper
+	proofs     *ProofKeeper
+	committees *CommitteeRecorder
 	// voter is nil on a publisher.
 	voter *election.Voter
 	// heldTerm is the encoding of this publisher's running term, or nil.
@@ -34,10 +35,10 @@ type Server struct {
 
 // NewServer returns a server that reports damage to keeper.
 func NewServer(
-	context *core.Context, scheduler *upload.Scheduler, keeper *Keeper, proofs *ProofKeeper, voter *election.Voter,
+	context *core.Context, scheduler *upload.Scheduler, keeper *Keeper, proofs *ProofKeeper, committees *CommitteeRecorder, voter *election.Voter,
 ) *Server {
 	return &Server{
-		context: context, scheduler: scheduler, keeper: keeper, proofs: proofs, voter: voter,
+		context: context, scheduler: scheduler, keeper: keeper, proofs: proofs, committees: committees, voter: voter,
 		queues: map[identity.NodeID][]wire.Message{},
 	}
 }
@@ -81,6 +82,9 @@ func (s *Server) sendProof(peer *core.Peer, request *wire.CheckpointRequest) {
 	reply := &wire.CheckpointReply{RequestId: request.RequestId, HeldTerm: s.heldTerm}
 	if s.context.Proof.GetCheckpoint().GetPosition().IsNewerThan(checkpoint.DecodePosition(request.KnownPosition)) {
 		reply.Proof = s.proofs.encoded
+	}
+	if request.IncludesSigned {
+		reply.CommitteeRanges = s.committees.GetRanges().Encode()
 	}
 	if request.IncludesSigned && s.voter != nil {
 		granted, _, _ := s.voter.GetReceiptTerm()

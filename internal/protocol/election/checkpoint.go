@@ -28,6 +28,9 @@ func (v *Voter) GetNewestCheckpoint() *checkpoint.Checkpoint {
 	return selectCheckpoint(v.context, v.promised.signed)
 }
 
+// GetSignedCheckpoint returns the last checkpoint for which this node has stored a vote, or nil.
+func (v *Voter) GetSignedCheckpoint() *checkpoint.Checkpoint { return v.durable.signed }
+
 // selectCheckpoint returns the newest of signed, which may be nil, and the checkpoints
 // that the node's proof and the configuration commit.
 func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *checkpoint.Checkpoint {
@@ -100,7 +103,7 @@ func (v *Voter) getCommittedContents(term round.Term) *checkpoint.Contents {
 }
 
 // hasAncestor reports whether the retained rounds that proposed counts descend from
-// ancestor. newest, which may be nil, need not be stored yet.
+// ancestor, and have the committees that it lists. newest, which may be nil, need not be stored yet.
 func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.Contents, ancestor round.ID) bool {
 	oldest, _ := source.GetBounds()
 	id := proposed.Round
@@ -112,7 +115,7 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 		if newest == nil || newest.ID != id {
 			header, err = source.ReadHeader(id)
 		}
-		if err != nil {
+		if err != nil || proposed.Committees.Contradicts(header) {
 			return false
 		}
 		id = proposed.SkipGap(header.GetParentID())

@@ -1,0 +1,144 @@
+package certification_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/certificate"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// commitWithTwoCommittees commits rounds 1 and 2 with one committee, and rounds 3 and 4 with the next.
+func commitWithTwoCommittees(t *testing.T) (_ *protocoltest.Network, _ *protocoltest.Signer, first, second *membership.Committee) {
+	network, publisher := newNetwork(t, 0, 3)
+	first = network.Registry.GetCommittee()
+	publisher.ReleaseCommitted()
+	publisher.ReleaseCommitted()
+	network.StartMember(round.ColumnCount)
+	network.Run(engine.DirectoryDelay)
+	second = network.Registry.GetCommittee()
+	require.True(t, network.RunUntil(2*time.Minute, func() bool { return publisher.HasTerm() && publisher.WaitForTerm().Term.Committee == second.Hash }))
+	publisher.ReleaseCommitted()
+	publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	return network, publisher, first, second
+}
+
+func listRanges(first, second *membership.Committee) round.CommitteeRanges {
+	return round.CommitteeRanges{{Committee: first.Hash, First: 1, Last: 2}, {Committee: second.Hash, First: 3, Last: 4}}
+}
+
+// pushProof sends node a proof of contents in a higher term of committee, with the votes of all of its running seats.
+func pushProof(network *protocoltest.Network, publisher *protocoltest.Signer, node *engine.Node, committee *membership.Committee, contents checkpoint.Contents) {
+	config := publisher.Machine.Config
+	contents.Term = node.Machine.Proof.Checkpoint.Term
+	contents.Term.Counter, contents.Term.Committee = contents.Term.Counter+1, committee.Hash
+	proof := checkpoint.Proof{Checkpoint: contents.Sign(config.PublisherPrivateKey, config.NetworkID), Electorate: certificate.Electorate{Committee: committee}}
+	for _, id := range committee.ListVoters(network.Directory) {
+		proof.Votes = append(proof.Votes, checkpoint.SignVote(network.GetNode(id).Key, config.NetworkID, proof.Checkpoint.Hash))
+	}
+	node.Inject(core.MessageReceived{Peer: publisher.ID, Message: &wire.CheckpointPush{Proof: proof.Encode()}})
+	network.Run(time.Second)
+}
+
+func TestWipedNodeLearnsTheCommitteesOfEarlierRounds(t *testing.T) {
+	network, publisher, first, second := commitWithTwoCommittees(t)
+	require.Equal(t, listRanges(first, second), publisher.Checkpoint.Committees.Ranges)
+	require.True(t, publisher.Checkpoint.IsActing(first.Hash, 2) && publisher.Checkpoint.IsActing(second.Hash, 5))
+	require.False(t, publisher.Checkpoint.IsActing(second.Hash, 2) || publisher.Checkpoint.IsActing(first.Hash, 5))
+	protocoltest.RestartWithDisk(network.FullNodes[0], storetest.NewMemory())
+	network.Run(time.Minute)
+	for _, node := range network.Nodes {
+		require.Equal(t, listRanges(first, second), node.Machine.Committees.GetRanges())
+	}
+}
+
+// The thief has both keys, and seats a committee in which one voter is a quorum.
+func TestForgedProofsChangeNoRecordedCommittee(t *testing.T) {
+	network, publisher, first, second := commitWithTwoCommittees(t)
+	registry, err := membership.SignRegistry(network.GetRegistryKey(), publisher.Machine.Config.NetworkID, 99, []membership.Member{{NodeID: network.FullNodes[1].ID}})
+	require.NoError(t, err)
+	stolen, victim := registry.GetCommittee(), network.FullNodes[0]
+	forgeRanges := func(ranges ...round.CommitteeRange) {
+		contents := checkpoint.Contents{Round: round.ID{Number: round.CommitteeRanges(ranges).GetLastRound()}, FirstRound: 1, FirstSealedRound: 1}
+		contents.Committees.Ranges = ranges
+		pushProof(network, publisher, victim, stolen, contents)
+		require.Equal(t, contents.Committees, victim.Machine.Proof.Checkpoint.Committees)
+		protocoltest.RestartWithDisk(victim, victim.Store)
+		network.Run(5 * time.Second)
+	}
+	forgeRanges(round.CommitteeRange{Committee: first.Hash, First: 1, Last: 1})
+	forgeRanges(round.CommitteeRange{Committee: stolen.Hash, First: 1, Last: 6})
+	expected := listRanges(first, second).Append(round.CommitteeRange{Committee: stolen.Hash, First: 5, Last: 6})
+	require.Equal(t, expected, victim.Machine.Committees.GetRanges())
+
+	for batch := range round.Number(round.MaxCommitteeRangeCount/checkpoint.MaxCommitteeCount + 1) {
+		var flood round.CommitteeRanges
+		for index := range round.Number(checkpoint.MaxCommitteeCount) {
+			number := 8 + 2*(batch*checkpoint.MaxCommitteeCount+index)
+			flood = append(flood, round.CommitteeRange{Committee: stolen.Hash, First: number, Last: number})
+		}
+		forgeRanges(flood...)
+	}
+	require.Equal(t, expected, victim.Machine.Committees.GetRanges().Clip(1, 6))
+}
+
+func TestProofOfARetiredCommitteeIsNotAdopted(t *testing.T) {
+	network, publisher, first, second := commitWithTwoCommittees(t)
+	node := network.FullNodes[0]
+	known := node.Machine.Proof.Checkpoint
+	pushProof(network, publisher, node, first, known.Contents)
+	require.Same(t, known, node.Machine.Proof.Checkpoint)
+	pushProof(network, publisher, node, second, known.Contents)
+	require.True(t, node.Machine.Proof.Checkpoint.IsNewerThan(known))
+}
+
+func TestVoterRefusesAnotherCommitteeForACountedRound(t *testing.T) {
+	for _, isForged := range []bool{false, true} {
+		network, publisher := newNetwork(t, 0, 3)
+		publisher.ReleaseCommitted()
+		config, voter := publisher.Machine.Config, network.FullNodes[0]
+		protocoltest.KillAll(network.FullNodes[1:]...)
+		header := publisher.Release(1)
+		network.Run(time.Second)
+		contents, listed := publisher.Checkpoint.AddRound(config.Parameters, header.ID), header.Term.Committee
+		if isForged {
+			listed = round.Hash{1}
+		}
+		contents.SetCommittees(contents.Committees.Ranges.Append(round.CommitteeRange{Committee: listed, First: 2, Last: 2}))
+		proposal := &wire.CheckpointProposal{Checkpoint: contents.Sign(config.PublisherPrivateKey, config.NetworkID).Encode()}
+		voter.Inject(core.MessageReceived{Peer: publisher.ID, Message: proposal})
+		network.Run(time.Second)
+		_, hasVoted := voter.Machine.Committees.GetRanges().FindCommittee(2)
+		require.Equal(t, !isForged, hasVoted)
+	}
+}
+
+// The publisher's disk is empty.
+func TestStoredHeadersSupplyTheCommitteesOfAnEarlierRelease(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 3)
+	earlier, vouching := round.Hash{1}, olderRound{vouchesForParent: true}
+	publisher, _ := storeOlderRounds(t, network, network.FullNodes[0], []olderRound{
+		{committee: earlier}, {committee: earlier, vouchesForParent: true}, vouching, vouching, vouching, {vouchesForParent: true, hasCertificate: true},
+	})
+	for _, node := range network.Nodes {
+		node.Start()
+	}
+	publisher.WaitForTerm()
+	publisher.ReleaseCommitted()
+	network.Run(protocoltest.Interval)
+	expected := round.CommitteeRanges{{Committee: earlier, First: 1, Last: 2}, {Committee: network.Registry.GetCommittee().Hash, First: 3, Last: 7}}
+	require.Equal(t, expected, publisher.Checkpoint.Committees.Ranges)
+	for _, node := range network.Nodes {
+		require.Equal(t, expected, node.Machine.Committees.GetRanges())
+	}
+}
