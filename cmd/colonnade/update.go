@@ -60,7 +60,6 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.BoolVar(&f.update.RotatesPublisherKey, "rotate-publisher-key", false, "Revoke the publisher key, and write a new publisher.key beside the network file.")
 	flags.BoolVar(&f.update.RotatesRegistryKey, "rotate-registry-key", false, "Revoke the registry key, and write a new one to its file.")
 	flags.BoolVar(&f.update.KeepsLocalRegistry, "keep-local-registry", false, "With --rotate-registry-key: discard the registry versions that the local file lacks.")
-	flags.StringVar(&f.update.UnprovenCommittees, "unproven-committees", "", "If --rotate-registry-key asks for it: 'keep' or 'revoke' the committees that may be forged.")
 	flags.BoolVar(&f.update.ReplacesCommittee, "replace-committee", false, "Seat members that are up, without the consent of a committee that is gone for good.")
 	flags.StringVar(&f.baseRound, "base-round", "", "Last valid round before a new publisher key or committee, or 'none' to give up all rounds. Default: the newest round.")
 	flags.StringVar(&f.baseHash, "base-hash", "", "Header hash of --base-round, if that round has several headers.")
@@ -126,10 +125,6 @@ func (f *updateFlags) parseBase() (err error) {
 		return fmt.Errorf("--base-round is %q, expected a round number or 'none'", f.baseRound)
 	case update.RevokesAllRounds && !update.RotatesPublisherKey:
 		return errors.New("--base-round none needs --rotate-publisher-key")
-	case !slices.Contains([]string{"", registrar.KeepCommittees, registrar.RevokeCommittees}, update.UnprovenCommittees):
-		return fmt.Errorf("--unproven-committees is %q, expected 'keep' or 'revoke'", update.UnprovenCommittees)
-	case update.UnprovenCommittees != "" && !update.RotatesRegistryKey:
-		return errors.New("--unproven-committees needs --rotate-registry-key")
 	case update.KeepsLocalRegistry && !update.RotatesRegistryKey:
 		return errors.New("--keep-local-registry needs --rotate-registry-key")
 	case update.Base.Number > 0 && !update.RotatesPublisherKey && !update.ReplacesCommittee:

@@ -100,7 +100,7 @@ func decodeSignedParts(file *network.File, encoded []byte) (c *Certificate, err 
 	if err != nil {
 		return nil, err
 	}
-	electorate, err := ReadElectorate(file, c.Header.Term, &input)
+	electorate, err := ReadElectorate(file, c.Header.Term, c.Header.Number, &input)
 	if err != nil {
 		return nil, err
 	}

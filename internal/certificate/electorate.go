@@ -57,8 +57,9 @@ func addItem(builder *cryptobyte.Builder, item []byte) {
 	builder.AddUint16LengthPrefixed(func(child *cryptobyte.Builder) { child.AddBytes(item) })
 }
 
-// ReadElectorate reads the electorate of term from input, and checks its signatures.
-func ReadElectorate(file *network.File, term round.Term, input *cryptobyte.String) (e Electorate, err error) {
+// ReadElectorate reads the electorate of term from input, and checks its signatures, and
+// that no key rotation denies it the round with this number.
+func ReadElectorate(file *network.File, term round.Term, number round.Number, input *cryptobyte.String) (e Electorate, err error) {
 	var item cryptobyte.String
 	var count uint8
 	if !input.ReadUint16LengthPrefixed(&item) || !input.ReadUint8(&count) {
@@ -66,7 +67,7 @@ func ReadElectorate(file *network.File, term round.Term, input *cryptobyte.Strin
 	}
 	e.Committee, err = VerifyCommittee(file, term, item)
 	if err == nil {
-		err = file.CheckCommittee(term)
+		err = file.CheckCommittee(term, number)
 	}
 	if err != nil {
 		return e, err

@@ -124,6 +124,15 @@ func (c *Contents) readGaps(gaps []byte) error {
 	return nil
 }
 
+// DecodeContents is the inverse of Contents.EncodeContents.
+func DecodeContents(encoded []byte) (Contents, error) {
+	c, err := decodeContents(encoded)
+	if err != nil {
+		return Contents{}, err
+	}
+	return c.Contents, nil
+}
+
 // Decode parses encoded, which it retains, and does not check the signature.
 func Decode(encoded []byte) (*Checkpoint, error) {
 	c, err := decodeContents(encoded[:max(0, len(encoded)-ed25519.SignatureSize)])

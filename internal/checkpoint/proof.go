@@ -80,7 +80,8 @@ func VerifyProof(file *network.File, encoded []byte) (*Proof, error) {
 		return nil, err
 	}
 	proof := &Proof{Checkpoint: committed}
-	proof.Electorate, err = certificate.ReadElectorate(file, committed.Term, &input)
+	// A new committee first commits the rounds of its predecessor, so it is checked for the next one.
+	proof.Electorate, err = certificate.ReadElectorate(file, committed.Term, committed.Round.Number+1, &input)
 	if err == nil {
 		err = proof.readVotes(file.NetworkID, input)
 	}

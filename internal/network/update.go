@@ -56,8 +56,9 @@ type Change struct {
 	// Anchors has the concatenated IDs of accepted, superseded headers. They have neither
 	// a certificate nor a descendant that could prove them once their key is revoked.
 	Anchors []byte `json:"anchors,omitempty"`
-	// GenuineCommittees has the hashes of the committees that may have acted under the
-	// registry keys before RegistryKey; see File.CheckCommittee.
+	// CommitteeRanges is the encoded round.CommitteeRanges of the registry keys before RegistryKey. GenuineCommittees
+	// has the hashes of the committees that may have acted after its last round. See File.CheckCommittee.
+	CommitteeRanges   []byte       `json:"committee_ranges,omitempty"`
 	GenuineCommittees []round.Hash `json:"genuine_committees,omitempty"`
 	// LaunchNonce is random, so that two launches from the same backup sign different updates.
 	LaunchNonce string `json:"launch_nonce,omitempty"`
@@ -84,7 +85,7 @@ type appliedUpdate struct {
 	encoded           []byte
 	hash              round.Hash
 	signingKey        ed25519.PublicKey
-	genuineCommittees []round.Hash
+	genuineCommittees genuineCommittees
 }
 
 // Base is a header from which the registry key made the chain continue.
@@ -124,28 +125,6 @@ func (f *File) GetRegistryKey(version uint64) ed25519.PublicKey {
 		return f.updates[version].signingKey
 	}
 	return f.RegistryKey
-}
-
-// CheckCommittee returns round.ErrRevokedKey if both keys of term are replaced, and the rotation did not
-// list its committee. Whoever has those keys can sign a committee of his own, and with it any certificate.
-func (f *File) CheckCommittee(term round.Term) error {
-	if !f.IsKeyRevoked(term.Configuration) {
-		return nil
-	}
-	later := f.updates[term.Configuration:]
-	index := slices.IndexFunc(later, func(update appliedUpdate) bool { return len(update.genuineCommittees) > 0 })
-	if index >= 0 && !slices.Contains(later[index].genuineCommittees, term.Committee) {
-		return fmt.Errorf("committee %s %w and the rotation did not list it as genuine", term.Committee, round.ErrRevokedKey)
-	}
-	return nil
-}
-
-// ListsCommittee reports whether hash is in the Change.GenuineCommittees of an update that a
-// replaced registry key has signed. A thief of the current key cannot add such an update.
-func (f *File) ListsCommittee(hash round.Hash) bool {
-	return slices.ContainsFunc(f.updates, func(update appliedUpdate) bool {
-		return !update.signingKey.Equal(f.RegistryKey) && slices.Contains(update.genuineCommittees, hash)
-	})
 }
 
 // EncodeUpdates returns all updates in the form that ApplyUpdates takes.
@@ -262,12 +241,16 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 	if !signature.Verify(f.RegistryKey, f.getSignedMessage(unsigned), encoded[len(unsigned):]) {
 		return nil, fmt.Errorf("%w: signature is not that of the current registry key", ErrInvalidUpdate)
 	}
+	ranges, err := round.DecodeCommitteeRanges(body.CommitteeRanges)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
+	}
 	previous, err := f.GetConfiguration(f.GetConfigurationVersion())
 	previous.EndRound = body.NewestRound
 	next := *f
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
-		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: body.GenuineCommittees,
+		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: genuineCommittees{ranges, body.GenuineCommittees},
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
 	if body.LaunchNonce != "" {

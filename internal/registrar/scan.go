@@ -86,7 +86,10 @@ func newMemberScan(ctx context.Context, source *reader.Reader, file *network.Fil
 	s := &memberScan{
 		source: source, file: file, registry: registry, directory: directory,
 		newestHeaders: map[identity.NodeID]*round.Header{}, isVoteIntact: map[identity.NodeID]bool{},
-		oldestRounds: map[identity.NodeID]round.Number{}, checkpoints: checkpointReports{signed: map[identity.NodeID]*checkpoint.Checkpoint{}},
+		oldestRounds: map[identity.NodeID]round.Number{},
+		checkpoints: checkpointReports{
+			signed: map[identity.NodeID]*checkpoint.Checkpoint{}, committeeRecords: map[identity.NodeID]round.CommitteeRanges{},
+		},
 	}
 	var ids []identity.NodeID
 	for _, record := range directory.ListRecords() {

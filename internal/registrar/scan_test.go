@@ -92,7 +92,9 @@ func TestUncertifiedTipNeedsNoHeaderBeforeItsCertifiedAncestor(t *testing.T) {
 	}
 	n.StoreCertificate(parent)
 	newest := n.ReleaseInTerm(parent.ID, n.GetFirstTerm())
-	hideRound(n, lost)
+	for _, node := range n.Mocks {
+		node.Missing.Store(lost.ID, nil)
+	}
 	s := scanMocks(t, n)
 	s.earlierHeader = newest
 	tip, certified, err := s.inspectChain(t.Context())

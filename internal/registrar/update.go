@@ -38,9 +38,6 @@ type Update struct {
 	// KeepsLocalRegistry makes a new registry key sign the local registry file
 	// although the network has a newer version.
 	KeepsLocalRegistry bool
-	// UnprovenCommittees is the operator's decision on the committees that a rotation of the
-	// registry key cannot prove to be genuine. If it is empty, they make the rotation fail.
-	UnprovenCommittees string
 	IsDryRun           bool
 	// Confirm is called with a warning before a step that may lose rounds or stop publishing. Nil refuses.
 	Confirm func(warning string) bool
@@ -195,10 +192,7 @@ func (u *updater) signRegistryIfStale() error {
 func (u *updater) signRegistry(members []membership.Member, seats []identity.NodeID) (err error) {
 	u.registryVersion++
 	u.registry, err = membership.SignSeatedRegistry(u.key, u.Network.NetworkID, u.registryVersion, members, seats, u.registry)
-	if err != nil {
-		return err
-	}
-	return u.recordSignedCommittee(u.registry.GetCommittee())
+	return err
 }
 
 func (u *updater) confirmHazard(format string, arguments ...any) error {
@@ -230,7 +224,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	u.Change.NewestRound = members.getNewestRound()
 	seats, err := u.checkUpdate(ctx, members)
 	if err == nil && u.RotatesRegistryKey {
-		u.Change.GenuineCommittees, err = u.selectGenuineCommittees(ctx, members)
+		err = u.confirmUnknownCommittees(members)
 	}
 	var nextKey ed25519.PrivateKey
 	if err == nil {
@@ -238,6 +232,9 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	}
 	if err == nil && u.needsBase() {
 		err = u.setBase(ctx, members, seats)
+	}
+	if err == nil {
+		err = u.setCommittees(members)
 	}
 	if err != nil {
 		return err

@@ -22,10 +22,16 @@ func TestLargestBaseFitsAnUpdateAndItsReply(t *testing.T) {
 		NetworkID: file.NetworkID, Term: round.Term{Configuration: 1}, Commitments: slices.Repeat([][]byte{make([]byte, 48)}, round.RowCountLimit),
 	}.Sign(generated.PublisherKey)
 	require.NoError(t, err)
+	var ranges round.CommitteeRanges
+	for number := range round.Number(round.MaxCommitteeRangeCount) {
+		ranges = append(ranges, round.CommitteeRange{First: 2*number + 1, Last: 2*number + 1})
+	}
+	base := checkpoint.Contents{Round: round.ID{Number: ranges.GetLastRound()}, Gaps: make([]checkpoint.Gap, checkpoint.MaxGapCount)}
+	base.SetCommittees(ranges)
 	updated, err := file.SignUpdate(generated.RegistryKey, network.Change{
-		HasBase: true, BaseHeader: header.Encode(), BaseCheckpoint: checkpoint.Contents{Gaps: make([]checkpoint.Gap, checkpoint.MaxGapCount)}.EncodeContents(),
+		HasBase: true, BaseHeader: header.Encode(), BaseCheckpoint: base.EncodeContents(),
 		Committee: make([]byte, membership.MaxCommitteeBytes), Anchors: make([]byte, maxAnchorCount*round.IDBytes),
-		GenuineCommittees: make([]round.Hash, maxGenuineCommittees),
+		GenuineCommittees: make([]round.Hash, 5), CommitteeRanges: ranges.Encode(),
 	})
 	require.NoError(t, err)
 	for version, update := range updated.ListUpdatesAfter(0) {

@@ -1,0 +1,126 @@
+package registrar
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// findAgreedRanges returns the committee of each round for which more than half of records name the same.
+// certification.CommitteeRecorder explains why a thief of the keys cannot change those records.
+func findAgreedRanges(records []round.CommitteeRanges) (agreed round.CommitteeRanges) {
+	var boundaries []round.Number
+	for _, listed := range slices.Concat(records...) {
+		boundaries = append(boundaries, listed.First, listed.Last+1)
+	}
+	slices.Sort(boundaries)
+	boundaries = slices.Compact(boundaries)
+	for index := 1; index < len(boundaries); index++ {
+		first, counts := boundaries[index-1], map[round.Hash]int{}
+		for _, record := range records {
+			if committee, isFound := record.FindCommittee(first); isFound {
+				if counts[committee]++; counts[committee] == len(records)/2+1 {
+					agreed = agreed.Append(round.CommitteeRange{Committee: committee, First: first, Last: boundaries[index] - 1})
+				}
+			}
+		}
+	}
+	return agreed[max(0, len(agreed)-round.MaxCommitteeRangeCount):]
+}
+
+// getAgreedRanges is findAgreedRanges for the voters of the operator's registry that have answered.
+// Those of the acting committee may be a thief's.
+func (s *memberScan) getAgreedRanges() round.CommitteeRanges {
+	var records []round.CommitteeRanges
+	for _, id := range s.registry.GetCommittee().ListVoters(s.directory) {
+		if record, hasAnswered := s.checkpoints.committeeRecords[id]; hasAnswered {
+			records = append(records, record)
+		}
+	}
+	return findAgreedRanges(records)
+}
+
+// confirmUnknownCommittees asks before a rotation that cannot name the committee of some retained round.
+func (u *updater) confirmUnknownCommittees(members *memberScan) error {
+	tip, ranges := members.getNewestHeader(), members.getAgreedRanges()
+	if tip == nil || tip.Term.IsZero() || u.RevokesAllRounds {
+		return nil
+	}
+	first, last := round.Number(1), ranges.GetLastRound()
+	if oldestRounds := slices.Sorted(maps.Values(members.oldestRounds)); len(oldestRounds) > 0 {
+		first = max(first, oldestRounds[len(oldestRounds)/2])
+	}
+	if len(ranges) == 0 {
+		last = tip.Number
+	}
+	if u.Base.Number > 0 {
+		last = min(last, u.Base.Number)
+	}
+	for _, known := range ranges.Clip(first, last) {
+		if known.First > first {
+			last = known.First - 1
+			break
+		}
+		first = known.Last + 1
+	}
+	if first > last {
+		return nil
+	}
+	return u.confirmHazard("Most of the voters that answered have no record of the committee of rounds %d to %d. Once both keys are rotated, "+
+		"the certificates of such rounds may be invalid for good. To keep them, start the voters that ran then, and let a publisher commit a round.", first, last)
+}
+
+// setCommittees signs the voters' records into an update with a base or a new registry key. It follows setBase.
+func (u *updater) setCommittees(members *memberScan) error {
+	ranges, tip := members.getAgreedRanges(), members.getNewestHeader()
+	if u.Change.HasBase {
+		tip, _ = round.DecodeHeader(u.Change.BaseHeader) // It is nil for an empty chain.
+		ranges = ranges.Clip(1, u.Change.NewestRound)
+		// Voters that missed the last genuine commits may have recorded a forged one in their place.
+		if tip != nil && (checkpoint.Committees{Ranges: ranges}).Contradicts(tip) {
+			ranges = ranges[:len(ranges)-1]
+		}
+	}
+	// The newest proof may be a thief's, so its list must not reach the nodes that join later.
+	if len(u.Change.BaseCheckpoint) > 0 && len(ranges) > 0 {
+		base, err := checkpoint.DecodeContents(u.Change.BaseCheckpoint)
+		if err != nil {
+			return err
+		}
+		if !base.Committees.Contradicts(tip) {
+			ranges = ranges.Append(base.Committees.Ranges...)
+		}
+		base.SetCommittees(ranges)
+		u.Change.BaseCheckpoint = base.EncodeContents()
+	}
+	if u.RotatesRegistryKey {
+		ranges = ranges[max(0, len(ranges)-round.MaxCommitteeRangeCount):]
+		u.Change.CommitteeRanges, u.Change.GenuineCommittees = ranges.Encode(), u.listFinalCommittees(members, ranges, tip)
+	}
+	return nil
+}
+
+// listFinalCommittees returns the committees that may certify the rounds after ranges. tip is
+// the base or the newest header, or nil. After a chosen base, the acting committee may be a thief's.
+func (u *updater) listFinalCommittees(members *memberScan, ranges round.CommitteeRanges, tip *round.Header) (hashes []round.Hash) {
+	committees := []*membership.Committee{members.registry.GetCommittee(), members.registry.GetFirstCommittee()}
+	if !u.hasChosenBase() {
+		committees = append(committees, members.acting)
+	}
+	for _, committee := range committees {
+		if committee != nil {
+			hashes = append(hashes, committee.Hash)
+		}
+	}
+	if len(ranges) > 0 {
+		hashes = append(hashes, ranges[len(ranges)-1].Committee)
+	}
+	if tip != nil {
+		hashes = append(hashes, tip.Term.Committee)
+	}
+	slices.SortFunc(hashes, func(a, b round.Hash) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(hashes)
+}
