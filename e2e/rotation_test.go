@@ -11,12 +11,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 func TestReplacementOfALiveCommitteeSupersedesNoAcknowledgedRound(t *testing.T) {
@@ -186,6 +188,34 @@ func TestBothKeysRotateWhileTheNetworkHasAThiefsRegistry(t *testing.T) {
 	n.updateNetwork("--rotate-publisher-key", "--rotate-registry-key", "--keep-local-registry")
 	n.requirePublication(1000)
 	n.verifyAcknowledged()
+}
+
+// Each removal seats another committee. The wiped voter learns the earlier ones from the checkpoint.
+func TestRotationOfBothKeysKeepsTheCertificatesOfEveryCommittee(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	var documents []string
+	for _, removed := range n.listNodeIDs(n.Nodes[5:8]...) {
+		path := filepath.Join(t.TempDir(), "certificate.json")
+		requireSuccess(t, "certificate", n.requirePublication(1000).String(), "--network", n.clientFile, "--output", path)
+		documents = append(documents, path)
+		requireSuccess(t, "registry", "remove", removed, "--network", n.operatorFile, "--yes")
+		n.requirePublication(1000)
+		n.requirePublication(1000)
+	}
+	n.restartNodes(n.Nodes[4:5], n.Nodes[4:5])
+	last := n.requirePublication(1000)
+	n.updateNetwork("--rotate-publisher-key", "--rotate-registry-key")
+	n.requirePublication(1000)
+	for _, path := range documents {
+		requireSuccess(t, "verify", path, "--network", n.operatorFile, "--offline")
+	}
+	file := n.loadOperatorFile()
+	ranges := checkpoint.GetBase(file).Committees.Ranges
+	require.GreaterOrEqual(t, len(ranges), len(documents))
+	require.ErrorIs(t, file.CheckCommittee(round.Term{Committee: ranges[0].Committee}, last.Round.Number), round.ErrRevokedKey)
+	require.NoError(t, file.CheckCommittee(round.Term{Committee: ranges[0].Committee}, 1))
 }
 
 // saveUpdate leaves the operator's directory as a command does that is killed before it sends change.
