@@ -37,6 +37,16 @@ func listRanges(first, second *membership.Committee) round.CommitteeRanges {
 	return round.CommitteeRanges{{Committee: first.Hash, First: 1, Last: 2}, {Committee: second.Hash, First: 3, Last: 4}}
 }
 
+// requestRanges asks node for its record, as a key rotation does.
+func requestRanges(t *testing.T, network *protocoltest.Network, node *engine.Node) round.CommitteeRanges {
+	client := network.ConnectClients(node, 1)[0]
+	client.Send(&wire.CheckpointRequest{RequestId: 1, IncludesSigned: true})
+	require.True(t, network.RunUntil(time.Second, func() bool { return len(client.CheckpointReplies) > 0 }))
+	ranges, err := round.DecodeCommitteeRanges(client.CheckpointReplies[0].CommitteeRanges)
+	require.NoError(t, err)
+	return ranges
+}
+
 // pushProof sends node a proof of contents in a higher term of committee, with the votes of all of its running seats.
 func pushProof(network *protocoltest.Network, publisher *protocoltest.Signer, node *engine.Node, committee *membership.Committee, contents checkpoint.Contents) {
 	config := publisher.Machine.Config
@@ -57,8 +67,8 @@ func TestWipedNodeLearnsTheCommitteesOfEarlierRounds(t *testing.T) {
 	require.False(t, publisher.Checkpoint.IsActing(second.Hash, 2) || publisher.Checkpoint.IsActing(first.Hash, 5))
 	protocoltest.RestartWithDisk(network.FullNodes[0], storetest.NewMemory())
 	network.Run(time.Minute)
-	for _, node := range network.Nodes {
-		require.Equal(t, listRanges(first, second), node.Machine.Committees.GetRanges())
+	for _, node := range append(network.FullNodes, network.Publisher) {
+		require.Equal(t, listRanges(first, second), requestRanges(t, network, node))
 	}
 }
 
@@ -79,7 +89,7 @@ func TestForgedProofsChangeNoRecordedCommittee(t *testing.T) {
 	forgeRanges(round.CommitteeRange{Committee: first.Hash, First: 1, Last: 1})
 	forgeRanges(round.CommitteeRange{Committee: stolen.Hash, First: 1, Last: 6})
 	expected := listRanges(first, second).Append(round.CommitteeRange{Committee: stolen.Hash, First: 5, Last: 6})
-	require.Equal(t, expected, victim.Machine.Committees.GetRanges())
+	require.Equal(t, expected, requestRanges(t, network, victim))
 
 	for batch := range round.Number(round.MaxCommitteeRangeCount/checkpoint.MaxCommitteeCount + 1) {
 		var flood round.CommitteeRanges
@@ -89,7 +99,7 @@ func TestForgedProofsChangeNoRecordedCommittee(t *testing.T) {
 		}
 		forgeRanges(flood...)
 	}
-	require.Equal(t, expected, victim.Machine.Committees.GetRanges().Clip(1, 6))
+	require.Equal(t, expected, requestRanges(t, network, victim).Clip(1, 6))
 }
 
 func TestProofOfARetiredCommitteeIsNotAdopted(t *testing.T) {
@@ -118,7 +128,7 @@ func TestVoterRefusesAnotherCommitteeForACountedRound(t *testing.T) {
 		proposal := &wire.CheckpointProposal{Checkpoint: contents.Sign(config.PublisherPrivateKey, config.NetworkID).Encode()}
 		voter.Inject(core.MessageReceived{Peer: publisher.ID, Message: proposal})
 		network.Run(time.Second)
-		_, hasVoted := voter.Machine.Committees.GetRanges().FindCommittee(2)
+		_, hasVoted := requestRanges(t, network, voter).FindCommittee(2)
 		require.Equal(t, !isForged, hasVoted)
 	}
 }
@@ -138,7 +148,7 @@ func TestStoredHeadersSupplyTheCommitteesOfAnEarlierRelease(t *testing.T) {
 	network.Run(protocoltest.Interval)
 	expected := round.CommitteeRanges{{Committee: earlier, First: 1, Last: 2}, {Committee: network.Registry.GetCommittee().Hash, First: 3, Last: 7}}
 	require.Equal(t, expected, publisher.Checkpoint.Committees.Ranges)
-	for _, node := range network.Nodes {
-		require.Equal(t, expected, node.Machine.Committees.GetRanges())
+	for _, node := range append(network.FullNodes, network.Publisher) {
+		require.Equal(t, expected, requestRanges(t, network, node))
 	}
 }

@@ -19,6 +19,7 @@ type Client struct {
 	Results            []*wire.ColumnResult
 	HeaderReplies      []*wire.HeadersReply
 	CertificateReplies []*wire.CertificateReply
+	CheckpointReplies  []*wire.CheckpointReply
 	IsDisconnected     bool
 
 	network     *Network
@@ -72,6 +73,8 @@ func (c *Client) HandleEvent(event core.Event) {
 		switch message := event.Message.(type) {
 		case *wire.Chunk:
 			c.Chunks = append(c.Chunks, message.ToChunk())
+		case *wire.CheckpointReply:
+			c.CheckpointReplies = append(c.CheckpointReplies, message)
 		case *wire.ColumnResult:
 			c.Results = append(c.Results, message)
 		case *wire.HeadersReply:
