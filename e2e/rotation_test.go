@@ -204,7 +204,10 @@ func TestRotationOfBothKeysKeepsTheCertificatesOfEveryCommittee(t *testing.T) {
 		n.requirePublication(1000)
 		n.requirePublication(1000)
 	}
-	n.restartNodes(n.Nodes[4:5], n.Nodes[4:5])
+	n.stopNode(n.Nodes[4], syscall.SIGKILL)
+	require.NoError(t, os.RemoveAll(filepath.Join(n.Nodes[4].DataDirectory, node.StoreDirectoryName)))
+	n.startNode(n.Nodes[4], executable)
+	n.waitUntilReady(n.Nodes[4])
 	last := n.requirePublication(1000)
 	n.updateNetwork("--rotate-publisher-key", "--rotate-registry-key")
 	n.requirePublication(1000)
