@@ -36,7 +36,7 @@ func newTheftFixture(t *testing.T) *theftFixture {
 		recorded = recorded.Append(round.CommitteeRange{Committee: committee.Hash, First: header.Number, Last: header.Number})
 	}
 	f.members = scanMocks(t, n)
-	f.members.acting, f.members.checkpoints.committeeRecords = f.stolen, map[identity.NodeID]round.CommitteeRanges{}
+	f.members.acting = f.stolen
 	for index, record := range n.Records {
 		f.members.newestHeaders[record.NodeID], f.members.checkpoints.committeeRecords[record.NodeID] = f.headers[8], recorded
 		if index < 2 { // The thief controls these voters.
@@ -72,12 +72,15 @@ func (f *theftFixture) rotateKeys(baseNumber round.Number, isChosen bool) (*netw
 	return rotated, checkpoint.GetBase(rotated)
 }
 
-// listCertifiableRounds returns the rounds up to 8 for which file accepts a new header that committee has certified.
+// listCertifiableRounds returns the rounds up to 8 for which file accepts a certificate of committee.
 func (f *theftFixture) listCertifiableRounds(file *network.File, committee *membership.Committee) (numbers []round.Number) {
 	for _, genuine := range f.headers[1:] {
 		fields := round.HeaderFields{NetworkID: file.NetworkID, Parent: genuine.GetParentID(), Term: round.Term{Counter: 1, Committee: committee.Hash}}
 		header, err := fields.Sign(f.PublisherKey)
 		require.NoError(f.t, err)
+		if genuine.Term.Committee == committee.Hash { // The base's round has no other valid header.
+			header = genuine
+		}
 		formed := certificate.Certificate{
 			Header: header, Committee: committee, Receipts: []certificate.Receipt{certificate.SignReceipt(f.Nodes[0].PrivateKey, header, round.AllColumns())},
 		}
