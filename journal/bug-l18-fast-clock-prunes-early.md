@@ -32,3 +32,5 @@ Its disk, its clocks and its messages are the same in both, because the monotoni
 | Without a restart, let the expiry time follow only the monotonic clock. | Not built. That clock stops while a machine is suspended, which gives the same two histories. |
 
 A second model checked this argument and found that it holds, though pruning only as new rounds need the space, which was not built, would make a single header insufficient.
+
+**Closed** by the [committed floor](decisions/retention-floor.md), which replaces the rules and tests above. `TestFastClocksAndAHighNumberPruneNothingEarly` covers it.

@@ -23,3 +23,5 @@ By reading, a backfilled round has no storage time of its own, so a slow publish
 **Cost.** A round that is postdated by less than a window is kept that much longer, and so are the later ones. A hostile publisher can [repeat that](bug-s34-staggered-release-times.md).
 
 **Tests.** `TestRoundStoredWithASlowClockIsKeptByItsReleaseTime` and `TestPostdatedRoundWithoutAStorageTimeGetsOneBeforeItIsPruned` fail without the fix. `TestPostdatedRoundStoredWithASlowClockIsNotPrunedEarly` and the property test `TestRandomClockErrorsNeitherHastenNorStopPruning` fail without the uptime.
+
+**Closed** by the [committed floor](decisions/retention-floor.md), which replaces the rules and tests above. `TestCorrectedClocksNeitherHastenNorDelayPruning` covers it.

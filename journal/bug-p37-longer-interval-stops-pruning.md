@@ -14,3 +14,5 @@ The token table is rewritten by the current configuration's window, since that i
 **Upgrade order.** A model tester confirmed that cost for an interval that was lengthened before the upgrade: `list` of 81e0f60 fails with "round is lost", and its `audit` reports lost rounds. Such a network must upgrade its clients first. Those clients compute the window from the signed updates alone, so nodes could satisfy them only by keeping the rounds that fill the disks.
 
 The false report itself comes from the released client, which the repository's tests do not have. `TestNodesKeepTheWindowThatEarlierClientsExpect` shows its cause, the difference between the two windows, and is expected to fail.
+
+**Closed** by the [committed floor](decisions/retention-floor.md), which replaces the rules and tests above. `TestChangeOfTheIntervalKeepsTheDurationOfTheWindow` covers it.

@@ -23,3 +23,5 @@ A model tester set the publisher's clock a year ahead for a window of 600 rounds
 **Fix.** The first find also records which rounds were stored by then. Its step proves their age, so later finds among them raise nothing. A header that arrives within that range shortens it. `TestManyRoundsStoredWithAFastClockArePrunedAfterOneWindow` fails without the fix.
 
 **Remainder.** Pruning still stops once, for a window of uptime from the first find, so that node needs space for two windows.
+
+**Closed** by the [committed floor](decisions/retention-floor.md), which replaces the rules and tests above. `TestCorrectedClocksNeitherHastenNorDelayPruning` covers it.

@@ -14,3 +14,5 @@ With the publisher stopped, 5 of 7 lists failed without the fix during the 15 s 
 
 **Test.** `TestListFromTheOldestRoundStartsAfterTheLastExpiredIndex` fails without the fix.
 `TestListFromTheOldestRoundPassesAnExpiredIndexOfALaterBatch` is the expected failure for a member that prunes over 128 rounds late.
+
+**Closed** by the [committed floor](decisions/retention-floor.md), which replaces the rules and tests above. `TestListStartsAtTheFloorAlthoughANodePrunesLate` covers it.

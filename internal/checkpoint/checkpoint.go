@@ -125,7 +125,7 @@ func (c Contents) listGaps(first, last round.Number) []Gap {
 // Beyond unrestrictedGapCount, gaps end so far apart that the oldest expires before it is displaced.
 func (c Contents) GetMinRoundAfterGap(parameters round.Parameters) round.Number {
 	count := len(c.Gaps)
-	if count < unrestrictedGapCount || c.isExpired(parameters, c.Gaps[count-unrestrictedGapCount].Last) {
+	if count < unrestrictedGapCount {
 		return 0
 	}
 	distance := 2*parameters.GetMaxWindowRounds(c.Round.Number)/(MaxGapCount-unrestrictedGapCount) + 1
@@ -144,33 +144,15 @@ func (c Contents) AddRound(parameters round.Parameters, id round.ID) Contents {
 		c.Gaps = append(slices.Clip(c.Gaps), Gap{Previous: c.Round, Last: id.Number - 1})
 	}
 	c.Round, c.Revision = id, 0
-	return c.PruneGaps(parameters)
+	return c.PruneGaps()
 }
 
 // PruneGaps returns c without the gaps that have expired or exceed MaxGapCount.
-func (c Contents) PruneGaps(parameters round.Parameters) Contents {
-	for len(c.Gaps) > MaxGapCount || len(c.Gaps) > 0 && c.canDeleteOldestGap(parameters) {
+func (c Contents) PruneGaps() Contents {
+	for len(c.Gaps) > MaxGapCount || len(c.Gaps) > 0 && c.Gaps[0].Last < c.Retention.Floor {
 		c.FirstRound, c.Gaps = c.Gaps[0].Last+1, c.Gaps[1:]
 	}
 	return c
-}
-
-// canDeleteOldestGap also requires a window of counted rounds after the gap, because skipped numbers take no time.
-func (c Contents) canDeleteOldestGap(parameters round.Parameters) bool {
-	if !c.isExpired(parameters, c.Gaps[0].Last) {
-		return false
-	}
-	countedCount := c.Round.Number - c.Gaps[0].Last
-	for _, gap := range c.Gaps[1:] {
-		countedCount -= gap.Last - gap.Previous.Number
-	}
-	return countedCount >= parameters.GetMaxWindowRounds(c.Round.Number)
-}
-
-// isExpired allows a second retention window, because nodes prune late and a
-// retained submission may start in a pruned round.
-func (c Contents) isExpired(parameters round.Parameters, number round.Number) bool {
-	return number+2*parameters.GetMaxWindowRounds(c.Round.Number) <= c.Round.Number
 }
 
 // Truncate returns c without the rounds after id, which is Round or its ancestor.
@@ -186,11 +168,13 @@ func (c Contents) Truncate(id round.ID) Contents {
 // Extends reports whether c keeps every decision of earlier that has not expired.
 // That earlier.Round is an ancestor of a higher c.Round takes headers to check.
 func (c Contents) Extends(parameters round.Parameters, earlier Contents) bool {
-	last := earlier.Round.Number
-	isStartKept := c.FirstRound == earlier.FirstRound ||
-		c.FirstRound > earlier.FirstRound && (len(c.Gaps) == MaxGapCount || c.isExpired(parameters, c.FirstRound-1))
+	first, last := max(c.FirstRound, earlier.FirstRound), earlier.Round.Number
+	// Format 1 had no floor, and deleted the gaps that were two windows old by their numbers.
+	mayDeleteGaps := len(c.Gaps) == MaxGapCount ||
+		c.Retention.Floor == 0 && first-1+2*parameters.GetMaxWindowRounds(c.Round.Number) <= c.Round.Number
+	isStartKept := c.FirstRound == earlier.FirstRound || first <= c.Retention.Floor || c.FirstRound > earlier.FirstRound && mayDeleteGaps
 	return isStartKept && c.FirstSealedRound == earlier.FirstSealedRound &&
 		(c.Round.Number > last || c.Round == earlier.Round) &&
-		slices.Equal(c.listGaps(c.FirstRound, last), earlier.listGaps(c.FirstRound, last)) &&
+		slices.Equal(c.listGaps(first, last), earlier.listGaps(first, last)) &&
 		c.extendsSections(earlier.Sections)
 }

@@ -31,14 +31,16 @@ func TestDecisionsLastForTheRetentionWindow(t *testing.T) {
 		if isCounted[number] = random.IntN(3) > 0; !isCounted[number] {
 			continue
 		}
-		signed := history[len(history)-1].AddRound(parameters, getID(number)).Sign(publisherKey, file.NetworkID)
+		previous := history[len(history)-1]
+		previous.Retention.Floor = number - min(number-1, parameters.RetentionRounds)
+		signed := previous.AddRound(parameters, getID(number)).Sign(publisherKey, file.NetworkID)
 		contents := must(checkpoint.Verify(file, signed.Encode())).Contents
 		for first := number - min(number-1, parameters.RetentionRounds); first <= number; first++ {
 			require.Equal(t, isCounted[first], contents.CountsRound(first))
 			require.Equal(t, !slices.Contains(isCounted[first:number], false), contents.CountsRange(first, number))
-			previous := contents.SkipGap(getID(first))
-			require.Equal(t, getID(previous.Number), previous)
-			require.True(t, previous.Number == 0 || isCounted[previous.Number])
+			counted := contents.SkipGap(getID(first))
+			require.Equal(t, getID(counted.Number), counted)
+			require.True(t, counted.Number == 0 || isCounted[counted.Number])
 		}
 		require.False(t, contents.CountsRound(number+1))
 		require.LessOrEqual(t, len(contents.Gaps), int(parameters.RetentionRounds))
@@ -112,6 +114,7 @@ func TestGapsAtTheHighestAllowedRateDisplaceOnlyExpiredOnes(t *testing.T) {
 	parameters := round.Parameters{RetentionRounds: 20_000}
 	contents := checkpoint.Contents{FirstRound: 1}
 	for number := round.Number(2); number < 6*parameters.RetentionRounds; number += 2 {
+		contents.Retention.Floor = 1 + number - min(number, 2*parameters.RetentionRounds)
 		if contents.CanAddRound(parameters, number) {
 			contents = contents.AddRound(parameters, round.ID{Number: number})
 		}

@@ -12,13 +12,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const (
-	// settleRoundCount is the age, in intervals, from which a custodian must have a round.
-	settleRoundCount = 3
-	// expiryRoundCount allows for a custodian that sees new rounds, and so prunes,
-	// before the auditor does.
-	expiryRoundCount = 2
-)
+// settleRoundCount is the age, in intervals, from which a custodian must have a round.
+const settleRoundCount = 3
 
 // Outcome is the result of a spot check.
 type Outcome string
@@ -83,10 +78,8 @@ func DrawCell(random *rand.Rand, custodian *membership.Record, header *round.Hea
 // GetRows returns the cell's row as a range.
 func (c Cell) GetRows() round.RowRange { return round.RowRange{First: c.Row, Count: 1} }
 
-// GetAuditableRange returns the rounds that every custodian must have, given the
-// newest round and its age. There are none if first > last.
-func GetAuditableRange(parameters round.Parameters, newest round.Number, newestAge time.Duration) (first, last round.Number) {
-	elapsedCount := uint64(max(0, newestAge) / parameters.Interval)
-	first = parameters.GetFirstRetainedRound(newest + expiryRoundCount)
-	return first, newest - min(newest, settleRoundCount-min(settleRoundCount, elapsedCount))
+// GetLastSettledRound returns the highest round that every custodian must have, or 0, given the newest round and its age.
+func GetLastSettledRound(interval time.Duration, newest round.Number, newestAge time.Duration) round.Number {
+	elapsedCount := uint64(max(0, newestAge) / interval)
+	return newest - min(newest, settleRoundCount-min(settleRoundCount, elapsedCount))
 }

@@ -20,21 +20,19 @@ func newRecords(count int) (records []*membership.Record) {
 	return records
 }
 
-func TestAuditableRange(t *testing.T) {
-	parameters := round.Parameters{Interval: time.Second, RetentionRounds: 100}
+func TestLastSettledRound(t *testing.T) {
 	for _, test := range []struct {
-		newest, first, last round.Number
-		age                 time.Duration
+		newest, last round.Number
+		age          time.Duration
 	}{
-		{newest: 0, first: 1, last: 0, age: time.Hour},
-		{newest: 3, first: 1, last: 0},
-		{newest: 3, first: 1, last: 1, age: time.Second},
-		{newest: 3, first: 1, last: 3, age: time.Hour},
-		{newest: 500, first: 403, last: 497},
-		{newest: 500, first: 403, last: 497, age: -time.Hour},
+		{newest: 0, last: 0, age: time.Hour},
+		{newest: 3, last: 0},
+		{newest: 3, last: 1, age: time.Second},
+		{newest: 3, last: 3, age: time.Hour},
+		{newest: 500, last: 497},
+		{newest: 500, last: 497, age: -time.Hour},
 	} {
-		first, last := GetAuditableRange(parameters, test.newest, test.age)
-		require.Equal(t, []round.Number{test.first, test.last}, []round.Number{first, last}, "%+v", test)
+		require.Equal(t, test.last, GetLastSettledRound(time.Second, test.newest, test.age), "%+v", test)
 	}
 }
 

@@ -63,6 +63,8 @@ var (
 		"Ask the cooperative whether the publisher is running. This node still serves the columns that it stores."}
 	Equivocation = Kind{"equivocation", SeverityWarning,
 		"Tell the cooperative: the publisher key may be in use twice."}
+	WrongFloor = Kind{"wrong_floor", SeverityWarning,
+		"Keep this node running and tell the cooperative: keys or most voters may be compromised."}
 	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,
 		"Run 'colonnade audit'. Start, repair or upgrade the members that do not sign, and 'colonnade registry remove' those that have left."}
 	FormerLeaderAwaited = Kind{"former_leader_awaited", SeverityWarning,

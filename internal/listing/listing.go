@@ -22,6 +22,8 @@ const (
 	// concurrentReadCount bounds the indexes that are read at once, and batchRoundCount those in memory.
 	concurrentReadCount = 16
 	batchRoundCount     = 128
+	// A publisher can skip any count of numbers, so only the last maxReportedGapRounds of a gap are reported.
+	maxReportedGapRounds = 1 << 17
 )
 
 var errMalformedIndex = fmt.Errorf("%w: the publisher signed a malformed index", reader.ErrUnavailable)
@@ -106,22 +108,17 @@ func (l *Lister) ListRounds(ctx context.Context) error {
 }
 
 func (l *Lister) moveToWindowStart(ctx context.Context) error {
-	window, err := l.Source.ReadWindow(ctx, l.committed.Round.Number)
+	floor, err := l.Source.FindFloor(ctx, l.committed)
 	if err != nil {
 		return err
 	}
-	// A round whose header is absent is part of the list, which then names it as lost.
-	start, err := l.Source.FindWindowStart(ctx, l.committed.Contents, window)
-	if err != nil && !errors.Is(err, reader.ErrAbsent) {
-		return err
-	}
-	l.NextRound, l.lastExpirableRound = start, l.committed.Round.Number
+	l.NextRound, l.lastExpirableRound = max(floor, l.committed.FirstRound), l.committed.Round.Number
 	return nil
 }
 
 // checkDescribed fails if the checkpoint has dropped retained rounds that the list would cover.
 func (l *Lister) checkDescribed() error {
-	first, described := max(l.NextRound, l.Source.GetOldestRound(l.committed.Round.Number)), l.committed.FirstRound
+	first, described := max(l.NextRound, l.committed.GetFloor()), l.committed.FirstRound
 	if first >= described || len(l.committed.Gaps) < checkpoint.MaxGapCount {
 		return nil
 	}
@@ -237,8 +234,8 @@ func (l *Lister) readReferences(ctx context.Context, header *round.Header) (refe
 // emitRound passes on the entries of counted, and advances NextRound beyond it.
 func (l *Lister) emitRound(counted countedRound) error {
 	isExpired := errors.Is(counted.err, reader.ErrExpired)
-	if !isExpired { // A publisher can skip any count of numbers, so only a window of them is reported.
-		l.NextRound = max(l.NextRound, l.Source.GetOldestRound(counted.Number))
+	if !isExpired {
+		l.NextRound = max(l.NextRound, counted.Number-min(counted.Number, maxReportedGapRounds))
 	}
 	for ; l.NextRound < counted.Number && !isExpired; l.NextRound++ {
 		l.OnSkipped(l.NextRound)

@@ -118,12 +118,8 @@ func (n *network) ConfirmAbsence(_ context.Context, read func() error) error {
 	return err
 }
 
-func (*network) ReadWindow(context.Context, round.Number) (round.Window, error) {
-	return round.Window{}, nil
-}
-
-func (*network) FindWindowStart(_ context.Context, committed checkpoint.Contents, _ round.Window) (round.Number, error) {
-	return committed.FirstRound, nil
+func (*network) FindFloor(_ context.Context, committed *checkpoint.Checkpoint) (round.Number, error) {
+	return committed.GetFloor(), nil
 }
 
 func (n *network) SearchHeaders(
@@ -173,5 +169,3 @@ func (*network) RunConcurrently(ctx context.Context, count, _ int, run func(cont
 	}
 	return err
 }
-
-func (*network) GetOldestRound(round.Number) round.Number { return 1 }

@@ -2,7 +2,6 @@ package listing
 
 import (
 	"context"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
@@ -20,10 +19,7 @@ type Source interface {
 	ReadPayload(context.Context, *round.Header, round.Extent) ([]byte, error)
 	PollColumns(ctx context.Context, numbers []round.Number) ([]round.ColumnSet, error)
 	RunConcurrently(ctx context.Context, count, workerCount int, run func(ctx context.Context, index int) error) error
-	ReadWindow(ctx context.Context, last round.Number) (round.Window, error)
-	FindWindowStart(context.Context, checkpoint.Contents, round.Window) (round.Number, error)
-	// GetOldestRound returns the round.Window.FirstRound of the window that ends at newest.
-	GetOldestRound(newest round.Number) round.Number
+	FindFloor(context.Context, *checkpoint.Checkpoint) (round.Number, error)
 }
 
 // ReaderSource is the Source of a network.
@@ -45,9 +41,4 @@ func (s ReaderSource) ReadCertificate(ctx context.Context, header *round.Header)
 		return s.PollCertificate(ctx, header, err)
 	}
 	return found, nil
-}
-
-// GetOldestRound implements Source.
-func (s ReaderSource) GetOldestRound(newest round.Number) round.Number {
-	return s.GetNetwork().GetWindow(newest, time.Time{}).FirstRound
 }

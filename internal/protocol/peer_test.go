@@ -24,6 +24,11 @@ func (h *harness) answerHonestly(send core.Send) []wire.Message {
 		return []wire.Message{&wire.SubscribeReply{}}
 	case *wire.HeadersRequest:
 		return []wire.Message{h.answerHeadersRequest(message)}
+	case *wire.ChainHead:
+		if newest := h.getNewestKnownRound(); newest > message.Round {
+			return []wire.Message{&wire.ChainHead{Term: h.rounds[newest-1].Header.Term.Encode(), Round: newest}}
+		}
+		return nil
 	case *wire.ChunkControl:
 		return h.answerControl(message)
 	case *wire.ColumnsRequest:
@@ -43,11 +48,15 @@ func (f *fixture) signReceiptSet(id round.ID) *wire.ReceiptSet {
 	return wire.NewReceiptSet(id, committee.Hash, seal.NewReceiptSet(committee, receipts))
 }
 
-func (h *harness) answerHeadersRequest(request *wire.HeadersRequest) wire.Message {
-	reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: 1}
+func (h *harness) getNewestKnownRound() (newest round.Number) {
 	for number := range h.knownRounds {
-		reply.NewestRound = max(reply.NewestRound, number)
+		newest = max(newest, number)
 	}
+	return newest
+}
+
+func (h *harness) answerHeadersRequest(request *wire.HeadersRequest) wire.Message {
+	reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: 1, NewestRound: h.getNewestKnownRound()}
 	first, end := request.FirstRound, request.FirstRound+uint64(request.RoundCount)
 	if first == 0 {
 		first, end = max(1, reply.NewestRound), reply.NewestRound+1

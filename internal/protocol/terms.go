@@ -3,6 +3,7 @@ package protocol
 import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -12,6 +13,8 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	if !m.Config.IsPublisher {
 		voter = election.NewVoter(m.Context, m.Discovery)
 		m.Receipts.HasGrantedSeat = voter.HasSeat
+		voter.AddCondition(m.Retention)
+		m.Retention.GetVotedRound = voter.GetCommittedRound
 	}
 	proofs := certification.NewProofKeeper(m.Context)
 	keeper := certification.NewKeeper(m.Context, proofs)
@@ -23,7 +26,9 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
 		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing)
 		proposer.AddSource(committees)
-		m.AddComponents(proposer)
+		marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
+		proposer.AddSource(marks)
+		m.AddComponents(proposer, marks)
 		return
 	}
 	m.AddComponents(voter, certification.NewSigner(m.Context, voter, m.Discovery))

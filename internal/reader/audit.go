@@ -25,8 +25,6 @@ const (
 	auditPageCount = 32
 	// maxAuditedGapRounds bounds the given-up rounds of one gap that cells are drawn from.
 	maxAuditedGapRounds = 1024
-	// A round that only its release time retains is audited until the longer of these margins before its expiry.
-	clockMarginRounds, clockMarginsPerWindow = 4, 256
 )
 
 var (
@@ -82,8 +80,6 @@ type auditRun struct {
 	// currentNodes reported a header of newestTerm. areCurrentNodesSilent is set once none of them has answered a request.
 	currentNodes          []currentNode
 	areCurrentNodesSilent atomic.Bool
-	// clockLag is how far the local clock was behind the newest release time.
-	clockLag time.Duration
 	// abort ends the audit with an error.
 	abort context.CancelCauseFunc
 	// headers are those that the members' cells are drawn from, in ascending order.
@@ -95,10 +91,6 @@ type auditRun struct {
 	rowReads sync.Map
 	// lostIDs maps the number of a lost or undecided round to its round.ID, if a node supplied its header.
 	lostIDs sync.Map
-	// earlierWindowEnd is the result of findEarlierWindowEnd.
-	earlierWindowEnd round.Number
-	// earliestRetained has the earliest release time among the drawn pages' rounds that their numbers retain.
-	earliestRetained *round.Header
 }
 
 // memberCheck is the progress of one member's check, which resumes at the request that timed out.
@@ -215,7 +207,7 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	}
 	a := &auditRun{Reader: r, options: options, concurrency: concurrency, startedAt: r.scheduler.getTime(), abort: abort}
 	if newest, a.currentNodes = r.findCurrentNodes(ctx, newest); newest != nil {
-		a.newestRound, a.newestTerm, a.clockLag = newest.Number, newest.Term, max(0, newest.ReleasedAt.Sub(r.scheduler.getTime()))
+		a.newestRound, a.newestTerm = newest.Number, newest.Term
 	}
 	if newest == nil {
 		if err := r.checkNothingCommitted(ctx); err != nil {
@@ -306,30 +298,6 @@ func (r *Reader) checkNothingCommitted(ctx context.Context) error {
 		errIncompleteSearch, ErrUnavailable, committed.Round.Number)
 }
 
-// getAuditableWindow returns the window that every custodian must still have. Its
-// margin in time allows for the custodians' clocks.
-func (a *auditRun) getAuditableWindow(newest round.Number) round.Window {
-	file, now := a.GetNetwork(), a.scheduler.getTime().Add(a.clockLag)
-	window := file.GetWindow(newest, now.Add(max(clockMarginRounds*file.Interval, file.GetRetention()/clockMarginsPerWindow)))
-	window.FirstRound, _ = coverage.GetAuditableRange(file.Parameters, newest, 0)
-	if a.earlierWindowEnd > 0 {
-		window.FirstRound = max(window.FirstRound, a.earlierWindowEnd+clockMarginRounds)
-	}
-	return window
-}
-
-// findFirstRound returns the oldest round that is known to be in window.
-func (a *auditRun) findFirstRound(ctx context.Context, window round.Window) (round.Number, error) {
-	if a.committed == nil {
-		return window.FirstRound, nil
-	}
-	first, err := a.FindWindowStart(ctx, a.committed.Contents, window)
-	if errors.Is(err, ErrAbsent) {
-		return first + 1, nil
-	}
-	return min(first, window.FirstRound), err
-}
-
 // isGivenUp reports whether the checkpoint says that a round does not count.
 func (a *auditRun) isGivenUp(number round.Number) bool {
 	return a.committed != nil && a.committed.IsGivenUp(number)
@@ -338,25 +306,19 @@ func (a *auditRun) isGivenUp(number round.Number) bool {
 // selectRounds sets headers and the range of the inventory.
 func (a *auditRun) selectRounds(ctx context.Context, newest *round.Header) error {
 	newestAge := a.scheduler.getTime().Sub(newest.ReleasedAt)
-	if file := a.GetNetwork(); file.GetPruningLimit(newest.Number) > file.GetFirstRetainedRound(newest.Number) {
-		answers, err := a.collectNewestHeaders(ctx, absenceQuorum)
-		if err != nil {
-			return err
-		}
-		a.earlierWindowEnd = a.findEarlierWindowEnd(ctx, answers)
-	}
-	window := a.getAuditableWindow(newest.Number)
-	first, err := a.findFirstRound(ctx, window)
+	first, err := a.FindFloor(ctx, a.committed)
 	if err != nil {
 		return err
 	}
-	_, lastSettled := coverage.GetAuditableRange(a.GetNetwork().Parameters, newest.Number, newestAge)
+	lastSettled := coverage.GetLastSettledRound(a.GetNetwork().Interval, newest.Number, newestAge)
 	var decided checkpoint.Contents
 	if a.committed != nil {
 		decided = a.committed.Contents
 	}
 	var numbers []round.Number
-	for number := lastSettled; number >= max(window.FirstRound, decided.Round.Number+1); number-- {
+	// The publisher key can sign any number, so at most a window of undecided rounds is audited.
+	firstUndecided := max(first, decided.Round.Number+1, newest.Number-min(newest.Number, a.GetNetwork().RetentionRounds)+1)
+	for number := lastSettled; number >= firstUndecided; number-- {
 		numbers = append(numbers, number)
 	}
 	for number := decided.Round.Number; number >= first; number-- {
@@ -372,13 +334,12 @@ func (a *auditRun) selectRounds(ctx context.Context, newest *round.Header) error
 			claims.addClaim(round.AllColumns()) // No member is asked for it.
 		}
 	}
-	a.earliestRetained = newest
-	return a.drawHeaders(ctx, a.inventory.listPages(lastSettled), window.FirstRound)
+	return a.drawHeaders(ctx, a.inventory.listPages(lastSettled))
 }
 
 // drawHeaders takes the rounds with rows and one variant of the oldest page of the
 // window and of random other pages. Old rounds are the likeliest to be dropped.
-func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number, firstRetained round.Number) error {
+func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number) error {
 	later := pages[min(1, len(pages)):]
 	a.scheduler.newRandom().Shuffle(len(later), func(i, j int) { later[i], later[j] = later[j], later[i] })
 	for index, usefulCount := 0, 0; index < len(pages) && usefulCount < auditPageCount; index++ {
@@ -387,10 +348,7 @@ func (a *auditRun) drawHeaders(ctx context.Context, pages [][]round.Number, firs
 		if err != nil {
 			return err
 		}
-		for number, variants := range page {
-			if len(variants) == 1 && number >= firstRetained && variants[0].ReleasedAt.Before(a.earliestRetained.ReleasedAt) {
-				a.earliestRetained = variants[0]
-			}
+		for _, variants := range page {
 			if len(variants) == 1 && variants[0].RowCount() > 0 {
 				a.headers = append(a.headers, variants[0])
 			}
@@ -511,21 +469,11 @@ func (a *auditRun) checkCells(ctx context.Context, custodian *membership.Record,
 			check.unanswered = header
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		case outcome == coverage.OutcomeBackfilling && !a.isObtainable(ctx, header):
-		case outcome != coverage.OutcomeRefused || !a.mayHaveExpired(header):
+		case outcome != coverage.OutcomeRefused || !a.hasProvenExpiry(custodian, header.Number):
 			return coverage.Finding{IsLive: true, Outcome: outcome, Cell: check.cell}
 		}
 	}
 	return finding
-}
-
-func (a *auditRun) mayHaveExpired(header *round.Header) bool {
-	elapsedCount := uint64(a.scheduler.getTime().Sub(a.startedAt) / a.GetNetwork().Interval)
-	window := a.getAuditableWindow(a.newestRound + elapsedCount)
-	// A release time may have passed since the members pruned the round, but it stays after those of later rounds.
-	isPostdated := header.ReleasedAt.After(a.scheduler.getTime()) ||
-		header.Number < a.earliestRetained.Number && header.ReleasedAt.After(a.earliestRetained.ReleasedAt)
-	// Each member prunes a postdated round by its own uptime, so the others' retention proves nothing.
-	return isPostdated && header.Number < window.FirstRound || window.HasExpired(header.Number, header.ReleasedAt)
 }
 
 // isObtainable reports whether one row of a round can be read. No custodian answers
@@ -549,7 +497,7 @@ func (a *auditRun) listUnobtainableRounds(lost []round.Number) []round.Number {
 	numbers := append([]round.Number{}, lost...)
 	for key, stored := range a.rowReads.Range {
 		number, _ := key.(round.Number)
-		if read, _ := stored.(*rowRead); !read.isComplete {
+		if read, _ := stored.(*rowRead); !read.isComplete && number >= a.getFloor() {
 			numbers = append(numbers, number)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -115,16 +114,13 @@ type headerAnswers struct {
 
 // isPruned reports whether most nodes claim to have pruned a round.
 func (a headerAnswers) isPruned(number round.Number) bool {
-	return 2*a.countPruned(number) > len(a.oldestRounds)
-}
-
-func (a headerAnswers) countPruned(number round.Number) (prunedCount int) {
+	prunedCount := 0
 	for _, oldest := range a.oldestRounds {
 		if oldest > number {
 			prunedCount++
 		}
 	}
-	return prunedCount
+	return 2*prunedCount > len(a.oldestRounds)
 }
 
 // collectHeaders asks one node after another, until quorum of them have answered or
@@ -182,33 +178,4 @@ func (r *Reader) ReadNewestHeader(ctx context.Context) (*round.Header, error) {
 		return nil, cmp.Or(err, errNoRound)
 	}
 	return r.searchBeyondPeers(ctx, round.SelectNewest(answers.headers), answers), nil
-}
-
-// checkExpiry returns ErrExpired if most of several members have pruned a round, and
-// a signed header is a whole retention window above it. Otherwise it returns nil.
-func (r *Reader) checkExpiry(ctx context.Context, number round.Number) error {
-	answers, err := r.collectNewestHeaders(ctx, absenceQuorum)
-	isPruned := err == nil && answers.isPruned(number) && answers.countPruned(number) >= round.GetExpiryQuorum(r.countMembers(ctx))
-	if newest := round.SelectNewest(answers.headers); newest != nil && isPruned {
-		first := r.GetNetwork().GetFirstRetainedRound(newest.Number)
-		if number >= first {
-			first = r.findEarlierWindowEnd(ctx, answers)
-		}
-		if number < first {
-			return fmt.Errorf("%w: round %d is before the retention window, which starts at round %d", ErrExpired, number, first)
-		}
-	}
-	return nil
-}
-
-// countMembers returns the size of the signed registry, which a node cannot reduce by withholding records.
-func (r *Reader) countMembers(ctx context.Context) int {
-	if registry := r.getRegistry(); registry != nil {
-		return len(registry.ListMembers())
-	}
-	count, err := inspectEngine(ctx, r, func(engine *fetch.Engine) int { return engine.GetContext().MemberCount })
-	if err != nil {
-		return math.MaxInt
-	}
-	return count
 }

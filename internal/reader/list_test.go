@@ -74,6 +74,7 @@ func (n *virtualNetwork) commitDenseHistory(skippedCount uint64) (retained []rou
 	for range 5 {
 		n.commitEntry(n.GetNewestRound(), time.Now().Add(-time.Hour))
 	}
+	n.Floor.Store(n.GetNewestRound().Number + 1)
 	for range retentionRounds + 20 {
 		retained = append(retained, n.commitEntry(n.GetNewestRound(), time.Now()).Number)
 	}
@@ -82,7 +83,7 @@ func (n *virtualNetwork) commitDenseHistory(skippedCount uint64) (retained []rou
 	return append(retained, n.commitEntry(parent, time.Now()).Number)
 }
 
-func TestListCoversRoundsThatAreRetainedByTheirReleaseTime(t *testing.T) {
+func TestListCoversEveryRoundFromTheFloorOn(t *testing.T) {
 	for _, skippedCount := range []uint64{0, 1 << 60} {
 		runInVirtualTime(t, 3, func(t *testing.T, n *virtualNetwork) {
 			expected := n.commitDenseHistory(skippedCount)

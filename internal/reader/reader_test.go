@@ -273,20 +273,6 @@ func TestReferenceIsUnknownOnlyIfItsHeaderContradictsIt(t *testing.T) {
 	group.Wait()
 }
 
-func TestExpiry(t *testing.T) {
-	n := startNetwork(t, 128, 8)
-	reference, data := publishRandom(n, 0, 10)
-	for range retentionRounds - 1 {
-		n.Release(n.GetNewestRound(), nil)
-	}
-	r := openReader(t, n, 0)
-	requireFetch(t, r, reference, data)
-	n.Release(n.GetNewestRound(), nil)
-	require.ErrorIs(t, r.Fetch(t.Context(), reference, io.Discard), reader.ErrExpired)
-	_, err := r.Sample(t.Context(), 1, 1)
-	require.ErrorIs(t, err, reader.ErrExpired)
-}
-
 func TestUnreachableNetworkIsUnavailable(t *testing.T) {
 	n := startNetwork(t, 128)
 	reference, _ := publishRandom(n, 0, 10)

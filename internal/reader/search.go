@@ -115,11 +115,12 @@ func (r *Reader) SearchHeaders(ctx context.Context, first round.Number, count in
 		case hasMatch(answers.headers):
 			_, err = receiveValue(ctx, r, hasSources)
 			return answers.headers, err
-		case answers.isPruned(first):
-			err = r.checkExpiry(ctx, first)
 		default:
-			r.startDirectoryDownload(failingDirectoryLifetime)
-			_, err = r.GetDirectory(ctx)
+			r.readClaimedFloors(ctx, answers)
+			if err = r.checkFloor(first); err == nil {
+				r.startDirectoryDownload(failingDirectoryLifetime)
+				_, err = r.GetDirectory(ctx)
+			}
 		}
 		if err == nil && pass >= searchPassCount && !answers.isPartial {
 			err = fmt.Errorf("%w: none of %d nodes has that header of round %d", ErrUnavailable, len(answers.oldestRounds), first)

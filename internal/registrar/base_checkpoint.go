@@ -180,8 +180,8 @@ func (r checkpointReports) encodeBase(
 	var selected *checkpoint.Contents
 	if proven != nil && !proven.IsAbandonedBy(base) {
 		selected = new(proven.Truncate(findAncestor(base, proven.Round, readHeader)))
-		// Revoked round numbers must not have made earlier decisions expire.
-		if proven.Round.Number > base.Number && len(proven.Gaps) < checkpoint.MaxGapCount {
+		// Before the floor, revoked round numbers could make earlier decisions expire.
+		if proven.Retention.Floor == 0 && proven.Round.Number > base.Number && len(proven.Gaps) < checkpoint.MaxGapCount {
 			selected.FirstRound = min(selected.FirstRound, getFirstDescribedRound(file, base.Number))
 		}
 	}
@@ -189,6 +189,10 @@ func (r checkpointReports) encodeBase(
 	var uncommitted []checkpoint.Contents
 	for _, signed := range r.listCandidates(file.Parameters, proven, base, isVoter) {
 		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
+		// Nodes prune only by a proof, and the thief's floor would erase every round.
+		if candidate.Retention = (checkpoint.Retention{}); certain != nil {
+			candidate.Retention = certain.Retention
+		}
 		switch {
 		case signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader):
 		case certain != nil && !candidate.Extends(file.Parameters, *certain):

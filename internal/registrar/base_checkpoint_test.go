@@ -80,6 +80,15 @@ func TestBaseNamesTheNewestCheckpointThatMayBeCommitted(t *testing.T) {
 	require.Nil(t, encodeTestBase(7, nil))
 }
 
+func TestBaseTakesItsFloorAndMarksOnlyFromAProof(t *testing.T) {
+	proven, forged, expected := countRounds(1, 2, 3), countRounds(1, 2, 3, 4, 5), countRounds(1, 2, 3, 4, 5)
+	forged.Retention = checkpoint.Retention{Floor: 5, Marks: checkpoint.Marks{5, 5}}
+	require.Equal(t, expected.EncodeContents(), encodeTestBase(5, nil, forged))
+	proven.Retention = checkpoint.Retention{Floor: 2, Marks: checkpoint.Marks{2, 1}}
+	expected.Retention = proven.Retention
+	require.Equal(t, expected.EncodeContents(), encodeTestBase(5, proven, forged))
+}
+
 func TestForgedCheckpointRetractsNoDecision(t *testing.T) {
 	genuine := countRounds(1, 2, 3, 4)
 	for name, forged := range map[string]*checkpoint.Checkpoint{

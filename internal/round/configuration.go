@@ -68,8 +68,8 @@ func (p Parameters) IsHeaderRevoked(header *Header) bool {
 	return last == nil || header.ID != last.ID && (header.Number >= last.Number && !p.IsAnchor[header.ID] || header.IsNewerThan(last))
 }
 
-// GetWindowRounds returns the length of the retention window that ends at newest, which is at least
-// RetentionRounds. Each round takes the share of the window that its configuration's interval had.
+// GetWindowRounds estimates the round count of the retention window that ends at newest, and decides no expiry. It is
+// at least RetentionRounds. Each round takes the share of the window that its configuration's interval had.
 func (p Parameters) GetWindowRounds(newest Number) uint64 {
 	// remainingCount is the part of the window before end, in rounds of a window of windowCount.
 	end, remainingCount, windowCount := newest, p.RetentionRounds, p.RetentionRounds
@@ -86,7 +86,7 @@ func (p Parameters) GetWindowRounds(newest Number) uint64 {
 	return max(p.RetentionRounds, newest-end+remainingCount)
 }
 
-// GetMaxWindowRounds is the upper bound of GetWindowRounds by which every release deletes a checkpoint's gaps.
+// GetMaxWindowRounds is an upper bound of GetWindowRounds.
 // After a change of the interval, the higher of both lengths applies until the rounds from before the change have left it.
 func (p Parameters) GetMaxWindowRounds(newest Number) uint64 {
 	roundCount := p.RetentionRounds

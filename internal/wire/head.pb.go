@@ -25,11 +25,13 @@ const (
 
 // ChainHead names the sender's newest header, by term and then by number. A member
 // with a newer one replies with its own ChainHead, and one with an older one sends a
-// HeadersRequest. Both fields are empty if the sender has no header.
+// HeadersRequest. term and round are empty if the sender has no header.
 type ChainHead struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          []byte                 `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
-	Round         uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  []byte                 `protobuf:"bytes,1,opt,name=term,proto3" json:"term,omitempty"`
+	Round uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// The retention floor of the sender's proof. A member with a lower one sends a CheckpointRequest.
+	Floor         uint64 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -78,15 +80,23 @@ func (x *ChainHead) GetRound() uint64 {
 	return 0
 }
 
+func (x *ChainHead) GetFloor() uint64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 var File_head_proto protoreflect.FileDescriptor
 
 const file_head_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"head.proto\x12\fcolonnade.v1\"5\n" +
+	"head.proto\x12\fcolonnade.v1\"K\n" +
 	"\tChainHead\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\fR\x04term\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\x04R\x05roundB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
+	"\x05floor\x18\x03 \x01(\x04R\x05floorB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_head_proto_rawDescOnce sync.Once

@@ -253,11 +253,9 @@ type HeadersReply struct {
 	// Set while the peer may lack headers that the network has.
 	IsCatchingUp bool `protobuf:"varint,5,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// Set if the peer is a voter that has lost no receipt with its disk.
-	IsVoteIntact bool `protobuf:"varint,6,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
-	// The peer's clock in Unix milliseconds, or 0 from versions before this field.
-	WallTimeMilliseconds int64 `protobuf:"varint,7,opt,name=wall_time_milliseconds,json=wallTimeMilliseconds,proto3" json:"wall_time_milliseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	IsVoteIntact  bool `protobuf:"varint,6,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HeadersReply) Reset() {
@@ -330,13 +328,6 @@ func (x *HeadersReply) GetIsVoteIntact() bool {
 		return x.IsVoteIntact
 	}
 	return false
-}
-
-func (x *HeadersReply) GetWallTimeMilliseconds() int64 {
-	if x != nil {
-		return x.WallTimeMilliseconds
-	}
-	return 0
 }
 
 // ColumnsRequest asks for columns of consecutive rounds. For each round and
@@ -662,7 +653,7 @@ const file_read_proto_rawDesc = "" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1f\n" +
 	"\vround_count\x18\x03 \x01(\rR\n" +
-	"roundCount\"\x8f\x02\n" +
+	"roundCount\"\xdf\x01\n" +
 	"\fHeadersReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
@@ -670,8 +661,7 @@ const file_read_proto_rawDesc = "" +
 	"\foldest_round\x18\x03 \x01(\x04R\voldestRound\x12!\n" +
 	"\fnewest_round\x18\x04 \x01(\x04R\vnewestRound\x12$\n" +
 	"\x0eis_catching_up\x18\x05 \x01(\bR\fisCatchingUp\x12$\n" +
-	"\x0eis_vote_intact\x18\x06 \x01(\bR\fisVoteIntact\x124\n" +
-	"\x16wall_time_milliseconds\x18\a \x01(\x03R\x14wallTimeMilliseconds\"\xe6\x01\n" +
+	"\x0eis_vote_intact\x18\x06 \x01(\bR\fisVoteIntactJ\x04\b\a\x10\b\"\xe6\x01\n" +
 	"\x0eColumnsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x1f\n" +

@@ -26,8 +26,8 @@ func (f *fixture) addShortListing(second float64) {
 func TestListingRules(t *testing.T) {
 	publishAgain := func(f *fixture) {
 		reference := f.Submissions[0].Reference
-		reference.Round = f.addTerm(2, acknowledgedRound, 118).GetID()
-		listing := f.addListing(119)
+		reference.Round = f.addTerm(2, acknowledgedRound, 120).GetID()
+		listing := f.addListing(121)
 		listing.NextRound, listing.Entries[1] = 11, history.ListEntry{Reference: reference, LastRound: 10}
 	}
 	runAcknowledgedCases(t, promiseAcknowledgement, []historyCase{

@@ -237,10 +237,9 @@ func (m *model) getWindowStart(end history.Time) history.Time {
 	return end.Add(-time.Duration(m.Run.RetentionRounds) * m.Run.Interval)
 }
 
-// isRetained reports whether fewer than a window's worth of newer rounds existed at a time.
+// isRetained reports whether a round was less than a retention window old at a time, or is the last, which never expires.
 func (m *model) isRetained(released *roundModel, at history.Time) bool {
-	successors := m.rounds[released.Round+m.Run.RetentionRounds]
-	return len(successors) == 0 || at.Add(clockTolerance) < successors[0].At
+	return m.getWindowStart(at).Add(clockTolerance) < released.At || released.Round == m.roundList[len(m.roundList)-1].Round
 }
 
 // getPinnedColumns returns the smallest custody set that a verdict on the round may use.

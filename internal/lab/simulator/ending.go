@@ -18,10 +18,14 @@ import (
 // progress, which covers the longest backoff of a dial or a retry.
 const stallIntervals = 15
 
-// getRetainedRounds returns the range of released rounds inside the window.
+// getRetainedRounds returns the range of released rounds inside the window. The newest never expires.
 func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {
-	newest = s.newestRound
-	return newest - min(newest, s.plan.RetentionRounds) + 1, newest
+	oldest, newest = 1, s.newestRound
+	windowStart := convertTime(s.engine.Now() - time.Duration(s.plan.RetentionRounds)*s.plan.Interval)
+	for index := 0; index < len(s.history.Releases) && s.history.Releases[index].At <= windowStart; index++ {
+		oldest = max(oldest, min(s.history.Releases[index].Round+1, newest))
+	}
+	return oldest, newest
 }
 
 // runEnding records the inventories and the final reads. A late round may be accepted or

@@ -21,6 +21,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -53,6 +54,7 @@ type Auditor struct {
 	context    *core.Context
 	engine     *fetch.Engine
 	backfiller *backfill.Backfiller
+	keeper     *retention.Keeper
 	// random is separate from Context.Random, so that checks do not change the
 	// other components' draws in a seeded run.
 	random  *rand.Rand
@@ -77,10 +79,10 @@ type Auditor struct {
 }
 
 // NewAuditor returns an auditor without findings or credit.
-func NewAuditor(context *core.Context, initial core.InitialState, engine *fetch.Engine, backfiller *backfill.Backfiller) *Auditor {
+func NewAuditor(context *core.Context, initial core.InitialState, engine *fetch.Engine, backfiller *backfill.Backfiller, keeper *retention.Keeper) *Auditor {
 	seed := sha256.Sum256(append([]byte("colonnade/audit"), context.Config.Seed[:]...))
 	return &Auditor{
-		context: context, engine: engine, backfiller: backfiller, random: rand.New(rand.NewChaCha8(seed)),
+		context: context, engine: engine, backfiller: backfiller, keeper: keeper, random: rand.New(rand.NewChaCha8(seed)),
 		registry: initial.Registry, heardAt: map[identity.NodeID]time.Duration{},
 		entries: map[identity.NodeID]*entry{}, status: Status{CheckCounts: map[coverage.Outcome]int{}},
 	}
@@ -151,6 +153,6 @@ func (a *Auditor) chargeBytes(bytes int) {
 // getAuditableRange leaves out the rounds from before this node joined, on
 // which it has no verdict.
 func (a *Auditor) getAuditableRange() (first, last round.Number) {
-	first, last = coverage.GetAuditableRange(a.context.Config.Parameters, a.context.NewestRound, a.context.Now-a.context.NewestRoundSeenAt)
-	return max(first, a.backfiller.GetStatus().JoinedRound), last
+	return max(a.keeper.GetFirstDurableRound(), a.backfiller.GetStatus().JoinedRound),
+		coverage.GetLastSettledRound(a.context.Config.Interval, a.context.NewestRound, a.context.Now-a.context.NewestRoundSeenAt)
 }

@@ -171,5 +171,5 @@ func (m *migration) buildContents() checkpoint.Contents {
 		contents.Round = inherited.ID
 	}
 	contents.FirstSealedRound = contents.Round.Number + 1
-	return contents.PruneGaps(m.context.Config.Parameters)
+	return contents.PruneGaps()
 }

@@ -175,7 +175,10 @@ func (p *Proposer) startTerm(won election.TermWon) {
 		})
 	}
 	if won.Checkpoint != nil {
-		propose(won.Checkpoint.Contents)
+		// Voters may be unable to vouch for marks that were never committed.
+		inherited := won.Checkpoint.Contents
+		inherited.Retention.Marks = checkpoint.SelectNewest(p.context.Proof.GetCheckpoint(), checkpoint.GetBase(p.context.Config.Network)).GetMarks()
+		propose(inherited)
 		return
 	}
 	p.migration = &migration{context: p.context, candidate: p.candidate, headers: p.headers, onFinished: propose}

@@ -220,6 +220,9 @@ func (c *Candidate) AddProposal(proposed *checkpoint.Checkpoint) {
 	c.known.signed = checkpoint.SelectNewest(c.known.signed, proposed)
 }
 
+// EndTerm gives up the current term. This publisher can win the next one.
+func (c *Candidate) EndTerm() { c.setPhase(phaseWaiting) }
+
 // RecordProgress keeps the lease during long work before the term's start.
 func (c *Candidate) RecordProgress() { c.progressAt = c.context.Now }
 

@@ -89,7 +89,7 @@ func (s *Syncer) handleEquivocatedRounds(peer identity.NodeID, message *wire.Equ
 	}
 	for _, number := range message.Rounds {
 		if !s.context.Equivocated[number] && number >= s.GetFloorRound() && number <= s.context.NewestRound && len(s.requests) < maxEvidenceRequests {
-			s.sendRequest(peer, number, 1, func(*wire.HeadersReply) {}).isSolicited = true
+			s.sendRequest(peer, number, 1, func(*wire.HeadersReply) {})
 		}
 	}
 }

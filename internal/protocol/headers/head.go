@@ -9,18 +9,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// Members compare the heads of their chains on each connection, periodically, and
-// after a comparison has shown a newer one. The member that is behind fetches the header.
-const (
-	// overdueFanout members are compared with while a round is overdue.
-	overdueFanout = 2
-	// floorPollIntervals is the number of intervals between polls that refresh the floor.
-	floorPollIntervals = 16
-)
+// overdueFanout members are compared with while a round is overdue.
+const overdueFanout = 2
 
-// sendHead sends the head of the chain to peers. Those that do not know wire.ChainHead ignore it.
+// sendHead sends the head of the chain to peers. Members compare their heads on each connection, periodically,
+// and after a comparison has shown a newer one. The member that is behind fetches the header, or the floor's proof.
 func (s *Syncer) sendHead(peers ...identity.NodeID) {
-	head := &wire.ChainHead{}
+	head := &wire.ChainHead{Floor: s.context.Proof.GetCheckpoint().GetFloor()}
 	if newest := s.context.NewestHeader; newest != nil {
 		head.Term, head.Round = newest.Term.Encode(), newest.Number
 	}
@@ -37,17 +32,18 @@ func (s *Syncer) handleHead(peer *core.Peer, head *wire.ChainHead) {
 	if own := s.context.NewestHeader; own != nil {
 		order = cmp.Or(round.DecodeTerm(head.Term).Compare(own.Term), cmp.Compare(head.Round, own.Number))
 	}
-	if order < 0 {
+	// Each of two members can be ahead in one respect, so only one of them may reply.
+	if order < 0 || order == 0 && max(1, head.Floor) < s.context.Proof.GetCheckpoint().GetFloor() {
 		s.sendHead(peer.ID)
 	} else if order > 0 && !s.hasRequest(peer.ID) {
-		s.requestNewestHeader(peer.ID).isSolicited = true
+		s.requestNewestHeader(peer.ID)
 	}
 }
 
 // requestNewestHeader asks peer for its newest header. If that is new here, the trees
 // have missed this node, and probably its neighbors too.
-func (s *Syncer) requestNewestHeader(peer identity.NodeID) *request {
-	return s.sendRequest(peer, 0, 1, func(*wire.HeadersReply) {
+func (s *Syncer) requestNewestHeader(peer identity.NodeID) {
+	s.sendRequest(peer, 0, 1, func(*wire.HeadersReply) {
 		// The reply's HeaderVerified notice has yet to update newestHeader.
 		if s.IsCaughtUp() && s.context.NewestHeader.IsNewerThan(s.newestHeader) {
 			s.sendHead(s.chooseMembers(relayFanout, nil)...)
@@ -83,10 +79,7 @@ func (s *Syncer) compareHeads() {
 	for _, id := range s.chooseMembers(count, nil) {
 		s.comparedAt = now
 		// Members ignore the head of a node without a record.
-		hasRecord := s.context.Directory.GetRecord(s.context.Config.NodeID) != nil
-		_, isClockAhead := s.getExpiryTime()
-		if isOverdue && !hasRecord || isClockAhead || !s.HasComparedClocks() || now-s.polledAt >= floorPollIntervals*interval {
-			s.polledAt = now
+		if s.context.Directory.GetRecord(s.context.Config.NodeID) == nil {
 			s.requestNewestHeader(id)
 		} else {
 			s.sendHead(id)

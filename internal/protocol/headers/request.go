@@ -16,25 +16,14 @@ const (
 	rangeTimeout = 4 * time.Second
 	// The columns of the newest urgentRoundCount rounds may be due within one interval.
 	urgentRoundCount = 4
-	// floorQuorum is the number of members that must all have pruned a round,
-	// which is also a window old by its number, before it counts as expired.
-	floorQuorum = round.MaxExpiryQuorum
 )
 
 type request struct {
 	id    uint64
 	peer  identity.NodeID
 	timer *core.Timer
-	// isSolicited is set if peer caused the request. Its claims then do not count,
-	// because a quorum of claims must be a random sample.
-	isSolicited bool
 	// onFinished receives the reply after its headers are observed, or nil.
 	onFinished func(*wire.HeadersReply)
-}
-
-type oldestReport struct {
-	peer   identity.NodeID
-	oldest round.Number
 }
 
 // FetchRange asks a random member for the headers of count rounds from first on, or
@@ -90,7 +79,7 @@ func (s *Syncer) hasRequest(peer identity.NodeID) bool {
 	return slices.ContainsFunc(s.requests, func(r *request) bool { return r.peer == peer })
 }
 
-func (s *Syncer) sendRequest(peer identity.NodeID, first round.Number, count int, onFinished func(*wire.HeadersReply)) *request {
+func (s *Syncer) sendRequest(peer identity.NodeID, first round.Number, count int, onFinished func(*wire.HeadersReply)) {
 	sent := &request{id: s.context.AllocateID(), peer: peer, onFinished: onFinished}
 	timeout := pollTimeout
 	if count > 1 {
@@ -102,7 +91,6 @@ func (s *Syncer) sendRequest(peer identity.NodeID, first round.Number, count int
 	})
 	s.requests = append(s.requests, sent)
 	s.context.Send(peer, &wire.HeadersRequest{RequestId: sent.id, FirstRound: first, RoundCount: uint32(count)})
-	return sent
 }
 
 func (s *Syncer) removeRequest(removed *request) {
@@ -136,26 +124,8 @@ func (s *Syncer) handleReply(peer identity.NodeID, reply *wire.HeadersReply) {
 		for _, header := range slices.Backward(job.headers) {
 			s.context.ObserveHeader(header)
 		}
-		if !answered.isSolicited {
-			s.recordClock(peer, reply.WallTimeMilliseconds)
-			s.updateFloorRound(oldestReport{peer: peer, oldest: reply.OldestRound})
-		}
 		answered.onFinished(reply)
 	})
-}
-
-func (s *Syncer) updateFloorRound(latest oldestReport) {
-	s.oldestReports = slices.DeleteFunc(s.oldestReports, func(other oldestReport) bool { return other.peer == latest.peer })
-	s.oldestReports = core.AppendBounded(s.oldestReports, floorQuorum, latest)
-	// The directory may be incomplete, because the node that claims to have pruned supplied it.
-	if len(s.oldestReports) < max(round.GetExpiryQuorum(s.context.MemberCount), min(floorQuorum, s.countRequiredReplies())) {
-		return
-	}
-	floor := latest.oldest
-	for _, report := range s.oldestReports {
-		floor = min(floor, report.oldest)
-	}
-	s.adoptPrunedBound(floor)
 }
 
 // verifyJob checks the signatures of a reply's headers. It skips those of a

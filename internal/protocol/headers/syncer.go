@@ -31,15 +31,11 @@ type Syncer struct {
 	ownTerm    round.Term
 	floorRound round.Number
 	requests   []*request
-	// oldestReports holds the oldest_round of the latest distinct members to reply.
-	oldestReports []oldestReport
-	clockReports  []clockReport
-	floorProbe    floorProbe
 	// catchUp is nil once the node has caught up.
 	catchUp *catchUp
-	// comparedAt and polledAt are the times of the last periodic comparison and poll.
-	comparedAt, polledAt time.Duration
-	recorder             recorder
+	// comparedAt is the time of the last periodic comparison.
+	comparedAt time.Duration
+	recorder   recorder
 	// parentSearches is keyed by the header whose parent is being searched for.
 	parentSearches map[round.ID]*parentSearch
 	unprovenRounds []store.Range
@@ -65,12 +61,19 @@ func NewSyncer(context *core.Context, initial core.InitialState) *Syncer {
 // IsCaughtUp reports whether CaughtUp has been raised.
 func (s *Syncer) IsCaughtUp() bool { return s.catchUp == nil }
 
-// GetFloorRound returns the lowest round that is neither pruned here nor expired in
-// the network. Lower rounds are not backfilled. No header can raise it.
+// GetFloorRound returns the lowest round that this node retains. Package retention moves it.
 func (s *Syncer) GetFloorRound() round.Number { return s.floorRound }
 
-// RaiseFloorRound records that the rounds below number are pruned or expired.
+// RaiseFloorRound records that the rounds below number have expired.
 func (s *Syncer) RaiseFloorRound(number round.Number) { s.floorRound = max(s.floorRound, number) }
+
+// LowerFloorRound records that the store accepts the rounds from number on again.
+func (s *Syncer) LowerFloorRound(number round.Number) {
+	if number < s.floorRound {
+		s.context.Notify(core.StoreChanged{Rounds: store.Range{First: number, Last: s.floorRound}})
+		s.floorRound = number
+	}
+}
 
 // HandleEvent implements core.Component.
 func (s *Syncer) HandleEvent(event core.Event) {
@@ -100,8 +103,6 @@ func (s *Syncer) HandleEvent(event core.Event) {
 		s.recordHeader(event.Header)
 		s.relayIfMissed(event.Header)
 		s.stopSeeking(event.Header.ID)
-	case core.ChainRewound:
-		s.floorProbe.replyCount = 0
 	case core.RoundReleased:
 		if event.Header.IsNewerThan(s.context.NewestHeader) {
 			s.context.ObserveHeader(event.Header)
@@ -131,7 +132,7 @@ func (s *Syncer) HandleEvent(event core.Event) {
 
 func (s *Syncer) start() {
 	s.context.ResetNewestRoundAge()
-	s.polledAt, s.comparedAt = s.context.Now, s.context.Now
+	s.comparedAt = s.context.Now
 	s.context.LoadNewestHeader(func() {
 		s.newestHeader = s.context.NewestHeader
 		s.catchUp.isStoreRead = true
@@ -143,7 +144,6 @@ func (s *Syncer) start() {
 	s.context.Repeat(func() time.Duration { return max(s.context.Config.Interval/8, 50*time.Millisecond) }, func() {
 		s.compareHeads()
 		s.requestSoughtHeader()
-		s.probeBelowFloor()
 		s.announceEquivocatedRounds()
 	})
 }

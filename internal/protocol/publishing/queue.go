@@ -48,7 +48,7 @@ type progress struct {
 	// The other fields are set once signedBytes is positive. Every round from firstRound
 	// to lastRound must count, whether or not it has bytes of the submission.
 	firstRound      round.ID
-	firstReleasedAt time.Time
+	firstReleasedAt time.Duration
 	firstOffset     int
 	lastRound       round.Number
 }
@@ -187,17 +187,13 @@ func (q *queue) restartUncounted(committed *checkpoint.Checkpoint) (hasRestarted
 	return hasRestarted
 }
 
-// dropExpiring drops the submissions whose first round has expired by round newest, and the unfinished
-// ones that have used up GetMaxRoundCount. It reports whether there were any. The caller must then discard all drafts.
-func (q *queue) dropExpiring(newest round.Number) (hasDropped bool) {
-	config := q.context.Config
+// dropExpiring drops the submissions whose first round is below floor, and the unfinished ones that have
+// used up the time of GetMaxRoundCount rounds. It reports whether there were any. The caller must then discard all drafts.
+func (q *queue) dropExpiring(floor round.Number) (hasDropped bool) {
+	maxDuration := time.Duration(GetMaxRoundCount(q.context.Config.Parameters)) * q.context.Config.Interval
 	for _, queued := range q.listSubmissions() {
-		var marginRounds uint64
-		if queued.isPartlySigned() {
-			marginRounds = config.RetentionRounds - GetMaxRoundCount(config.Parameters)
-		}
-		window := config.Network.GetWindow(newest+marginRounds, q.context.Wall.Add(time.Duration(marginRounds)*config.Interval))
-		if queued.signedBytes > 0 && window.HasExpired(queued.firstRound.Number, queued.firstReleasedAt) {
+		isTooSlow := queued.isPartlySigned() && q.context.Now-queued.firstReleasedAt > maxDuration
+		if queued.signedBytes > 0 && (queued.firstRound.Number < floor || isTooSlow) {
 			hasDropped = true
 			q.dropSubmission(queued, fmt.Errorf("%w: %d of %d bytes were released since round %d; submit smaller parts, or try again later",
 				ErrTooSlow, queued.signedBytes, queued.Length, queued.firstRound.Number))

@@ -38,7 +38,7 @@ func (p *producer) signRound() {
 	signed := &signedRound{id: header.ID, releaseAt: releaseAt, hasRows: header.RowCount() > 0}
 	for _, packed := range source.pieces {
 		if packed.position == 0 {
-			packed.source.firstRound, packed.source.firstReleasedAt, packed.source.firstOffset = header.ID, header.ReleasedAt, packed.Offset
+			packed.source.firstRound, packed.source.firstReleasedAt, packed.source.firstOffset = header.ID, releaseAt, packed.Offset
 		}
 		packed.source.signedBytes += int64(packed.Length)
 		packed.source.lastRound = header.Number
@@ -195,7 +195,7 @@ func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed := event.Checkpoint
 	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
 	hasRestarted := p.queue.restartUncounted(committed)
-	if p.queue.dropExpiring(p.tip.Number) || hasRestarted {
+	if p.queue.dropExpiring(committed.GetFloor()) || hasRestarted {
 		p.discardDrafts(0)
 	}
 	p.queue.recordProgress(committed.Round.Number, hasRestarted)

@@ -1,7 +1,6 @@
 package publishing
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -81,14 +80,7 @@ type chainScan struct {
 }
 
 func (s *chainScan) getOldestRound() round.Number {
-	return max(1, s.target.FirstRound, s.source.GetFloorRound())
-}
-
-// hasExpired reports whether round number is outside the retention window that ends at newest.
-// header is that round's, a descendant's or nil.
-func (s *chainScan) hasExpired(number, newest round.Number, header *round.Header) bool {
-	return number < s.getOldestRound() ||
-		header != nil && s.context.Config.Network.GetWindow(newest, s.context.Wall).HasExpired(number, header.ReleasedAt)
+	return max(1, s.target.FirstRound, s.target.Retention.Floor, s.source.GetFloorRound())
 }
 
 func (s *chainScan) findNextHeader() *round.Header {
@@ -168,8 +160,7 @@ func (s *chainScan) advanceScan() {
 }
 
 func (s *chainScan) needsNextRound() bool {
-	if s.next == s.base || s.child != nil && s.child.Term.IsZero() ||
-		s.hasExpired(s.next.Number, s.target.Round.Number, cmp.Or(s.findNextHeader(), s.child)) {
+	if s.next == s.base || s.child != nil && s.child.Term.IsZero() || s.next.Number < s.getOldestRound() {
 		return false
 	}
 	if s.age < entryLifetime {
@@ -276,7 +267,7 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	}
 	switch s.lastFailure = err; {
 	case s.isCanceled:
-	case s.hasExpired(number, s.context.GetChainHeight(), cmp.Or(header, s.child)):
+	case number < s.getOldestRound():
 		s.lostRound = max(s.lostRound, number)
 	case header != nil && s.stored.hasKeys(header) && (!s.stored.needsLossTimeout(header) || s.hasTimedOut):
 		s.skipRound(number, err)

@@ -99,7 +99,7 @@ func getCost(message wire.Message) int {
 	case *wire.StripeRequest:
 		// A refusal is one result of about 16 bytes for each column.
 		return packetCost + 16*round.DecodeColumnSet(message.Columns).Len()
-	case *wire.DirectorySummary, *wire.ColumnsQuery:
+	case *wire.DirectorySummary, *wire.ColumnsQuery, *wire.MarksRequest, *wire.MarksReport:
 		return 2 * packetCost
 	case *wire.HeaderPush, *wire.ChainHead, *wire.EquivocationEvidence, *wire.TermPoll, *wire.TermClaim, *wire.VoterState:
 		return signatureCost

@@ -20,7 +20,7 @@ type View struct {
 	Custody custody.History
 	// IsCustodyUnconfirmed is set while peers may know a higher advertisement.
 	IsCustodyUnconfirmed bool
-	// FloorRound is the lowest round that neither this node nor its peers have pruned.
+	// FloorRound is the lowest round that has not expired.
 	FloorRound round.Number
 	// NewestRound is the highest released round that the node knows. The
 	// publisher stores a round before its release and must not serve it yet.

@@ -89,7 +89,6 @@ func (s *Server) prepareHeadersRead(reader *reader, request *wire.HeadersRequest
 		first: request.FirstRound, last: request.FirstRound + uint64(max(request.RoundCount, 1)) - 1, newest: s.context.NewestHeader,
 		reply: &wire.HeadersReply{RequestId: request.RequestId, NewestRound: s.context.GetChainHeight(), IsCatchingUp: !s.syncer.IsCaughtUp(), IsVoteIntact: s.context.IsVoteIntact},
 	}
-	job.reply.WallTimeMilliseconds = s.context.Wall.UnixMilli()
 	if request.FirstRound == 0 {
 		job.first, job.last = job.reply.NewestRound, job.reply.NewestRound
 	}

@@ -26,9 +26,15 @@ func (n *Network) SignProofInTerm(term round.Term, counted ...round.ID) *checkpo
 	for _, id := range counted {
 		contents = contents.AddRound(n.File.Parameters, id)
 	}
+	contents.Retention.Floor = n.getFloor()
+	return n.SignContents(contents)
+}
+
+// SignContents commits contents, whose term is one of the registry's committee.
+func (n *Network) SignContents(contents checkpoint.Contents) *checkpoint.Proof {
 	var keys []ed25519.PrivateKey
 	for _, node := range n.Nodes {
-		if n.Registry.GetCommittee().HasSeat(node.NodeID) && round.Hash(node.NodeID) != term.Publisher {
+		if n.Registry.GetCommittee().HasSeat(node.NodeID) && round.Hash(node.NodeID) != contents.Term.Publisher {
 			keys = append(keys, node.PrivateKey)
 		}
 	}

@@ -43,6 +43,8 @@ type Network struct {
 	RegistryRequestCount atomic.Int64
 	// Updated, if set, has the configuration updates that the nodes supply.
 	Updated atomic.Pointer[network.File]
+	// Floor is the oldest round of every node, and the floor of the proofs that are signed from now on.
+	Floor atomic.Uint64
 
 	t     Owner
 	codec commitment.Codec
@@ -94,6 +96,8 @@ func StartNetworkWithSockets(t Owner, openSocket func() net.PacketConn, settings
 	}
 	return n
 }
+
+func (n *Network) getFloor() round.Number { return max(1, n.Floor.Load()) }
 
 // GetNewestRound returns the tip of the chain.
 func (n *Network) GetNewestRound() round.ID {

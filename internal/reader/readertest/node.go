@@ -79,8 +79,6 @@ type Node struct {
 	Superseded atomic.Pointer[wire.InventoryReply]
 	// Missing has the round.ID of each round that the node lacks as a key.
 	Missing sync.Map
-	// RetainsAllRounds makes the node report round 1 as its oldest, instead of the start of the window.
-	RetainsAllRounds atomic.Bool
 	// Omitted, if set, is left out of the node's directory.
 	Omitted atomic.Pointer[membership.Record]
 
@@ -163,7 +161,10 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		if n.hasFault(FaultNewestHeaderOnly) && request.FirstRound > 0 {
 			break
 		}
-		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: n.getOldestRound()}
+		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: n.network.getFloor()}
+		if n.hasFault(FaultAllPruned) {
+			reply.OldestRound = n.network.newest.Number
+		}
 		first := cmp.Or(request.FirstRound, n.getNewestRound())
 		for _, stored := range n.listRounds(first, request.RoundCount) {
 			reply.Headers = append(reply.Headers, stored.Header.Encode())
@@ -228,7 +229,7 @@ func (n *Node) listRounds(first round.Number, count uint32) []commitmenttest.Rou
 		_, isMissing := n.Missing.Load(stored.Header.ID)
 		isMissing = isMissing || n.hasFault(FaultAllPruned) && number < n.network.newest.Number
 		return isMissing || n.hasFault(FaultNoRounds) || number < first || number >= first+uint64(count) ||
-			n.network.File.GetWindow(n.network.newest.Number, time.Now()).HasExpired(number, stored.Header.ReleasedAt)
+			number < n.network.getFloor()
 	})
 }
 
@@ -271,10 +272,3 @@ func (n *Node) sendColumn(peer identity.NodeID, request *wire.ColumnsRequest, co
 type acceptingScheme struct{ commitment.Scheme }
 
 func (acceptingScheme) VerifyBatch(*round.Header, []round.Chunk) error { return nil }
-
-func (n *Node) getOldestRound() round.Number {
-	if n.RetainsAllRounds.Load() {
-		return 1
-	}
-	return 1 + n.network.newest.Number - min(n.network.newest.Number, n.network.File.RetentionRounds)
-}

@@ -28,6 +28,8 @@ type Memory struct {
 	usedBytes      int64
 	freeBytes      int64
 	writeErr       error
+	// hasReserve exempts WriteStateWithID from writeErr.
+	hasReserve bool
 	// readErr is returned for the state readErrKey.
 	readErrKey string
 	readErr    error
@@ -84,7 +86,14 @@ func (m *Memory) CopyFiles() *Memory {
 func (m *Memory) SetWriteError(err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.writeErr = err
+	m.writeErr, m.hasReserve = err, false
+}
+
+// SetUnreservedWriteError is SetWriteError that spares WriteStateWithID, as a full disk does.
+func (m *Memory) SetUnreservedWriteError(err error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeErr, m.hasReserve = err, true
 }
 
 // SetStateReadError makes ReadState fail with err for key, and for no other; nil ends the fault.
@@ -329,16 +338,19 @@ func (m *Memory) ReadState(key string) ([]byte, error) {
 }
 
 // WriteState implements store.Store.
-func (m *Memory) WriteState(key string, value []byte) error {
+func (m *Memory) WriteState(key string, value []byte) error { return m.writeState(key, value, false) }
+
+func (m *Memory) writeState(key string, value []byte, isReserved bool) error {
 	if err := store.CheckStateKey(key); err != nil {
 		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.writeErr == nil {
-		m.states[key] = slices.Clone(value)
+	if m.writeErr != nil && (!isReserved || !m.hasReserve) {
+		return m.writeErr
 	}
-	return m.writeErr
+	m.states[key] = slices.Clone(value)
+	return nil
 }
 
 // WriteStateWithID implements store.Store.
@@ -347,7 +359,7 @@ func (m *Memory) WriteStateWithID(key string, encodeValue func(stateID string) (
 	if err != nil {
 		return err
 	}
-	return m.WriteState(key, value)
+	return m.writeState(key, value, true)
 }
 
 // GetStateID implements store.Store.

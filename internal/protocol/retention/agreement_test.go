@@ -1,0 +1,185 @@
+package retention_test
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// expireRounds returns marks that call the rounds up to last a window old.
+func expireRounds(last round.Number) (marks checkpoint.Marks) {
+	for index := range marks {
+		marks[index] = last
+	}
+	return marks
+}
+
+func TestVotersRefuseAnEarlyFloorAndEarlyMarks(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(windowRounds - 1)
+	honest := s.signer.Checkpoint.Retention
+	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Floor: 2, Marks: honest.Marks})))
+	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Floor: 1, Marks: honest.Marks.Merge(expireRounds(1))})))
+	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Marks: honest.Marks})), "a lower floor")
+	require.Equal(t, len(s.listVoters()), s.countVotes(s.signRevision(honest)))
+}
+
+// A proposal that the voters have signed can still be retracted, so its numbers must not age.
+func TestUncommittedRoundsDoNotAge(t *testing.T) {
+	network := newNetwork(t)
+	var areVotesLost atomic.Bool
+	var highestReported atomic.Uint64
+	filterMessages(network.Publisher, func(received core.MessageReceived) wire.Message {
+		if report, isReport := received.Message.(*wire.MarksReport); isReport && len(report.Rounds) > 0 {
+			highestReported.Store(max(highestReported.Load(), report.Rounds[0]))
+		} else if _, isVote := received.Message.(*wire.CheckpointVote); isVote && areVotesLost.Load() {
+			return nil
+		}
+		return received.Message
+	})
+	s := startScenario(t, network)
+	s.runRounds(2)
+	areVotesLost.Store(true)
+	s.runRounds(windowRounds)
+	require.EqualValues(t, 2, highestReported.Load())
+}
+
+func TestPublisherThatWithholdsTheFloorGetsNoVotesUntilItIsReplaced(t *testing.T) {
+	network := newNetwork(t)
+	var isHonest atomic.Bool
+	filterMessages(network.Publisher, func(received core.MessageReceived) wire.Message {
+		if _, isReport := received.Message.(*wire.MarksReport); isReport && !isHonest.Load() {
+			return nil
+		}
+		return received.Message
+	})
+	s := startScenario(t, network)
+	last := s.runRounds(90)
+	require.False(t, s.signer.IsCounted(last))
+	require.True(t, hasWrongFloorProblem(s.Members[0]))
+
+	// The voters have kept the ages, so the floor catches up at once, and no further.
+	isHonest.Store(true)
+	s.applyUpdate(networkfile.Change{NewestRound: last.Number}, s.Nodes...)
+	s.run(time.Second)
+	s.signer.WaitForCheckpoint(s.runRounds(5))
+	require.Greater(t, getOldestRound(s.Members[0]), round.Number(70))
+	require.False(t, hasWrongFloorProblem(s.Members[0]))
+}
+
+func TestVoterThatOutlivedAnOutageOfTheOthersKeepsVoting(t *testing.T) {
+	s := startScenario(t, protocoltest.NewNetwork(t, 2, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = 80 }))
+	for range 60 {
+		s.releaseRound(0)
+		s.run(time.Second)
+	}
+	others := []*engine.Node{s.Publisher, s.FullNodes[0], s.Members[0]}
+	protocoltest.KillAll(others...)
+	s.run(s.window)
+	s.restart(others...)
+	s.runRounds(40)
+	require.False(t, hasWrongFloorProblem(s.Members[1]))
+	s.Members[0].Kill()
+	s.signer.WaitForCheckpoint(s.runRounds(1))
+}
+
+func TestFullDisksArePrunedWithoutANewRound(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(windowRounds / 2)
+	for _, node := range s.Nodes {
+		node.Store.SetUnreservedWriteError(errors.New("no space left on device"))
+	}
+	require.False(t, s.signer.IsCounted(s.runRounds(windowRounds/2)))
+	s.restart(s.Nodes...)
+	s.runRounds(2 * windowRounds)
+	for _, node := range s.Nodes {
+		require.EqualValues(t, windowRounds/2, getOldestRound(node))
+		node.Store.SetUnreservedWriteError(nil)
+	}
+	s.signer.WaitForCheckpoint(s.runRounds(1))
+}
+
+func TestNewVotersInheritTheAges(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(windowRounds)
+	for _, voter := range s.listVoters() {
+		protocoltest.RestartWithDisk(voter, storetest.NewMemory())
+		s.runRounds(3)
+	}
+	s.requirePruned(maxDelay+2*interval, s.Nodes...)
+}
+
+// The voters vouch for marks, and then do not vote for them.
+func TestMarksThatNoQuorumVotesForEndWithTheTerm(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 1)
+	var isLying atomic.Bool
+	filterMessages(network.Publisher, func(received core.MessageReceived) wire.Message {
+		if report, isReport := received.Message.(*wire.MarksReport); isReport && !report.IsRefusal && isLying.Load() {
+			return &wire.MarksReport{Rounds: expireRounds(1).ListRounds()}
+		}
+		return received.Message
+	})
+	s := startScenario(t, network)
+	s.runRounds(2)
+	isLying.Store(true)
+	s.restart(s.Publisher)
+	s.signer.WaitForTerm()
+	s.run(time.Second)
+	isLying.Store(false)
+	termCount := len(s.signer.Terms)
+	require.False(t, s.signer.IsCounted(s.runRounds(1)))
+	require.True(t, s.RunUntil(2*time.Minute, func() bool { return len(s.signer.Terms) > termCount }))
+	s.signer.WaitForCheckpoint(s.runRounds(1))
+	require.Zero(t, s.signer.Checkpoint.Retention.Marks)
+}
+
+func TestHostileQuorumCannotEraseRoundsThatANodeSawReleased(t *testing.T) {
+	s := newScenario(t)
+	last := s.runRounds(windowRounds / 2)
+	s.pushForgedProof(s.signRevision(checkpoint.Retention{Floor: last.Number, Marks: expireRounds(last.Number)}), s.Members[0])
+	s.run(2 * interval)
+	s.restart(s.Members...)
+	s.run(interval)
+	for _, node := range s.listVoters() {
+		require.Equal(t, last.Number, node.Machine.Proof.GetCheckpoint().GetFloor())
+		require.True(t, hasWrongFloorProblem(node))
+	}
+	s.run(window)
+	s.requirePruned(interval, s.listVoters()...)
+}
+
+func TestBaseBelowThePrunedRoundsStartsTheirAgesAgain(t *testing.T) {
+	s := newScenario(t)
+	base := s.runRounds(2)
+	s.runRounds(2*windowRounds + 2)
+	require.Greater(t, getOldestRound(s.Members[0]), base.Number+2)
+	key, contents := s.FullNodes[0].Key, s.signer.Checkpoint.Truncate(base.ID)
+	s.applyUpdate(networkfile.Change{
+		PublisherKey: identity.GetPublicKey(key), HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: contents.EncodeContents(),
+	}, s.Nodes...)
+	s.Publisher.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().SetPublisherKey(key) }})
+	clear(s.releaseTimes)
+	s.run(time.Second)
+	first := s.runRounds(1)
+	require.Equal(t, base.ID, first.GetParentID())
+	s.signer.WaitForCheckpoint(first)
+	for _, node := range s.Members {
+		require.False(t, protocoltest.ListStoredColumns(node, first.ID).IsEmpty())
+	}
+	s.runRounds(2 * windowRounds)
+	s.requirePruned(maxDelay, s.Nodes...)
+}

@@ -1,0 +1,53 @@
+package retention
+
+import (
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+const stateKey = "retention"
+
+// state is what a Keeper stores, as JSON. Losing it can only delay expiry.
+type state struct {
+	// Window is the retention window whose steps Ages counts.
+	Window time.Duration
+	// BaseVersion is that of the last base that was applied to Ages and to the store's oldest round.
+	BaseVersion uint64
+	// Uptime is the sum of the monotonic time of all runs. It never advances faster than real time.
+	Uptime time.Duration
+	Ages   ageTable
+	Guard  guard
+}
+
+// advanceUptime adds elapsed to Uptime and to Ages.
+func (s *state) advanceUptime(elapsed time.Duration) {
+	step := getStepDuration(s.Window)
+	s.Ages.advance(int64((s.Uptime+elapsed)/step - s.Uptime/step))
+	s.Uptime += elapsed
+}
+
+func newState(file *network.File) state {
+	return state{Window: file.GetRetention(), BaseVersion: file.Base.Version}
+}
+
+// readState returns the stored state, or an empty one if that is unreadable. A store
+// that has never had a state for this window gets one from its rounds.
+func readState(source store.Store, file *network.File, wall time.Time) state {
+	var stored state
+	encoded, err := source.ReadState(stateKey)
+	if err == nil {
+		err = json.Unmarshal(encoded, &stored)
+	}
+	if err == nil && stored.Window == file.GetRetention() {
+		return stored
+	}
+	initial := newState(file)
+	if err == nil || errors.Is(err, store.ErrNotFound) {
+		initial.Ages = estimateAges(source, file, wall)
+	}
+	return initial
+}

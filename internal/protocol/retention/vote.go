@@ -1,0 +1,66 @@
+package retention
+
+import (
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// maxOverdueCount checkpoints in a row may add rounds while the floor is overdue. An honest publisher needs three.
+const maxOverdueCount = 32
+
+// voteState is what a Keeper remembers of the proposals of one configuration version.
+type voteState struct {
+	refusalCount int
+	// overdueCount counts the consecutive proposals with an overdue floor. overdueRound is that of the last one.
+	overdueCount int
+	overdueRound round.Number
+}
+
+// getMarks returns the highest marks that this node knows to be true.
+func (k *Keeper) getMarks() checkpoint.Marks {
+	k.updateAges()
+	return k.state.Ages.getMarks().Merge(k.getCommitted().GetMarks())
+}
+
+func (k *Keeper) answerRequest(peer identity.NodeID) {
+	if record := k.context.Directory.GetRecord(peer); k.isLoaded && record != nil && record.IsPublisher {
+		k.context.Send(peer, &wire.MarksReport{Rounds: k.getMarks().ListRounds()})
+	}
+}
+
+// AllowsVote implements election.VoteCondition.
+func (k *Keeper) AllowsVote(publisher identity.NodeID, proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) bool {
+	marks, floor := k.getMarks(), proposed.GetFloor()
+	if floor > max(1, proposed.Round.Number) {
+		return false
+	}
+	knownFloor := max(marks.GetExpirableRound()+1, k.getCommitted().GetFloor())
+	if areMarksKnown := marks.Implies(proposed.Retention.Marks); !areMarksKnown || floor > knownFloor {
+		// This node may have missed the commit. A new publisher may lack its proof too.
+		var needed core.ProofNeeded
+		if k.refusalCount++; k.refusalCount%2 == 1 {
+			needed.Peer = publisher
+		}
+		k.context.Notify(needed)
+		k.context.Send(publisher, &wire.MarksReport{Rounds: marks.ListRounds(), IsRefusal: !areMarksKnown})
+		return false
+	}
+	k.refusalCount = 0
+	if !k.isOverdue(proposed, knownFloor) {
+		k.overdueCount = 0
+	} else if proposed.Round.Number > k.overdueRound {
+		k.overdueCount, k.overdueRound = k.overdueCount+1, proposed.Round.Number
+	}
+	return k.overdueCount <= maxOverdueCount || committed == nil || proposed.Round == committed.Round
+}
+
+// isOverdue reports whether proposed withholds a rise of the floor that the disks need. It does not suffice
+// that this node knows a higher floor, because it may have stayed up while most voters were down.
+func (k *Keeper) isOverdue(proposed *checkpoint.Checkpoint, knownFloor round.Number) bool {
+	windowRounds := k.context.Config.GetWindowRounds(proposed.Round.Number)
+	lagRounds := windowRounds*lagStepCount/stepsPerWindow + maxOverdueCount
+	return knownFloor > proposed.GetFloor()+lagRounds && proposed.Round.Number > proposed.GetFloor()+windowRounds+lagRounds
+}
