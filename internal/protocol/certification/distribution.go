@@ -107,6 +107,8 @@ func (d *distribution) markStored(id identity.NodeID) {
 		return
 	}
 	target.hasStored, target.storedAt = true, d.context.Now
+	// Other traffic may have delayed this push, and the unanswered ones may all be behind it.
+	d.sentUntil = max(d.sentUntil, d.context.Now+time.Duration(len(d.receivers)-d.storedCount-1)*d.getTransferTime())
 	if d.majority != nil {
 		d.majority.markStored(id)
 	}
@@ -160,8 +162,11 @@ func (d *distribution) sendPush(record *membership.Record) {
 		record: record, connection: d.context.Peers.Get(record.NodeID), pushedAt: d.context.Now,
 	}
 	d.context.Send(record.NodeID, d.push)
-	transferTime := upload.GetTransferTime(wire.GetFrameBytes(d.push), d.context.Link.GetUplink())
-	d.sentUntil = max(d.sentUntil, d.context.Now) + transferTimeRatio*transferTime
+	d.sentUntil = max(d.sentUntil, d.context.Now) + d.getTransferTime()
+}
+
+func (d *distribution) getTransferTime() time.Duration {
+	return transferTimeRatio * upload.GetTransferTime(wire.GetFrameBytes(d.push), d.context.Link.GetUplink())
 }
 
 // repeatPushes adds no receivers while the earlier pushes may only be waiting for the uplink.
