@@ -49,13 +49,11 @@ func (c Committees) Contradicts(header *round.Header) bool {
 // SetCommittees replaces the section by what ranges says about the decided rounds that have not expired.
 func (c *Contents) SetCommittees(ranges round.CommitteeRanges) {
 	ranges = ranges.Clip(1, c.Round.Number)
-	for len(ranges) > MaxCommitteeCount || len(ranges) > 1 && ranges[1].First <= c.getFirstKeptRound() {
+	for len(ranges) > MaxCommitteeCount || len(ranges) > 1 && ranges[1].First <= c.Retention.Floor {
 		ranges = ranges[1:]
 	}
 	c.Committees.Ranges = ranges
 }
-
-func (s Sections) getFirstKeptRound() round.Number { return 1 }
 
 // IsActing reports whether c shows that a committee may certify the round with this number.
 // A round after c.Round belongs to the committee of c.Term, until a later checkpoint names another.

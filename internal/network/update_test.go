@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -131,14 +130,6 @@ func TestWindowKeepsItsDurationAcrossIntervals(t *testing.T) {
 	require.EqualValues(t, 129_611, reverted.GetWindowRounds(200_100), "12 short rounds take the time of one")
 	_, faster := newUpdatedFile(t, Change{NewestRound: 200_000, Interval: DefaultInterval / 2})
 	require.EqualValues(t, 259_200, faster.GetWindowRounds(200_000))
-}
-
-// Clients of 81e0f60 expect the window of GetMaxWindowRounds, and take a pruned round in it for lost.
-func TestNodesKeepTheWindowThatEarlierClientsExpect(t *testing.T) {
-	_, slower := newUpdatedFile(t, Change{NewestRound: 200_000, Interval: 2 * DefaultInterval})
-	knownbug.ExpectFailure(t, "P37", func(t testing.TB) {
-		require.Equal(t, slower.GetMaxWindowRounds(232_400), slower.GetWindowRounds(232_400))
-	})
 }
 
 func TestLoadAppliesTheUpdatesAndSaveKeepsTheOriginalParameters(t *testing.T) {

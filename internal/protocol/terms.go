@@ -25,9 +25,9 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
 		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing)
-		proposer.AddSource(committees)
 		marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
 		proposer.AddSource(marks)
+		proposer.AddSource(committees)
 		m.AddComponents(proposer, marks)
 		return
 	}
