@@ -16,18 +16,18 @@ const (
 	minPollPeriod = 100 * time.Millisecond
 	// pushTimeout is how long a recent round waits for a pushed seal, and the first backoff.
 	pushTimeout = 250 * time.Millisecond
-	// maxPrefetchCount bounds the unsampled rounds in missingSeals. The store bounds the sampled ones.
-	maxPrefetchCount = 4096
-	// An unsampled round is given up after prefetchPollCount requests and a verdict timeout.
+	// An unsampled round returns to the backlog after prefetchPollCount requests and a verdict timeout.
 	prefetchPollCount = 3
 )
 
 // missingSeal is a round that may be stored without its seal. Each poll checks the store first.
 type missingSeal struct {
-	id round.ID
+	id      round.ID
+	purpose purpose
 	// renewedAt is when an event last named the round.
 	addedAt, renewedAt time.Duration
-	pollCount          int
+	// pollCount counts the polls of the round, and requestCount those that found a peer to ask.
+	pollCount, requestCount int
 	// broadcastCount is the number of requests to all peers since the round was superseded.
 	broadcastCount int
 	// requestedAt is when this publisher last requested the round's attestations, or 0.
@@ -38,6 +38,8 @@ type missingSeal struct {
 // missingSeals holds the rounds whose seals this node asks its peers for.
 type missingSeals struct {
 	byID map[round.ID]*missingSeal
+	// counts holds the number of entries by purpose.
+	counts [purposeCount]int
 	// queue holds each round.ID: new ones first, then the least recently polled.
 	queue *list.List
 	// timer starts the next poll at dueAt.
@@ -53,6 +55,7 @@ func newMissingSeals() missingSeals {
 func (m *missingSeals) removeRound(id round.ID) {
 	if entry := m.byID[id]; entry != nil {
 		m.queue.Remove(entry.element)
+		m.counts[entry.purpose]--
 		delete(m.byID, id)
 	}
 	if len(m.byID) == 0 {
@@ -72,6 +75,7 @@ func (s *Service) inspectStoredRound(stored store.Round) {
 			s.awaitSeal(round.ID{Number: stored.Number, Hash: variant.Hash})
 		}
 	}
+	s.prefetchStoredSeals(stored, purposeBackfill)
 }
 
 // inspectChangedRound also seeks the seal of an accepted round, which members that catch up need.
@@ -84,22 +88,18 @@ func (s *Service) inspectChangedRound(stored store.Round) {
 	}
 }
 
-// prefetchSeal is awaitSeal for a round that may not be sampled.
-func (s *Service) prefetchSeal(id round.ID) {
-	if entry := s.missing.byID[id]; entry != nil {
-		entry.renewedAt = s.context.Now
-	} else if len(s.missing.byID) < maxPrefetchCount {
-		s.awaitSeal(id)
-	}
-}
-
 // awaitSeal puts a round into the next poll.
-func (s *Service) awaitSeal(id round.ID) {
+func (s *Service) awaitSeal(id round.ID) { s.addMissingSeal(id, purposeVerdict) }
+
+func (s *Service) addMissingSeal(id round.ID, sought purpose) {
 	m, now := &s.missing, s.context.Now
 	if m.byID[id] == nil {
 		m.byID[id] = &missingSeal{id: id, addedAt: now, element: m.queue.PushFront(id)}
+	} else {
+		m.counts[m.byID[id].purpose]--
 	}
-	m.byID[id].renewedAt = now
+	m.counts[sought]++
+	m.byID[id].renewedAt, m.byID[id].purpose = now, sought
 	m.queue.MoveToFront(m.byID[id].element)
 	if c := s.findCollection(id); c != nil && c.seal == nil {
 		s.resetBackoff(pushTimeout)
@@ -146,7 +146,12 @@ func (s *Service) startPoll() {
 	m.isPolling, m.backoff = true, s.increaseBackoff(m.backoff)
 	s.context.StartJob(job, func() {
 		m.isPolling = false
+		countBefore := len(m.byID)
 		s.requestSeals(s.selectUnsealed(job))
+		if len(m.byID) < countBefore && len(m.byID) > len(job.ids) {
+			s.resetBackoff(0)
+		}
+		s.refillFromBacklog()
 	})
 }
 
@@ -154,14 +159,17 @@ func (s *Service) startPoll() {
 type stateJob struct {
 	ids      []round.ID
 	variants []*store.Variant
+	// isBeforeSeals is set for each round whose term has none.
+	isBeforeSeals []bool
 }
 
 func (*stateJob) GetQueue() core.Queue { return core.QueueRead }
 
 func (j *stateJob) Run(resources core.Resources) {
-	j.variants = make([]*store.Variant, len(j.ids))
+	j.variants, j.isBeforeSeals = make([]*store.Variant, len(j.ids)), make([]bool, len(j.ids))
 	for index, id := range j.ids {
 		if header, err := resources.Store.ReadHeader(id); err == nil && !header.Term.IsSealing() {
+			j.isBeforeSeals[index] = true
 			continue
 		}
 		if stored, variant, isFound := store.FindVariant(resources.Store, id); isFound && !stored.IsEquivocated() {
@@ -181,19 +189,23 @@ func (s *Service) selectUnsealed(job *stateJob) (unsealed []*missingSeal) {
 		}
 		isStale := s.context.Now-entry.renewedAt > s.context.Config.GetVerdictTimeout()
 		switch c := s.findCollection(id); {
+		case job.isBeforeSeals[index]:
+			s.missing.removeRound(id)
 		case variant == nil && c != nil && c.isOwn && c.isWriteFailed:
 			unsealed = append(unsealed, entry)
 		case variant == nil && !isStale: // The listing may have failed.
 		case variant != nil && isStale && mayBeAcceptedElsewhere(*variant) && entry.broadcastCount < prefetchPollCount:
 			broadcast.AddRound(id)
-		case variant == nil || variant.IsSealed,
-			variant.SampledAt.IsZero() && !variant.IsAccepted && isStale &&
-				(variant.IsSuperseded || entry.pollCount >= prefetchPollCount):
+		case variant == nil || variant.IsSealed:
 			s.missing.removeRound(id)
+		case variant.SampledAt.IsZero() && !variant.IsAccepted && isStale && (variant.IsSuperseded || entry.requestCount >= prefetchPollCount):
+			if s.missing.removeRound(id); !variant.IsSuperseded {
+				s.retryLater(id.Number)
+			}
 		case s.findSeal(id) != nil:
 			known = append(known, *s.findSeal(id))
 		case variant.IsSuperseded: // A later term may still continue from it.
-			entry.pollCount = 0
+			entry.pollCount, entry.requestCount = 0, 0
 		default:
 			unsealed = append(unsealed, entry)
 		}
@@ -243,6 +255,7 @@ func (s *Service) requestSeals(entries []*missingSeal) {
 	}
 	s.context.Send(peer.ID, request)
 	for _, entry := range entries {
+		entry.requestCount++
 		s.resendAttestation(entry.id, peer)
 	}
 }

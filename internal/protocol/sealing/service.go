@@ -40,6 +40,7 @@ type Service struct {
 	answeredAt time.Duration
 	verifier   verifier
 	missing    missingSeals
+	backlog    backlog
 	// isReadingFor holds the peers, connected or not, whose SealRequest has an unfinished job.
 	isReadingFor map[identity.NodeID]bool
 	// hasUnsentReply holds the connected non-members whose Seals wait for the uplink.
@@ -68,7 +69,8 @@ func (s *Service) HandleEvent(event core.Event) {
 	case core.PeerDisconnected:
 		delete(s.hasUnsentReply, event.Peer)
 	case core.Started:
-		s.context.ScanRounds(s.inspectStoredRound)
+		s.backlog.isScanning = true
+		s.context.ScanRoundsThen(s.inspectStoredRound, func() { s.backlog.isScanning = false })
 	case core.StoreChanged:
 		s.context.ScanRange(event.Rounds, s.inspectChangedRound)
 	case core.HeaderVerified:
@@ -141,6 +143,7 @@ func (s *Service) handleCommit(batch store.Batch) {
 	header := batch.Header
 	if len(batch.Seal) > 0 {
 		s.missing.removeRound(header.ID)
+		s.refillFromBacklog()
 		return
 	}
 	if !header.Term.IsSealing() || batch.Verdict != nil || s.findSeal(header.ID) != nil {
@@ -151,7 +154,7 @@ func (s *Service) handleCommit(batch store.Batch) {
 		s.attestRound(header.ID)
 	}
 	if !s.context.ActiveRounds[header.ID] {
-		s.prefetchSeal(header.ID)
+		s.prefetchSeal(header.ID, purposeBackfill)
 	}
 }
 

@@ -135,7 +135,7 @@ func (s *Service) handleSealRequest(peer *core.Peer, request *wire.SealRequest) 
 		s.sendSeals(peer, stored)
 		// A publisher with a new disk samples no old round, so only its peers show which need a seal.
 		for _, id := range unsealed {
-			s.prefetchSeal(id)
+			s.prefetchSeal(id, purposeRetry)
 		}
 	})
 }
