@@ -18,7 +18,7 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	}
 	proofs := certification.NewProofKeeper(m.Context)
 	keeper := certification.NewKeeper(m.Context, proofs)
-	m.Backfill.IsSeekingEvidence = keeper.IsBackfilling
+	m.Backfill.IsSeekingEvidence = func() bool { return keeper.IsBackfilling() || m.Sealing.IsBackfilling() }
 	committees := certification.NewCommitteeRecorder(m.Context, m.Headers, voter)
 	m.AddComponents(keeper, proofs, committees, certification.NewServer(m.Context, scheduler, keeper, proofs, committees, voter))
 	if m.Config.IsPublisher {

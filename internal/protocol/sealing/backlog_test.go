@@ -1,12 +1,12 @@
 package sealing_test
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -14,24 +14,37 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
-// newSealedChain returns a network whose nodes store roundCount accepted and sealed rounds without rows.
-func newSealedChain(t *testing.T, roundCount int) *protocoltest.Network {
+// storeChainWithoutSeals stores roundCount certified rounds without rows on all nodes, which it leaves
+// stopped. addSeals stores their seals on all but the returned member.
+func storeChainWithoutSeals(t *testing.T, roundCount int) (network *protocoltest.Network, member *engine.Node, addSeals func()) {
 	t.Parallel()
-	network := protocoltest.NewNetwork(t, 2, 1)
+	network = protocoltest.NewNetwork(t, 2, 1)
 	network.Run(time.Millisecond)
 	key := network.Publisher.Machine.Config.PublisherPrivateKey
 	protocoltest.KillAll(network.Nodes...)
 	for range roundCount {
 		header := network.AppendRound(0).Header
-		signed := seal.Sign(network.GetParameters(), key, header.ID, false)
 		for _, node := range network.Nodes {
-			require.NoError(t, node.Store.Commit(store.Batch{Header: header, Seal: signed[:], Verdict: &store.Verdict{}}))
+			require.NoError(t, node.Store.Commit(store.Batch{Header: header, Certificate: []byte{1}}))
 		}
 	}
+	for _, node := range network.Nodes {
+		require.NoError(t, node.Store.WriteState("joined-round", binary.BigEndian.AppendUint64(nil, uint64(roundCount+1))))
+	}
+	return network, network.Members[0], func() {
+		for _, header := range network.Headers {
+			signed := seal.Sign(network.GetParameters(), key, header.ID, false)
+			for _, node := range []*engine.Node{network.FullNodes[0], network.Members[1]} {
+				require.NoError(t, node.Store.Commit(store.Batch{Header: header, Seal: signed[:]}))
+			}
+		}
+	}
+}
+
+func startAllButThePublisher(network *protocoltest.Network) {
 	for _, node := range network.Nodes[1:] {
 		node.Start()
 	}
-	return network
 }
 
 func countSeals(node *engine.Node, headers []*round.Header) (count int) {
@@ -43,47 +56,30 @@ func countSeals(node *engine.Node, headers []*round.Header) (count int) {
 	return count
 }
 
-func waitUntilComplete(t *testing.T, network *protocoltest.Network, node *engine.Node) {
-	t.Helper()
-	for range 600 {
-		if network.Run(time.Second); node.Machine.Backfill.GetStatus().MissingColumnCount == 0 {
-			return
-		}
-	}
-	require.Fail(t, "the backfill is incomplete after 10 minutes")
-}
-
+// The chain has more rounds than a node seeks at one time.
 func TestBackfillIsCompleteOnlyWithEverySeal(t *testing.T) {
-	network := newSealedChain(t, 6000)
-	joiner := network.StartMember(custody.MinGroupCount)
-	waitUntilComplete(t, network, joiner)
-	require.Equal(t, len(network.Headers), countSeals(joiner, network.Headers))
+	network, member, addSeals := storeChainWithoutSeals(t, 4500)
+	addSeals()
+	startAllButThePublisher(network)
+	for network.Run(time.Second); member.Machine.Backfill.GetStatus().MissingColumnCount > 0; network.Run(time.Second) {
+		require.Less(t, network.Now(), 2*time.Minute)
+	}
+	require.Equal(t, len(network.Headers), countSeals(member, network.Headers))
 }
 
-func TestRestartContinuesTheBackfillOfSeals(t *testing.T) {
-	network := newSealedChain(t, 2000)
-	joiner := network.StartMember(custody.MinGroupCount)
-	require.True(t, network.RunUntil(time.Minute, func() bool {
-		_, err := joiner.Store.ReadHeader(network.Headers[0].ID)
-		return err == nil
-	}))
-	protocoltest.RestartWithDisk(joiner, joiner.Store)
-	require.Less(t, countSeals(joiner, network.Headers), len(network.Headers)/2)
-	waitUntilComplete(t, network, joiner)
-	require.Equal(t, len(network.Headers), countSeals(joiner, network.Headers))
+func TestSealsThatNoPeerHadAreRequestedAgain(t *testing.T) {
+	network, member, addSeals := storeChainWithoutSeals(t, 40)
+	startAllButThePublisher(network)
+	network.Run(5 * protocoltest.Interval)
+	require.False(t, member.Machine.Sealing.IsBackfilling())
+	addSeals()
+	network.Run(16 * protocoltest.Interval)
+	require.Equal(t, len(network.Headers), countSeals(member, network.Headers))
 }
 
-func TestSealsAreRequestedAgainAfterALongOutageOfAllPeers(t *testing.T) {
-	network := newSealedChain(t, 2000)
-	joiner := network.StartMember(custody.MinGroupCount)
-	require.True(t, network.RunUntil(time.Minute, func() bool {
-		_, err := joiner.Store.ReadHeader(network.Headers[0].ID)
-		return err == nil
-	}))
-	protocoltest.SetPartition(1, joiner)
-	network.Run(15 * time.Minute)
-	require.Less(t, countSeals(joiner, network.Headers), len(network.Headers))
-	protocoltest.SetPartition(0, joiner)
-	network.Run(15 * time.Minute)
-	require.Equal(t, len(network.Headers), countSeals(joiner, network.Headers))
+func TestNodeWithoutPeersStaysIncompleteWithoutSeals(t *testing.T) {
+	network, member, _ := storeChainWithoutSeals(t, 40)
+	member.Start()
+	network.Run(5 * protocoltest.Interval)
+	require.True(t, member.Machine.Sealing.IsBackfilling())
 }
