@@ -140,7 +140,7 @@ func TestActingCommitteeSuppliesReceiptsWhileTheRegisteredOneCannot(t *testing.T
 	for range 2 {
 		header := n.publisher.Release(1)
 		require.NotEqual(t, n.Registry.GetCommittee().Hash, header.Term.Committee)
-		requestCount := countSearchRequests(running[1:]...)
+		requestCount := countSearchRequests(n.Members...)
 		n.waitForAcceptance(protocoltest.Interval/2, header, running...)
 		require.Zero(t, *requestCount)
 		n.publisher.Restart(n.Publisher.Store)
