@@ -12,8 +12,12 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
+
+// forgeryDelay lets the header reach all nodes before its false seal.
+const forgeryDelay = time.Second
 
 // Restriction describes the publisher's misbehavior in one round.
 type Restriction struct {
@@ -99,6 +103,9 @@ func (p *publisher) Step(clock core.Clock, event core.Event) []core.Action {
 	switch typed := event.(type) {
 	case core.MessageReceived:
 		p.recordRequests(typed)
+		if p.hasFalseSeal(typed.Message) {
+			event = core.TimerExpired{}
+		}
 	case publishing.QueueOpened:
 		event = p.equivocator.wrapEncoder(typed)
 	}
@@ -143,6 +150,9 @@ func (p *publisher) HandleEvent(event core.Event) {
 	// A later term may release the number again.
 	state, rowCount := newRestrictedRound(p.rounds[released.Header.Number].Restriction), released.Header.RowCount()
 	state.isReleased, state.releasedAt, p.rounds[state.Number] = true, p.Now, state
+	if state.Behavior == scenario.ReleaseForge {
+		p.After(forgeryDelay, func() { p.sendFalseSeal(released.Header.ID) })
+	}
 	for _, peer := range state.RecipientIDs {
 		for stripe := range p.Config.CountStripes(rowCount) {
 			for column := range state.Columns.All() {
@@ -150,6 +160,25 @@ func (p *publisher) HandleEvent(event core.Event) {
 			}
 		}
 	}
+}
+
+func (p *publisher) sendFalseSeal(id round.ID) {
+	forged := seal.Sign(p.Config.Parameters, p.Config.PublisherPrivateKey, id, false)
+	for _, peer := range p.Peers.List() {
+		p.Send(peer.ID, &wire.Seals{Seals: forged[:]})
+	}
+}
+
+// hasFalseSeal reports whether message returns a seal of sendFalseSeal. The machine needs no
+// receipts, and would accept the round.
+func (p *publisher) hasFalseSeal(message wire.Message) bool {
+	seals, _ := message.(*wire.Seals)
+	for encoded := range slices.Chunk(seals.GetSeals(), seal.Bytes) {
+		if state := p.rounds[(*seal.Seal)(encoded).GetRound().Number]; state != nil && state.Behavior == scenario.ReleaseForge {
+			return true
+		}
+	}
+	return false
 }
 
 func (p *publisher) filterActions(actions []core.Action) {
@@ -190,7 +219,7 @@ func (p *publisher) admitColumn(number round.Number, column int, peer identity.N
 		(state.disclosed.Has(column) || state.disclosed.Len() < state.ColumnLimit) &&
 		(len(state.RecipientIDs) == 0 || slices.Contains(state.RecipientIDs, peer)) &&
 		(state.Behavior != scenario.ReleaseSelective || state.requested[peer].Has(column))
-	isAllowed = isAllowed || state.isReleased && state.Behavior == scenario.ReleaseStarve && p.admitSample(state, column, peer)
+	isAllowed = isAllowed || state.isReleased && state.Behavior.IsStarving() && p.admitSample(state, column, peer)
 	if isRevealed || isAllowed {
 		state.disclosed.Add(column)
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -48,7 +47,7 @@ func (c *checker) checkDecodableRounds() {
 // getRebuildDeadline returns the time by which all columns must be fetchable, or maxTime.
 func (c *checker) getRebuildDeadline(released *roundModel) history.Time {
 	deadline := maxTime
-	if !released.isRestricted() || released.Behavior == scenario.ReleaseStarve || len(released.disclosures) < round.DataColumnCount {
+	if !released.isRestricted() || released.Behavior.IsStarving() || len(released.disclosures) < round.DataColumnCount {
 		return deadline
 	}
 	publisher := c.nodes[released.Node]

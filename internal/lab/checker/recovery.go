@@ -34,6 +34,7 @@ func (c *checker) checkRecovery() {
 		}
 		c.checkCommitDeadline(promiseRecovery, released, released.HeaderHash, deadlines[released], "the first acceptance")
 		c.checkSealEvidence(released)
+		c.checkReceiptEvidence(released)
 		// A seal of reduced durability may rest on the other nodes' copies, as far as checkSealEvidence allows.
 		if !released.isDurabilityReduced {
 			c.checkMemberCopies(promiseRecovery, released, c.nodes[released.Node].getAcceptanceTime(released), "accepted")
@@ -65,8 +66,8 @@ func (m *model) isRecoveryPromised(recovery history.Recovery) bool {
 		return false
 	}
 	isAccepted := released.firstAcceptedAt <= recovery.At
-	isDisclosed := released.Behavior != scenario.ReleaseStarve && released.getObtainableColumns(recovery.At) == round.AllColumns()
-	// The lab's publisher withholds, but never forges a seal.
+	isDisclosed := !released.Behavior.IsStarving() && released.getObtainableColumns(recovery.At) == round.AllColumns()
+	// A forged seal is no excuse, because members also need the voters' receipts.
 	isDisclosed = isDisclosed || released.Term.IsSealing()
 	if isAcknowledged := recovery.Reference != (round.Reference{}); !isAcknowledged && (!isAccepted || !isDisclosed) {
 		return false

@@ -57,7 +57,7 @@ func (c *checker) checkSealEvidence(released *roundModel) {
 		c.addViolation(promiseRecovery, nil, released.Round, released.sealedAt,
 			"sealed with reduced durability, although every column has an ordinary custodian, and waiting could have helped")
 	}
-	if released.sealedAt != maxTime && released.supersededAt != maxTime {
+	if released.sealedAt != maxTime && released.supersededAt != maxTime && released.Behavior != scenario.ReleaseForge {
 		c.addViolation(promiseRecovery, nil, released.Round, max(released.sealedAt, released.supersededAt),
 			"sealed, although a higher term superseded this round")
 	}
@@ -199,15 +199,14 @@ func (m *model) getSealLimit(start history.Time) time.Duration {
 }
 
 // canSeal reports whether, throughout period, a publisher and a quorum could work, and enough
-// honest and healthy custodians had stored the round.
+// honest and healthy custodians and voters had stored the round.
 func (m *model) canSeal(released *roundModel, period span) bool {
 	if result, isKnown := released.sealable[period]; isKnown {
 		return result
 	}
-	// Unlike a certificate, a seal needs no 64 columns among the voters.
 	voters, _ := m.surveyVoters(period)
 	released.sealable[period] = m.countHealthyHolders(released, period).countSealableColumns(true) >= round.DataColumnCount &&
-		(m.canElect(period) || m.hasHealthyLeader(period) && voters.isMajority())
+		(m.canElect(period) || m.hasHealthyLeader(period) && voters.isMajority()) && m.canCoverWithReceipts(released, period)
 	return released.sealable[period]
 }
 

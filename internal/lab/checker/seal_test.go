@@ -138,6 +138,12 @@ func TestSampledRoundRules(t *testing.T) {
 		{"verdict before any seal", "before any node has the seal", func(f *fixture) {
 			f.addVerdict(memberIndex, 9, 108.6).HeaderHash = acknowledgedRound.Hash
 		}},
+		{"pending while the voter with most columns is down", "", func(f *fixture) {
+			f.limitCommittee(3)
+			f.Nodes[fullIndex].HasSeat = true
+			f.keepPending(memberIndex)
+			f.addFault(fullIndex, scenario.ActionKill, 109.5)
+		}},
 		{"pending with a quorum that has few columns", "still pending", func(f *fixture) {
 			f.keepPending(memberIndex)
 			f.limitCommittee(3)
@@ -190,6 +196,17 @@ func TestStorageRules(t *testing.T) {
 			for _, node := range f.Nodes[memberIndex+14:] {
 				f.delayNode(node.Index, 112)
 			}
+		}},
+		{"a member accepts before most voters have the round, and after its child", "a member accepted while", func(f *fixture) {
+			for _, node := range f.Nodes[memberIndex+14:] {
+				f.delayNode(node.Index, 112)
+			}
+			f.addEmptyRound()
+		}},
+		{"a member accepts while the voters store under 64 columns", "a member accepted while 3 of 4", func(f *fixture) {
+			f.limitCommittee(3)
+			f.Nodes[fullIndex].HasSeat = true
+			f.delayNode(fullIndex, 112)
 		}},
 		{"members with a new stake make a majority", "", func(f *fixture) {
 			for _, node := range f.Nodes[memberIndex : memberIndex+14] {

@@ -215,7 +215,7 @@ func (h *History) Sort() {
 // NewRelease returns the record of one variant of a planned round.
 func NewRelease(planned scenario.Round, variant int, headerHash [32]byte, at Time) Release {
 	release := Release{At: at, Round: planned.Number, Variant: variant, HeaderHash: headerHash, Behavior: planned.Behavior, Recipients: planned.Recipients}
-	if planned.Behavior == scenario.ReleaseWithhold || planned.Behavior == scenario.ReleaseStarve {
+	if planned.Behavior == scenario.ReleaseWithhold || planned.Behavior.IsStarving() {
 		release.Columns = planned.Columns.List()
 	}
 	if planned.RevealAfter > 0 {

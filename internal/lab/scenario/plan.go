@@ -146,14 +146,19 @@ const (
 	ReleaseSelective ReleaseBehavior = "selective"
 	// ReleaseStarve is ReleaseWithhold that also answers each member's samples.
 	ReleaseStarve ReleaseBehavior = "starve"
+	// ReleaseForge is ReleaseStarve that also sends a seal which no attestations justify.
+	ReleaseForge ReleaseBehavior = "forge"
 	// ReleaseEquivocate releases two headers, Round.SecondHeaderAfter apart.
 	ReleaseEquivocate ReleaseBehavior = "equivocate"
 )
 
 // IsRestricting reports whether the behavior keeps chunks from some nodes.
 func (b ReleaseBehavior) IsRestricting() bool {
-	return b == ReleaseWithhold || b == ReleaseSelective || b == ReleaseStarve
+	return b == ReleaseWithhold || b == ReleaseSelective || b.IsStarving()
 }
+
+// IsStarving reports whether the behavior answers samples of the columns that it keeps from their custodians.
+func (b ReleaseBehavior) IsStarving() bool { return b == ReleaseStarve || b == ReleaseForge }
 
 // Round is one live round.
 type Round struct {

@@ -259,7 +259,7 @@ func (r Release) applyTo(target *Round, random *rand.Rand, timeline *timeline) {
 	switch r.Behavior {
 	case ReleaseSelective:
 		target.ColumnLimit = cmp.Or(r.ColumnCount, round.DataColumnCount-1)
-	case ReleaseStarve:
+	case ReleaseStarve, ReleaseForge:
 		target.Columns = round.NewColumnSet(r.Columns...)
 		if target.Columns.IsEmpty() {
 			target.Columns = timeline.plan.coverMembers(cmp.Or(r.ColumnCount, defaultStarveColumnCount))

@@ -227,7 +227,7 @@ func (v validator) checkTrigger(event Event) {
 }
 
 func (v validator) checkRelease(release Release, previous []Release) {
-	checkChoice(v, "behavior", release.Behavior, ReleaseWithhold, ReleaseSelective, ReleaseStarve, ReleaseEquivocate)
+	checkChoice(v, "behavior", release.Behavior, ReleaseWithhold, ReleaseSelective, ReleaseStarve, ReleaseForge, ReleaseEquivocate)
 	v.require(len(release.Rounds) > 0, "rounds", "is required")
 	for _, index := range release.Rounds {
 		checkRange(v, "rounds", index, 1, maxRoundCount)
@@ -240,6 +240,7 @@ func (v validator) checkRelease(release Release, previous []Release) {
 	v.require(len(release.Columns) == 0 || release.ColumnCount == 0, "column_count", "cannot be combined with columns")
 	v.checkClassName("to_class", release.RecipientClass)
 	checkRange(v, "to_count", release.RecipientCount, 0, maxMemberCount)
+	v.require(release.Behavior != ReleaseForge || release.RevealAfter.Duration == 0, "reveal_after", "is not allowed for behavior %q", ReleaseForge)
 	v.checkDuration("reveal_after", release.RevealAfter)
 	checkRange(v, "second_header_after", release.SecondHeaderAfter.Duration, 0, v.file.RoundInterval.Duration/2)
 }

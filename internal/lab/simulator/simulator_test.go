@@ -47,6 +47,9 @@ func TestHealthyNetworkAcceptsAndIsTraced(t *testing.T) {
 	stages := result.Figures.Stages
 	require.InDelta(t, float64(result.Report.AcceptSeconds.Max), stages.Accepted.Max, 1e-5)
 	require.Positive(t, stages.Header.P50)
+	require.Less(t, stages.CustodyStored.P50, min(stages.Seal.P50, stages.Receipts.P50))
+	parts := result.Figures.MedianWait
+	require.InDelta(t, stages.Accepted.P50, parts.FirstByte+parts.NeededChunks+parts.OtherChunks+parts.Idle+parts.Seal+parts.Receipts+parts.VerifyAndCommit, 0.01)
 	require.Less(t, stages.Header.P50, stages.LastSampleChunk.P50)
 	require.Less(t, max(stages.LastCustodyChunk.Max, stages.LastSampleChunk.Max), stages.Accepted.Max)
 

@@ -1,0 +1,37 @@
+package simulator
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
+	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/stretchr/testify/require"
+)
+
+func TestMembersThatSampleARoundWithAFalseSealStayPending(t *testing.T) {
+	t.Parallel()
+	plan := resolvePlan(t, `
+members = 24
+rounds = 2
+scale = 8
+scheme = "sha256"
+full_custody = { count = 0 }
+release = [{ rounds = [1], behavior = "forge" }]
+`)
+	result, err := Run(t.Context(), plan, Options{})
+	require.NoError(t, err)
+	require.Empty(t, result.Report.Violations)
+	recorded, forged := result.History, plan.Rounds[0].Number
+	var misledCount int
+	for _, sealed := range recorded.Seals {
+		isSampling := func(other history.Transition) bool { return other.Node == sealed.Node && other.Round == forged }
+		if sealed.Round == forged && sealed.Node != scenario.PublisherIndex && slices.ContainsFunc(recorded.Samplings, isSampling) {
+			misledCount++
+		}
+	}
+	require.Positive(t, misledCount)
+	for _, acceptance := range recorded.Acceptances {
+		require.False(t, acceptance.Round == forged, "node %d", acceptance.Node)
+	}
+}
