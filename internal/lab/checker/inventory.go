@@ -85,7 +85,7 @@ func (m *model) visitOutstanding(visit func(storedRound)) {
 
 // isVerdictPossible reports whether a node can advance toward the acceptance of an obtainable round.
 func (m *model) isVerdictPossible(released *roundModel, stored storedRound) bool {
-	if !released.Term.IsSealing() {
+	if !released.Term.IsSealing() || isForger(stored.node, released) {
 		return !stored.node.isPublisher()
 	}
 	return !stored.IsSampled ||

@@ -64,3 +64,8 @@ func (m *model) canCoverWithReceipts(released *roundModel, period span) bool {
 	}
 	return released.RowCount == 0 || advertised.Len() < round.DataColumnCount || stored.Len() >= round.DataColumnCount
 }
+
+// isForger reports whether node is a publisher, and released has a false seal, which that ignores.
+func isForger(node *nodeModel, released *roundModel) bool {
+	return released.Behavior == scenario.ReleaseForge && node.isPublisher()
+}

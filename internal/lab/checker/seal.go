@@ -51,13 +51,16 @@ func (c *checker) checkVerdictSeal(node *nodeModel, released *roundModel, verdic
 }
 
 // checkSealEvidence verifies that, at a round's first acceptance, any half of
-// each column's custodians had stored enough to rebuild it.
+// each column's custodians had stored enough to rebuild it. A false seal leaves only checkReceiptEvidence.
 func (c *checker) checkSealEvidence(released *roundModel) {
+	if released.Behavior == scenario.ReleaseForge {
+		return
+	}
 	if released.isReductionClaimed && !released.isDurabilityReduced {
 		c.addViolation(promiseRecovery, nil, released.Round, released.sealedAt,
 			"sealed with reduced durability, although every column has an ordinary custodian, and waiting could have helped")
 	}
-	if released.sealedAt != maxTime && released.supersededAt != maxTime && released.Behavior != scenario.ReleaseForge {
+	if released.sealedAt != maxTime && released.supersededAt != maxTime {
 		c.addViolation(promiseRecovery, nil, released.Round, max(released.sealedAt, released.supersededAt),
 			"sealed, although a higher term superseded this round")
 	}
@@ -169,7 +172,7 @@ func (m *model) mayReduceDurability(released *roundModel) bool {
 // most custodians, a quorum and a publisher are within reach.
 func (c *checker) checkSealDeadline(node *nodeModel, released *roundModel) {
 	sampledAt, end := node.getSamplingTime(released), min(node.getAcceptanceTime(released), c.end)
-	if sampledAt == maxTime {
+	if sampledAt == maxTime || isForger(node, released) {
 		return
 	}
 	// All nodes share the windows, so that canSeal is computed once for each.
