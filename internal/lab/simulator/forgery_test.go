@@ -9,15 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The checker verifies that no member accepts before the voters store 64 columns.
-func TestMembersThatSampleARoundWithAFalseSealAwaitTheVoters(t *testing.T) {
+func TestMembersThatSampleARoundWithAFalseSealStayPending(t *testing.T) {
 	t.Parallel()
 	plan := resolvePlan(t, `
-members = 24
+members = 56
 rounds = 2
 scale = 8
 scheme = "sha256"
-full_custody = { count = 0 }
 release = [{ rounds = [1], behavior = "forge" }]
 `)
 	result, err := Run(t.Context(), plan, Options{})
@@ -32,4 +30,7 @@ release = [{ rounds = [1], behavior = "forge" }]
 		}
 	}
 	require.Positive(t, misledCount)
+	for _, acceptance := range recorded.Acceptances {
+		require.NotEqual(t, forged, acceptance.Round, "node %d", acceptance.Node)
+	}
 }
