@@ -1,4 +1,4 @@
-# H64: a missed round stayed pending until other members had backfilled it (partly fixed)
+# H64: a missed round stayed pending until other members had backfilled it (fixed)
 
 **Found by** a model tester, which raised all members' custody from 8 to 14 columns on limited links. A member that had missed a round accepted it after 146 s, when the limit ended, and after 3.7 s without the rise.
 
@@ -27,3 +27,7 @@ While such peers are half of the connected custodians of most columns, or over t
 `TestMissedRoundDoesNotWaitForMembersThatJoinedLater` is expected to fail.
 
 A fix that has not been tried: a reply also says that the sender's writes fail, or that its store is a copy.
+
+## Closed
+
+A returning member verifies the round's certificate, so it no longer depends on what its neighbors store: [decisions/receipts.md](decisions/receipts.md). A round without a certificate needs a publisher, and a quorum of voters that have backfilled it. Promise 5 counts the others as down.

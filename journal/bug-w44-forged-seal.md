@@ -1,4 +1,4 @@
-# W44: a withholding publisher that forges the seal made some members accept (partly fixed)
+# W44: a withholding publisher that forges the seal made some members accept (fixed)
 
 **Found by** a model's search for the 63 columns that contain the most members' custody: 85 of 6,000. The publisher answers their samples, and signs the seal itself.
 
@@ -87,3 +87,7 @@ The change was not kept: to resist a hostile publisher in a partition, it leaves
 | Without a survey, the witnesses must be half of all ordinary custodians, with no cap of three. | Restarted members must dial much of the network. With 244 members, six hubs, 40% of the others killed and a tenth restarting on 0.3 Mbit/s, the p99 rose from 13 s to 37 s, and the rounds that stayed `pending` for too long from 3 to 7. |
 
 A further model's review found that the argument holds for small networks.
+
+## Closed
+
+Members verify the voters' receipts, and witnesses are deleted: [decisions/receipts.md](decisions/receipts.md). The publisher's key alone no longer misleads a member, in a partition or for an old round either. What remains needs a colluding voter ([S12](bug-s12-publisher-signs-receipt.md)), or voters that cover under 64 columns.

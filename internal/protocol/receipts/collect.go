@@ -82,12 +82,19 @@ func (s *Service) formSet(e *exchange) {
 // collectIfUncertified starts a publisher's exchange for an old round that requester awaits,
 // unless the round is unknown or has a certificate that members take instead.
 func (s *Service) collectIfUncertified(requester *core.Peer, id round.ID) {
+	if s.readCounts[requester.ID] == maxAttemptCount {
+		return
+	}
+	s.readCounts[requester.ID]++
 	var header *round.Header
 	var variant store.Variant
 	s.context.RunFunction(core.QueueRead, func(resources core.Resources) {
 		header, _ = resources.Store.ReadHeader(id) // The requester repeats its request.
 		_, variant, _ = store.FindVariant(resources.Store, id)
 	}, func() {
+		if s.readCounts[requester.ID]--; s.readCounts[requester.ID] == 0 {
+			delete(s.readCounts, requester.ID)
+		}
 		if header != nil && (!variant.IsCertified || !s.isCommitteeOf(header)) && s.context.Peers.IsOpen(requester) {
 			e := s.ensureExchange(id)
 			s.addRequester(e, requester)

@@ -150,7 +150,10 @@ func (s *Service) askSource(current *search) {
 	if source == nil {
 		return
 	}
-	s.requestSet(e, source, true)
+	// Most old rounds have a certificate, and a long catch-up must stay within the source's rate limit.
+	if current.attemptCount > 0 || s.isRecent(id.Number) || current.hasCertificate || current.header.Term.IsZero() {
+		s.requestSet(e, source, true)
+	}
 	if q := &s.searches; !current.hasCertificate && !current.header.Term.IsZero() && q.requestCounts[source.ID] < maxAttemptCount {
 		requestID := s.context.AllocateID()
 		q.requests[requestID] = certificateRequest{peer: source.ID, id: id}

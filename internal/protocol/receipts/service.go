@@ -66,6 +66,8 @@ type Service struct {
 	hasUnsentReply map[identity.NodeID]bool
 	// termCommittee is that of this publisher's running term, or nil.
 	termCommittee *membership.Committee
+	// readCounts holds, on a publisher, the unfinished jobs for the requests of each member, connected or not.
+	readCounts map[identity.NodeID]int
 	// signingCount counts the running jobs for requested storage receipts.
 	signingCount int
 }
@@ -96,7 +98,8 @@ type exchange struct {
 func NewService(context *core.Context, scheduler *upload.Scheduler, membership Membership) *Service {
 	return &Service{
 		context: context, scheduler: scheduler, membership: membership,
-		isVerified: map[round.ID]bool{}, searches: newSearchQueue(), hasUnsentReply: map[identity.NodeID]bool{},
+		isVerified: map[round.ID]bool{}, searches: newSearchQueue(),
+		hasUnsentReply: map[identity.NodeID]bool{}, readCounts: map[identity.NodeID]int{},
 	}
 }
 
