@@ -8,7 +8,7 @@ A seal is the publisher's word, so 0.5.0 had members ask custodians whether they
 
 - It proved nothing in a partition, or for a round from before the member joined (W44). Two expected-failure tests showed that and the next fault.
 - It counted peers against a round that they had not backfilled yet (H64).
-- It started after the seal. In the simulator it took 40 to 118 ms of the p99 wait.
+- It started after the seal. In the simulator it took 35 to 118 ms of the p99 wait.
 
 ## Choice
 
