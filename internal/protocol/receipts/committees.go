@@ -38,7 +38,10 @@ func (s *Service) findCommittee(hash round.Hash) *membership.Committee {
 
 // isCommitteeOf reports whether a certificate of header, which is by the committee that its term names, counts.
 func (s *Service) isCommitteeOf(header *round.Header) bool {
-	return s.findCommittee(header.Term.Committee) != nil
+	// The checkpoint says nothing about later rounds: its committee may have been succeeded.
+	decided := s.context.Proof.GetCheckpoint()
+	return s.findCommittee(header.Term.Committee) != nil ||
+		decided != nil && header.Number <= decided.Round.Number && decided.IsActing(header.Term.Committee, header.Number)
 }
 
 // requestCheckpointFor asks for a newer checkpoint if the evidence for header may be by a committee that only that names.
