@@ -37,6 +37,9 @@ func newTokenCommand() *cobra.Command {
 			if isJSON {
 				return cli.WriteJSON(command.OutOrStdout(), reply)
 			}
+			if reply.IsImportPending {
+				command.PrintErrln("These tokens are from before the upgrade, and await 'colonnade token confirm'.")
+			}
 			return writeTokenTable(command.OutOrStdout(), reply)
 		},
 	}
@@ -44,14 +47,38 @@ func newTokenCommand() *cobra.Command {
 	command := &cobra.Command{Use: "token", Short: "Manage the customers' publish-only tokens"}
 	command.PersistentFlags().StringVar(&publisher.URL, "api", "", "URL of a publisher's HTTP API")
 	command.PersistentFlags().StringVar(&publisher.TokenFile, "token-file", "", "file that holds the operator's API token")
-	command.AddCommand(list, &cobra.Command{
+	command.AddCommand(list, publisher.newConfirmCommand(), &cobra.Command{
 		Use: "create NAME", Short: "Print a new token that publishes into the namespace NAME",
 		Long: "Print a new token that can only publish, into the namespace NAME. It cannot be shown again.",
 		Args: checkNameArgument, RunE: publisher.createToken,
 	}, &cobra.Command{
 		Use: "revoke NAME", Short: "Refuse the token of the namespace NAME from now on",
+		Long: "Refuse the token of the namespace NAME from now on. For 'default', the publisher writes a new operator's token into its token file.",
 		Args: checkNameArgument, RunE: publisher.revokeToken,
 	})
+	return command
+}
+
+func (c *tokenClient) newConfirmCommand() *cobra.Command {
+	var confirmed api.TokenImport
+	command := &cobra.Command{
+		Use: "confirm [--revoke NAME]...", Short: "Accept the listed tokens after an upgrade, if the publisher's status asks for it",
+		Long: "Accept the tokens that 'token list' shows after an upgrade, if the publisher's status asks for it.\n" +
+			"The token in that publisher's token file becomes the operator's token.",
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			var reply api.TokenList
+			body, err := json.Marshal(confirmed)
+			if err == nil {
+				err = c.callRoute(command, http.MethodPost, api.TokenImportPath, bytes.NewReader(body), &reply)
+			}
+			if err != nil {
+				return err
+			}
+			return writeTokenTable(command.OutOrStdout(), reply)
+		},
+	}
+	command.Flags().StringArrayVar(&confirmed.RevokedNames, "revoke", nil, "name whose token is listed as valid although you revoked it; may be repeated")
 	return command
 }
 

@@ -28,6 +28,7 @@ type updateFlags struct {
 	interval                         network.Duration
 	baseRound, baseHash              string
 	addedBootstrap, removedBootstrap []string
+	resetsOperatorToken              bool
 }
 
 func newNetworkUpdateCommand() *cobra.Command {
@@ -63,6 +64,8 @@ acknowledged rounds, or would keep rounds from being sealed.`,
 	flags.BoolVar(&f.update.ReplacesCommittee, "replace-committee", false, "Seat members that are up, without the consent of a committee that is gone for good.")
 	flags.StringVar(&f.baseRound, "base-round", "", "Last valid round before a new publisher key or committee, or 'none' to give up all rounds. Default: the newest round.")
 	flags.StringVar(&f.baseHash, "base-hash", "", "Header hash of --base-round, if that round has several headers.")
+	flags.BoolVar(&f.resetsOperatorToken, "reset-operator-token", false, "Revoke the operator's token, and write a new one to operator-token beside the network file.")
+	flags.BoolVar(&f.update.Change.DiscardsTokens, "discard-tokens", false, "With a new publisher key or committee: give up all tokens, if no node has the token log.")
 	flags.IntVar(&f.update.Change.MaxRows, "max-blobs", 0, "New largest row count of a round.")
 	flags.Var(&f.interval, "round-interval", "New time between two rounds. The retention window keeps its duration.")
 	flags.StringArrayVar(&f.addedBootstrap, "add-bootstrap", nil, "PUBLIC_KEY=HOST:PORT[,HOST:PORT...] of a bootstrap node to add or move. May be repeated.")
@@ -85,10 +88,16 @@ func (f *updateFlags) runUpdate(command *cobra.Command) error {
 		command.PrintErrln(warning)
 		return f.isConfirmed || cli.AskConfirmation(command.Context(), command.InOrStdin(), command.ErrOrStderr(), "Sign the update?")
 	}
+	var reset *tokenReset
+	if f.resetsOperatorToken && !f.update.IsDryRun {
+		if reset, err = prepareTokenReset(opened.Network, &f.update.Change); err != nil {
+			return err
+		}
+	}
 	file, err := opened.UpdateConfiguration(command.Context(), f.update)
 	if errors.Is(err, registrar.ErrNotConfirmed) {
 		return fmt.Errorf("%w; pass --yes to apply it", err)
-	} else if err != nil {
+	} else if err := reset.finishReset(command, err); err != nil {
 		return err
 	}
 	// A new user's first contact is the list in the file.
@@ -129,6 +138,8 @@ func (f *updateFlags) parseBase() (err error) {
 		return errors.New("--keep-local-registry needs --rotate-registry-key")
 	case update.Base.Number > 0 && !update.RotatesPublisherKey && !update.ReplacesCommittee:
 		return errors.New("--base-round needs --rotate-publisher-key or --replace-committee")
+	case update.Change.DiscardsTokens && !update.RotatesPublisherKey && !update.ReplacesCommittee:
+		return errors.New("--discard-tokens needs --rotate-publisher-key or --replace-committee")
 	case f.baseHash == "":
 		return nil
 	case update.Base.Number == 0:

@@ -41,8 +41,8 @@ var ErrReducedDurability = newError(http.StatusServiceUnavailable, "reduced_dura
 // altDAServer serves the OP Stack's DA server protocol, on loopback.
 type altDAServer struct {
 	frontend
-	// getToken returns the token with which inputs are published, or "" if there is none.
-	getToken func() string
+	// checkPassword reports whether password is the token with which inputs are published.
+	checkPassword func(ctx context.Context, password string) (isValid bool, _ error)
 	// publishInput calls deriveKey with the SHA-256 of the input.
 	publishInput func(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error)
 	writeInput   func(http.ResponseWriter, *http.Request, round.Reference) error
@@ -61,7 +61,9 @@ type AltDABackend interface {
 func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend, token string, logger *slog.Logger) error {
 	server := &altDAServer{
 		frontend: frontend{logger: logger},
-		getToken: func() string { return token },
+		checkPassword: func(_ context.Context, password string) (bool, error) {
+			return token == "" || subtle.ConstantTimeCompare([]byte(password), []byte(token)) == 1, nil
+		},
 		publishInput: func(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
 			input, err := io.ReadAll(limitBody(writer, request, maxForwardedInputBytes))
 			if err != nil {
@@ -94,14 +96,14 @@ func (s *altDAServer) authorizePut(writer http.ResponseWriter, request *http.Req
 	if err := checkNotFromBrowser(writer, request); err != nil {
 		return err
 	}
-	_, password, _ := request.BasicAuth()
-	if token := s.getToken(); token == "" || subtle.ConstantTimeCompare([]byte(password), []byte(token)) == 1 {
-		return nil
-	}
 	server, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
 	caller, _ := netip.ParseAddrPort(request.RemoteAddr) // An invalid address has no owner.
 	if owner, isFound := tcp.FindOwner(caller, server.AddrPort()); isFound && (owner == 0 || owner == os.Geteuid()) {
 		return nil
+	}
+	_, password, _ := request.BasicAuth()
+	if isValid, err := s.checkPassword(request.Context(), password); isValid || err != nil {
+		return err
 	}
 	writer.Header().Set("WWW-Authenticate", `Basic realm="alt-DA"`)
 	return newError(http.StatusUnauthorized, "unauthorized",

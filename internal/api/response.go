@@ -68,6 +68,7 @@ var errorMappings = []struct {
 	{publisher.ErrIncomplete, http.StatusBadRequest, "bad_request"},
 	{round.ErrInvalidNamespace, http.StatusBadRequest, "bad_request"},
 	{tokens.ErrExists, http.StatusConflict, "token_exists"},
+	{tokens.ErrNoImport, http.StatusConflict, "no_token_import"},
 	{tokens.ErrTooMany, http.StatusConflict, "too_many_tokens"},
 	{tokens.ErrNotFound, http.StatusNotFound, "unknown_token"},
 	{publisher.ErrQueueFull, http.StatusServiceUnavailable, "queue_full"},

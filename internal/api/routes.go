@@ -36,6 +36,7 @@ func (s *Server) listRoutes() []route {
 		{http.MethodGet, TokensPath, s.getTokens},
 		{http.MethodPost, TokensPath, s.postToken},
 		{http.MethodDelete, TokensPath + "/{name}", s.deleteToken},
+		{http.MethodPost, TokenImportPath, s.postTokenImport},
 		{http.MethodGet, "/v1/data/{reference}", limitNetworkReads(s.getData)},
 		{http.MethodGet, "/v1/coverage", s.getCoverage},
 		{http.MethodGet, profilePath, s.getProfile},

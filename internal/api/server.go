@@ -9,13 +9,11 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 const (
@@ -33,10 +31,8 @@ type frontend struct {
 type Server struct {
 	frontend
 	node      *node.Node
-	tokenPath string
-	// tokenMutex serializes replaceRevokedToken.
-	tokenMutex sync.Mutex
-	listener   net.Listener
+	tokenFile *tokenFile
+	listener  net.Listener
 	// altDAListener is nil unless alt_da_address is set.
 	altDAListener net.Listener
 }
@@ -44,12 +40,10 @@ type Server struct {
 // Listen binds the node's API and alt-DA addresses and loads its token, which it
 // creates on the first start. The caller must call Serve.
 func Listen(served *node.Node) (*Server, error) {
-	tokenPath := node.ResolvePath(served.DataDirectory, served.Config.TokenFile)
-	token, err := loadOrCreateToken(tokenPath, "")
+	ownToken, err := openTokenFile(served)
 	if err != nil {
 		return nil, err
 	}
-	served.SetOperatorToken(token, vfs.GetChangeTime(tokenPath))
 	listener, err := net.Listen("tcp", served.Config.APIAddress)
 	if err != nil {
 		return nil, fmt.Errorf("api_address: %w", err)
@@ -63,7 +57,7 @@ func Listen(served *node.Node) (*Server, error) {
 	}
 	return &Server{
 		frontend: frontend{served.Logger, served.Config.APIAllowedHosts},
-		node:     served, tokenPath: tokenPath, listener: listener, altDAListener: altDAListener,
+		node:     served, tokenFile: ownToken, listener: listener, altDAListener: altDAListener,
 	}, nil
 }
 
@@ -84,16 +78,12 @@ func (s *Server) Serve(ctx context.Context) error {
 	handler := s.newHandler(s.listRoutes(), s.checkToken)
 	group.Go(func() error { return s.serveListener(ctx, s.listener, handler) })
 	group.Go(func() error {
-		s.watchToken(ctx)
+		s.tokenFile.watchToken(ctx)
 		return nil
 	})
 	if s.altDAListener != nil {
 		group.Go(func() error {
-			getToken := func() string {
-				secret, _ := s.node.GetOperatorToken()
-				return secret
-			}
-			server := &altDAServer{frontend: s.frontend, getToken: getToken, publishInput: s.publishInput, writeInput: s.writeData}
+			server := &altDAServer{frontend: s.frontend, checkPassword: s.checkPassword, publishInput: s.publishInput, writeInput: s.writeData}
 			return server.serveInputs(ctx, s.altDAListener)
 		})
 	}

@@ -2,111 +2,94 @@ package api
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/subtle"
 	"errors"
-	"fmt"
-	"io/fs"
 	"net/http"
-	"os"
 	"strings"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
-const (
-	minTokenLength   = 16
-	tokenCheckPeriod = time.Second
-)
+const uploadPattern = "POST /v1/data"
 
-// ReadToken returns the bearer token in a token file. It is not decoded, because recorded digests cover its exact bytes.
-func ReadToken(path string) (string, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return "", fmt.Errorf("token_file: %w", err)
+// getBearerToken returns "" unless the request has a token of a valid length.
+func getBearerToken(request *http.Request) string {
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || len(secret) < minTokenLength {
+		return ""
 	}
-	token := strings.TrimSpace(string(text))
-	if len(token) < minTokenLength {
-		return "", fmt.Errorf("token_file %s has %d characters, expected %d or more; delete it to get a new token", path, len(token), minTokenLength)
-	}
-	return token, nil
+	return secret
 }
 
-// loadOrCreateToken writes a new token if the file is missing or holds revokedToken, which may be empty.
-func loadOrCreateToken(path, revokedToken string) (string, error) {
-	token, err := ReadToken(path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && token == revokedToken {
-		token = rand.Text()
-		err = vfs.WriteFile(vfs.OS, path, []byte(token+"\n"))
-	}
-	return token, err
-}
-
-// replaceRevokedToken gives a publisher a new token once the chain has revoked the one in its token file.
-func (s *Server) replaceRevokedToken(ctx context.Context) error {
-	s.tokenMutex.Lock()
-	defer s.tokenMutex.Unlock()
-	secret, own := s.node.GetOperatorToken()
-	if !own.IsRevoked {
-		return nil
-	}
-	secret, err := loadOrCreateToken(s.tokenPath, secret)
-	if err != nil {
-		return err
-	}
-	s.logger.Warn("operator token is revoked; the token file has a new one", "token_file", s.tokenPath)
-	return s.node.ReplaceOperatorToken(ctx, secret)
-}
-
-func (s *Server) watchToken(ctx context.Context) {
-	var previous error
-	for ticks := time.Tick(tokenCheckPeriod); s.node.Config.PublisherKeyFile != ""; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
-		err := s.replaceRevokedToken(ctx)
-		if err != nil && previous == nil && ctx.Err() == nil {
-			s.logger.Error("operator token is revoked; write a new one into the token file", "token_file", s.tokenPath, "error", err)
-		}
-		previous = err
-	}
+func (s *Server) isOwnToken(credential tokens.Credential) bool {
+	return credential.GetOperatorKey() == s.node.GetOwnToken().GetOperatorKey()
 }
 
 // checkToken admits the operator's token to every route, and a customer's to one.
 func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) error {
 	token, err := s.authenticateBearer(writer, request)
-	isUpload := request.Pattern == "POST /v1/data"
+	isUpload := request.Pattern == uploadPattern
 	if err != nil && isUpload && convertError(err).StatusCode == http.StatusServiceUnavailable {
 		s.discardUpload(writer, request)
 	}
-	if err == nil && token.Name != round.DefaultNamespace && !isUpload {
+	if err == nil && !token.IsOperator() && !isUpload {
 		return newError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", token.Name)
 	}
 	return err
 }
 
+// findToken admits the operator's token without a term, since the queue and the token log check it again.
+// Unless isNetworkRoute is set, the route concerns only this node, and its own token file suffices.
+func (s *Server) findToken(ctx context.Context, credential tokens.Credential, isNetworkRoute bool) (tokens.Token, error) {
+	token, err := s.node.FindKnownToken(credential)
+	switch {
+	case errors.Is(err, tokens.ErrRevoked) || token.IsOperator():
+	case s.isOwnToken(credential) && (!isNetworkRoute || !s.node.IsPublisher()):
+		return tokens.Token{Name: round.DefaultNamespace}, nil
+	default:
+		token, err = s.node.FindToken(ctx, credential)
+	}
+	if err == nil && token.IsOperator() {
+		s.tokenFile.adoptToken(ctx, credential)
+	}
+	return token, err
+}
+
+func isTokenRefused(err error) bool {
+	return errors.Is(err, tokens.ErrUnknown) || errors.Is(err, tokens.ErrRevoked)
+}
+
 // authenticateBearer returns the request's token.
 func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Request) (tokens.Token, error) {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if strings.EqualFold(scheme, "Bearer") && len(token) >= minTokenLength {
-		if secret, own := s.node.GetOperatorToken(); subtle.ConstantTimeCompare([]byte(token), []byte(secret)) == 1 && !own.IsRevoked {
-			return own, nil
-		}
-		found, err := s.node.FindToken(request.Context(), token)
-		if !errors.Is(err, tokens.ErrUnknown) && !errors.Is(err, tokens.ErrRevoked) {
-			return found, err
-		}
+	secret := getBearerToken(request)
+	if secret == "" {
+		return tokens.Token{}, refuseToken(writer)
+	}
+	credential := s.node.NewCredential(secret)
+	token, err := s.findToken(request.Context(), credential, request.Pattern == uploadPattern || strings.Contains(request.Pattern, TokensPath))
+	if !isTokenRefused(err) {
+		return token, err
 	}
 	refusal := refuseToken(writer)
-	if strings.HasPrefix(token, "\ufeff") {
+	if strings.HasPrefix(secret, "\ufeff") {
 		refusal.Message = "the token starts with a byte order mark; save its file as UTF-8 without one"
+	} else if s.isOwnToken(credential) {
+		refusal.Message = "this publisher's token_file does not have the operator's token; use that token once, and the file gets it, " +
+			"or replace a lost one with 'colonnade network update --reset-operator-token'"
 	}
 	return tokens.Token{}, refusal
+}
+
+// checkPassword is altDAServer.checkPassword for a node.
+func (s *Server) checkPassword(ctx context.Context, password string) (isValid bool, _ error) {
+	if len(password) < minTokenLength {
+		return false, nil
+	}
+	token, err := s.findToken(ctx, s.node.NewCredential(password), true)
+	if isTokenRefused(err) {
+		return false, nil
+	}
+	return token.IsOperator(), err
 }
 
 func refuseToken(writer http.ResponseWriter) *Error {

@@ -19,41 +19,87 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 )
 
-func TestRevokedOperatorTokensAreRefusedAndReplacedAlsoAfterARestore(t *testing.T) {
+func TestStandbyTakesTheOperatorsTokenAndNeverARevokedOne(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.CreateLayout(t, devnet.Layout{
 		HasStandby: true, FullCount: 1, Scheme: "sha256", Interval: time.Second, Retention: time.Hour, MaxRows: 16,
 	})
 	activeIndex, standbyIndex := 0, 2
-	require.NoError(t, os.Remove(network.Nodes[standbyIndex].TokenFile))
 	stops := network.StartAll()
-	devnettest.WaitUntil(t, "the active publisher admits the token of the standby", func() bool {
+	devnettest.WaitUntil(t, "a publisher is active", func() bool {
 		activeIndex, standbyIndex = standbyIndex, activeIndex
-		statusCode, _ := sendRequest(t, network.Nodes[activeIndex], "GET", api.TokensPath, "", getAuthorization(t, network.Nodes[standbyIndex])...)
+		statusCode, _ := sendRequest(t, network.Nodes[activeIndex], "POST", "/v1/data", "x", getAuthorization(t, network.Nodes[activeIndex])...)
 		return statusCode == http.StatusOK
 	})
 	active, standby := network.Nodes[activeIndex], network.Nodes[standbyIndex]
-	own, leaked := getAuthorization(t, active), getAuthorization(t, standby)
-	waitForStatus := func(expected int, target devnet.Node, authorization []string) {
-		devnettest.WaitUntil(t, http.StatusText(expected), func() bool {
-			statusCode, _ := sendRequest(t, target, "GET", api.TokensPath, "", authorization...)
-			return statusCode == expected
-		})
-	}
+	leaked := getAuthorization(t, standby)
 	stops[standbyIndex]()
-	waitForStatus(http.StatusOK, active, leaked)
 
 	requireReply[api.TokenList](t, active, "DELETE", "/v1/tokens/default", "", leaked...)
-	requireRefusal(t, "401 unauthorized", active, "POST", "/v1/data", "x", own...)
-	requireReply[api.Publication](t, active, "POST", "/v1/data", "x", getAuthorization(t, active)...)
+	requireRefusal(t, "401 unauthorized", active, "POST", "/v1/data", "x", leaked...)
+	replacement := getAuthorization(t, active)
+	requireReply[api.Publication](t, active, "POST", "/v1/data", "x", replacement...)
 	stops[activeIndex]()
 
 	// The standby's data directory predates the revocation.
 	network.StartNode(network.GetOptions(standbyIndex))
-	waitForStatus(http.StatusUnauthorized, standby, leaked)
-	devnettest.WaitUntil(t, "the token file is replaced", func() bool { return getAuthorization(t, standby)[1] != leaked[1] })
-	waitForStatus(http.StatusOK, standby, getAuthorization(t, standby))
+	devnettest.WaitUntil(t, "the revoked token is refused", func() bool {
+		statusCode, _ := sendRequest(t, standby, "POST", "/v1/data", "x", leaked...)
+		require.NotEqual(t, http.StatusOK, statusCode)
+		return statusCode == http.StatusUnauthorized
+	})
+	devnettest.WaitUntil(t, "the token file has the replacement", func() bool { return getAuthorization(t, standby)[1] == replacement[1] })
+	requireReply[api.Publication](t, standby, "POST", "/v1/data", "x", replacement...)
+
+	// The former leader returns, and gets the next replacement without a request.
+	network.StartNode(network.GetOptions(activeIndex))
+	requireReply[api.TokenList](t, standby, "DELETE", "/v1/tokens/default", "", replacement...)
+	require.NotEqual(t, replacement, getAuthorization(t, standby))
+	devnettest.WaitUntil(t, "both token files are equal", func() bool { return getAuthorization(t, active)[1] == getAuthorization(t, standby)[1] })
+}
+
+func TestTokenFileGrantsNoPublishingButGetsTheOperatorsToken(t *testing.T) {
+	t.Parallel()
+	const chosen = "correct horse battery staple"
+	network := devnettest.Create(t, 1, 0)
+	stops := network.StartAll()
+	network.Publish(1)
+	publisher := network.Nodes[0]
+	operator := getAuthorization(t, publisher)
+	stops[0]()
+	require.NoError(t, api.WriteToken(publisher.TokenFile, chosen))
+	network.StartNode(network.GetOptions(0))
+	generated := getAuthorization(t, publisher)
+	require.NotContains(t, generated[1], chosen)
+	devnettest.WaitUntil(t, "the file's token is refused", func() bool {
+		statusCode, body := sendRequest(t, publisher, "POST", "/v1/data", "x", generated...)
+		require.NotEqual(t, http.StatusOK, statusCode)
+		return statusCode == http.StatusUnauthorized && strings.Contains(string(body), "--reset-operator-token")
+	})
+	requireRefusal(t, "409 no_token_import", publisher, "POST", api.TokenImportPath, "{}", generated...)
+	requireReply[api.Publication](t, publisher, "POST", "/v1/data", "x", operator...)
+	require.Equal(t, operator, getAuthorization(t, publisher))
+}
+
+func TestRestoredTokenFileGetsTheReplacement(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 0)
+	stops := network.StartAll()
+	network.Publish(1)
+	publisher := network.Nodes[0]
+	revoked, err := api.ReadToken(publisher.TokenFile)
+	require.NoError(t, err)
+	for range 2 {
+		requireReply[api.TokenList](t, publisher, "DELETE", "/v1/tokens/default", "", getAuthorization(t, publisher)...)
+	}
+	replacement := getAuthorization(t, publisher)
+	require.NotContains(t, replacement[1], revoked)
+	stops[0]()
+	require.NoError(t, api.WriteToken(publisher.TokenFile, revoked))
+	network.StartNode(network.GetOptions(0))
+	devnettest.WaitUntil(t, "the token file has the replacement", func() bool { return getAuthorization(t, publisher)[1] == replacement[1] })
+	requireRefusal(t, "401 unauthorized", publisher, "POST", "/v1/data", "x", "Authorization", "Bearer "+revoked)
 }
 
 func TestUploadWhoseTokenCannotBeCheckedIsReadBeforeItsRefusal(t *testing.T) {

@@ -67,8 +67,10 @@ var (
 		"Keep this node running and tell the cooperative: keys or most voters may be compromised."}
 	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,
 		"Run 'colonnade audit'. Start, repair or upgrade the members that do not sign, and 'colonnade registry remove' those that have left."}
-	FormerLeaderAwaited = Kind{"former_leader_awaited", SeverityWarning,
-		"Upgrade and start that publisher. If it is gone for good, remove it from the registry and repeat its last revocations."}
+	TokenImportUnconfirmed = Kind{"token_import_unconfirmed", SeverityCritical,
+		"Start the publisher that led before the upgrade, or a node that has the round. Otherwise check 'colonnade token list', and run 'colonnade token confirm'."}
+	TokenLogMissing = Kind{"token_log_missing", SeverityCritical,
+		"Start a former voter or publisher with its disk. If none is left, run 'colonnade network update --rotate-publisher-key --discard-tokens'."}
 	PublisherKeyRevoked = Kind{"publisher_key_revoked", SeverityCritical,
 		"Copy the new publisher.key over that file. The node loads it without a restart."}
 	TooFewMembers = Kind{"too_few_members", SeverityCritical,

@@ -1,93 +1,82 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // maxUnknownTokenCount bounds the requests that wait with an unknown token, which anyone can send.
 const maxUnknownTokenCount = 64
 
-var errTooManyUnknownTokens = fmt.Errorf("%w: %d requests with unknown tokens are waiting", publishing.ErrNotReady, maxUnknownTokenCount)
-
 // authenticator is the state of the token checks that run outside the event loop. The zero value is valid.
 type authenticator struct {
-	// operator is the content of the node's token file, or nil.
-	operator     atomic.Pointer[tokens.Credential]
-	unknownCount atomic.Int64
-	// hashMutex limits tokens.HashOperatorSecret to one core.
-	hashMutex sync.Mutex
-	// operatorHashes maps tokens.HashSecret to tokens.HashOperatorSecret, for the secrets that the table has.
-	operatorHashes sync.Map
+	// own is the content of the node's token file, refused that of the last tokens.OwnTokenRefused,
+	// and derived that of the last tokens.OperatorTokenDerived. Each may be nil.
+	own, refused, derived atomic.Pointer[tokens.Credential]
+	unknownCount          atomic.Int64
 }
 
-func (n *Node) hashOperatorSecret(secret string) round.Hash {
-	n.authenticator.hashMutex.Lock()
-	defer n.authenticator.hashMutex.Unlock()
-	if cached := n.findOperatorHash(secret); cached != (round.Hash{}) {
-		return cached
-	}
-	return tokens.HashOperatorSecret(n.GetNetwork().NetworkID, secret)
+// NewCredential returns the credential of a bearer token in this node's network.
+func (n *Node) NewCredential(secret string) tokens.Credential {
+	return tokens.NewCredential(n.GetNetwork().NetworkID, secret)
 }
 
-func (n *Node) findOperatorHash(secret string) round.Hash {
-	cached, _ := n.authenticator.operatorHashes.Load(tokens.HashSecret(secret))
-	hash, _ := cached.(round.Hash)
-	return hash
-}
+// IsPublisher reports whether the node has a publisher's queue and routes.
+func (n *Node) IsPublisher() bool { return n.publisher != nil }
 
-// SetOperatorToken makes the other publishers admit this node's API token too. It must precede Run.
-// storedAt is tokens.Credential.StoredAt.
-func (n *Node) SetOperatorToken(secret string, storedAt time.Time) {
-	operator := tokens.Credential{Secret: secret, StoredAt: storedAt}
+// SetOwnToken sets the content of the node's token file, with which a publisher starts a new network's token log.
+// It must precede Run.
+func (n *Node) SetOwnToken(secret string) {
+	own := n.NewCredential(secret)
 	if n.publisher != nil {
-		operator.OperatorHash = n.hashOperatorSecret(secret)
-		n.publisher.SetOperatorToken(operator)
+		n.publisher.SetOwnToken(own)
 	}
-	n.authenticator.operator.Store(&operator)
+	n.authenticator.own.Store(&own)
 }
 
-// ReplaceOperatorToken is SetOperatorToken for a running publisher.
-func (n *Node) ReplaceOperatorToken(ctx context.Context, secret string) error {
+// ReplaceOwnToken is SetOwnToken for a running publisher.
+func (n *Node) ReplaceOwnToken(ctx context.Context, own tokens.Credential) error {
 	if err := n.publisher.WaitForStart(); err != nil {
 		return err
 	}
-	operator := tokens.Credential{Secret: secret, OperatorHash: n.hashOperatorSecret(secret)}
-	err := n.Inject(ctx, tokens.OperatorTokenReplaced{Credential: operator})
-	if err == nil {
-		n.authenticator.operator.Store(&operator)
-	}
-	return err
+	n.authenticator.own.Store(&own)
+	return n.Inject(ctx, tokens.OwnTokenLoaded{Credential: own})
 }
 
-// GetOperatorToken returns this node's API token, and its state as far as the chain has been
-// read. It follows SetOperatorToken, and does not wait for the event loop.
-func (n *Node) GetOperatorToken() (secret string, _ tokens.Token) {
-	operator := *n.authenticator.operator.Load()
+// GetOwnToken returns the content of the node's token file. It follows SetOwnToken.
+func (n *Node) GetOwnToken() tokens.Credential { return *n.authenticator.own.Load() }
+
+// IsOwnTokenRefused reports whether the token log cannot start before the token file has a new secret.
+func (n *Node) IsOwnTokenRefused() bool {
+	refused := n.authenticator.refused.Load()
+	return refused != nil && refused.Secret == n.GetOwnToken().Secret
+}
+
+// GetDerivedToken returns the last operator's token that this publisher has derived from a replaced one, or "".
+func (n *Node) GetDerivedToken() string {
+	return cmp.Or(n.authenticator.derived.Load(), &tokens.Credential{}).Secret
+}
+
+// FindKnownToken searches the newest table that this node has, which may be stale. It does not wait for the event loop.
+func (n *Node) FindKnownToken(credential tokens.Credential) (tokens.Token, error) {
 	if n.publisher == nil {
-		return operator.Secret, tokens.Token{Name: round.DefaultNamespace}
+		return tokens.Token{}, tokens.ErrUnknown
 	}
-	return operator.Secret, n.publisher.GetTokens().GetOwnToken(n.currentConfig.Load(), operator)
+	return n.publisher.GetTokens().FindToken(credential)
 }
 
-// FindToken returns the token with this secret, which is a customer's or
-// the operator's token of another publisher. Only tokens.ErrUnknown and tokens.ErrRevoked
-// say that the secret is invalid. One that was valid when last known waits for an election.
-func (n *Node) FindToken(ctx context.Context, secret string) (token tokens.Token, _ error) {
+// FindToken returns the token of credential. Only tokens.ErrUnknown and tokens.ErrRevoked say that it is invalid.
+// It waits for an election or a commit, but with at most maxUnknownTokenCount tokens that it has never seen.
+func (n *Node) FindToken(ctx context.Context, credential tokens.Credential) (token tokens.Token, _ error) {
 	if n.publisher == nil {
 		return token, tokens.ErrUnknown
-	}
-	if err := n.publisher.WaitForStart(); err != nil {
-		return token, err
 	}
 	var heldCount int64
 	defer func() { n.authenticator.unknownCount.Add(-heldCount) }()
@@ -95,23 +84,17 @@ func (n *Node) FindToken(ctx context.Context, secret string) (token tokens.Token
 		heldCount = 1
 		return n.authenticator.unknownCount.Add(1) <= maxUnknownTokenCount
 	})
-	query := &publishing.TokenQuery{Credential: tokens.Credential{Secret: secret, OperatorHash: n.findOperatorHash(secret)}}
+	query := &publishing.TokenQuery{Credential: credential}
 	err := n.repeatUntilReady(ctx, func() (isRetryable bool, err error) {
-		if token, err = n.queryToken(ctx, query); errors.Is(err, tokens.ErrOperatorHashRequired) {
-			if !admitUnknown() {
-				return false, errTooManyUnknownTokens
-			}
-			query.OperatorHash = n.hashOperatorSecret(secret)
-			if token, err = n.queryToken(ctx, query); token.IsOperator() || errors.Is(err, tokens.ErrRevoked) {
-				n.authenticator.operatorHashes.Store(tokens.HashSecret(secret), query.OperatorHash)
-			}
-		}
-		return token.Name != "" || errors.Is(err, publishing.ErrTermUnconfirmed) && admitUnknown(), err
+		token, err = n.QueryToken(ctx, query)
+		return token.Name != "" || credential.GetOperatorKey() == n.GetOwnToken().GetOperatorKey() ||
+			errors.Is(err, publishing.ErrNotReady) && admitUnknown(), err
 	})
 	return token, err
 }
 
-func (n *Node) queryToken(ctx context.Context, query *publishing.TokenQuery) (tokens.Token, error) {
+// QueryToken is one call of publishing.Publisher.FindToken.
+func (n *Node) QueryToken(ctx context.Context, query *publishing.TokenQuery) (tokens.Token, error) {
 	found := make(chan tokens.Token, 1)
 	err := n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
 		return publishing.TokenQueried{Query: query, OnFinished: func(token tokens.Token, err error) {

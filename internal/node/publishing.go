@@ -55,13 +55,12 @@ func (n *Node) informPublisher(notice core.Event) {
 	case core.CheckpointLearned:
 		n.publisher.SetCommittedRound(notice.Proof.Checkpoint.Round.Number)
 	case publishing.RoundSkipped:
-		n.Logger.Error("committed round is unreadable; its retry keys and new tokens may be missing",
+		n.Logger.Error("committed round is unreadable; its retry keys may be missing",
 			"round", notice.Number, "error", notice.Err)
-	case tokens.RevokedAfterLoss:
-		for _, token := range notice.Tokens {
-			n.Logger.Error("token is revoked because an unreadable round may have revoked it; create it again if it was valid",
-				"name", token.Name, "round", notice.LostRound)
-		}
+	case tokens.OwnTokenRefused:
+		n.authenticator.refused.Store(&notice.Credential)
+	case tokens.OperatorTokenDerived:
+		n.authenticator.derived.Store(&notice.Credential)
 	case tokens.TableChanged:
 		n.publisher.SetTokens(notice.Table)
 	case publishing.Acknowledged:

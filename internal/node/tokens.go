@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -54,18 +56,20 @@ func (n *Node) repeatUntilReady(ctx context.Context, attempt func() (isRetryable
 }
 
 // CreateToken returns the secret of a new token for the namespace name, once it is committed.
-func (n *Node) CreateToken(ctx context.Context, name string, requesterID tokens.ID) (secret string, err error) {
+func (n *Node) CreateToken(ctx context.Context, name string, requester tokens.Credential) (secret string, err error) {
 	if err := round.CheckNamespace(name); err != nil {
 		return "", err
 	}
 	secret = rand.Text()
-	return secret, n.changeToken(ctx, tokens.Change{Name: name, Hash: tokens.HashSecret(secret), RequesterID: requesterID})
+	return secret, n.changeToken(ctx, tokens.Change{Name: name, Hash: tokens.HashSecret(secret), Requester: requester})
 }
 
-// RevokeToken returns once the revocation of a namespace's token is committed. What it
-// queued is published only if packing has begun.
-func (n *Node) RevokeToken(ctx context.Context, name string, requesterID tokens.ID) error {
-	return n.changeToken(ctx, tokens.Change{Name: name, RequesterID: requesterID})
+// RevokeToken returns once the revocation of a namespace's token is committed. What it queued is published only
+// if packing has begun. If that was the operator's token, GetDerivedToken then returns the new one.
+func (n *Node) RevokeToken(ctx context.Context, name string, requester tokens.Credential) error {
+	change := tokens.Change{Name: name, Requester: requester}
+	rand.Read(change.Salt[:])
+	return n.changeToken(ctx, change)
 }
 
 func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {
@@ -74,7 +78,7 @@ func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {
 	}
 	err := n.repeatUntilReady(ctx, func() (bool, error) {
 		return true, n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
-			return publishing.TokenChangeRequested{Change: change, OnFinished: onFinished}
+			return tokens.ChangeRequested{Change: change, Timeout: publishing.GetTimeout(n.GetNetwork().Interval), OnFinished: onFinished}
 		})
 	})
 	if err != nil {
@@ -84,18 +88,51 @@ func (n *Node) changeToken(ctx context.Context, change tokens.Change) error {
 	return n.Inspect(ctx, func(*protocol.Machine) {})
 }
 
-// WaitForTokens returns once ListTokens reflects the chain, or an error after a submitter's timeout.
+// WaitForTokens returns once ListTokens has every change but a standby's latest, or an error after a submitter's timeout.
 func (n *Node) WaitForTokens(ctx context.Context) error {
 	if n.publisher == nil {
 		return ErrNotPublisher
 	}
 	return n.repeatUntilReady(ctx, func() (bool, error) {
-		var tableError error
-		if err := n.Inspect(ctx, func(machine *protocol.Machine) { tableError = machine.Publishing.CheckTokenTable() }); err != nil {
-			return false, err
+		var isCurrent bool
+		err := n.Inspect(ctx, func(machine *protocol.Machine) {
+			isCurrent = machine.Tokens.IsReady() || machine.Candidate.GetStatus().State == election.StateStandby && machine.Tokens.HasCommittedTable()
+		})
+		if err == nil && !isCurrent {
+			err = publishing.ErrNotReady
 		}
-		return true, tableError
+		return true, err
 	})
+}
+
+// ListPendingImport describes the tokens that await ConfirmImport. It returns nil if no import does.
+func (n *Node) ListPendingImport(ctx context.Context) ([]TokenStatus, error) {
+	var pending *tokens.Table
+	if err := n.Inspect(ctx, func(machine *protocol.Machine) { pending = machine.Tokens.GetPendingImport() }); err != nil || pending == nil {
+		return nil, err
+	}
+	return n.describeTokens(pending), nil
+}
+
+// ConfirmImport starts the token log with the pending import, in which it revokes revokedNames. It returns once that is committed.
+func (n *Node) ConfirmImport(ctx context.Context, revokedNames []string) error {
+	if n.publisher == nil {
+		return ErrNotPublisher
+	}
+	err := n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
+		return tokens.ImportConfirmed{RevokedNames: revokedNames, OnFinished: onFinished}
+	})
+	// A publisher in doubt passes its term on, so this one may be a standby until the term returns.
+	for timeout := time.After(2 * publishing.GetTimeout(n.GetNetwork().Interval)); err == nil && !n.publisher.GetTokens().HasOperator(); {
+		select {
+		case <-time.After(readinessPollPeriod):
+		case <-timeout:
+			err = fmt.Errorf("%w yet; this publisher imports the tokens once it has a term", tokens.ErrNotCommitted)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
 }
 
 // ListTokens describes every namespace, the operator's included, in order of name.
@@ -103,8 +140,12 @@ func (n *Node) ListTokens() ([]TokenStatus, error) {
 	if n.publisher == nil {
 		return nil, ErrNotPublisher
 	}
+	return n.describeTokens(n.publisher.GetTokens()), nil
+}
+
+func (n *Node) describeTokens(table *tokens.Table) []TokenStatus {
 	byName := map[string]tokens.Token{round.DefaultNamespace: {}}
-	for _, token := range n.publisher.GetTokens() {
+	for _, token := range table.ListTokens() {
 		if listed, isListed := byName[token.Name]; !isListed || listed.IsRevoked {
 			byName[token.Name] = token
 		}
@@ -119,7 +160,7 @@ func (n *Node) ListTokens() ([]TokenStatus, error) {
 			QueuedCount: usage.Queued.SubmissionCount, QueuedBytes: usage.Queued.Bytes,
 		})
 	}
-	return statuses, nil
+	return statuses
 }
 
 // injectAndWait passes an event to the machine, and returns what the machine gives its callback.

@@ -23,21 +23,21 @@ func TestStoredTokenIsAdmittedWhileThePublisherStarts(t *testing.T) {
 	devnettest.WaitUntil(t, "a token is committed", func() bool {
 		var err error
 		name += "a" // A creation that has timed out may still take its name.
-		secret, err = active.CreateToken(t.Context(), name, 0)
+		secret, err = active.CreateToken(t.Context(), name, active.GetOwnToken())
 		return err == nil
 	})
-	network.Publish(1) // The table is stored before this acknowledgement.
 	stop()
 
 	restarted, err := node.Open(network.GetOptions(0))
 	require.NoError(t, err)
+	restarted.SetOwnToken(active.GetOwnToken().Secret)
 	ctx, cancel := context.WithCancel(t.Context())
 	stopped := make(chan error)
 	time.AfterFunc(100*time.Millisecond, func() { stopped <- restarted.Run(ctx) })
 	var token tokens.Token
 	devnettest.WaitUntil(t, "the token is admitted, or refused before the timeout", func() bool {
 		startedAt := time.Now()
-		token, err = restarted.FindToken(ctx, secret)
+		token, err = restarted.FindToken(ctx, restarted.NewCredential(secret))
 		return !errors.Is(err, publishing.ErrNotReady) || time.Since(startedAt) < publishing.GetTimeout(time.Second)
 	})
 	cancel()

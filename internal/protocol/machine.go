@@ -33,6 +33,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sealing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens/legacy"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -71,6 +73,8 @@ type Machine struct {
 	// Candidate is nil unless the node is a publisher.
 	Candidate  *election.Candidate
 	Publishing *publishing.Publisher
+	// Tokens is a component only on a publisher.
+	Tokens *tokens.Keeper
 }
 
 // NewMachine returns a machine that awaits core.Started.
@@ -102,7 +106,12 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(m.Overlay, m.Confirmation)
 	context.AddComponents(m.Headers, m.Serving, m.Fetch, m.Rounds, m.Backfill, m.Retention, m.Audit)
 	context.AddComponents(backfill.NewAnnouncer(context), rebuild.NewServer(context, scheduler, m.Fetch))
-	m.Publishing = publishing.NewPublisher(context, publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers, Membership: m.Discovery})
+	chain := publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers}
+	m.Tokens = tokens.NewKeeper(context, legacy.Importer{Context: context, Chain: chain})
+	if config.IsPublisher {
+		context.AddComponents(m.Tokens)
+	}
+	m.Publishing = publishing.NewPublisher(context, chain, m.Tokens)
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))
 	m.addTermComponents(scheduler)
 	m.Sealing = sealing.NewService(context, scheduler, m.Overlay, m.Rounds, m.Discovery)

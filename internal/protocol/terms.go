@@ -4,6 +4,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
 )
 
@@ -24,13 +25,16 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	if m.Config.IsPublisher {
 		m.Candidate = election.NewCandidate(m.Context, m.Discovery)
 		m.AddComponents(m.Candidate, certification.NewCollector(m.Context))
-		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers, m.Publishing)
+		proposer := certification.NewProposer(m.Context, m.Candidate, proofs, m.Headers)
 		marks := retention.NewSource(m.Context, m.Candidate.EndTerm)
 		proposer.AddSource(marks)
 		proposer.AddSource(committees)
+		proposer.AddSource(m.Tokens)
 		m.AddComponents(proposer, marks)
 		return
 	}
-	m.AddComponents(voter, certification.NewSigner(m.Context, voter, m.Discovery))
+	replica := tokens.NewReplica(m.Context, voter)
+	voter.AddCondition(replica)
+	m.AddComponents(replica, voter, certification.NewSigner(m.Context, voter, m.Discovery))
 	m.AddComponents(certification.NewVoterCatchUp(m.Context, voter, proofs))
 }

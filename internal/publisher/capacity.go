@@ -75,8 +75,8 @@ func (p *Publisher) SetParameters(parameters round.Parameters) {
 func (p *Publisher) SetCommittedRound(number round.Number) { p.committedRound.Store(number) }
 
 // SetTokens replaces the customers, who share the queue with the operator.
-func (p *Publisher) SetTokens(table tokens.Table) {
-	p.tokens.Store(&table)
+func (p *Publisher) SetTokens(table *tokens.Table) {
+	p.tokens.Store(table)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.customers = table.GetCustomerNames()
@@ -118,7 +118,7 @@ func (p *Publisher) removeWaiter(namespace string) {
 }
 
 // GetTokens returns the table of the last SetTokens.
-func (p *Publisher) GetTokens() tokens.Table { return *p.tokens.Load() }
+func (p *Publisher) GetTokens() *tokens.Table { return p.tokens.Load() }
 
 // extendAllocation adds bytes to a new or existing allocation, or refuses and releases it.
 func (p *Publisher) extendAllocation(extended *allocation, bytes int64) (err error) {

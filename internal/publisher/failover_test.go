@@ -233,17 +233,15 @@ func TestRetryOfARoundThatWasCutOffTheChainIsPublishedAgain(t *testing.T) {
 	})
 }
 
-func TestLargestSubmissionFitsTheFirstRoundOfATermBesideItsKeyAndTokens(t *testing.T) {
+func TestLargestSubmissionFitsTheFirstRoundOfATermBesideItsKey(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.MaxRows, h.config.CoreCount = 48, 8
 		h.codec.Scheme = &slowScheme{Scheme: h.codec.Scheme, rowTime: 135 * time.Millisecond}
-		h.storeTokens(1000)
 		h.startPublisher()
 		content := generateContent(1, 48*round.RowPayloadBytes-1000)
 		request := publisher.Request{Namespace: strings.Repeat("n", 64), IdempotencyKey: "key"}
 		h.requirePublished(h.startRequest(t.Context(), request, content), content)
 		require.Equal(t, []int{48}, h.network.listRowCounts())
-		require.Greater(t, h.network.listReferences(round.ReservedNamespace)[0].Length, int64(600))
 	})
 }
 
@@ -364,17 +362,5 @@ func TestOldQueueIsNotPublishedAgainOnAQuietNetwork(t *testing.T) {
 		restored.startPublisher()
 		restored.publishKeyed("", 3)
 		require.Len(t, h.network.listCounted(), 3)
-	})
-}
-
-func TestRetryIsRecognizedAfterAWindowOfRoundNumbersWithinTheRetention(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.config.RetentionRounds, h.network.isPruningDisabled = 20, true
-		h.startPublisher()
-		reference := h.publishKeyed("key", 1)
-		for index := range 25 {
-			h.createToken(fmt.Sprint(index))
-		}
-		require.Equal(t, reference, h.failOver().publishKeyed("key", 1))
 	})
 }

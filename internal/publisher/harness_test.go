@@ -26,7 +26,6 @@ import (
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -59,7 +58,6 @@ type network struct {
 	t                 testing.TB
 	discardsPayloads  bool
 	isPruningDisabled bool
-	registry          *membership.Registry
 
 	mutex                  sync.Mutex
 	term                   round.Term
@@ -129,8 +127,6 @@ type source struct {
 }
 
 const readTime = time.Millisecond
-
-func (s source) GetRegistry() *membership.Registry { return s.registry }
 
 func (s source) GetFloorRound() round.Number {
 	if s.isPruningDisabled {
@@ -251,14 +247,14 @@ func (n *network) requireFetchable(reference round.Reference, expected []byte) {
 // component can be started repeatedly.
 type host struct {
 	*publisher.Publisher
-	network       *network
-	fileSystem    *faultfs.FS
-	directory     string
-	config        core.Config
-	initial       core.InitialState
-	codec         commitment.Codec
-	options       publisher.Options
-	operatorToken tokens.Credential
+	network    *network
+	fileSystem *faultfs.FS
+	directory  string
+	config     core.Config
+	initial    core.InitialState
+	codec      commitment.Codec
+	options    publisher.Options
+	tokens     tokenSource
 	// onRelease, if not nil, runs on the event loop.
 	onRelease func(*round.Header)
 	// jobDelay precedes each job of the machine.
@@ -312,7 +308,6 @@ func (h *host) openPublisher() (err error) {
 	opened, err := publisher.Open(h.options)
 	if err == nil {
 		h.Publisher = opened
-		opened.SetOperatorToken(h.operatorToken)
 		running.Go(func() { h.runMachine(ctx, inbox, post, running) })
 		running.Go(func() { assert.NoError(h.network.t, opened.Run(ctx)) })
 	}
@@ -321,7 +316,7 @@ func (h *host) openPublisher() (err error) {
 
 func (h *host) runMachine(ctx context.Context, inbox <-chan core.Event, post func(core.Event), running *sync.WaitGroup) {
 	machine, origin := core.NewContext(&h.config, h.initial), time.Now()
-	component := publishing.NewPublisher(machine, source{h.network, machine})
+	component := publishing.NewPublisher(machine, source{h.network, machine}, &h.tokens)
 	machine.AddComponents(component)
 	resources := core.Resources{Store: h.disk, Codec: h.codec}
 	for event := core.Event(core.Started{}); ctx.Err() == nil; {

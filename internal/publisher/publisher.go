@@ -107,22 +107,16 @@ func Open(options Options) (*Publisher, error) {
 		waiterCounts: map[string]int{}, lastUploads: map[string]chan struct{}{},
 	}
 	p.SetParameters(options.Parameters)
-	stored, position, err := tokens.LoadTable(options.Store)
-	if err != nil {
-		return nil, err
-	}
-	p.SetTokens(stored)
-	p.recovered = &publishing.QueueOpened{Spool: p, Tokens: stored, TokensPosition: position}
+	p.SetTokens(&tokens.Table{})
+	p.recovered = &publishing.QueueOpened{Spool: p}
 	if err := p.recoverQueue(p.recovered); err != nil {
 		return nil, fmt.Errorf("open publisher queue: %w", err)
 	}
 	return p, nil
 }
 
-// SetOperatorToken sets publishing.QueueOpened.OperatorToken. It must precede Run.
-func (p *Publisher) SetOperatorToken(operator tokens.Credential) {
-	p.recovered.OperatorToken, p.recovered.OperatorHash, p.recovered.OperatorStoredAt = operator.Secret, operator.OperatorHash, operator.StoredAt
-}
+// SetOwnToken sets publishing.QueueOpened.OwnToken. It must precede Run.
+func (p *Publisher) SetOwnToken(own tokens.Credential) { p.recovered.OwnToken = own }
 
 // Run gives the queue to the machine, and takes submissions until ctx ends. It
 // must be called at most once.
@@ -139,7 +133,7 @@ func (p *Publisher) Run(ctx context.Context) error {
 	return nil
 }
 
-// WaitForStart returns once Run has given the queue and the stored tokens to the machine, or ErrStopped.
+// WaitForStart returns once Run has given the queue to the machine, or ErrStopped.
 func (p *Publisher) WaitForStart() error {
 	select {
 	case <-p.started:

@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,60 +9,87 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// loseTokenRounds creates each of names in a round that is then lost, restarts h
-// with its earlier token table, and waits until it has given those rounds up.
-func (h *host) loseTokenRounds(names ...string) (lostRounds []round.Number) {
-	h.createToken("earlier")
-	time.Sleep(time.Second)
-	oldTable, err := h.disk.ReadState("publisher-tokens")
-	require.NoError(h.network.t, err)
+func (h *host) submitToOwnNamespace(name string) <-chan result {
+	return h.startRequest(context.Background(), publisher.Request{Namespace: name, IdempotencyKey: name}, []byte(name))
+}
+
+// loseRounds publishes one submission for each of names, in rounds that are committed while h
+// is down and are then lost. It restarts h, and waits until that has given those rounds up.
+func (h *host) loseRounds(names ...string) (lostRounds []round.Number) {
+	computeDelay := h.network.computeDelay
+	h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
 	for _, name := range names {
-		h.createToken(name)
-		number := h.network.getCheckpoint().Round.Number
+		h.submitToOwnNamespace(name)
+		time.Sleep(2 * interval)
+	}
+	h.stop()
+	h.network.setCertificateDelay(computeDelay)
+	for _, header := range h.network.listHeaders() {
+		h.network.certifyRound(core.RoundCertified{Header: header})
+	}
+	for _, name := range names {
+		number := h.network.listReferences(name)[0].Round.Number
 		h.network.unreadable.Store(number, true)
 		lostRounds = append(lostRounds, number)
 	}
-	time.Sleep(time.Second)
-	require.NoError(h.network.t, h.disk.WriteState("publisher-tokens", oldTable))
 	h.startPublisher()
 	time.Sleep(2 * publishing.LossTimeout)
 	return lostRounds
 }
 
-func TestLostRecordIsAwaitedAfterASecondRestart(t *testing.T) {
+// requireReturned checks that h answers a retry of the submission that loseRounds made for name.
+func (h *host) requireReturned(name string) {
+	h.network.t.Helper()
+	reference := h.requirePublished(h.submitToOwnNamespace(name), []byte(name))
+	require.Equal(h.network.t, []round.Reference{reference}, h.network.listReferences(name))
+}
+
+func TestReturnedRoundIsReadUnderSteadyLoad(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.loseRounds("rollup")
+		for index := range byte(100) {
+			h.startSubmission([]byte{index})
+			h.network.unreadable.Clear()
+			time.Sleep(time.Second / 2)
+		}
+		h.requireReturned("rollup")
+	})
+}
+
+func TestLostRoundIsAwaitedAfterASecondRestart(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
 		h.publishKeyed("first", 1)
-		h.loseTokenRounds("rollup")
+		h.loseRounds("rollup")
 		h.startPublisher()
-		time.Sleep(interval)
+		time.Sleep(2 * publishing.LossTimeout)
 		require.True(t, h.getStatus().IsReady)
 		h.publishKeyed("new", 2)
-		require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
+		require.ErrorIs(t, (<-h.submitToOwnNamespace("rollup")).err, publishing.ErrNotReady)
 
 		h.network.unreadable.Clear()
 		time.Sleep(interval)
-		require.NoError(t, h.checkToken("rollup"))
+		h.requireReturned("rollup")
 		h.publishKeyed("unknown", 1)
 	})
 }
 
-func TestReturnedRecordIsReadDuringALargeSubmission(t *testing.T) {
+func TestReturnedRoundIsReadDuringALargeSubmission(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		h.loseTokenRounds("rollup")
+		h.loseRounds("rollup")
 		content := generateContent(1, 10*roundBytes)
 		large := h.startSubmission(content)
 		time.Sleep(interval)
 		h.network.unreadable.Clear()
 		time.Sleep(interval)
-		h.requirePublished(h.startCustomerSubmission("rollup", []byte{1}), []byte{1})
-		require.NoError(t, h.checkToken("rollup"))
+		h.requirePublished(h.startCustomerSubmission("other", []byte{1}), []byte{1})
+		h.requireReturned("rollup")
 		require.Empty(t, large)
 		expected := []round.Reference{h.requirePublished(large, content)}
 		require.Equal(t, expected, h.network.listCounted())
@@ -69,13 +97,13 @@ func TestReturnedRecordIsReadDuringALargeSubmission(t *testing.T) {
 }
 
 // A second round stays lost, so the scan lasts for LossTimeout. It starts in each phase of the submissions' rounds.
-func TestScanForAReturnedRecordPublishesEachSubmissionOnce(t *testing.T) {
+func TestScanForAReturnedRoundPublishesEachSubmissionOnce(t *testing.T) {
 	for delay := time.Duration(0); delay < 3*interval; delay += 2 * time.Second {
 		runOnHost(t, func(t *testing.T, h *host) {
 			h.startPublisher()
 			request := publisher.Request{Namespace: "earlier", IdempotencyKey: "first"}
 			h.requirePublished(h.startRequest(t.Context(), request, []byte{1}), []byte{1})
-			lostRounds := h.loseTokenRounds("lost", "rollup")
+			lostRounds := h.loseRounds("lost", "rollup")
 			h.network.setCertificateDelay(func(*round.Header) time.Duration { return interval / 2 })
 			content := generateContent(1, roundBytes*5/8)
 			submissions := []<-chan result{h.startKeyedSubmission("second", content), h.startKeyedSubmission("third", content)}
@@ -95,17 +123,15 @@ func TestScanForAReturnedRecordPublishesEachSubmissionOnce(t *testing.T) {
 			expected := []round.Reference{h.publishKeyed("second", content...), h.publishKeyed("third", content...)}
 			require.Equal(t, expected, h.network.listCounted(), "delay %s", delay)
 			require.Len(t, h.network.listReferences("earlier"), 1, "delay %s", delay)
-			require.NoError(t, h.checkToken("rollup"))
+			h.requireReturned("rollup")
 		})
 	}
 }
 
-func TestScanForAReturnedRecordKeepsAReleasedSubmission(t *testing.T) {
+func TestScanForAReturnedRoundKeepsAReleasedSubmission(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		lostRounds := h.loseTokenRounds("lost", "rollup")
-		h.startPublisher() // Its scans give the lost rounds up at once.
-		time.Sleep(interval)
+		lostRounds := h.loseRounds("lost", "rollup")
 		h.network.setCertificateDelay(func(*round.Header) time.Duration { return interval / 2 })
 		content := generateContent(1, roundBytes*5/8)
 		first, second := h.startKeyedSubmission("first", content), h.startKeyedSubmission("second", content)
@@ -114,82 +140,5 @@ func TestScanForAReturnedRecordKeepsAReleasedSubmission(t *testing.T) {
 		require.Len(t, h.network.listReferences(round.DefaultNamespace), 2)
 		h.network.unreadable.Delete(lostRounds[1])
 		h.requirePublished(second, content)
-	})
-}
-
-func TestReturnedTokenAwaitsALaterLostRecordAfterASecondRestart(t *testing.T) {
-	for _, isBackAtStart := range []bool{false, true} {
-		runOnHost(t, func(t *testing.T, h *host) {
-			h.startPublisher()
-			lostRounds := h.loseTokenRounds("first", "second")
-			h.stop()
-			if isBackAtStart {
-				h.network.unreadable.Delete(lostRounds[0])
-			}
-			h.startPublisher()
-			time.Sleep(interval)
-			h.network.unreadable.Delete(lostRounds[0])
-			time.Sleep(publishing.LossTimeout / 2)
-			h.network.unreadable.Clear()
-			time.Sleep(interval)
-			require.NoError(t, h.checkToken("first"))
-		})
-	}
-}
-
-func TestRecordFromAfterALossConfirmsNoReturningToken(t *testing.T) {
-	for name, test := range map[string]struct{ hasLaterRecord, hasFailover, hasStaleTable bool }{
-		"one record": {}, "two records": {hasLaterRecord: true}, "successor": {true, true, false}, "stale standby": {true, true, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runOnHost(t, func(t *testing.T, h *host) {
-				h.startPublisher()
-				h.createToken("unrelated")
-				require.NoError(t, h.changeToken(tokens.Change{Name: "unrelated"}))
-				h.createToken("other")
-				h.createToken("former")
-				creationRound, standby := h.network.getCheckpoint().Round.Number, h.newSuccessor()
-				if test.hasStaleTable {
-					require.NoError(t, standby.openPublisher())
-					standby.learnCheckpoint(h.network.getCheckpoint())
-					standby.stop()
-				}
-				h.network.unreadable.Store(creationRound, true)
-				require.NoError(t, h.changeToken(tokens.Change{Name: "former"}))
-				h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
-				h = h.failOver()
-				time.Sleep(2 * publishing.LossTimeout)
-				if test.hasLaterRecord {
-					h.createToken("later")
-				}
-				if test.hasFailover {
-					h.stop()
-					h = standby
-					h.startPublisher()
-				}
-				h.network.unreadable.Delete(creationRound)
-				time.Sleep(2 * publishing.LossTimeout)
-				require.ErrorIs(t, h.checkToken("former"), tokens.ErrRevoked)
-				require.Equal(t, test.hasLaterRecord, h.checkToken("later") == nil)
-			})
-		})
-	}
-}
-
-func TestSubmissionThatIsCommittedDuringAScanHasASnapshot(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		lostRounds := h.loseTokenRounds("lost", "rollup")
-		h.network.delayCommits(4 * interval)
-		h.startSubmission([]byte{1})
-		time.Sleep(2 * interval)
-		h.network.unreadable.Delete(lostRounds[1])
-		time.Sleep(interval / 2)
-		require.False(t, h.getStatus().IsReady)
-		var snapshot []byte
-		h.inspectMachine(func(_ *core.Context, component *publishing.Publisher) {
-			snapshot, _ = component.SignSnapshots(h.network.getCheckpoint().Contents)
-		})
-		require.NotEmpty(t, snapshot)
 	})
 }

@@ -55,7 +55,8 @@ func TestBackloggedCustomersShareEveryRoundEqually(t *testing.T) {
 		for _, header := range h.network.listHeaders()[:3] {
 			require.Len(t, header.Fragments, 3)
 			for _, fragment := range header.Fragments {
-				require.Equal(t, (publishing.GetRoundCapacity(6, "a")+publishing.GetEntryBytes("a"))/3, fragment.Length)
+				capacity := publishing.GetRoundCapacity(6, "a") + publishing.GetEntryBytes("a")
+				require.Contains(t, []int{capacity / 3, capacity/3 + capacity%3}, fragment.Length)
 			}
 		}
 	})
@@ -93,7 +94,7 @@ func TestFullQueueAdmitsACustomerWithinItsShare(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.options.MaxQueueBytes = 90_000
 		require.NoError(t, h.openPublisher())
-		h.SetTokens(tokens.Table{{Name: "archive"}, {Name: "rollup"}, {Name: "former", IsRevoked: true}})
+		h.SetTokens(tokens.NewTable(newToken("archive", "1"), newToken("rollup", "2"), tokens.Token{Name: "former", IsRevoked: true}))
 		require.Empty(t, h.startCustomerSubmission("archive", make([]byte, 90_000)))
 		require.ErrorIs(t, (<-h.startCustomerSubmission("archive", []byte{1})).err, publisher.ErrQueueFull)
 		require.Empty(t, h.startCustomerSubmission("rollup", make([]byte, 30_000)))
@@ -151,7 +152,7 @@ func TestWaitingRetriesAreBoundedForEachCustomer(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.options.MaxQueueBytes = 3
 		require.NoError(t, h.openPublisher())
-		h.SetTokens(tokens.Table{{Name: "other"}})
+		h.SetTokens(newCustomerTable("other"))
 		content := []byte{1, 2, 3}
 		for range publisher.MaxSubmissionCount {
 			require.Empty(t, h.startKeyedSubmission("key", content))
@@ -169,7 +170,7 @@ func TestSubmissionIsRefusedBeforeItsFirstRoundExpires(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.config.RetentionRounds = 12
 		h.startPublisher()
-		h.SetTokens(tokens.Table{{Name: "b"}, {Name: "c"}})
+		h.SetTokens(newCustomerTable("b", "c"))
 		content := generateContent(1, 5*roundBytes)
 		slow := h.startSubmission(content)
 		for number := byte(2); len(slow) == 0; number++ {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -103,10 +103,15 @@ func TestTimeWithCertificatesButNoSealsDoesNotShortenTheRetryWindow(t *testing.T
 	})
 }
 
+// learnCheckpoint passes h a checkpoint, as a member would.
+func (h *host) learnCheckpoint(committed *checkpoint.Checkpoint) {
+	h.injectEvent(core.CheckpointLearned{Proof: &checkpoint.Proof{Checkpoint: committed}})
+	time.Sleep(time.Second)
+}
+
 func TestAnotherPublishersCommitsDoNotEndTheLossTimeout(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
-		h.createToken("rollup")
 		reference, standby := h.publishKeyed("key", 1), h.newSuccessor()
 		require.NoError(t, standby.openPublisher())
 		h.network.unreadable.Store(reference.Round.Number, true)
@@ -117,7 +122,6 @@ func TestAnotherPublishersCommitsDoNotEndTheLossTimeout(t *testing.T) {
 		h.stop()
 		standby.startTerm()
 		require.Equal(t, reference, standby.publishKeyed("key", 1))
-		require.NoError(t, standby.checkToken("rollup"))
 	})
 }
 
@@ -125,15 +129,12 @@ func TestLostRoundHoldsBackSubmissionsUntilItReturns(t *testing.T) {
 	runOnHost(t, func(t *testing.T, h *host) {
 		h.startPublisher()
 		readable := h.publishKeyed("readable", 2)
-		h.createToken("rollup")
-		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
 		lost := h.publishKeyed("key", 1)
 		h.network.unreadable.Store(lost.Round.Number, true)
 		h = h.failOver()
 		h.startKeyedSubmission("key", []byte{1})
 		time.Sleep(publishing.RetryWindow / 2)
 		require.ErrorIs(t, (<-h.startKeyedSubmission("key", []byte{1})).err, publishing.ErrNotReady)
-		require.ErrorIs(t, h.checkToken("rollup"), publishing.ErrNotReady)
 		require.Equal(t, readable, h.publishKeyed("readable", 2))
 		require.Contains(t, h.getStatus().StallDetail, "until a node that has the round is started")
 		require.True(t, h.isStalled())
@@ -141,23 +142,8 @@ func TestLostRoundHoldsBackSubmissionsUntilItReturns(t *testing.T) {
 		h.network.unreadable.Clear()
 		time.Sleep(interval)
 		require.Equal(t, lost, h.publishKeyed("key", 1))
-		require.NoError(t, h.checkToken("rollup"))
 		expected := []round.Reference{readable, lost, h.publishKeyed("", 3)}
 		require.Equal(t, expected, h.network.listCounted())
-	})
-}
-
-func TestPublisherWithItsDiskAwaitsNoRoundThatHasOnlyTokens(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.createToken("rollup")
-		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
-		time.Sleep(time.Second)
-		h.startPublisher()
-		time.Sleep(interval)
-		require.True(t, h.getStatus().IsReady)
-		require.NoError(t, h.checkToken("rollup"))
-		h.publishKeyed("key", 1)
 	})
 }
 
@@ -175,53 +161,6 @@ func TestPublisherWithItsDiskAwaitsNoLastRoundOfALargeSubmission(t *testing.T) {
 		require.True(t, h.getStatus().IsReady)
 		require.Equal(t, reference, h.publishKeyed("large", large...))
 		h.publishKeyed("key", 2)
-	})
-}
-
-func TestStoredKeysHoldBackNoSubmissionIfOnlyTheTokenTableIsOld(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.createToken("rollup")
-		time.Sleep(time.Second)
-		oldTable, err := h.disk.ReadState("publisher-tokens")
-		require.NoError(t, err)
-		reference := h.publishKeyed("lost", 1)
-		time.Sleep(time.Second)
-		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
-		h.network.unreadable.Store(reference.Round.Number, true)
-		h.startPublisher()
-		time.Sleep(publishing.LossTimeout / 2)
-		require.False(t, h.getStatus().IsReady, "the round may hold a revocation")
-		time.Sleep(publishing.LossTimeout)
-		require.Equal(t, reference, h.publishKeyed("lost", 1))
-		h.publishKeyed("key", 2)
-	})
-}
-
-// The publisher crashes before it applies a committed round that has only a record.
-func TestLostRecordAfterTheStoredTokenTableHoldsBackNoSubmission(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.createToken("rollup")
-		earlier := h.publishKeyed("earlier", 2)
-		time.Sleep(time.Second)
-		oldTable, err := h.disk.ReadState("publisher-tokens")
-		require.NoError(t, err)
-		h.createToken("other")
-		lostRound := h.network.getCheckpoint().Round.Number
-		h.network.unreadable.Store(lostRound, true)
-		time.Sleep(time.Second)
-		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
-		h.startPublisher()
-		time.Sleep(2 * publishing.LossTimeout)
-		require.NoError(t, (<-h.startKeyedSubmission("key", []byte{1})).err)
-		require.Empty(t, h.getStatus().Stall)
-		require.Equal(t, earlier, h.publishKeyed("earlier", 2))
-
-		h.network.unreadable.Delete(lostRound)
-		time.Sleep(publishing.LossTimeout)
-		require.NoError(t, h.checkToken("other"))
-		require.NotEqual(t, earlier, h.publishKeyed("unknown", 2))
 	})
 }
 
@@ -288,43 +227,6 @@ func TestExpiredRecordsOfALostRoundAreNotReadInPart(t *testing.T) {
 			require.ErrorIs(t, (<-h.startKeyedSubmission(key, []byte(key))).err, publishing.ErrNotReady)
 		}
 	})
-}
-
-func TestReturnedRecordIsReadUnderSteadyLoad(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
-		h.startPublisher()
-		h.createToken("rollup")
-		time.Sleep(time.Second)
-		oldTable, err := h.disk.ReadState("publisher-tokens")
-		require.NoError(t, err)
-		h.createToken("other")
-		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
-		time.Sleep(time.Second)
-		require.NoError(t, h.disk.WriteState("publisher-tokens", oldTable))
-		h.startPublisher()
-		time.Sleep(2 * publishing.LossTimeout)
-		for index := range byte(100) {
-			h.startSubmission([]byte{index})
-			h.network.unreadable.Clear()
-			time.Sleep(time.Second / 2)
-		}
-		require.NoError(t, h.checkToken("other"))
-		h.publishKeyed("key", 200)
-	})
-}
-
-// No voter of this network reports a snapshot, like those of 81e0f60, and none counts after a key rotation.
-func TestTokenSurvivesTheLossOfItsRoundWithoutASnapshot(t *testing.T) {
-	var err error
-	runOnHost(t, func(_ *testing.T, h *host) {
-		h.startPublisher()
-		h.createToken("rollup")
-		h.network.unreadable.Store(h.network.getCheckpoint().Round.Number, true)
-		h = h.failOver()
-		time.Sleep(2 * publishing.RetryWindow)
-		err = h.checkToken("rollup")
-	})
-	knownbug.ExpectFailure(t, "W32", func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestBaseBeforeALostRoundEndsTheWaitForIt(t *testing.T) {

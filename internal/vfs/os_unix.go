@@ -5,7 +5,6 @@ package vfs
 import (
 	"errors"
 	"os"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -39,14 +38,4 @@ func getFreeBytes(path string) (int64, error) {
 func isSameDevice(firstPath, secondPath string) bool {
 	var first, second unix.Stat_t
 	return unix.Stat(firstPath, &first) == nil && unix.Stat(secondPath, &second) == nil && first.Dev == second.Dev
-}
-
-// GetChangeTime returns when the file at path was last written, renamed or linked, or zero if that is unknown.
-// Unlike the modification time, it is not preserved by a copy.
-func GetChangeTime(path string) time.Time {
-	var target, link unix.Stat_t
-	if unix.Stat(path, &target) != nil || unix.Lstat(path, &link) != nil {
-		return time.Time{}
-	}
-	return time.Unix(0, max(target.Ctim.Nano(), link.Ctim.Nano()))
 }

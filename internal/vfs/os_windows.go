@@ -69,6 +69,3 @@ func getFreeBytes(path string) (int64, error) {
 
 // isSameDevice is called for a path and its parent, so only drives count as volumes.
 func isSameDevice(string, string) bool { return true }
-
-// GetChangeTime returns zero, which means unknown.
-func GetChangeTime(string) time.Time { return time.Time{} }

@@ -2,9 +2,6 @@ package wire
 
 import "github.com/cobalt-relay/colonnade/internal/round"
 
-// MaxSnapshotBytes bounds a signed PublisherSnapshot. It leaves room in a frame for the rest of a VoterState.
-const MaxSnapshotBytes = 640 << 10
-
 // maxPositionBytes is checkpoint.PositionBytes.
 const maxPositionBytes = round.TermBytes + 16
 
@@ -26,7 +23,7 @@ func (*CheckpointReply) isControl()    {}
 
 // Validate implements Message.
 func (m *CheckpointProposal) Validate() error {
-	return checkRange("snapshot length", len(m.Snapshot), 0, MaxSnapshotBytes)
+	return nil
 }
 
 // Validate implements Message.

@@ -25,10 +25,8 @@ const (
 
 // CheckpointProposal asks a voter for its vote. A voter that refuses does not answer.
 type CheckpointProposal struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Checkpoint []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	// A signed PublisherSnapshot, which replaces the one that the voter stores with its vote. It may be empty.
-	Snapshot      []byte `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Checkpoint    []byte                 `protobuf:"bytes,1,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -66,13 +64,6 @@ func (*CheckpointProposal) Descriptor() ([]byte, []int) {
 func (x *CheckpointProposal) GetCheckpoint() []byte {
 	if x != nil {
 		return x.Checkpoint
-	}
-	return nil
-}
-
-func (x *CheckpointProposal) GetSnapshot() []byte {
-	if x != nil {
-		return x.Snapshot
 	}
 	return nil
 }
@@ -377,12 +368,11 @@ var File_checkpoints_proto protoreflect.FileDescriptor
 
 const file_checkpoints_proto_rawDesc = "" +
 	"\n" +
-	"\x11checkpoints.proto\x12\fcolonnade.v1\"P\n" +
+	"\x11checkpoints.proto\x12\fcolonnade.v1\":\n" +
 	"\x12CheckpointProposal\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpoint\x12\x1a\n" +
-	"\bsnapshot\x18\x02 \x01(\fR\bsnapshot\"M\n" +
+	"checkpointJ\x04\b\x02\x10\x03\"M\n" +
 	"\x0eCheckpointVote\x12'\n" +
 	"\x0fcheckpoint_hash\x18\x01 \x01(\fR\x0echeckpointHash\x12\x12\n" +
 	"\x04vote\x18\x02 \x01(\fR\x04vote\"&\n" +

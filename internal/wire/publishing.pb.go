@@ -27,19 +27,15 @@ const (
 type ReservedRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Keys  []*RetryKey            `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
-	// A part of the token table.
+	// A part of the token table. Only releases 0.4.0 and 0.5.0 have written it, first_token_round and awaited_publisher.
 	Tokens []*TokenEntry `protobuf:"bytes,2,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	// The records from this round on hold the whole token table. 0 if that is empty.
-	FirstTokenRound uint64 `protobuf:"varint,3,opt,name=first_token_round,json=firstTokenRound,proto3" json:"first_token_round,omitempty"`
-	// The number of revoked tokens in the whole table. It shows whether a lost round held a revocation.
-	RevokedCount  uint32          `protobuf:"varint,4,opt,name=revoked_count,json=revokedCount,proto3" json:"revoked_count,omitempty"`
-	InheritedKeys []*InheritedKey `protobuf:"bytes,5,rep,name=inherited_keys,json=inheritedKeys,proto3" json:"inherited_keys,omitempty"`
+	FirstTokenRound uint64          `protobuf:"varint,3,opt,name=first_token_round,json=firstTokenRound,proto3" json:"first_token_round,omitempty"`
+	InheritedKeys   []*InheritedKey `protobuf:"bytes,5,rep,name=inherited_keys,json=inheritedKeys,proto3" json:"inherited_keys,omitempty"`
 	// The last leader from before checkpoints, while its disk may have token changes that the records lack.
 	AwaitedPublisher []byte `protobuf:"bytes,6,opt,name=awaited_publisher,json=awaitedPublisher,proto3" json:"awaited_publisher,omitempty"`
-	// The number of entries in the whole table, if its author has left a round unread. A reader with more has a token of that round.
-	TokenCount    uint32 `protobuf:"varint,7,opt,name=token_count,json=tokenCount,proto3" json:"token_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReservedRecord) Reset() {
@@ -93,13 +89,6 @@ func (x *ReservedRecord) GetFirstTokenRound() uint64 {
 	return 0
 }
 
-func (x *ReservedRecord) GetRevokedCount() uint32 {
-	if x != nil {
-		return x.RevokedCount
-	}
-	return 0
-}
-
 func (x *ReservedRecord) GetInheritedKeys() []*InheritedKey {
 	if x != nil {
 		return x.InheritedKeys
@@ -112,13 +101,6 @@ func (x *ReservedRecord) GetAwaitedPublisher() []byte {
 		return x.AwaitedPublisher
 	}
 	return nil
-}
-
-func (x *ReservedRecord) GetTokenCount() uint32 {
-	if x != nil {
-		return x.TokenCount
-	}
-	return 0
 }
 
 // InheritedKey is a further key of a submission of an earlier round. Only earlier releases have written it.
@@ -184,133 +166,6 @@ func (x *InheritedKey) GetHash() []byte {
 	return nil
 }
 
-// PublisherSnapshot is what a successor needs if the newest round with rows is lost, or has no later one.
-// Voters store it without reading it, followed by the publisher key's signature as "snapshot".
-type PublisherSnapshot struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last round of the proposed checkpoint.
-	Round      uint64 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	HeaderHash []byte `protobuf:"bytes,2,opt,name=header_hash,json=headerHash,proto3" json:"header_hash,omitempty"`
-	// The whole token table as of that round, or nothing.
-	Tokens        []*TokenEntry `protobuf:"bytes,3,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PublisherSnapshot) Reset() {
-	*x = PublisherSnapshot{}
-	mi := &file_publishing_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PublisherSnapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PublisherSnapshot) ProtoMessage() {}
-
-func (x *PublisherSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PublisherSnapshot.ProtoReflect.Descriptor instead.
-func (*PublisherSnapshot) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *PublisherSnapshot) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *PublisherSnapshot) GetHeaderHash() []byte {
-	if x != nil {
-		return x.HeaderHash
-	}
-	return nil
-}
-
-func (x *PublisherSnapshot) GetTokens() []*TokenEntry {
-	if x != nil {
-		return x.Tokens
-	}
-	return nil
-}
-
-// UnwrittenRecords gives another publisher what the sender has and the chain lacks.
-type UnwrittenRecords struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Tokens []*TokenEntry          `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	// The sender has read the chain up to a checkpoint of this term.
-	AppliedTerm []byte `protobuf:"bytes,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	// Set if the chain has every revocation and every valid token that the sender has.
-	HasWrittenRevocations bool `protobuf:"varint,5,opt,name=has_written_revocations,json=hasWrittenRevocations,proto3" json:"has_written_revocations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
-}
-
-func (x *UnwrittenRecords) Reset() {
-	*x = UnwrittenRecords{}
-	mi := &file_publishing_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *UnwrittenRecords) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*UnwrittenRecords) ProtoMessage() {}
-
-func (x *UnwrittenRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use UnwrittenRecords.ProtoReflect.Descriptor instead.
-func (*UnwrittenRecords) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *UnwrittenRecords) GetTokens() []*TokenEntry {
-	if x != nil {
-		return x.Tokens
-	}
-	return nil
-}
-
-func (x *UnwrittenRecords) GetAppliedTerm() []byte {
-	if x != nil {
-		return x.AppliedTerm
-	}
-	return nil
-}
-
-func (x *UnwrittenRecords) GetHasWrittenRevocations() bool {
-	if x != nil {
-		return x.HasWrittenRevocations
-	}
-	return false
-}
-
 // RetryKey is the idempotency key of a submission that ends in the record's round.
 type RetryKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -324,7 +179,7 @@ type RetryKey struct {
 
 func (x *RetryKey) Reset() {
 	*x = RetryKey{}
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +191,7 @@ func (x *RetryKey) String() string {
 func (*RetryKey) ProtoMessage() {}
 
 func (x *RetryKey) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[4]
+	mi := &file_publishing_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +204,7 @@ func (x *RetryKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetryKey.ProtoReflect.Descriptor instead.
 func (*RetryKey) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{4}
+	return file_publishing_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RetryKey) GetEntryIndex() uint32 {
@@ -366,7 +221,7 @@ func (x *RetryKey) GetHash() []byte {
 	return nil
 }
 
-// TokenList is a publisher's stored copy of the token table. A publisher of 0c6ec55 also sends it to the others.
+// TokenList is the token table in the store of a publisher of release 0.3.0 to 0.5.0. It is never sent as a message.
 type TokenList struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*TokenEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -384,7 +239,7 @@ type TokenList struct {
 
 func (x *TokenList) Reset() {
 	*x = TokenList{}
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +251,7 @@ func (x *TokenList) String() string {
 func (*TokenList) ProtoMessage() {}
 
 func (x *TokenList) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[5]
+	mi := &file_publishing_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +264,7 @@ func (x *TokenList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenList.ProtoReflect.Descriptor instead.
 func (*TokenList) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{5}
+	return file_publishing_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TokenList) GetEntries() []*TokenEntry {
@@ -474,7 +329,7 @@ type TokenEntry struct {
 
 func (x *TokenEntry) Reset() {
 	*x = TokenEntry{}
-	mi := &file_publishing_proto_msgTypes[6]
+	mi := &file_publishing_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +341,7 @@ func (x *TokenEntry) String() string {
 func (*TokenEntry) ProtoMessage() {}
 
 func (x *TokenEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[6]
+	mi := &file_publishing_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +354,7 @@ func (x *TokenEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenEntry.ProtoReflect.Descriptor instead.
 func (*TokenEntry) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{6}
+	return file_publishing_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TokenEntry) GetName() string {
@@ -558,88 +413,6 @@ func (x *TokenEntry) GetChangedAtRound() uint64 {
 	return 0
 }
 
-// OperatorToken asks the active publisher to put the sender's operator token into the table.
-type OperatorToken struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The HMAC of the secret under the publisher key or, if the sender's entry in the table is revoked, that entry's hash.
-	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
-	// The Argon2id hash of a generated secret, or that HMAC of any other. It is empty if the sender knows only format version 3.
-	SecretHash []byte `protobuf:"bytes,2,opt,name=secret_hash,json=secretHash,proto3" json:"secret_hash,omitempty"`
-	// The HMAC of the secret under the sender's identity key. It is set with secret_hash.
-	OwnerHash []byte `protobuf:"bytes,3,opt,name=owner_hash,json=ownerHash,proto3" json:"owner_hash,omitempty"`
-	// The concatenated HMACs of the secret under the earlier publisher keys, newest first.
-	EarlierHashes []byte `protobuf:"bytes,4,opt,name=earlier_hashes,json=earlierHashes,proto3" json:"earlier_hashes,omitempty"`
-	// How long the sender's token file has had the secret at least, or 0 if that is unknown.
-	AgeSeconds    uint32 `protobuf:"varint,5,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *OperatorToken) Reset() {
-	*x = OperatorToken{}
-	mi := &file_publishing_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *OperatorToken) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*OperatorToken) ProtoMessage() {}
-
-func (x *OperatorToken) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use OperatorToken.ProtoReflect.Descriptor instead.
-func (*OperatorToken) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *OperatorToken) GetHash() []byte {
-	if x != nil {
-		return x.Hash
-	}
-	return nil
-}
-
-func (x *OperatorToken) GetSecretHash() []byte {
-	if x != nil {
-		return x.SecretHash
-	}
-	return nil
-}
-
-func (x *OperatorToken) GetOwnerHash() []byte {
-	if x != nil {
-		return x.OwnerHash
-	}
-	return nil
-}
-
-func (x *OperatorToken) GetEarlierHashes() []byte {
-	if x != nil {
-		return x.EarlierHashes
-	}
-	return nil
-}
-
-func (x *OperatorToken) GetAgeSeconds() uint32 {
-	if x != nil {
-		return x.AgeSeconds
-	}
-	return 0
-}
-
 // SamplingReport tells the publisher how long a member needs to sample a new round.
 type SamplingReport struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -653,7 +426,7 @@ type SamplingReport struct {
 
 func (x *SamplingReport) Reset() {
 	*x = SamplingReport{}
-	mi := &file_publishing_proto_msgTypes[8]
+	mi := &file_publishing_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +438,7 @@ func (x *SamplingReport) String() string {
 func (*SamplingReport) ProtoMessage() {}
 
 func (x *SamplingReport) ProtoReflect() protoreflect.Message {
-	mi := &file_publishing_proto_msgTypes[8]
+	mi := &file_publishing_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +451,7 @@ func (x *SamplingReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SamplingReport.ProtoReflect.Descriptor instead.
 func (*SamplingReport) Descriptor() ([]byte, []int) {
-	return file_publishing_proto_rawDescGZIP(), []int{8}
+	return file_publishing_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SamplingReport) GetRowCount() uint32 {
@@ -699,29 +472,17 @@ var File_publishing_proto protoreflect.FileDescriptor
 
 const file_publishing_proto_rawDesc = "" +
 	"\n" +
-	"\x10publishing.proto\x12\fcolonnade.v1\"\xd0\x02\n" +
+	"\x10publishing.proto\x12\fcolonnade.v1\"\x96\x02\n" +
 	"\x0eReservedRecord\x12*\n" +
 	"\x04keys\x18\x01 \x03(\v2\x16.colonnade.v1.RetryKeyR\x04keys\x120\n" +
 	"\x06tokens\x18\x02 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12*\n" +
-	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12#\n" +
-	"\rrevoked_count\x18\x04 \x01(\rR\frevokedCount\x12A\n" +
+	"\x11first_token_round\x18\x03 \x01(\x04R\x0ffirstTokenRound\x12A\n" +
 	"\x0einherited_keys\x18\x05 \x03(\v2\x1a.colonnade.v1.InheritedKeyR\rinheritedKeys\x12+\n" +
-	"\x11awaited_publisher\x18\x06 \x01(\fR\x10awaitedPublisher\x12\x1f\n" +
-	"\vtoken_count\x18\a \x01(\rR\n" +
-	"tokenCount\"V\n" +
+	"\x11awaited_publisher\x18\x06 \x01(\fR\x10awaitedPublisherJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"V\n" +
 	"\fInheritedKey\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\rR\x06offset\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\fR\x04hashJ\x04\b\x04\x10\a\"|\n" +
-	"\x11PublisherSnapshot\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x1f\n" +
-	"\vheader_hash\x18\x02 \x01(\fR\n" +
-	"headerHash\x120\n" +
-	"\x06tokens\x18\x03 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\"\xab\x01\n" +
-	"\x10UnwrittenRecords\x120\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x18.colonnade.v1.TokenEntryR\x06tokens\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\fR\vappliedTerm\x126\n" +
-	"\x17has_written_revocations\x18\x05 \x01(\bR\x15hasWrittenRevocationsJ\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"?\n" +
+	"\x04hash\x18\x03 \x01(\fR\x04hashJ\x04\b\x04\x10\a\"?\n" +
 	"\bRetryKey\x12\x1f\n" +
 	"\ventry_index\x18\x01 \x01(\rR\n" +
 	"entryIndex\x12\x12\n" +
@@ -743,16 +504,7 @@ const file_publishing_proto_rawDesc = "" +
 	"\tpublisher\x18\x05 \x01(\fR\tpublisher\x128\n" +
 	"\x18changed_at_configuration\x18\x06 \x01(\x04R\x16changedAtConfiguration\x12,\n" +
 	"\x12changed_at_counter\x18\a \x01(\x04R\x10changedAtCounter\x12(\n" +
-	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"\xab\x01\n" +
-	"\rOperatorToken\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x1f\n" +
-	"\vsecret_hash\x18\x02 \x01(\fR\n" +
-	"secretHash\x12\x1d\n" +
-	"\n" +
-	"owner_hash\x18\x03 \x01(\fR\townerHash\x12%\n" +
-	"\x0eearlier_hashes\x18\x04 \x01(\fR\rearlierHashes\x12\x1f\n" +
-	"\vage_seconds\x18\x05 \x01(\rR\n" +
-	"ageSeconds\"Q\n" +
+	"\x10changed_at_round\x18\b \x01(\x04R\x0echangedAtRound\"Q\n" +
 	"\x0eSamplingReport\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\rR\browCount\x12\"\n" +
 	"\fmilliseconds\x18\x02 \x01(\rR\fmillisecondsB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
@@ -769,30 +521,25 @@ func file_publishing_proto_rawDescGZIP() []byte {
 	return file_publishing_proto_rawDescData
 }
 
-var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_publishing_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_publishing_proto_goTypes = []any{
-	(*ReservedRecord)(nil),    // 0: colonnade.v1.ReservedRecord
-	(*InheritedKey)(nil),      // 1: colonnade.v1.InheritedKey
-	(*PublisherSnapshot)(nil), // 2: colonnade.v1.PublisherSnapshot
-	(*UnwrittenRecords)(nil),  // 3: colonnade.v1.UnwrittenRecords
-	(*RetryKey)(nil),          // 4: colonnade.v1.RetryKey
-	(*TokenList)(nil),         // 5: colonnade.v1.TokenList
-	(*TokenEntry)(nil),        // 6: colonnade.v1.TokenEntry
-	(*OperatorToken)(nil),     // 7: colonnade.v1.OperatorToken
-	(*SamplingReport)(nil),    // 8: colonnade.v1.SamplingReport
+	(*ReservedRecord)(nil), // 0: colonnade.v1.ReservedRecord
+	(*InheritedKey)(nil),   // 1: colonnade.v1.InheritedKey
+	(*RetryKey)(nil),       // 2: colonnade.v1.RetryKey
+	(*TokenList)(nil),      // 3: colonnade.v1.TokenList
+	(*TokenEntry)(nil),     // 4: colonnade.v1.TokenEntry
+	(*SamplingReport)(nil), // 5: colonnade.v1.SamplingReport
 }
 var file_publishing_proto_depIdxs = []int32{
-	4, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
-	6, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
+	2, // 0: colonnade.v1.ReservedRecord.keys:type_name -> colonnade.v1.RetryKey
+	4, // 1: colonnade.v1.ReservedRecord.tokens:type_name -> colonnade.v1.TokenEntry
 	1, // 2: colonnade.v1.ReservedRecord.inherited_keys:type_name -> colonnade.v1.InheritedKey
-	6, // 3: colonnade.v1.PublisherSnapshot.tokens:type_name -> colonnade.v1.TokenEntry
-	6, // 4: colonnade.v1.UnwrittenRecords.tokens:type_name -> colonnade.v1.TokenEntry
-	6, // 5: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 3: colonnade.v1.TokenList.entries:type_name -> colonnade.v1.TokenEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_publishing_proto_init() }
@@ -806,7 +553,7 @@ func file_publishing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_publishing_proto_rawDesc), len(file_publishing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

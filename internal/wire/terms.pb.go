@@ -32,10 +32,8 @@ type KnownState struct {
 	CommitteeHashes [][]byte `protobuf:"bytes,3,rep,name=committee_hashes,json=committeeHashes,proto3" json:"committee_hashes,omitempty"`
 	// The position of the sender's newest checkpoint.
 	CheckpointPosition []byte `protobuf:"bytes,4,opt,name=checkpoint_position,json=checkpointPosition,proto3" json:"checkpoint_position,omitempty"`
-	// Asks for VoterState.snapshot.
-	NeedsSnapshot bool `protobuf:"varint,6,opt,name=needs_snapshot,json=needsSnapshot,proto3" json:"needs_snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *KnownState) Reset() {
@@ -94,13 +92,6 @@ func (x *KnownState) GetCheckpointPosition() []byte {
 		return x.CheckpointPosition
 	}
 	return nil
-}
-
-func (x *KnownState) GetNeedsSnapshot() bool {
-	if x != nil {
-		return x.NeedsSnapshot
-	}
-	return false
 }
 
 // TermPoll asks a member for its VoterState, and changes nothing.
@@ -346,10 +337,8 @@ type VoterState struct {
 	NewestCheckpoint []byte `protobuf:"bytes,8,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
 	// Set if the write of TermPoll.tests_store failed.
 	IsStoreFailing bool `protobuf:"varint,9,opt,name=is_store_failing,json=isStoreFailing,proto3" json:"is_store_failing,omitempty"`
-	// The last CheckpointProposal.snapshot that the member has stored.
-	Snapshot      []byte `protobuf:"bytes,10,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -443,13 +432,6 @@ func (x *VoterState) GetIsStoreFailing() bool {
 		return x.IsStoreFailing
 	}
 	return false
-}
-
-func (x *VoterState) GetSnapshot() []byte {
-	if x != nil {
-		return x.Snapshot
-	}
-	return nil
 }
 
 // ReceiptRequest asks for the receipts of rounds of the sender's term. A member
@@ -812,15 +794,14 @@ var File_terms_proto protoreflect.FileDescriptor
 
 const file_terms_proto_rawDesc = "" +
 	"\n" +
-	"\vterms.proto\x12\fcolonnade.v1\"\xd3\x01\n" +
+	"\vterms.proto\x12\fcolonnade.v1\"\xb2\x01\n" +
 	"\n" +
 	"KnownState\x12\x1f\n" +
 	"\vnewest_term\x18\x01 \x01(\fR\n" +
 	"newestTerm\x12!\n" +
 	"\fnewest_round\x18\x02 \x01(\x04R\vnewestRound\x12)\n" +
 	"\x10committee_hashes\x18\x03 \x03(\fR\x0fcommitteeHashes\x12/\n" +
-	"\x13checkpoint_position\x18\x04 \x01(\fR\x12checkpointPosition\x12%\n" +
-	"\x0eneeds_snapshot\x18\x06 \x01(\bR\rneedsSnapshot\"\x8f\x01\n" +
+	"\x13checkpoint_position\x18\x04 \x01(\fR\x12checkpointPositionJ\x04\b\x06\x10\a\"\x8f\x01\n" +
 	"\bTermPoll\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12\x19\n" +
 	"\bown_term\x18\x02 \x01(\fR\aownTerm\x12.\n" +
@@ -837,7 +818,7 @@ const file_terms_proto_rawDesc = "" +
 	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xfa\x02\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xe4\x02\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -848,9 +829,8 @@ const file_terms_proto_rawDesc = "" +
 	"\x0fneeds_committee\x18\x06 \x01(\bR\x0eneedsCommittee\x12!\n" +
 	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
 	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\x12(\n" +
-	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\x12\x1a\n" +
-	"\bsnapshot\x18\n" +
-	" \x01(\fR\bsnapshot\"(\n" +
+	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailingJ\x04\b\n" +
+	"\x10\v\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +
 	"\aReceipt\x12\x14\n" +

@@ -63,8 +63,6 @@ func (d *publisherDriver) openQueue(clock core.Clock) core.Event {
 	opened := *d.opened
 	d.opened, d.spool = nil, workload.NewObservedSpool(opened)
 	opened.Spool, opened.LastRound = d.spool, d.worker.spec.LastRound
-	// A shared operator token would take space in the first round.
-	opened.OperatorToken = ""
 	opened.Encoder = workload.ObservedEncoder{Encoder: publishing.CodecEncoder{Codec: d.worker.source.Codec}, OnSigned: d.reportHeader}
 	if remaining := d.firstReleaseAt.Sub(history.Now()); remaining > 0 {
 		opened.NotBefore = clock.Wall.Add(remaining)

@@ -19,31 +19,12 @@ import (
 // adds to the load that delays it. Safety does not depend on the value.
 const GiveUpDelay = 30 * time.Second
 
-// A proposal carries the token table to as many voters as snapshotBudgetBytes
-// allow, and at least to minSnapshotVoterCount. Up to 1 KB reach all of 255 voters.
-const snapshotBudgetBytes, minSnapshotVoterCount = 256 << 10, 3
-
-// SnapshotSource supplies wire.CheckpointProposal.Snapshot.
-type SnapshotSource interface {
-	// SignSnapshots describes proposed.Round, with and without the tokens. Either may be nil.
-	SignSnapshots(proposed checkpoint.Contents) (full, short []byte)
-}
-
 // SectionSource maintains one of checkpoint.Sections on a publisher.
 type SectionSource interface {
 	// AmendProposal updates its section in next, which is committed with any rounds that are ready.
 	// It reports whether the change must be committed even without a new round. If no source says so
 	// and no round is ready, next is discarded. The first checkpoint of a term is never amended.
 	AmendProposal(committed checkpoint.Contents, next *checkpoint.Contents) (isDue bool)
-}
-
-// sentSnapshots describes the snapshots that a voter was sent on its present connection.
-type sentSnapshots struct {
-	// checkpointHash is that of the last proposal with one, and isFull is set if that had the full one.
-	checkpointHash round.Hash
-	isFull         bool
-	// unansweredBytes is their size since the voter's last vote for that proposal or the current one.
-	unansweredBytes int
 }
 
 // undecidedRound is a released round that no proposal covers yet.
@@ -65,8 +46,6 @@ type proposal struct {
 	isDurabilityReduced bool
 	// mayCountData is set if an acknowledgement may depend on the proof.
 	mayCountData bool
-	// fullSnapshot and shortSnapshot are the results of SnapshotSource.SignSnapshots.
-	fullSnapshot, shortSnapshot []byte
 	// distribution is nil until a quorum has voted.
 	distribution *distribution
 	// writeTime is the duration of this publisher's write of the proof, without its wait in core.QueueCommit.
@@ -88,8 +67,7 @@ type proposerTerm struct {
 	// durability is that of committed, without its new rounds if its proof had too few copies.
 	durability checkpoint.Durability
 	// undecided is ordered by round number.
-	undecided     []*undecidedRound
-	sentSnapshots map[identity.NodeID]sentSnapshots
+	undecided []*undecidedRound
 }
 
 // Proposer is the component with which a publisher commits checkpoints.
@@ -98,7 +76,6 @@ type Proposer struct {
 	candidate *election.Candidate
 	proofs    *ProofKeeper
 	headers   HeaderSource
-	snapshots SnapshotSource
 	sources   []SectionSource
 	disks     diskComparison
 	// proposerTerm is zero between terms.
@@ -106,10 +83,8 @@ type Proposer struct {
 }
 
 // NewProposer returns a proposer for the terms of candidate.
-func NewProposer(
-	context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource, snapshots SnapshotSource,
-) *Proposer {
-	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers, snapshots: snapshots}
+func NewProposer(context *core.Context, candidate *election.Candidate, proofs *ProofKeeper, headers HeaderSource) *Proposer {
+	return &Proposer{context: context, candidate: candidate, proofs: proofs, headers: headers}
 }
 
 // AddSource lets source amend every later proposal.
@@ -142,12 +117,9 @@ func (p *Proposer) HandleEvent(event core.Event) {
 		if p.proposal != nil {
 			p.proposal.distribution.handleConnection(event.Peer)
 		}
-	case core.PeerDisconnected:
-		delete(p.sentSnapshots, event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.CheckpointVote:
-			p.markSnapshotsAnswered(event.Peer, message.CheckpointHash)
 			if p.isProposed(message.CheckpointHash) && p.proposal.distribution == nil {
 				p.addVote(event.Peer, message.Vote)
 			}
@@ -166,7 +138,7 @@ func (p *Proposer) HandleEvent(event core.Event) {
 // is signed before that is committed, so a header also proves that its term's
 // committee has taken over every earlier decision.
 func (p *Proposer) startTerm(won election.TermWon) {
-	p.TermWon, p.sentSnapshots = won, map[identity.NodeID]sentSnapshots{}
+	p.TermWon = won
 	propose := func(contents checkpoint.Contents) {
 		contents.Term = won.Term
 		// Dead members that still seem connected must not delay a failover for an interval.
@@ -255,7 +227,6 @@ func (p *Proposer) proposeRounds() {
 		isDue = source.AmendProposal(p.committed.Contents, &contents) || isDue
 	}
 	if isDue {
-		next.fullSnapshot, next.shortSnapshot = p.snapshots.SignSnapshots(contents)
 		p.undecided = slices.Delete(p.undecided, 0, decidedCount)
 		p.proposeContents(contents, next)
 	}
@@ -280,41 +251,14 @@ func (p *Proposer) proposeContents(contents checkpoint.Contents, next *proposal)
 	p.sendProposal()
 }
 
-// sendProposal sends a snapshot once on each connection, because a repetition would queue behind the first copy.
-// For the same reason, a voter with snapshotBudgetBytes unanswered leaves the full snapshot to another.
 func (p *Proposer) sendProposal() {
 	current := p.proposal
-	encoded := current.Checkpoint.Encode()
-	remainingCount := max(minSnapshotVoterCount, snapshotBudgetBytes/max(1, len(current.fullSnapshot)))
 	current.sentAt = p.context.Now
+	message := &wire.CheckpointProposal{Checkpoint: current.Checkpoint.Encode()}
 	for _, id := range p.Committee.ListVoters(p.context.Directory) {
-		if p.context.Peers.Get(id) == nil {
-			continue
-		}
-		message, sent := &wire.CheckpointProposal{Checkpoint: encoded}, p.sentSnapshots[id]
-		if !current.hasVoted[id] && sent.checkpointHash != current.Checkpoint.Hash {
-			isFull := remainingCount > 0 && sent.unansweredBytes < snapshotBudgetBytes
-			if message.Snapshot = current.shortSnapshot; isFull {
-				message.Snapshot = current.fullSnapshot
-			}
-			if len(message.Snapshot) > 0 {
-				sent = sentSnapshots{current.Checkpoint.Hash, isFull, sent.unansweredBytes + len(message.Snapshot)}
-				p.sentSnapshots[id] = sent
-			}
-		}
-		if sent.checkpointHash == current.Checkpoint.Hash && sent.isFull {
-			remainingCount--
-		}
-		if !current.hasVoted[id] {
+		if p.context.Peers.Get(id) != nil && !current.hasVoted[id] {
 			p.context.Send(id, message)
 		}
-	}
-}
-
-func (p *Proposer) markSnapshotsAnswered(voter identity.NodeID, votedHash []byte) {
-	if sent, isSent := p.sentSnapshots[voter]; isSent && (sent.checkpointHash == round.Hash(votedHash) || p.isProposed(votedHash)) {
-		sent.unansweredBytes = 0
-		p.sentSnapshots[voter] = sent
 	}
 }
 

@@ -2,6 +2,7 @@ package election
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -50,13 +51,8 @@ func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *che
 }
 
 // handleProposal votes for a checkpoint of the granted term. The publisher repeats a
-// proposal that this node cannot check yet, but not its snapshot.
+// proposal that this node cannot check yet.
 func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointProposal) {
-	if first := v.snapshotProposals[peer]; first != nil && bytes.Equal(first.Checkpoint, message.Checkpoint) && len(message.Snapshot) == 0 {
-		message = first
-	} else if len(message.Snapshot) > 0 && (peer == v.promised.getClaim().getNodeID() || v.isPublisher(peer)) {
-		v.snapshotProposals[peer] = message
-	}
 	if _, publisher, ok := v.GetReceiptTerm(); !ok || publisher != peer || v.isChecking || v.isCatchingUp {
 		return
 	}
@@ -73,13 +69,11 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	if committed != nil && !proposed.Extends(v.context.Config.Parameters, *committed) {
 		return
 	}
-	for _, condition := range v.conditions {
-		if !condition.AllowsVote(peer, proposed, committed) {
-			return
-		}
+	if !v.allowsVote(peer, proposed, committed) {
+		return
 	}
 	if committed == nil {
-		v.signCheckpoint(proposed, nil, message.Snapshot)
+		v.signCheckpoint(proposed, nil)
 		return
 	}
 	newest, isValid := v.context.NewestHeader, false
@@ -89,9 +83,20 @@ func (v *Voter) handleProposal(peer identity.NodeID, message *wire.CheckpointPro
 	}, func() {
 		v.isChecking = false
 		if isValid {
-			v.signCheckpoint(proposed, committed, message.Snapshot)
+			v.signCheckpoint(proposed, committed)
 		}
 	})
+}
+
+func (v *Voter) allowsVote(publisher identity.NodeID, proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) bool {
+	return !slices.ContainsFunc(v.conditions, func(condition VoteCondition) bool { return !condition.AllowsVote(publisher, proposed, committed) })
+}
+
+// GetCommittedContents returns the decisions that the proposals of term must keep, which may be nil.
+// isFollowed is false unless this node would vote for those of publisher.
+func (v *Voter) GetCommittedContents(publisher identity.NodeID, term round.Term) (_ *checkpoint.Contents, isFollowed bool) {
+	granted, holder, ok := v.GetReceiptTerm()
+	return v.getCommittedContents(term), ok && granted == term && holder == publisher && !v.isCatchingUp
 }
 
 // getCommittedContents returns the decisions that a proposal of term must keep, or nil.
@@ -131,13 +136,9 @@ func hasAncestor(source store.Store, newest *round.Header, proposed checkpoint.C
 	return id == ancestor
 }
 
-func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committed *checkpoint.Contents, snapshot []byte) {
+func (v *Voter) signCheckpoint(proposed *checkpoint.Checkpoint, committed *checkpoint.Contents) {
 	if term, _, ok := v.GetReceiptTerm(); ok && term == proposed.Term && proposed.IsNewerThan(v.promised.signed) {
 		v.promised.signed, v.promised.committedPart = proposed, describeCommitted(committed)
-		if len(snapshot) > 0 {
-			v.promised.Snapshot = snapshot
-			clear(v.snapshotClaims)
-		}
 		v.voteIfDurable()
 	}
 }
@@ -150,7 +151,7 @@ func (v *Voter) voteIfDurable() {
 	case !ok || signed == nil || signed.Term != term:
 	case signed != v.durable.signed:
 		v.storeVote(nil)
-	default:
+	case v.allowsVote(publisher, signed, &signed.Contents): // A recovery adopts a checkpoint without that check.
 		vote := checkpoint.SignVote(config.PrivateKey, config.NetworkID, signed.Hash)
 		v.context.Send(publisher, &wire.CheckpointVote{CheckpointHash: signed.Hash[:], Vote: vote[:]})
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/network"
-	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
@@ -119,38 +118,4 @@ func TestVoterAcceptsABaseBelowItsCommittedRound(t *testing.T) {
 	s.sendMessage(0, &wire.TermClaim{Claim: signed[:]})
 	require.False(t, s.proposeRounds(term), "a retraction of the base")
 	require.True(t, s.proposeRounds(term, ids[0]))
-}
-
-func TestSnapshotOfAnUncheckedProposalIsStoredAndReportedOncePerClaim(t *testing.T) {
-	s := newScript(t)
-	term, _ := s.grantTerm(5)
-	ids, snapshot := s.storeChain(term, round.ID{}, 1), []byte("snapshot")
-	s.voter.SetCatchingUp(true)
-	s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(term, ids...), Snapshot: snapshot})
-	require.Zero(t, s.voteCount)
-	s.voter.SetCatchingUp(false)
-	require.True(t, s.proposeRounds(term, ids...))
-	s.startVoter()
-	for _, counter := range []uint64{6, 7} {
-		message := s.newClaim(1, counter, s.Registry.GetCommittee())
-		message.Known.NeedsSnapshot = true
-		require.Equal(t, snapshot, s.sendMessage(1, message).Snapshot)
-		require.Empty(t, s.sendMessage(1, message).Snapshot)
-		s.runEvents(core.PeerDisconnected{Peer: s.Nodes[1].NodeID}, core.PeerConnected{Peer: s.Nodes[1].NodeID})
-		require.Equal(t, snapshot, s.sendMessage(1, message).Snapshot)
-	}
-}
-
-func TestSnapshotThatDoesNotFitOnTheDiskPreventsNoVoteOrGrant(t *testing.T) {
-	s := newScript(t)
-	s.maxStateBytes = 32 << 10
-	term, _ := s.grantTerm(5)
-	ids, snapshot := s.storeChain(term, round.ID{}, 1), make([]byte, 2*s.maxStateBytes)
-	s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: s.encodeCheckpoint(term, ids...), Snapshot: snapshot})
-	require.Equal(t, 1, s.voteCount)
-	message := s.newClaim(1, 6, s.Registry.GetCommittee())
-	message.Known.NeedsSnapshot = true
-	state := s.sendMessage(1, message)
-	s.requireGranted(6, state)
-	require.Equal(t, snapshot, state.Snapshot)
 }

@@ -29,13 +29,6 @@ type TermWon struct {
 	Checkpoint *checkpoint.Checkpoint
 }
 
-// SnapshotReported is the notice of an unverified wire.VoterState.Snapshot. Those of the electors precede TermWon.
-type SnapshotReported struct {
-	core.EventMarker
-	Voter    identity.NodeID
-	Snapshot []byte
-}
-
 // TermLost is the notice that the term of the last TermWon is over, started or not.
 type TermLost struct{ core.EventMarker }
 
@@ -162,7 +155,6 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 	// Known makes the voter answer.
 	if _, hasGranted := c.grants[peer]; !hasGranted || c.context.Now-c.getHeardAt(peer) >= getHeartbeatPeriod(c.context.Config) {
 		message.Known = c.known.describe()
-		message.Known.NeedsSnapshot = !hasGranted && !c.isStarted
 		if c.replyRequestedAt[peer] <= c.getHeardAt(peer) {
 			c.replyRequestedAt[peer] = c.context.Now
 		}
@@ -182,9 +174,6 @@ func (c *Candidate) sendClaim(peer identity.NodeID, hasCommittee bool) {
 
 func (c *Candidate) handleClaimReply(peer identity.NodeID, state *wire.VoterState) {
 	hasGranted := slices.ContainsFunc(state.Grants, func(granted *wire.Grant) bool { return slices.Equal(granted.GetClaim(), c.claim[:]) })
-	if len(state.Snapshot) > 0 {
-		c.context.Notify(SnapshotReported{Voter: peer, Snapshot: state.Snapshot})
-	}
 	switch {
 	case hasGranted && state.RecoveryNonce == 0:
 		c.grants[peer] = reply{}

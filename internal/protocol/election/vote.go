@@ -11,7 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const voteKey, snapshotKey, writeTestKey = "vote", "snapshot", "write-test"
+const voteKey, writeTestKey = "vote", "write-test"
 
 // vote is a voter's durable state, stored as JSON under voteKey.
 type vote struct {
@@ -23,9 +23,6 @@ type vote struct {
 	// voted for or adopted.
 	Checkpoint []byte `json:",omitempty"`
 	committedPart
-	// Snapshot is the last wire.CheckpointProposal.Snapshot that was not empty. It is
-	// stored under snapshotKey, because it could outgrow the vote's reserve on a full disk.
-	Snapshot []byte `json:"-"`
 	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
 	StateID string `json:",omitempty"`
 
@@ -103,7 +100,6 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	if !isValid || slices.ContainsFunc(stored.Grants, func(granted grant) bool { return len(granted.Claim) != claimBytes }) {
 		return vote{}, false, nil
 	}
-	stored.Snapshot, _ = source.ReadState(snapshotKey) // The next proposal with rows replaces an unreadable one.
 	stateID, err := source.GetStateID(voteKey)
 	if err == nil && stored.StateID == "" && stateID != "" {
 		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
@@ -117,12 +113,4 @@ func writeVote(target store.Store, written vote) error {
 		written.StateID = stateID
 		return json.Marshal(written)
 	})
-}
-
-// writeSnapshot ignores a full disk, on which a node must still vote so that rounds can be pruned.
-func writeSnapshot(target store.Store, snapshot []byte) error {
-	if err := target.WriteState(snapshotKey, snapshot); !store.IsDiskFull(err) {
-		return err
-	}
-	return nil
 }

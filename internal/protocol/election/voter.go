@@ -49,18 +49,11 @@ type Voter struct {
 	hasSeenLiveRound bool
 	// leaseEndsAt is the end of the lease of the promised claim.
 	leaseEndsAt time.Duration
-	// snapshotProposals holds each connected publisher's last proposal with a snapshot.
-	snapshotProposals map[identity.NodeID]*wire.CheckpointProposal
-	// snapshotClaims holds each connected publisher's last claim whose reply had promised.Snapshot.
-	snapshotClaims map[identity.NodeID]claim
 }
 
 // NewVoter returns a voter that reads its vote at core.Started.
 func NewVoter(context *core.Context, membership Membership) *Voter {
-	return &Voter{
-		context: context, membership: membership,
-		snapshotProposals: map[identity.NodeID]*wire.CheckpointProposal{}, snapshotClaims: map[identity.NodeID]claim{},
-	}
+	return &Voter{context: context, membership: membership}
 }
 
 // HasSeat reports whether this node is in the committee of the last term that it granted.
@@ -86,9 +79,6 @@ func (v *Voter) HandleEvent(event core.Event) {
 		v.context.LoadNewestHeader(v.loadVote)
 	case core.RoundActivated:
 		v.hasSeenLiveRound = v.hasSeenLiveRound || v.context.Now < v.leaseEndsAt && event.Header.Term == v.promised.getClaim().getTerm()
-	case core.PeerDisconnected:
-		delete(v.snapshotProposals, event.Peer)
-		delete(v.snapshotClaims, event.Peer)
 	case core.MessageReceived:
 		switch message := event.Message.(type) {
 		case *wire.TermPoll:
@@ -194,7 +184,7 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	term := claimed.getTerm()
 	if claimed.getNodeID() != peer || !v.isCurrent(term) || v.context.Config.Network.IsSuspended || !term.IsSealing() ||
 		term.Compare(v.promised.getClaim().getTerm()) < 0 || v.recoveryNonce != 0 && v.recoveryNonce != message.RecoveryNonce {
-		v.answerClaim(peer, claimed, message.Known)
+		v.context.Send(peer, v.describeState(message.Known))
 		return
 	}
 	if claimed != v.promised.getClaim() && !v.promiseTerm(claimed, message) {
@@ -210,18 +200,8 @@ func (v *Voter) handleClaim(peer identity.NodeID, message *wire.TermClaim) {
 	if claimed != v.durable.getClaim() || v.recoveryNonce != 0 {
 		v.storeVote(message.Known)
 	} else if message.Known != nil {
-		v.answerClaim(peer, claimed, message.Known)
+		v.context.Send(peer, v.describeState(message.Known))
 	}
-}
-
-// answerClaim sends the snapshot once for each claim and connection, because the claim
-// is repeated while the first reply is in transit. known may be nil.
-func (v *Voter) answerClaim(peer identity.NodeID, claimed claim, known *wire.KnownState) {
-	state := v.describeState(known)
-	if (known == nil || known.NeedsSnapshot) && v.snapshotClaims[peer] != claimed && len(v.promised.Snapshot) > 0 && v.context.Peers.Get(peer) != nil {
-		state.Snapshot, v.snapshotClaims[peer] = v.promised.Snapshot, claimed
-	}
-	v.context.Send(peer, state)
 }
 
 // promiseTerm adds a higher claim to the promised vote, or refuses it and returns false.
@@ -267,13 +247,11 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 	if v.isWriting {
 		return
 	}
-	written, durableSnapshot := v.promised, v.durable.Snapshot
+	written := v.promised
 	v.isWriting = true
 	var err error
 	v.context.RunFunction(core.QueueCommit, func(resources core.Resources) {
-		if err = writeVote(resources.Store, written); err == nil && !bytes.Equal(written.Snapshot, durableSnapshot) {
-			err = writeSnapshot(resources.Store, written.Snapshot)
-		}
+		err = writeVote(resources.Store, written)
 	}, func() {
 		v.isWriting = false
 		if err != nil {
@@ -291,7 +269,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 		if granted != v.promised.getClaim() {
 			v.storeVote(nil)
 		} else if isNewGrant {
-			v.answerClaim(granted.getNodeID(), granted, known)
+			v.context.Send(granted.getNodeID(), v.describeState(known))
 		}
 		v.voteIfDurable()
 	})

@@ -29,7 +29,7 @@ var (
 )
 
 // ErrNotReady reports that the publisher has no term, or has not read the chain to its end.
-var ErrNotReady = errors.New("this publisher does not know the current tokens and retry keys yet")
+var ErrNotReady = tokens.ErrNotReady
 
 // Submission describes bytes in the Spool.
 type Submission struct {
@@ -118,15 +118,8 @@ type QueueOpened struct {
 	Spool Spool
 	// Encoder is nil for the zero CodecEncoder.
 	Encoder Encoder
-	// Tokens is the stored table.
-	Tokens         tokens.Table
-	TokensPosition tokens.Position
-	// OperatorToken, if not empty, is a secret that the other publishers should admit too.
-	OperatorToken string
-	// OperatorHash is its tokens.HashOperatorSecret.
-	OperatorHash round.Hash
-	// OperatorStoredAt is its tokens.Credential.StoredAt.
-	OperatorStoredAt time.Time
+	// OwnToken is passed on in tokens.OwnTokenLoaded. It may be zero.
+	OwnToken tokens.Credential
 	// Submissions are those that Spool holds, in ascending Sequence.
 	Submissions []Submission
 	// Acknowledgements are those that Spool recorded within RetryWindow, and the
@@ -150,15 +143,6 @@ type Submitted struct {
 	OnFinished func(Acknowledgement, error)
 	// IsAbandoned, if not nil, reports whether the submitter has left. It must not block.
 	IsAbandoned func() bool
-}
-
-// TokenChangeRequested is the event that creates or revokes a token.
-type TokenChangeRequested struct {
-	core.EventMarker
-	tokens.Change
-	// OnFinished is called once, during a step: with nil when a committed checkpoint counts
-	// the change, with ErrNotReady, or with a refusal of package tokens. It must not block.
-	OnFinished func(error)
 }
 
 // Acknowledged is the notice of a queued submission that a committed checkpoint counts.
@@ -190,8 +174,7 @@ type EncodingFailed struct {
 // MaxOverheadBytes bounds what a round of one submission holds besides its bytes.
 const MaxOverheadBytes = 1000
 
-// GetRoundCapacity returns the length of the submission that fills rowCount rows by
-// itself, in a round without tokens.
+// GetRoundCapacity returns the length of the submission that fills rowCount rows by itself.
 func GetRoundCapacity(rowCount int, namespace string) int {
 	return max(0, rowCount*round.RowPayloadBytes-GetEntryBytes(namespace)-emptyRecordBytes)
 }

@@ -6,21 +6,20 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// follower keeps the retry table and the token table in step with the committed chain.
+// follower keeps the retry table in step with the committed chain.
 // It reads every round that this process has not itself decided, on a standby too.
 type follower struct {
 	context *core.Context
 	source  Source
 	queue   *queue
-	tokens  *tokens.Keeper
+	tokens  TokenSource
 	// onCurrent is called whenever a scan has reached target.
 	onCurrent func()
 
-	// target is the newest committed checkpoint, and applied the one that the tables reflect.
+	// target is the newest committed checkpoint, and applied the one that the retry table reflects.
 	target, applied *checkpoint.Checkpoint
 	// targetSeenAt is when target last changed.
 	targetSeenAt time.Duration
@@ -29,16 +28,11 @@ type follower struct {
 	stored storedRounds
 	// isReconciled is set once reconcileTables has followed the last scan.
 	isReconciled bool
-	// hasRestoredTokens is set if reconcileTables has had the whole token table from a snapshot.
-	hasRestoredTokens bool
-	lostRounds        []lostRound
-	isProbing         bool
-	// snapshotRounds holds the counted rounds after which the scans have found only empty ones, newest first.
-	snapshotRounds []round.ID
-	snapshots      reportedSnapshots
+	lostRounds   []lostRound
+	isProbing    bool
 }
 
-// isCurrent reports whether the tables reflect a checkpoint of term, and all that are known.
+// isCurrent reports whether the retry table reflects a checkpoint of term, and all that are known.
 func (f *follower) isCurrent(term round.Term) bool {
 	return f.scan == nil && f.applied != nil && f.applied.Term == term
 }
@@ -46,11 +40,6 @@ func (f *follower) isCurrent(term round.Term) bool {
 // markApplied records a checkpoint whose new rounds the producer has applied.
 func (f *follower) markApplied(committed *checkpoint.Checkpoint) {
 	f.target, f.applied, f.targetSeenAt = committed, committed, f.context.Now
-}
-
-// discardRounds forgets the tokens that were packed for the rounds from first on.
-func (f *follower) discardRounds(first round.Number) {
-	f.tokens.DiscardRounds(first)
 }
 
 // readUpTo raises target to committed, which may be nil. isOwn is set if this publisher has just committed it.
@@ -85,19 +74,11 @@ func (f *follower) startScan() {
 
 func (f *follower) applyScan() {
 	scan := f.scan
-	if f.hasSkippedTooEarly(scan) {
-		f.scan, f.stored.isTableIncomplete = nil, true
-		f.startScan()
-		return
-	}
 	if scan.base == (round.ID{}) {
-		f.tokens.ForgetRounds()
 		f.queue.retries.forgetRounds()
 		f.lostRounds = nil
 	}
 	f.lostRounds = append(f.lostRounds, scan.timedOutRounds...)
-	f.updateSnapshotRounds(scan)
-	f.applyTokens(scan)
 	f.applySubmissions(scan)
 	f.scan, f.applied, f.isReconciled = nil, scan.target, false
 	f.startScan()
@@ -113,50 +94,13 @@ func (f *follower) reconcileTables() {
 		return
 	}
 	f.isReconciled = true
-	snapshot := f.selectSnapshot()
-	clear(f.snapshots)
-	f.hasRestoredTokens = len(snapshot.GetTokens()) > 0
-	f.tokens.RevokeUnconfirmed(tokens.DecodeEntries(snapshot.GetTokens()))
-	f.tokens.ApplyNameRevocations()
-	f.queue.dropRevoked(f.tokens)
+	f.queue.dropRevoked(f.tokens.GetTable())
 	f.queue.retries.deleteUncounted()
 	f.queue.answerRetries(true)
 	for _, queued := range f.queue.listSubmissions() {
 		if err := f.checkLostOriginal(queued.Submission); err != nil && queued.packedBytes == 0 {
 			f.queue.dropSubmission(queued, err)
 		}
-	}
-}
-
-func (f *follower) applyTokens(scan *chainScan) {
-	newest, scanned := &countedRound{}, tokens.Table{}
-	f.tokens.AwaitFormerLeader(scan.findFormerLeader())
-	for _, counted := range slices.Backward(scan.rounds) {
-		added := tokens.DecodeEntries(counted.record.GetTokens()).BoundCreations(tokens.NewChainTime(counted.term, counted.id.Number))
-		scanned = append(scanned, added...)
-		f.tokens.AddRound(counted.id.Number, added)
-		if counted.isRead {
-			newest = counted
-		}
-	}
-	if newest.isRead && newest.id.Number >= scan.target.FirstSealedRound {
-		f.tokens.ApplyAwaitedPublisher(newest.id.Number, newest.record)
-	}
-	// The operator checks only the table of the publisher that continues the chain, and a revocation covers only that.
-	stored := f.tokens.GetPosition()
-	isGivenUp := scan.hasGivenUp(stored) && scan.hasOtherPublisherAfter(stored.Term)
-	if isGivenUp {
-		f.tokens.DeleteUnwritten()
-	}
-	f.tokens.RevokeSuperseded(scanned)
-	unreadRound := max(scan.lostRound, scan.getUnscannedRound())
-	if unreadRound < scan.target.FirstSealedRound {
-		unreadRound = 0 // Those rounds have no records.
-	}
-	f.tokens.MarkUnread(unreadRound)
-	f.tokens.CheckRecord(newest.id.Number, newest.record)
-	if isGivenUp || !f.tokens.IsEmpty() {
-		f.tokens.StoreTable(scan.target)
 	}
 }
 

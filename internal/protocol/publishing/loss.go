@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -19,8 +18,6 @@ const LossTimeout = 2 * time.Minute
 type lostRound struct {
 	number    round.Number
 	expiresAt time.Duration
-	// hasOnlyRecord exempts every submission, because none ends in the round.
-	hasOnlyRecord bool
 	// signedHashes is nil, or the round's element of storedRounds.signedHashes. Other keys are then exempt.
 	signedHashes map[retryKey]bool
 	// repeatRead repeats the read that failed.
@@ -34,22 +31,14 @@ type storedRounds struct {
 	// firstRounds and starts say where the submissions with a stored acknowledgement start.
 	firstRounds map[round.ID]bool
 	starts      map[position]bool
-	tokensRound round.Number
 	// signedHashes holds, by round, the result of getRetryKey for all submissions that end in it.
 	signedHashes map[round.ID]map[retryKey]bool
-	// isTableIncomplete is set once a round up to tokensRound has shown a token that the table lacks.
-	isTableIncomplete bool
-	// nonEmptyTable is the position of the stored token table, or zero if that is empty.
-	nonEmptyTable tokens.Position
 }
 
 func newStoredRounds(publisher identity.NodeID, opened QueueOpened) storedRounds {
 	stored := storedRounds{
-		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{}, tokensRound: opened.TokensPosition.CompleteRound,
+		publisher: round.Hash(publisher), firstRounds: map[round.ID]bool{}, starts: map[position]bool{},
 		signedHashes: collectSignedHashes(opened.Acknowledgements),
-	}
-	if len(opened.Tokens) > 0 {
-		stored.nonEmptyTable = opened.TokensPosition
 	}
 	for _, record := range opened.Acknowledgements {
 		if record.EndsSubmission() && !record.IsRetry {
@@ -72,14 +61,6 @@ func collectSignedHashes(records []Acknowledgement) map[round.ID]map[retryKey]bo
 	return hashes
 }
 
-// hasTokens reports whether the stored token table has the changes of header's round.
-func (s storedRounds) hasTokens(header *round.Header) bool { return header.Number <= s.tokensRound }
-
-// needsLossTimeout reports whether a token may depend on header's round.
-func (s storedRounds) needsLossTimeout(header *round.Header) bool {
-	return s.isTableIncomplete || !s.hasTokens(header)
-}
-
 // hasKeys reports whether the disk has the acknowledgement of each submission that ends in header's
 // round. Those of one round are stored together, and after those of earlier rounds.
 func (s storedRounds) hasKeys(header *round.Header) bool {
@@ -89,31 +70,13 @@ func (s storedRounds) hasKeys(header *round.Header) bool {
 	return header.Term.Publisher == s.publisher && (s.firstRounds[header.ID] || endsStoredSubmission)
 }
 
-// hasOnlyRecord reports whether no submission ends in header's round, and the stored token table covers it or is of its term.
-func (s storedRounds) hasOnlyRecord(header *round.Header) bool {
-	followsTable := header.Term == s.nonEmptyTable.Term && header.Number > s.nonEmptyTable.Round.Number
-	return header.Term.Publisher == s.publisher && (s.hasTokens(header) || followsTable) && hasRecordIndexSize(header)
-}
-
-// hasRecordIndexSize reports whether header's index has the size of a record's entry, which every index has once a token exists.
-func hasRecordIndexSize(header *round.Header) bool {
-	return header.IndexBytes == round.GetIndexEntryBytes(round.ReservedNamespace)
-}
-
-// hasSkippedTooEarly reports whether scan has found an unknown token before a round that it gave up without LossTimeout.
-func (f *follower) hasSkippedTooEarly(scan *chainScan) bool {
-	return !scan.hasTimedOut && !f.stored.isTableIncomplete && slices.ContainsFunc(scan.rounds, func(counted *countedRound) bool {
-		return counted.id.Number < min(scan.lostRound, f.stored.tokensRound) && f.tokens.LacksAny(tokens.DecodeEntries(counted.record.GetTokens()))
-	})
-}
-
 // checkLostRounds returns ErrNotReady while a lost round is awaited.
 func (f *follower) checkLostRounds() error {
 	return f.checkLosses(func(lostRound) bool { return true })
 }
 
 // mayHoldAnyBytes reports whether the submissions that end in the round are unknown.
-func (l lostRound) mayHoldAnyBytes() bool { return !l.hasOnlyRecord && l.signedHashes == nil }
+func (l lostRound) mayHoldAnyBytes() bool { return l.signedHashes == nil }
 
 // checkLostOriginal returns ErrNotReady while only a lost round may show that added is a retry.
 func (f *follower) checkLostOriginal(added Submission) error {

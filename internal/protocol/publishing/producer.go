@@ -20,8 +20,6 @@ const (
 	// encodingLeadFactor is the margin on the time to encode a full round. Rows are
 	// packed no earlier, so that most submissions arrive before the round is shared out.
 	encodingLeadFactor = 3
-	// extraRoundTime is left for an unscheduled round to be committed before the next is packed.
-	extraRoundTime = time.Second
 )
 
 // producer makes the rounds of one term.
@@ -87,7 +85,7 @@ func (p *producer) getPackingLead() time.Duration {
 func (p *producer) advance() {
 	if p.follower.isCurrent(p.term) && !p.isStopped {
 		p.follower.reconcileTables()
-		p.queue.dropRevoked(p.follower.tokens)
+		p.queue.dropRevoked(p.follower.tokens.GetTable())
 	}
 	p.timer.Stop()
 	now := p.context.Now
@@ -107,9 +105,6 @@ func (p *producer) advance() {
 			if !p.postponeFirstRound() {
 				p.closeDraft()
 			}
-		case p.needsExtraRound():
-			p.closed = newDraft(now)
-			p.encodeLastRows(p.closed, p.getReservedBytes(p.closed, round.RowPayloadBytes))
 		case isDue(p.open.releaseAt-p.getPackingLead()) && p.packBatch():
 		default:
 			if wakeAt > 0 {
@@ -140,14 +135,6 @@ func (p *producer) postponeFirstRound() bool {
 	delay := max(minSigningLead, maxBatchRows*p.encoders.getBatchedRowTime()/2)
 	p.open.releaseAt = min(p.firstReleaseDeadline, p.context.Now+p.getClosingLead()+delay)
 	return true
-}
-
-// needsExtraRound reports whether to release a token change in a round of its own, between
-// two scheduled ones. Those keep their times, and no submission waits for it.
-func (p *producer) needsExtraRound() bool {
-	isIdle := p.closed == nil && len(p.open.pieces) == 0 && p.queue.committedRound == p.tip.Number
-	return isIdle && p.context.Now+extraRoundTime < p.open.releaseAt-p.getPackingLead() &&
-		p.follower.isCurrent(p.term) && p.follower.tokens.HasUnpackedRequest(p.tip.Number)
 }
 
 // countBatchRows returns the size of a batch that ends before the open draft is signed.
@@ -186,17 +173,12 @@ func (p *producer) countEncodableRows() int {
 
 // getReservedBytes returns how much of capacityBytes the record of target needs besides its keys.
 func (p *producer) getReservedBytes(target *draft, capacityBytes int) int {
-	keeper := p.follower.tokens
-	dueBytes := keeper.GetReservedBytes(p.tip.Number + 1)
-	if dueBytes == 0 && keeper.IsEmpty() && len(p.queue.namespaces) == 0 {
-		return 0
-	}
-	return min(emptyRecordBytes+min(dueBytes, capacityBytes/2), max(0, capacityBytes-target.dataBytes-target.entryBytes))
+	return min(emptyRecordBytes, max(0, capacityBytes-target.dataBytes-target.entryBytes))
 }
 
 // encodeLastRows completes the draft of the round after tip.
-func (p *producer) encodeLastRows(target *draft, reservedBytes int) {
-	target.encodeTrailer(p.tip.Number+1, p.follower, reservedBytes)
+func (p *producer) encodeLastRows(target *draft) {
+	target.encodeTrailer(p.tip.Number + 1)
 	rowCount := round.CountRows(target.dataBytes + len(target.trailer))
 	for workerCount := max(1, p.encoders.countIdleWorkers()); len(target.rows) < rowCount; workerCount-- {
 		p.startEncoding(target, (rowCount-len(target.rows)+workerCount-1)/workerCount)
@@ -210,7 +192,7 @@ func (p *producer) closeDraft() {
 		capacityBytes := p.countEncodableRows() * round.RowPayloadBytes
 		reservedBytes := p.getReservedBytes(target, capacityBytes)
 		target.packPieces(target.planPieces(p.queue, nil, capacityBytes-reservedBytes), capacityBytes)
-		p.encodeLastRows(target, reservedBytes)
+		p.encodeLastRows(target)
 	}
 	p.firstReleaseDeadline = 0
 	p.queue.closedRoundCount++
@@ -247,7 +229,6 @@ func (p *producer) startEncoding(target *draft, rowCount int) {
 // discardDrafts starts the next round again, for a release after at least minDelay.
 func (p *producer) discardDrafts(minDelay time.Duration) {
 	p.closed, p.open = nil, newDraft(max(cmp.Or(p.closed, p.open).releaseAt, p.context.Now+minDelay))
-	p.follower.discardRounds(p.tip.Number + 1)
 	for _, queued := range p.queue.listSubmissions() {
 		queued.packedBytes = queued.signedBytes
 	}

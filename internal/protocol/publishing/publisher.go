@@ -16,8 +16,8 @@
 //
 // No term outlives its process, so nothing about a round has to be durable to
 // prevent equivocation. The committed chain says which submissions are published,
-// under which idempotency keys, and which tokens are valid. Every publisher follows it,
-// and packs nothing before it has read up to the checkpoint that started its term.
+// and under which idempotency keys. Every publisher follows it, and packs nothing before
+// it has read up to the checkpoint that started its term, and has that term's tokens.
 // What the chain then lacks of the queue starts again from its first byte.
 package publishing
 
@@ -27,26 +27,24 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // Publisher is the core.Component that publishes rounds.
 type Publisher struct {
 	context *core.Context
 	source  Source
-	// queue, tokens, follower and encoders are nil until QueueOpened.
+	tokens  TokenSource
+	// queue, follower and encoders are nil until QueueOpened.
 	queue    *queue
-	tokens   *tokens.Keeper
 	follower *follower
 	encoders *encoderPool
 	// notBefore, on the monotonic clock, and lastRound are those of QueueOpened.
 	notBefore time.Duration
 	lastRound round.Number
 
-	// grant is the current term, or nil. producer is nil until the encoder is loaded.
+	// grant is the current term, or nil. producer is nil until the encoder is loaded and the tokens are ready.
 	grant    *core.TermStarted
 	producer *producer
 	// committed is the newest checkpoint that started a term, or that the node learned without one.
@@ -62,20 +60,15 @@ type Publisher struct {
 	exclusiveUntil time.Duration
 	// stalledAt is the last time at which the publisher was stalled, and so did not renew its lease, or 0.
 	stalledAt time.Duration
-	// snapshots is shared with follower, and may be filled before QueueOpened.
-	snapshots reportedSnapshots
 }
 
 // NewPublisher returns a component that does nothing until QueueOpened.
-func NewPublisher(context *core.Context, source Source) *Publisher {
-	return &Publisher{context: context, source: source, snapshots: reportedSnapshots{}}
+func NewPublisher(context *core.Context, source Source, tokenSource TokenSource) *Publisher {
+	return &Publisher{context: context, source: source, tokens: tokenSource}
 }
 
 // HandleEvent implements core.Component.
 func (p *Publisher) HandleEvent(event core.Event) {
-	if p.tokens != nil {
-		p.tokens.HandleEvent(event)
-	}
 	if p.producer != nil {
 		p.producer.handleEvent(event)
 	}
@@ -88,16 +81,14 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		p.advanceProducer()
 	case TokenQueried:
 		event.OnFinished(p.FindToken(event.Query))
-	case TokenChangeRequested:
-		p.changeToken(event)
+	case tokens.TermReady:
+		p.startProducer()
+	case tokens.TableChanged:
+		p.advanceProducer()
 	case EncodingFailed:
 		p.recordFailure(StallEncoderFailure, event.Err)
 	case SubmissionDropped:
 		p.recordDrop(event)
-	case election.SnapshotReported:
-		if !p.isReady() {
-			p.snapshots[event.Voter] = event.Snapshot
-		}
 	case core.TermStarted:
 		// The voters have just committed the checkpoint. Half of their lease allows for its delay.
 		p.grant, p.exclusiveUntil = &event, p.context.Now+p.getRemainingLease()/2
@@ -126,20 +117,6 @@ func (p *Publisher) HandleEvent(event core.Event) {
 		}
 	case core.HeaderVerified:
 		p.observeHeader(event.Header)
-	case core.MessageReceived:
-		p.handleMessage(event)
-	}
-}
-
-func (p *Publisher) handleMessage(event core.MessageReceived) {
-	if p.queue == nil {
-		return
-	}
-	switch message := event.Message.(type) {
-	case *wire.UnwrittenRecords:
-		p.handleUnwritten(event.Peer, message)
-	case *wire.TokenList:
-		p.handleTokenList(event.Peer, message)
 	}
 }
 
@@ -155,18 +132,16 @@ func (p *Publisher) openQueue(opened QueueOpened) {
 	p.notBefore, p.lastRound = p.context.Now+max(0, opened.NotBefore.Sub(p.context.Wall)), opened.LastRound
 	p.queue, p.encoders = newQueue(p.context, p.source, opened), newEncoderPool(p.context, opened)
 	p.queue.hasFullDurability = p.hasFullDurability
-	operator := tokens.Credential{Secret: opened.OperatorToken, OperatorHash: opened.OperatorHash, StoredAt: opened.OperatorStoredAt}
-	p.tokens = tokens.NewKeeper(p.context, opened.Tokens, opened.TokensPosition, operator, p.source.GetRegistry)
+	p.context.Notify(tokens.OwnTokenLoaded{Credential: opened.OwnToken})
 	p.follower = &follower{
 		context: p.context, source: p.source, queue: p.queue, tokens: p.tokens, onCurrent: p.advanceProducer,
-		stored: newStoredRounds(p.context.Config.NodeID, opened), snapshots: p.snapshots,
+		stored: newStoredRounds(p.context.Config.NodeID, opened),
 	}
 	p.observeHeader(p.context.NewestHeader)
 	p.followCheckpoint(p.committed, false)
 	p.encoders.loadEncoder(p.startProducer)
 	p.context.Every(stallCheckPeriod, p.reportStall)
 	p.context.Every(readRetryDelay, func() { p.follower.probeLostRounds(p.discardDrafts) })
-	p.context.Every(exchangePeriod, p.sendUnwritten)
 }
 
 func (p *Publisher) followCheckpoint(committed *checkpoint.Checkpoint, isOwn bool) {
@@ -184,7 +159,7 @@ func (p *Publisher) hasFullDurability(first, last round.Number) bool {
 	return !p.isProofReduced && p.follower.target.Durability.IsFull(first, last)
 }
 
-// isReady reports whether the publisher may pack submissions and tokens.
+// isReady reports whether the publisher may pack submissions.
 func (p *Publisher) isReady() bool { return p.producer != nil && p.follower.isCurrent(p.grant.Term) }
 
 // awaitsCommit reports whether a commit may acknowledge a submission, even during a scan.
@@ -205,8 +180,7 @@ func (p *Publisher) discardDrafts() {
 }
 
 func (p *Publisher) startProducer() {
-	if p.grant != nil && p.encoders != nil && p.encoders.isLoaded {
-		p.tokens.SetTerm(p.grant.Term)
+	if p.grant != nil && p.encoders != nil && p.encoders.isLoaded && p.producer == nil && p.tokens.IsReady() {
 		p.producer = newProducer(p, *p.grant)
 		p.producer.advance()
 	}
@@ -217,8 +191,6 @@ func (p *Publisher) stopProducer() {
 		return
 	}
 	p.producer.isStopped, p.producer = true, nil
-	p.follower.discardRounds(0)
-	p.tokens.CancelRequests(fmt.Errorf("%w: its term ended before the change was committed", ErrNotReady))
 	for _, queued := range p.queue.listSubmissions() {
 		queued.progress, queued.hasOutlivedTerm = progress{}, true
 	}

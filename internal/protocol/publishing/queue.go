@@ -166,8 +166,8 @@ func (q *queue) dropUnverifiable(lastUnread round.Number) {
 
 // dropRevoked drops the submissions that are not packed yet, and whose tokens are all revoked.
 // The table that admitted them may have been stale.
-func (q *queue) dropRevoked(keeper *tokens.Keeper) {
-	isValid := func(id tokens.ID) bool { return !keeper.IsRevoked(id) }
+func (q *queue) dropRevoked(table *tokens.Table) {
+	isValid := func(id tokens.ID) bool { return !table.IsRevoked(id) }
 	for _, queued := range q.listSubmissions() {
 		if queued.packedBytes == 0 && !slices.ContainsFunc(queued.tokenIDs, isValid) {
 			q.dropSubmission(queued, tokens.ErrRevoked)

@@ -14,14 +14,12 @@ import (
 
 // A round's wire.ReservedRecord is the end of its data, and has the last entry of its
 // index. It shares the round with the index entries that it describes, so a key counts
-// exactly if its submission does. Once a token exists, every round with an index has one.
+// exactly if its submission does.
 const (
 	// retryKeyBytes bounds what a wire.RetryKey adds to a record.
 	retryKeyBytes = 40
-	// emptyRecordBytes bounds a record without keys and tokens, with its index entry.
-	emptyRecordBytes = 11 + 3 + 1 + len(round.ReservedNamespace) + round.ReferenceBytes
-	// maxCountedFirstRound is the highest FirstTokenRound that leaves room for TokenCount in emptyRecordBytes.
-	maxCountedFirstRound = 1<<49 - 1
+	// emptyRecordBytes is the size of a record's index entry.
+	emptyRecordBytes = 1 + len(round.ReservedNamespace) + round.ReferenceBytes
 )
 
 // GetEntryBytes returns what a round needs for a submission that ends in it, besides the bytes.
@@ -30,8 +28,7 @@ func GetEntryBytes(namespace string) int { return round.GetIndexEntryBytes(names
 func (s Submission) getEntryBytes() int { return GetEntryBytes(s.Namespace) }
 
 // encodeTrailer sets the record and the index of a draft that takes no further data.
-// The record gets reservedBytes beyond its keys, and the padding of the last row.
-func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedBytes int) {
+func (d *draft) encodeTrailer(number round.Number) {
 	var index []byte
 	record, entryCount := &wire.ReservedRecord{}, uint32(0)
 	for _, packed := range d.pieces {
@@ -45,18 +42,7 @@ func (d *draft) encodeTrailer(number round.Number, tables *follower, reservedByt
 		}
 		entryCount++
 	}
-	usedBytes := d.dataBytes + d.entryBytes
-	freeBytes := round.CountRows(usedBytes+reservedBytes)*round.RowPayloadBytes - usedBytes - emptyRecordBytes - tables.tokens.GetAwaitedBytes()
-	packed, firstRound := tables.tokens.PackTokens(number, freeBytes)
-	awaited, isAwaitedChanged := tables.tokens.EncodeAwaitedPublisher(packed)
-	if len(packed) > 0 || entryCount > 0 || isAwaitedChanged {
-		record.Tokens, record.FirstTokenRound, record.AwaitedPublisher = packed.EncodeEntries(), firstRound, awaited
-		record.RevokedCount = uint32(tables.tokens.CountRevoked(firstRound))
-		if firstRound <= maxCountedFirstRound {
-			record.TokenCount = uint32(tables.tokens.CountTokens())
-		}
-	}
-	encoded, _ := proto.Marshal(record) // Only a name that is not UTF-8 could fail.
+	encoded, _ := proto.Marshal(record) // It has no string, so nothing can fail.
 	if len(encoded) > 0 {
 		index = round.IndexEntry{Namespace: round.ReservedNamespace, Reference: round.Reference{
 			Round: round.ID{Number: number}, Offset: d.dataBytes, Length: int64(len(encoded)),

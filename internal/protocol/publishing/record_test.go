@@ -1,27 +1,21 @@
 package publishing
 
 import (
-	"math"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 func TestRecordSizesAreBounded(t *testing.T) {
-	record := &wire.ReservedRecord{FirstTokenRound: math.MaxUint64, RevokedCount: wire.MaxTokenEntries}
-	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
-	record.FirstTokenRound, record.TokenCount = maxCountedFirstRound, wire.MaxTokenEntries
-	require.Equal(t, emptyRecordBytes, proto.Size(record)+round.GetIndexEntryBytes(round.ReservedNamespace))
-	record = &wire.ReservedRecord{Keys: []*wire.RetryKey{{EntryIndex: 1<<21 - 1, Hash: make([]byte, 32)}}}
+	record := &wire.ReservedRecord{Keys: []*wire.RetryKey{{EntryIndex: 1<<21 - 1, Hash: make([]byte, 32)}}}
 	require.Equal(t, retryKeyBytes, proto.Size(record))
 	largest := Submission{Namespace: strings.Repeat("n", 64), Key: round.Hash{1}}
-	require.LessOrEqual(t, largest.getEntryBytes()+emptyRecordBytes+tokens.ReservedBytes, MaxOverheadBytes)
+	require.LessOrEqual(t, largest.getEntryBytes()+emptyRecordBytes, MaxOverheadBytes)
 }
 
 func FuzzDecodeTrailer(f *testing.F) {
@@ -31,7 +25,7 @@ func FuzzDecodeTrailer(f *testing.F) {
 	entry.Namespace = round.ReservedNamespace
 	seed, err := proto.Marshal(&wire.ReservedRecord{
 		Keys:          []*wire.RetryKey{{Hash: make([]byte, 32)}},
-		Tokens:        tokens.Table{{Name: round.DefaultNamespace}}.EncodeEntries(),
+		Tokens:        []*wire.TokenEntry{{Name: round.DefaultNamespace, Hash: make([]byte, 32)}},
 		InheritedKeys: []*wire.InheritedKey{{Round: 1, Hash: make([]byte, 32)}},
 	})
 	require.NoError(f, err)
@@ -47,6 +41,8 @@ func FuzzDecodeTrailer(f *testing.F) {
 		for _, key := range record.GetInheritedKeys() {
 			require.Len(t, key.Hash, len(round.Hash{}))
 		}
-		require.Len(t, tokens.DecodeEntries(record.GetTokens()), len(record.GetTokens()))
+		for _, token := range record.GetTokens() {
+			require.Len(t, token.Hash, len(round.Hash{}))
+		}
 	})
 }

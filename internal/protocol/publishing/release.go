@@ -193,15 +193,11 @@ func (p *producer) findUndecidedRound() *signedRound {
 // applyCheckpoint acknowledges what counts, and packs again what never will.
 func (p *producer) applyCheckpoint(event core.CheckpointCommitted) {
 	committed := event.Checkpoint
-	p.follower.tokens.DecideRounds(committed.Round.Number, committed.CountsRound)
 	hasRestarted := p.queue.restartUncounted(committed)
 	if p.queue.dropExpiring(committed.GetFloor()) || hasRestarted {
 		p.discardDrafts(0)
 	}
 	p.queue.recordProgress(committed.Round.Number, hasRestarted)
-	previousRound := p.queue.committedRound
-	if p.queue.acknowledgeCommitted(event); p.queue.lastAcknowledgedRound > previousRound || !p.follower.tokens.IsEmpty() {
-		p.follower.tokens.StoreTable(committed)
-	}
+	p.queue.acknowledgeCommitted(event)
 	p.advance()
 }

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -17,28 +15,21 @@ const (
 	// maxConcurrentReads bounds the rounds whose payload a scan reads at once.
 	maxConcurrentReads = 32
 	readRetryDelay     = time.Second
-	// maxIdleRoundCount is the run of counted rounds without an index that shows the token
-	// table to be empty. Any other table is written in every epoch.
-	maxIdleRoundCount = 16 * tokens.MaxEpochRounds
 )
 
 // countedRound is what a scan has read of a round that counts.
 type countedRound struct {
 	id         round.ID
-	term       round.Term
 	releasedAt time.Time
 	// age is a lower bound on the time since the round's acknowledgements.
 	age     time.Duration
 	entries []round.IndexEntry
 	// record is nil if the round has none.
 	record *wire.ReservedRecord
-	// isRead is set once entries and record are those of the round's index.
-	isRead  bool
-	hasRows bool
 }
 
 // chainScan reads a committed chain backward: down to the round that an earlier scan
-// reached, or else until it has the token table and the submissions of entryLifetime.
+// reached, or else until it has the submissions of entryLifetime.
 type chainScan struct {
 	context *core.Context
 	source  Source
@@ -61,8 +52,6 @@ type chainScan struct {
 	rounds           []*countedRound
 	readingCount     int
 	isLoadingHeaders bool
-	// hasReachedUnsealed is set at a round from before checkpoints, which has no record.
-	hasReachedUnsealed bool
 	// commitTime is how long this publisher has committed new rounds during the scan. failingSince
 	// holds its value at the first failed read of each round.
 	commitTime   time.Duration
@@ -71,8 +60,6 @@ type chainScan struct {
 	hasTimedOut bool
 	// lostRound is the newest round whose read was given up, or 0.
 	lostRound round.Number
-	// lostHeader is zero, or the round at whose unreadable header the scan ended.
-	lostHeader round.ID
 	// timedOutRounds are those that were given up because of LossTimeout, perhaps by an earlier process.
 	timedOutRounds []lostRound
 	// lastFailure is the error of the latest failed attempt.
@@ -96,46 +83,6 @@ func (s *chainScan) getUnscannedRound() round.Number {
 		return 0
 	}
 	return s.next.Number
-}
-
-// findFormerLeader returns the publisher of the last round from before checkpoints, or zero if that was not scanned.
-func (s *chainScan) findFormerLeader() identity.NodeID {
-	for _, counted := range s.rounds {
-		if counted.id.Number < s.target.FirstSealedRound {
-			return identity.NodeID(counted.term.Publisher)
-		}
-	}
-	return identity.NodeID{}
-}
-
-// hasGivenUp reports whether this finished scan shows that a launch or a configuration update has given up
-// the round of a stored token table. If that is older than all scanned rounds, tokens.Keeper.MarkUnread applies instead.
-func (s *chainScan) hasGivenUp(stored tokens.Position) bool {
-	if stored.Term.IsZero() {
-		// 81e0f60 stored no round ID, but its tokens that count are in a chain whose table is readable.
-		hasTable := s.lostRound == 0 &&
-			slices.ContainsFunc(s.rounds, func(counted *countedRound) bool { return counted.record.GetFirstTokenRound() > s.next.Number })
-		return stored.CompleteRound > 0 && hasTable && (s.target.Term.Counter >= round.MinLaunchStep ||
-			slices.ContainsFunc(s.context.Config.EarlierConfigurations, func(earlier round.Configuration) bool { return earlier.IsRevoked }))
-	}
-	if s.target.Term.Compare(stored.Term) <= 0 {
-		return false
-	}
-	if index := slices.IndexFunc(s.rounds, func(counted *countedRound) bool { return counted.id.Number == stored.Round.Number }); index >= 0 {
-		return s.rounds[index].id != stored.Round
-	}
-	if s.next.Number == stored.Round.Number {
-		return s.next != stored.Round
-	}
-	return stored.Round.Number > max(s.next.Number, s.lostRound)
-}
-
-// hasOtherPublisherAfter reports whether another publisher has held the target's term, or a scanned round's that is after term.
-func (s *chainScan) hasOtherPublisherAfter(term round.Term) bool {
-	isOther := func(held round.Term) bool {
-		return held.Compare(term) > 0 && held.Publisher != round.Hash(s.context.Config.NodeID)
-	}
-	return isOther(s.target.Term) || slices.ContainsFunc(s.rounds, func(counted *countedRound) bool { return isOther(counted.term) })
 }
 
 // advanceScan starts every read that is due, and ends the scan when none is left.
@@ -163,16 +110,7 @@ func (s *chainScan) needsNextRound() bool {
 	if s.next == s.base || s.child != nil && s.child.Term.IsZero() || s.next.Number < s.getOldestRound() {
 		return false
 	}
-	if s.age < entryLifetime {
-		return true
-	}
-	// The newest index says where the token table starts.
-	index := slices.IndexFunc(s.rounds, func(counted *countedRound) bool { return counted.isRead })
-	if index < 0 {
-		return s.readingCount == 0 && !s.hasReachedUnsealed && len(s.rounds) < maxIdleRoundCount
-	}
-	firstRound := s.rounds[index].record.GetFirstTokenRound()
-	return firstRound > 0 && s.next.Number >= firstRound
+	return s.age < entryLifetime
 }
 
 func (s *chainScan) loadHeaders() {
@@ -187,7 +125,7 @@ func (s *chainScan) loadHeaders() {
 			if s.scheduleRetry(s.newLostRound(next.Number, s.age, repeatRead), nil, err, s.loadHeaders) {
 				return
 			}
-			s.lostHeader, s.next = next, s.base // Nothing links the earlier rounds to the checkpoint.
+			s.next = s.base // Nothing links the earlier rounds to the checkpoint.
 		}
 		s.headers, s.isLoadingHeaders = headers, false
 		s.advanceScan()
@@ -200,9 +138,8 @@ func (s *chainScan) addRound(header *round.Header) {
 	if s.child != nil && s.child.CertifiedAncestors != 0 {
 		s.age += min(max(0, s.child.ReleasedAt.Sub(header.ReleasedAt)), s.context.Config.Interval)
 	}
-	counted := &countedRound{id: header.ID, term: header.Term, releasedAt: header.ReleasedAt, age: s.age, hasRows: header.RowCount() > 0}
+	counted := &countedRound{id: header.ID, releasedAt: header.ReleasedAt, age: s.age}
 	s.rounds, s.child, s.next = append(s.rounds, counted), header, header.GetParentID()
-	s.hasReachedUnsealed = header.Number < s.target.FirstSealedRound
 	if header.IndexBytes > 0 {
 		s.readingCount++
 		s.readRound(header, counted)
@@ -234,12 +171,10 @@ func (s *chainScan) readRound(header *round.Header, counted *countedRound) {
 		entries, recordExtent, err := splitIndex(header, index)
 		counted.entries = entries
 		if err == nil && recordExtent.Length == 0 {
-			counted.isRead = true
 			finish()
 		} else if err == nil {
 			read(recordExtent, func(encoded []byte) (err error) {
 				if counted.record, err = decodeRecord(encoded, len(entries)); err == nil {
-					counted.isRead = true
 					finish()
 				}
 				return err
@@ -261,7 +196,6 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 		s.failingSince[number] = s.commitTime
 	}
 	s.hasTimedOut = s.hasTimedOut || s.commitTime-s.failingSince[number] >= LossTimeout
-	failed.hasOnlyRecord = header != nil && s.stored.hasOnlyRecord(header)
 	if header != nil && number >= s.target.FirstSealedRound { // Format version 2 may have stored only some records of a round.
 		failed.signedHashes = s.stored.signedHashes[header.ID]
 	}
@@ -269,9 +203,9 @@ func (s *chainScan) scheduleRetry(failed lostRound, header *round.Header, err er
 	case s.isCanceled:
 	case number < s.getOldestRound():
 		s.lostRound = max(s.lostRound, number)
-	case header != nil && s.stored.hasKeys(header) && (!s.stored.needsLossTimeout(header) || s.hasTimedOut):
+	case header != nil && s.stored.hasKeys(header):
 		s.skipRound(number, err)
-	case s.hasTimedOut, failed.hasOnlyRecord && !s.stored.needsLossTimeout(header): // The table may have been stored after an earlier timeout.
+	case s.hasTimedOut:
 		s.timedOutRounds = append(s.timedOutRounds, failed)
 		s.skipRound(number, err)
 	default:

@@ -1,6 +1,7 @@
 package publishing
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -28,8 +29,6 @@ var errUnavailable = errors.New("neither the store nor any member that answered 
 type Source interface {
 	// GetFloorRound returns the oldest round that has not expired.
 	GetFloorRound() round.Number
-	// GetRegistry returns the newest known registry, or nil.
-	GetRegistry() *membership.Registry
 	// ReadHeaders obtains the header of id and some of its ancestors from round first on.
 	// The result may hold other headers too, and is empty after a failure.
 	ReadHeaders(id round.ID, first round.Number, onFinished func([]*round.Header))
@@ -39,13 +38,9 @@ type Source interface {
 
 // NetworkSource is the Source that reads the node's store, and asks members for what that lacks.
 type NetworkSource struct {
-	Engine     *fetch.Engine
-	Floor      interface{ GetFloorRound() round.Number }
-	Membership interface{ GetRegistry() *membership.Registry }
+	Engine *fetch.Engine
+	Floor  interface{ GetFloorRound() round.Number }
 }
-
-// GetRegistry implements Source.
-func (s NetworkSource) GetRegistry() *membership.Registry { return s.Membership.GetRegistry() }
 
 // GetFloorRound implements Source.
 func (s NetworkSource) GetFloorRound() round.Number { return s.Floor.GetFloorRound() }
@@ -101,6 +96,21 @@ func (s NetworkSource) requestHeaders(id round.ID, count int, onFinished func([]
 		onFinished(headers)
 	}
 	s.Engine.StartQuery(query)
+}
+
+// ReadRecord obtains the record of a round with an index. It is nil if the round has none.
+func (s NetworkSource) ReadRecord(header *round.Header, onFinished func(*wire.ReservedRecord, error)) {
+	s.ReadPayload(header, header.GetIndexExtent(), func(index []byte, err error) {
+		entries, extent, indexError := splitIndex(header, index)
+		if err = cmp.Or(err, indexError); err != nil || extent.Length == 0 {
+			onFinished(nil, err)
+			return
+		}
+		s.ReadPayload(header, extent, func(encoded []byte, err error) {
+			record, recordError := decodeRecord(encoded, len(entries))
+			onFinished(record, cmp.Or(err, recordError))
+		})
+	})
 }
 
 // ReadPayload implements Source. It reads one row after another.

@@ -79,9 +79,9 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 	}
 	isOverdue := func(at time.Duration) bool { return p.context.Now-at > p.context.Config.GetVerdictTimeout() }
 	if scan := p.follower.scan; scan != nil && isOverdue(p.producer.startedAt) {
-		detail = fmt.Sprintf("The retry keys and tokens are being read from the chain, now at round %d.", scan.next.Number)
+		detail = fmt.Sprintf("The retry keys are being read from the chain, now at round %d.", scan.next.Number)
 		if scan.lastFailure != nil {
-			detail = fmt.Sprintf("The retry keys and tokens cannot be read from the chain: %v. "+
+			detail = fmt.Sprintf("The retry keys cannot be read from the chain: %v. "+
 				"New data is refused until a node that has the round is started, or for up to %s.", scan.lastFailure, LossTimeout+RetryWindow)
 		}
 		return StallReadingChain, detail, p.producer.startedAt
@@ -108,7 +108,7 @@ func (p *Publisher) findStall() (_ Stall, detail string, since time.Duration) {
 // timeout must pass without a commit, since a failover repeats all unacknowledged data.
 func (p *Publisher) reportStall() {
 	status, timeout := p.GetStatus(), GetTimeout(p.context.Config.Interval)
-	isStalled := p.isDiskSlow || status.Stall != "" && p.hasRecentFailure() || status.IsReady && status.Stall == StallReadingChain && status.StalledFor > timeout
+	isStalled := p.isDiskSlow || p.tokens.IsWaiting() || status.Stall != "" && p.hasRecentFailure() || status.IsReady && status.Stall == StallReadingChain && status.StalledFor > timeout
 	if status.StalledFor > timeout && p.context.Now-p.queue.lastCommittedAt > timeout {
 		isStalled = isStalled || !status.IsReady || status.QueuedCount > 0
 	}

@@ -15,7 +15,6 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing/publishingtest"
-	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
 	"github.com/cobalt-relay/colonnade/internal/wire"
@@ -165,48 +164,4 @@ func (h *host) setMemberWriteError(err error) {
 	for _, member := range h.network.Members {
 		member.Store.SetWriteError(err)
 	}
-}
-
-func TestStandbySendsTheTokensThatOnlyItsDiskHas(t *testing.T) {
-	active := startPublisher(t)
-	leaked := tokens.Token{Name: "leaked", Hash: tokens.HashSecret("leaked"), IsRevoked: true}
-	active.Inject(publishing.TokenChangeRequested{Change: tokens.Change{Name: leaked.Name, Hash: leaked.Hash}, OnFinished: func(error) {}})
-	active.waitForAcknowledgement(1)
-
-	standby := &host{Node: active.network.StartStandby().Node, t: t, network: active.network, spool: publishingtest.NewSpool()}
-	opened := standby.spool.Open()
-	opened.Encoder = engine.Encoder{}
-	opened.Tokens = tokens.Table{leaked, {Name: "new", Hash: tokens.HashSecret("new")}}
-	standby.Inject(opened)
-	active.network.Run(4 * protocoltest.Interval)
-
-	protocoltest.KillAll(standby.Node)
-	active.spool = publishingtest.NewSpool()
-	protocoltest.RestartWithDisk(active.Node, storetest.NewMemory())
-	active.openQueue()
-	changes := protocoltest.CollectNotices[tokens.TableChanged](active.Node)
-	active.waitForTerm()
-	isRevoked := map[string]bool{}
-	for _, token := range (*changes)[len(*changes)-1].Table {
-		isRevoked[token.Name] = token.IsRevoked
-	}
-	require.Equal(t, map[string]bool{"leaked": true, "new": false}, isRevoked)
-}
-
-func TestStandbyEndsNoWaitWhileItSendsValidTokens(t *testing.T) {
-	active := startPublisher(t)
-	standby, opened := active.network.StartStandby().Node, publishingtest.NewSpool().Open()
-	endsWaitByTokenCount := map[int]bool{}
-	standby.Observe = func(step engine.Step) {
-		for _, action := range step.Actions {
-			send, _ := action.(core.Send)
-			if message, isUnwritten := send.Message.(*wire.UnwrittenRecords); isUnwritten {
-				endsWaitByTokenCount[len(message.Tokens)] = message.HasWrittenRevocations
-			}
-		}
-	}
-	opened.Encoder, opened.Tokens = engine.Encoder{}, tokens.Table{newToken("new")}
-	standby.Inject(opened)
-	active.network.Run(4 * protocoltest.Interval)
-	require.Equal(t, map[int]bool{1: false, 0: true}, endsWaitByTokenCount)
 }

@@ -1,338 +1,297 @@
-// Package tokens holds the table of the tokens that may publish.
-//
-// The table travels in the chain, so that every publisher admits the same customers
-// with any disk. A change takes effect once a committed checkpoint counts its round.
-// The chain is divided into epochs, in each of which every token is written again.
-//
-// A publisher also stores a copy. Whatever that has beyond the chain, as after an
-// upgrade or the loss of a round, it writes into the chain, or sends to the active publisher.
-// If rounds are given up, only the publisher that continues the chain keeps their valid tokens.
 package tokens
 
 import (
-	"cmp"
-	"crypto/subtle"
-	"errors"
+	"maps"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-const (
-	// MaxEpochRounds is the length of an epoch, unless the retention window is short.
-	MaxEpochRounds = 256
-	// ReservedBytes of a round go to tokens before any submission gets its share. A table
-	// gets more only if it would otherwise take over a quarter of the retention window.
-	ReservedBytes = 680
-)
+// checkPeriod is the period of the active publisher's retries.
+const checkPeriod = 200 * time.Millisecond
 
-// The refusals of Keeper.FindToken.
-var (
-	// ErrRevoked is final, however old the table is.
-	ErrRevoked = errors.New("the token is revoked")
-	// ErrUnknown holds only as far as the chain has been read.
-	ErrUnknown = errors.New("the token is unknown")
-	// ErrSuspended holds until the token's publisher has the current key, since it may have used a leaked one.
-	ErrSuspended = errors.New("the token may be that of a publisher which has not run with the rotated publisher key; give it that key, or use another publisher's token")
-	// ErrOperatorHashRequired asks the caller to set Credential.OperatorHash.
-	ErrOperatorHashRequired = errors.New("the token may be an operator's")
-)
+// OwnTokenLoaded tells a keeper the secret in its node's token file. Without it, the keeper starts no log.
+type OwnTokenLoaded struct {
+	core.EventMarker
+	Credential
+}
 
-// TableChanged is the notice of a new table.
+// TableChanged is the notice of a new committed table.
 type TableChanged struct {
 	core.EventMarker
-	Table Table
+	Table *Table
 }
 
-// packedRound is a round of the current term that no checkpoint has decided.
-type packedRound struct {
-	number round.Number
-	tokens Table
-	// awaitedPublisher is the result of Keeper.getAwaitedAfter.
-	awaitedPublisher identity.NodeID
+// TermReady is the notice that Keeper.IsReady has become true.
+type TermReady struct{ core.EventMarker }
+
+// keeperTerm is the state of a Keeper from election.TermWon on. It is zero between terms.
+type keeperTerm struct {
+	term      round.Term
+	committee *membership.Committee
+	wonAt     time.Duration
+	// inherited is the head of the term's first checkpoint, which is started once that is committed.
+	inherited Head
+	started   *checkpoint.Checkpoint
+	// log starts with the inherited log once hasLog is set. pending is its table.
+	hasLog  bool
+	log     Log
+	pending *Table
+	isReady bool
+
+	progress map[identity.NodeID]progress
+	// reported holds the revocations that each replica has beyond log, until the term has started.
+	reported map[identity.NodeID][]Entry
+	download download
+	// storeAt is the earliest time for the next write of the own replica.
+	storeAt  time.Duration
+	requests []*request
 }
 
-// Keeper holds a publisher's table, and chooses the tokens for each round.
+// Keeper is a publisher's component that follows the committed table, and changes it while it holds a term.
 type Keeper struct {
 	context *core.Context
-	table   Table
-	// revoked holds the tokens that table revokes.
-	revoked map[ID]bool
-	// markedID is 0, or this publisher's token while it has no entry, and will be recorded as revoked.
-	markedID ID
-	// term is the last one of this publisher.
-	term round.Term
-	// stored describes the stored table.
-	stored Position
-	// unreadRound is 0, or else the rounds up to it may hold a revocation that table lacks.
-	unreadRound round.Number
-	// lastSkippedRound is the highest argument of MarkUnread. The whole table is written again after it.
-	lastSkippedRound round.Number
-	// writtenRounds has the newest counted round that holds each token as table has it.
-	writtenRounds map[round.Hash]round.Number
-	// outdated holds the tokens that were revoked after their entry in writtenRounds.
-	outdated map[round.Hash]bool
-	packed   []packedRound
-	requests []*request
-	// newestValid has the last valid token of each name in the scanned rounds, and isFollowed holds the earlier ones.
-	newestValid map[string]round.Hash
-	isFollowed  map[round.Hash]bool
-	// writtenAwaitedPublisher is the publisher that the newest counted record awaits, or zero.
-	writtenAwaitedPublisher identity.NodeID
-
-	getRegistry func() *membership.Registry
-	// operator is the content of this publisher's token file, or zero.
-	operator Credential
-	// operatorHashes holds the wire.OperatorToken of each connected publisher.
-	operatorHashes map[identity.NodeID]operatorHashes
+	replica *Replica
+	// own is the content of the token file, and lastRequester the token that last replaced itself here.
+	own, lastRequester Credential
+	// committed is the newest known checkpoint. table is that of tableHead, which lags while the log is missing.
+	committed *checkpoint.Checkpoint
+	table     *Table
+	tableHead Head
+	// newestClaim is the highest term for which the replica has taken entries.
+	newestClaim round.Term
+	importState
+	keeperTerm
 }
 
-// NewKeeper returns a keeper that starts from the results of LoadTable. operator may be zero.
-func NewKeeper(context *core.Context, stored Table, position Position, operator Credential, getRegistry func() *membership.Registry) *Keeper {
-	k := &Keeper{
-		context: context, stored: position, revoked: map[ID]bool{}, writtenRounds: map[round.Hash]round.Number{},
-		getRegistry: getRegistry, operator: operator, operatorHashes: map[identity.NodeID]operatorHashes{},
-		outdated: map[round.Hash]bool{}, newestValid: map[string]round.Hash{}, isFollowed: map[round.Hash]bool{},
-	}
-	k.setTable(stored)
-	if operator.Secret != "" {
-		context.Every(announcementPeriod, k.announceOperatorToken)
-	}
+// NewKeeper returns a keeper without a term. importer supplies the tokens from before the log.
+func NewKeeper(context *core.Context, importer Importer) *Keeper {
+	k := &Keeper{context: context, table: &Table{}, importState: importState{importer: importer}}
+	k.replica = NewReplica(context, k)
 	return k
 }
 
-func (k *Keeper) setTable(table Table) {
-	k.table = table
-	for _, token := range table.selectRevoked() {
-		k.revoked[token.GetID()] = true
-	}
-	config := k.context.Config
-	k.markedID = 0
-	if own := table.GetOwnToken(config, k.operator); own.IsRevoked {
-		k.revoked[own.GetID()] = true
-	} else if k.isPresumedRevoked(table, config.NodeID, k.operator.getHashes(config)) {
-		k.markedID = own.GetID()
-	}
+// GetTable returns the newest committed table that this node has.
+func (k *Keeper) GetTable() *Table { return k.table }
+
+// HasCommittedTable reports whether GetTable is that of the newest checkpoint that this node knows.
+func (k *Keeper) HasCommittedTable() bool {
+	return k.table.HasOperator() && k.committed != nil && k.committed.Tokens == k.tableHead
 }
 
-// updateTable installs and announces merged, if it differs from the table.
-func (k *Keeper) updateTable(merged Table) {
-	if !slices.Equal(merged, k.table) {
-		k.setTable(merged)
-		k.context.Notify(TableChanged{Table: merged})
+// IsReady reports whether the table has every change before this publisher's term. The term's rounds wait for that.
+func (k *Keeper) IsReady() bool {
+	return k.isReady || k.started != nil && k.hasLog && len(k.log.entries) == 0 && k.own.Secret == ""
+}
+
+// GetCommittedContents implements Follower for a standby, which has granted no term.
+func (k *Keeper) GetCommittedContents(publisher identity.NodeID, term round.Term) (*checkpoint.Contents, bool) {
+	if k.committee != nil || identity.NodeID(term.Publisher) != publisher || term.Compare(k.newestClaim) < 0 ||
+		term.Configuration != k.context.Config.GetConfigurationVersion() {
+		return nil, false
 	}
-}
-
-// SetTerm must precede the first request and the first round of a term.
-func (k *Keeper) SetTerm(term round.Term) { k.term = term }
-
-// IsRevoked reports whether the table revokes the token with this ID.
-func (k *Keeper) IsRevoked(id ID) bool { return k.revoked[id] || id != 0 && id == k.markedID }
-
-// LacksAny reports whether the table lacks one of tokens.
-func (k *Keeper) LacksAny(tokens Table) bool { return len(k.table.mergeTable(tokens)) > len(k.table) }
-
-// FindToken returns the token of a credential.
-func (k *Keeper) FindToken(credential Credential) (Token, error) {
-	config := k.context.Config
-	token, isFound := k.table.findToken(HashSecret(credential.Secret))
-	switch {
-	case isFound && !token.IsOperator():
-	case k.operator.Secret != "" && subtle.ConstantTimeCompare([]byte(credential.Secret), []byte(k.operator.Secret)) == 1:
-		token, isFound = k.table.GetOwnToken(config, k.operator), true
-	case credential.isGenerated() && credential.OperatorHash == round.Hash{} && slices.ContainsFunc(k.table, Token.IsOperator):
-		return Token{}, ErrOperatorHashRequired
-	default:
-		hashes := credential.getHashes(config)
-		token, isFound = k.table.findOperatorToken(hashes)
-		if isFound && !token.IsRevoked && k.isSuspended(hashes) || !isFound && k.mayBeRecordedUnderEarlierKey(credential) {
-			return Token{}, ErrSuspended
-		}
+	if k.newestClaim = term; k.committed == nil {
+		return nil, true
 	}
-	switch {
-	case !isFound:
-		return Token{}, ErrUnknown
-	case token.IsRevoked:
-		return Token{}, ErrRevoked
-	}
-	return token, nil
+	return &k.committed.Contents, term.Compare(k.committed.Term) >= 0
 }
 
-// IsEmpty reports whether there is no token, not even in an undecided round or on an awaited publisher's disk.
-func (k *Keeper) IsEmpty() bool {
-	return len(k.table) == 0 && len(k.packed) == 0 && k.GetAwaitedBytes() == 0
-}
-
-func (k *Keeper) getQuarterWindow() uint64 {
-	return max(1, k.context.Config.RetentionRounds/4)
-}
-
-// listDue returns what round number should hold: the changes, and then the tokens that
-// its epoch lacks, the least recently written first.
-func (k *Keeper) listDue(number round.Number) Table {
-	epochStart := max(k.lastSkippedRound+1, number-number%min(MaxEpochRounds, k.getQuarterWindow()))
-	unwritten := k.table.selectTokens(func(token Token) bool {
-		return k.writtenRounds[token.Hash] < epochStart || k.outdated[token.Hash]
-	})
-	slices.SortStableFunc(unwritten, func(a, b Token) int {
-		return cmp.Compare(k.writtenRounds[a.Hash], k.writtenRounds[b.Hash])
-	})
-	operatorChanges := k.listOperatorChanges().BoundCreations(k.table.getCreationTime(round.DefaultNamespace, NewChainTime(k.term, number)))
-	return k.removePacked(Table{}.mergeTable(slices.Concat(k.listRequested(), operatorChanges, unwritten)))
-}
-
-// listUndecided returns the tokens of the undecided rounds and of the waiting requests.
-func (k *Keeper) listUndecided() (undecided Table) {
-	for _, packed := range k.packed {
-		undecided = append(undecided, packed.tokens...)
-	}
-	return append(undecided, k.listRequested()...)
-}
-
-// ListUnwritten returns the tokens that the chain lacks, revoked ones first.
-func (k *Keeper) ListUnwritten() Table {
-	unwritten := k.table.selectTokens(func(token Token) bool { return k.writtenRounds[token.Hash] == 0 || k.outdated[token.Hash] })
-	if k.unreadRound > 0 {
-		return unwritten.selectRevoked()
-	}
-	return unwritten.selectRevoked().mergeTable(unwritten)
-}
-
-// MergeUnwritten merges tokens that the next rounds must hold, unless the table has them already.
-func (k *Keeper) MergeUnwritten(added Table) {
-	for _, token := range added.selectRevoked() {
-		if current, isFound := k.table.findToken(token.Hash); isFound && token.hasNewerRevocation(current) {
-			k.outdated[token.Hash] = true
-		}
-	}
-	k.updateTable(k.table.mergeTable(added))
-}
-
-// removePacked returns those of tokens that are in no undecided round.
-func (k *Keeper) removePacked(tokens Table) Table {
-	packedTokens := map[round.Hash]Token{}
-	for _, undecided := range k.packed {
-		for _, token := range undecided.tokens {
-			packedTokens[token.Hash] = token.mergeToken(packedTokens[token.Hash])
-		}
-	}
-	return tokens.selectTokens(func(token Token) bool {
-		packed, isPacked := packedTokens[token.Hash]
-		return !isPacked || token.hasNewerRevocation(packed)
-	})
-}
-
-// GetReservedBytes returns how much of round number must be left to PackTokens.
-func (k *Keeper) GetReservedBytes(number round.Number) int {
-	limit := max(ReservedBytes, k.table.GetEncodedBytes()/int(k.getQuarterWindow()))
-	return min(limit, k.GetAwaitedBytes()+k.listDue(number).GetEncodedBytes())
-}
-
-// PackTokens returns up to maxBytes of tokens for round number, and its
-// wire.ReservedRecord.FirstTokenRound.
-func (k *Keeper) PackTokens(number round.Number, maxBytes int) (packed Table, firstRound round.Number) {
-	for _, token := range k.listDue(number) {
-		if maxBytes -= token.getEncodedBytes(); maxBytes >= 0 {
-			packed = append(packed, token)
-		}
-	}
-	if awaited := k.getAwaitedAfter(packed); len(packed) > 0 || cmp.Or(awaited, k.writtenAwaitedPublisher) != (identity.NodeID{}) {
-		k.packed = append(k.packed, packedRound{number, packed, awaited})
-	}
-	if len(k.packed) > 0 {
-		firstRound = k.packed[0].number
-	}
-	for _, written := range k.writtenRounds {
-		firstRound = min(cmp.Or(firstRound, written), written)
-	}
-	return packed, firstRound
-}
-
-// DiscardRounds forgets what PackTokens returned for the rounds from first on.
-func (k *Keeper) DiscardRounds(first round.Number) {
-	k.packed = slices.DeleteFunc(k.packed, func(undecided packedRound) bool { return undecided.number >= first })
-}
-
-// DecideRounds applies what PackTokens returned for the rounds up to last, if they count.
-// A checkpoint of the current term has decided them. The caller then stores the table.
-func (k *Keeper) DecideRounds(last round.Number, countsRound func(round.Number) bool) {
-	for len(k.packed) > 0 && k.packed[0].number <= last {
-		decided := k.packed[0]
-		k.packed = k.packed[1:]
-		if countsRound(decided.number) {
-			k.AddRound(decided.number, decided.tokens)
-			if k.writtenAwaitedPublisher = decided.awaitedPublisher; decided.awaitedPublisher == (identity.NodeID{}) {
-				k.ClearAwaitedPublisher()
+// HandleEvent implements core.Component.
+func (k *Keeper) HandleEvent(event core.Event) {
+	k.replica.HandleEvent(event)
+	switch event := event.(type) {
+	case core.Started:
+		k.context.Every(checkPeriod, k.advance)
+		k.applyCheckpoint(nil)
+	case OwnTokenLoaded:
+		k.own = event.Credential
+		k.reportSuccessor()
+		k.advance()
+	case ChangeRequested:
+		k.requestChange(event)
+	case ImportConfirmed:
+		k.confirmImport(event)
+	case core.ConfigurationChanged:
+		k.applyCheckpoint(nil)
+		k.reportSuccessor()
+	case logStored:
+		k.applyCheckpoint(nil)
+	case core.CheckpointLearned:
+		k.applyCheckpoint(event.Proof.Checkpoint)
+	case core.CheckpointCommitted:
+		k.applyCheckpoint(event.Checkpoint)
+		k.finishRequests(event.Checkpoint)
+	case election.TermWon:
+		k.startTerm(event)
+	case core.TermStarted:
+		k.started = event.Checkpoint
+		k.applyCheckpoint(event.Checkpoint)
+	case election.TermLost:
+		k.cancelRequests()
+		k.keeperTerm = keeperTerm{}
+	case core.PeerDisconnected:
+		delete(k.progress, event.Peer) // It may return without its disk.
+	case core.MessageReceived:
+		switch message := event.Message.(type) {
+		case *wire.TokenLogStatus:
+			k.handleStatus(event.Peer, message)
+		case *wire.TokenLogPage:
+			if k.committee != nil {
+				k.handlePage(event.Peer, message)
 			}
 		}
 	}
-	k.finishRequests(last)
 }
 
-// AddRound merges the tokens of a round that counts. The caller then stores the table.
-func (k *Keeper) AddRound(number round.Number, added Table) {
-	merged := k.table.mergeTable(added)
-	if len(merged) > len(k.table) {
-		k.stored.CompleteRound = min(k.stored.CompleteRound, number-1) // The table may have been stored while the round was lost.
+func (k *Keeper) startTerm(won election.TermWon) {
+	k.keeperTerm = keeperTerm{
+		term: won.Term, committee: won.Committee, wonAt: k.context.Now,
+		progress: map[identity.NodeID]progress{}, reported: map[identity.NodeID][]Entry{},
 	}
-	for _, token := range added {
-		if current, isKept := merged.findToken(token.Hash); isKept && !current.hasNewerRevocation(token) {
-			k.writtenRounds[token.Hash] = max(k.writtenRounds[token.Hash], number)
-			delete(k.outdated, token.Hash)
+	if k.newestClaim = won.Term; won.Checkpoint != nil {
+		k.inherited = won.Checkpoint.Tokens
+	}
+	k.advance()
+}
+
+// applyCheckpoint updates the table for the newest of the known checkpoints. learned may be nil.
+func (k *Keeper) applyCheckpoint(learned *checkpoint.Checkpoint) {
+	file := k.context.Config.Network
+	if k.committed = checkpoint.SelectNewest(k.committed, learned, checkpoint.GetBase(file)); k.committed != nil && k.committed.IsReplaced(file) {
+		k.committed = nil
+	}
+	k.updateTable()
+	k.advance()
+}
+
+func (k *Keeper) updateTable() {
+	if k.committed == nil || k.committed.Tokens == k.tableHead {
+		return
+	}
+	for _, log := range []Log{k.log, k.replica.stored} {
+		if head := k.committed.Tokens; log.startsWith(head) {
+			k.table, k.tableHead = log.getPrefix(head.Length).buildTable(), head
+			k.context.Notify(TableChanged{Table: k.table})
+			k.reportSuccessor()
+			return
 		}
 	}
-	if len(added) > 0 {
-		k.updateTable(merged)
+}
+
+// adoptLog continues from inherited, the log of the term's first checkpoint.
+func (k *Keeper) adoptLog(inherited Log) {
+	k.hasLog, k.log, k.pending = true, inherited, inherited.buildTable()
+	k.reported[k.context.Config.NodeID] = k.replica.stored.listRevocationsAfter(inherited)
+	k.updateTable()
+}
+
+// advance takes every step of the term that is due.
+func (k *Keeper) advance() {
+	if k.committee == nil || !k.replica.isLoaded {
+		return
+	}
+	if stored := k.replica.stored; !k.hasLog && stored.startsWith(k.inherited) {
+		k.adoptLog(stored.getPrefix(k.inherited.Length))
+	}
+	if !k.hasLog {
+		k.requestPage()
+	} else if k.started != nil {
+		k.extendLog()
+	}
+	k.pushLog()
+	if !k.hasLog || k.started == nil || len(k.log.entries) == 0 {
+		return
+	}
+	head, replicated := k.log.getHead(), k.findReplicatedHead()
+	if !k.isReady && replicated == head && k.tableHead == head {
+		k.isReady = true
+		k.context.Notify(TermReady{})
+	}
+	if replicated.Length > k.tableHead.Length || len(k.listProposableRequests(replicated)) > 0 {
+		k.context.Notify(core.SectionChanged{})
 	}
 }
 
-// ForgetRounds undoes every AddRound, after the chain was cut back. The table stays,
-// and so is written again.
-func (k *Keeper) ForgetRounds() {
-	k.lastSkippedRound = 0
-	clear(k.writtenRounds)
-	clear(k.newestValid)
-	clear(k.isFollowed)
-}
-
-// DeleteUnwritten deletes the valid tokens that no counted round holds. It revokes none,
-// because the active publisher may have them too, and then writes them again.
-func (k *Keeper) DeleteUnwritten() {
-	k.updateTable(k.table.selectTokens(func(token Token) bool { return token.IsRevoked || k.writtenRounds[token.Hash] > 0 }))
-}
-
-// GetPosition returns the result of LoadTable, as updated by StoreTable.
-func (k *Keeper) GetPosition() Position { return k.stored }
-
-// StoreTable stores the table, after the chain has been applied up to committed.
-// After a failure the older copy remains, and the chain has the rest.
-func (k *Keeper) StoreTable(committed *checkpoint.Checkpoint) {
-	if k.unreadRound == 0 {
-		k.stored.CompleteRound = committed.Round.Number
-	}
-	if committed.IsAfter(k.stored.Term, k.stored.Round.Number) {
-		k.stored.Term, k.stored.Round = committed.Term, committed.Round
-	}
-	k.writeTable()
-}
-
-func (k *Keeper) writeTable() {
-	list := &wire.TokenList{
-		Entries: k.table.EncodeEntries(), Round: k.stored.CompleteRound, CheckpointTerm: k.stored.Term.Encode(),
-		CheckpointRound: k.stored.Round.Number, CheckpointHeaderHash: slices.Clone(k.stored.Round.Hash[:]),
-		AwaitedPublisher: slices.Clone(k.stored.AwaitedPublisher[:]),
-	}
-	encodeList := func() ([]byte, error) { return proto.Marshal(list) }
-	k.context.WriteState(core.QueueCommit, stateKey, encodeList, func(err error) {
-		if err != nil {
-			k.context.Notify(core.CommitFailed{Err: err})
+// extendLog appends the entries that no request asks for.
+func (k *Keeper) extendLog() {
+	config := k.context.Config
+	if len(k.log.entries) == 0 {
+		// A chain that starts again keeps this publisher's log.
+		if k.replica.configuration >= config.Network.TokenDiscardVersion {
+			k.appendEntries(k.replica.stored.entries...)
 		}
-	})
+		if k.startLog(); len(k.log.entries) == 0 {
+			return
+		}
+	}
+	for _, reporter := range slices.SortedFunc(maps.Keys(k.reported), identity.NodeID.Compare) {
+		k.mergeRevocations(k.reported[reporter])
+	}
+	clear(k.reported)
+	if keys := config.Network.OperatorKeys; len(keys) > 0 && !k.pending.HasHash(keys[len(keys)-1]) {
+		k.appendEntries(newResetEntry(keys[len(keys)-1]))
+	}
+}
+
+// mergeRevocations stops at the first entry that the present operator has not signed, which bounds the work for a hostile report.
+func (k *Keeper) mergeRevocations(reported []Entry) {
+	for _, entry := range reported {
+		if !entry.revokesToken() || !k.pending.isChangedBy(entry.Token) {
+			continue
+		}
+		if len(k.log.entries) >= maxMergedLength || !k.pending.hasAuthorized(k.context.Config.NetworkID, entry) {
+			return
+		}
+		k.appendEntries(entry)
+	}
+}
+
+func (k *Keeper) appendEntries(entries ...Entry) {
+	k.log = k.log.appendEntries(entries...)
+	for _, entry := range entries {
+		k.pending.applyToken(entry.Token)
+	}
+}
+
+// AmendProposal implements certification.SectionSource.
+func (k *Keeper) AmendProposal(committed checkpoint.Contents, next *checkpoint.Contents) (isDue bool) {
+	if !k.hasLog {
+		return false
+	}
+	if replicated := k.findReplicatedHead(); replicated.Length > committed.Tokens.Length {
+		next.Tokens, isDue = replicated, true
+	}
+	for _, waiting := range k.listProposableRequests(next.Tokens) {
+		waiting.proposed, isDue = new((&checkpoint.Checkpoint{Contents: *next}).GetPosition()), true
+	}
+	return isDue
+}
+
+// IsWaiting reports whether the term has long been unable to get ready, so that another publisher should try.
+func (k *Keeper) IsWaiting() bool {
+	return k.committee != nil && !k.IsReady() && (k.getImportDoubt() != "" || k.context.Now-k.wonAt > k.context.Config.GetVerdictTimeout())
+}
+
+// ListProblems implements health.Reporter.
+func (k *Keeper) ListProblems() []health.Problem {
+	switch {
+	case k.getImportDoubt() != "":
+		return []health.Problem{health.TokenImportUnconfirmed.NewProblem("Nothing is published, because %s.", k.getImportDoubt())}
+	case !k.IsWaiting() || k.hasLog && len(k.log.entries) == 0:
+		return nil
+	case !k.hasLog:
+		return []health.Problem{health.TokenLogMissing.NewProblem("Nothing is published, because no connected node has supplied the token log of %d entries.", k.inherited.Length)}
+	case k.findReplicatedHead() != k.log.getHead():
+		return []health.Problem{health.NotAcknowledging.NewProblem("Nothing is published, because too few voters have stored the token log of %d entries.",
+			len(k.log.entries))}
+	}
+	return nil
 }

@@ -6,24 +6,30 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// MaxTokenCount bounds the customers' tokens ever created. It leaves room for a merge.
-const MaxTokenCount = wire.MaxTokenEntries / 2
+const (
+	// MaxTokenCount bounds the customers' tokens ever created, and separately the operator's.
+	MaxTokenCount = 4096
+	// maxMergedLength leaves room in the log for resets, and for the revocation of every valid token.
+	maxMergedLength = checkpoint.MaxTokenLogLength / 2
+)
 
-// The refusals of a change.
+// The refusals of a change, besides ErrRevoked and ErrUnknown for its requester.
 var (
 	// ErrExists reports a name that has a valid token.
 	ErrExists = errors.New("token exists")
 	// ErrNotFound reports a name that never had a token.
 	ErrNotFound = errors.New("no such token")
-	// ErrTooMany reports that MaxTokenCount or maxOperatorTokenCount is reached.
+	// ErrTooMany reports that MaxTokenCount is reached.
 	ErrTooMany = errors.New("too many tokens")
 	// ErrNotCommitted reports a timeout. The change may still take effect.
 	ErrNotCommitted = errors.New("the network has not committed the change")
+	// ErrNotReady reports that the publisher has no term, or has not caught up in it. The request may be repeated.
+	ErrNotReady = errors.New("this publisher does not know the current tokens and retry keys yet")
 )
 
 // Change creates a token for Name, or else revokes all tokens of Name.
@@ -31,111 +37,116 @@ type Change struct {
 	Name string
 	// Hash is that of the new token, or zero for a revocation.
 	Hash round.Hash
-	// RequesterID names the token that admitted the request, perhaps from a stale table. It may be 0.
-	RequesterID ID
+	// Salt is needed to revoke round.DefaultNamespace, which replaces the operator's token.
+	Salt Salt
+	// Requester must be the operator's token.
+	Requester Credential
 }
 
-// request is a Change that is not answered yet.
+// ChangeRequested is the event that applies a Change.
+type ChangeRequested struct {
+	core.EventMarker
+	Change
+	Timeout time.Duration
+	// OnFinished is called once, during a step: with nil when the change is committed, or with a refusal. It must not block.
+	OnFinished func(error)
+}
+
+// request is a ChangeRequested that is not answered yet.
 type request struct {
-	tokens Table
-	// refusal is the answer instead of a success.
-	refusal error
-	// firstRound was signed after the request. Its commit in this term shows that no other
-	// publisher had changed the table by then, so every answer waits for it.
-	firstRound round.Number
 	onFinished func(error)
 	timer      *core.Timer
+	// refusal is the answer instead of a success. Either holds for the log of this length.
+	refusal error
+	length  uint32
+	// proposed is nil until a checkpoint with that log has been signed after the request. Its commit
+	// also shows that no other publisher had changed the log by then, so a refusal waits for it too.
+	proposed *checkpoint.Position
 }
 
-// RequestChange calls onFinished once: when the committed chain has decided change, or with an error after
-// timeout at the latest. The chain must have been read to its end. nextRound is the first unsigned round.
-// mayLackTokens is set while a lost round may hold tokens that the table lacks.
-func (k *Keeper) RequestChange(change Change, nextRound round.Number, mayLackTokens bool, timeout time.Duration, onFinished func(error)) {
-	if k.IsRevoked(change.RequesterID) {
-		onFinished(ErrRevoked)
+func (k *Keeper) requestChange(event ChangeRequested) {
+	if !k.isReady {
+		event.OnFinished(ErrNotReady)
 		return
 	}
-	added := &request{firstRound: nextRound, onFinished: onFinished}
-	known := k.table.mergeTable(append(k.listUndecided(), k.listOperatorChanges()...))
-	if change.Name == round.DefaultNamespace {
-		known = known.mergeTable(k.listRevocationMarkers(known, mayLackTokens))
+	isReplacement := event.Salt != Salt{} && event.Name == round.DefaultNamespace
+	if isReplacement {
+		event.Hash = deriveSuccessor(k.context.Config, event.Requester, event.Salt).GetOperatorKey()
 	}
-	added.tokens, added.refusal = known.listChangedTokens(change, NewChainTime(k.term, nextRound), k.context.Wall)
-	if change.Name == round.DefaultNamespace && added.refusal == nil && len(known.selectTokens(Token.IsOperator)) >= maxOperatorTokenCount {
-		added.refusal = fmt.Errorf("%w: the table has reached its limit of %d entries for operators' tokens, so a newer token stays valid; "+
-			"replace each publisher's token file and restart it", ErrTooMany, maxOperatorTokenCount)
+	changed, refusal := k.pending.listChangedTokens(event.Change, k.context.Wall)
+	if isReplacement && refusal == nil {
+		k.lastRequester = event.Requester
 	}
-	added.timer = k.context.After(timeout, func() {
-		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation",
-			ErrNotCommitted, timeout, change.Name))
+	for _, token := range changed {
+		k.appendEntries(signEntry(k.context.Config.NetworkID, event.Requester, token))
+	}
+	added := &request{onFinished: event.OnFinished, refusal: refusal, length: k.log.getHead().Length}
+	added.timer = k.context.After(event.Timeout, func() {
+		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation", ErrNotCommitted, event.Timeout, event.Name))
 	})
 	k.requests = append(k.requests, added)
+	k.advance()
 }
 
-// RevokesUnknownName reports whether change is the revocation of a name that the table lacks.
-func (k *Keeper) RevokesUnknownName(change Change) bool {
-	return change.Hash == round.Hash{} && !slices.ContainsFunc(k.table, func(token Token) bool { return token.Name == change.Name })
-}
-
-func (t Table) listChangedTokens(change Change, changedAt ChainTime, now time.Time) (Table, error) {
-	hasName := func(token Token) bool { return token.Name == change.Name }
-	if change.Hash == (round.Hash{}) {
-		if !slices.ContainsFunc(t, hasName) {
-			return nil, fmt.Errorf("%w: %.80q", ErrNotFound, change.Name)
-		}
-		revoked := t.revokeTokens(hasName)
-		revoked[len(revoked)-1].changedAt = changedAt
-		return revoked, nil
+// listChangedTokens returns the contents of the entries for change. A repeated change needs none.
+func (t *Table) listChangedTokens(change Change, now time.Time) ([]Token, error) {
+	index, isRepeated := t.indexes[change.Hash]
+	if isRepeated && !t.tokens[index].IsRevoked {
+		return nil, nil // The request began in an earlier term.
 	}
-	if created, isRepeated := t.findToken(change.Hash); isRepeated && !created.IsRevoked {
-		return Table{created}, nil // The request began in an earlier term.
+	if requester, err := t.FindToken(change.Requester); err != nil {
+		return nil, err
+	} else if !requester.IsOperator() {
+		return nil, ErrUnknown
 	}
+	named := t.selectTokens(func(token Token) bool { return token.Name == change.Name })
+	valid := slices.DeleteFunc(slices.Clone(named), func(token Token) bool { return token.IsRevoked })
+	created := Token{Name: change.Name, Hash: change.Hash, Salt: change.Salt, CreatedAt: now}
 	switch err := round.CheckNamespace(change.Name); {
+	case change.Hash == round.Hash{} && (len(named) == 0 || created.IsOperator()):
+		return nil, fmt.Errorf("%w: %.80q", ErrNotFound, change.Name)
+	case change.Hash == round.Hash{}:
+		for index := range valid {
+			valid[index].IsRevoked = true
+		}
+		return valid, nil
 	case err != nil:
 		return nil, err
-	case change.Name == round.DefaultNamespace:
+	case isRepeated:
+		return nil, fmt.Errorf("%w: %q was created, and has been revoked since", ErrNotCommitted, change.Name)
+	case created.IsOperator() && change.Salt == Salt{}:
 		return nil, fmt.Errorf("%w: %q is the namespace of the operator's token", ErrExists, change.Name)
-	case slices.ContainsFunc(t, func(token Token) bool { return hasName(token) && !token.IsRevoked }):
+	case created.IsOperator() && len(named) >= MaxTokenCount:
+		return nil, fmt.Errorf("%w: the operator's token was replaced %d times; use 'colonnade network update --reset-operator-token'", ErrTooMany, MaxTokenCount)
+	case created.IsOperator():
+	case len(valid) > 0:
 		return nil, fmt.Errorf("%w: revoke %q first to replace it", ErrExists, change.Name)
-	case len(t)-len(t.selectTokens(Token.IsOperator)) >= MaxTokenCount:
+	case len(t.tokens)-len(t.selectTokens(Token.IsOperator)) >= MaxTokenCount:
 		return nil, fmt.Errorf("%w: the limit is %d, revoked ones included", ErrTooMany, MaxTokenCount)
 	}
-	createdAt := now.Unix()
-	for _, earlier := range t.selectTokens(hasName) {
-		createdAt = max(createdAt, earlier.CreatedAt.Unix()) // Keeper.RevokeSuperseded orders a name's tokens by CreatedAt.
-	}
-	return Table{{Name: change.Name, Hash: change.Hash, CreatedAt: time.Unix(createdAt, 0), changedAt: t.getCreationTime(change.Name, changedAt)}}, nil
+	return []Token{created}, nil
 }
 
-// CancelRequests fails every waiting request with err. It must be called at the end of a term.
-func (k *Keeper) CancelRequests(err error) {
+// listProposableRequests returns the requests for which a proposal of head would be the first that can answer them.
+func (k *Keeper) listProposableRequests(head Head) []*request {
+	if len(k.requests) == 0 {
+		return nil
+	}
+	length := min(head.Length, k.findConfirmableLength())
+	return slices.DeleteFunc(slices.Clone(k.requests), func(waiting *request) bool { return waiting.proposed != nil || waiting.length > length })
+}
+
+func (k *Keeper) finishRequests(committed *checkpoint.Checkpoint) {
 	for _, waiting := range slices.Clone(k.requests) {
-		k.finishRequest(waiting, err)
-	}
-}
-
-// HasUnpackedRequest reports whether a caller of RequestChange waits for a round after newest.
-func (k *Keeper) HasUnpackedRequest(newest round.Number) bool {
-	return len(k.requests) > 0 && (k.requests[len(k.requests)-1].firstRound > newest || len(k.removePacked(k.listRequested())) > 0)
-}
-
-func (k *Keeper) listRequested() (requested Table) {
-	for _, waiting := range k.requests {
-		requested = append(requested, waiting.tokens.selectTokens(k.isUnwritten)...)
-	}
-	return requested
-}
-
-func (k *Keeper) isUnwritten(requested Token) bool {
-	current, _ := k.table.findToken(requested.Hash)
-	return k.writtenRounds[requested.Hash] == 0 || k.outdated[requested.Hash] || requested.hasNewerRevocation(current)
-}
-
-func (k *Keeper) finishRequests(committedRound round.Number) {
-	for _, waiting := range slices.Clone(k.requests) {
-		if waiting.firstRound <= committedRound && !slices.ContainsFunc(waiting.tokens, k.isUnwritten) {
+		if waiting.proposed != nil && !waiting.proposed.IsNewerThan(committed.GetPosition()) {
 			k.finishRequest(waiting, waiting.refusal)
 		}
+	}
+}
+
+func (k *Keeper) cancelRequests() {
+	for _, waiting := range slices.Clone(k.requests) {
+		k.finishRequest(waiting, fmt.Errorf("%w: its term ended before the change was committed", ErrNotReady))
 	}
 }
 

@@ -1,41 +1,33 @@
 package tokens
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-// stateKey holds the table as a wire.TokenList.
-const stateKey = "publisher-tokens"
+// The refusals of Table.FindToken.
+var (
+	// ErrRevoked is final, however old the table is.
+	ErrRevoked = errors.New("the token is revoked")
+	// ErrUnknown holds only as far as the table is current.
+	ErrUnknown = errors.New("the token is unknown")
+)
 
-// Token is the right to publish into the namespace Name. An operator's token has
+// Token is the right to publish into the namespace Name. The operator's token has
 // the name round.DefaultNamespace.
 type Token struct {
 	Name string
-	// Hash identifies the bearer token, which cannot be derived from it.
+	// Hash is HashSecret for a customer's token, and Credential.GetOperatorKey for the operator's.
 	Hash      round.Hash
 	CreatedAt time.Time
 	IsRevoked bool
-	// Publisher is the node whose token file holds an operator's token.
-	Publisher identity.NodeID
-	// changedAt is when a valid token was created at the latest, or when the name of a revoked one was last revoked on request.
-	changedAt ChainTime
+	// Salt is zero, except for a replacement of the operator's token.
+	Salt Salt
 }
-
-// HashSecret returns the Hash of the customer's token with this secret.
-func HashSecret(secret string) round.Hash { return sha256.Sum256([]byte(secret)) }
 
 // ID is the first 56 bits of a token's Hash, which fit in the name of a queue file.
 type ID uint64
@@ -43,169 +35,110 @@ type ID uint64
 // GetID returns 0 for a token without a Hash.
 func (t Token) GetID() ID { return ID(binary.BigEndian.Uint64(t.Hash[:]) >> 8) }
 
-// IsOperator reports whether t is an operator's token.
+// IsOperator reports whether t is, or was, the operator's token.
 func (t Token) IsOperator() bool { return t.Name == round.DefaultNamespace }
 
-func (t Token) encodeEntry() *wire.TokenEntry {
-	entry := &wire.TokenEntry{
-		Name: t.Name, Hash: t.Hash[:], CreatedAtUnixSeconds: max(0, t.CreatedAt.Unix()), IsRevoked: t.IsRevoked,
-		ChangedAtConfiguration: t.changedAt.configuration, ChangedAtCounter: t.changedAt.counter, ChangedAtRound: t.changedAt.number,
+// Table holds the tokens of a log, revoked ones included. The zero value is empty.
+// A table that has left this package is immutable.
+type Table struct {
+	tokens    []Token
+	indexes   map[round.Hash]int
+	isRevoked map[ID]bool
+	// operatorKey is the Hash of the operator's valid token, or zero for an empty log.
+	operatorKey round.Hash
+}
+
+// NewTable returns the table that results from one entry for each of tokens.
+func NewTable(tokens ...Token) *Table {
+	table := &Table{}
+	for _, token := range tokens {
+		table.applyToken(token)
 	}
-	if t.IsOperator() {
-		if !t.isOfFormatVersion3() {
-			t = t.invertPublisher()
+	return table
+}
+
+// isChangedBy reports whether an entry for token may follow. No hash becomes valid twice, so no entry can be replayed.
+func (t *Table) isChangedBy(token Token) bool {
+	index, isKnown := t.indexes[token.Hash]
+	if !t.HasOperator() {
+		return token.IsOperator() && !token.IsRevoked
+	}
+	return !isKnown || token.IsRevoked && !t.tokens[index].IsRevoked && token.Hash != t.operatorKey
+}
+
+// hasAuthorized reports whether the operator has signed entry. The first entry names its own signer.
+func (t *Table) hasAuthorized(networkID round.Hash, entry Entry) bool {
+	if !t.HasOperator() {
+		return entry.isSignedBy(networkID, entry.Hash)
+	}
+	return entry.isSignedBy(networkID, t.operatorKey)
+}
+
+func (t *Table) applyToken(token Token) {
+	if t.indexes == nil {
+		t.indexes, t.isRevoked = map[round.Hash]int{}, map[ID]bool{}
+	}
+	if _, isKnown := t.indexes[token.Hash]; !isKnown {
+		t.indexes[token.Hash], t.tokens = len(t.tokens), append(t.tokens, token)
+	}
+	switch {
+	case token.IsRevoked:
+		t.markRevoked(token.Hash)
+	case token.IsOperator():
+		if t.HasOperator() {
+			t.markRevoked(t.operatorKey)
 		}
-		entry.Publisher = t.Publisher[:]
+		t.operatorKey = token.Hash
 	}
-	return entry
 }
 
-// invertPublisher converts between a token and its encoded form, which hides it from a publisher
-// of format version 3. That revokes all entries with a node's ID but the HMAC, the only one that it can check.
-func (t Token) invertPublisher() Token {
-	for index := range t.Publisher {
-		t.Publisher[index] ^= 0xff
-	}
-	return t
+func (t *Table) markRevoked(hash round.Hash) {
+	revoked := &t.tokens[t.indexes[hash]]
+	revoked.IsRevoked, t.isRevoked[revoked.GetID()] = true, true
 }
 
-// getEncodedBytes bounds what t adds to a wire.ReservedRecord.
-func (t Token) getEncodedBytes() int {
-	const fixedBytes, publisherBytes = 48, 34
-	byteCount := fixedBytes + len(t.Name)
-	if t.IsOperator() {
-		byteCount += publisherBytes
-	}
-	for _, value := range []uint64{t.changedAt.configuration, t.changedAt.counter, t.changedAt.number} {
-		if value > 0 {
-			byteCount += 2 + protowire.SizeVarint(value) // The entry's length prefix may grow too.
-		}
-	}
-	return byteCount
+// HasOperator reports whether the log has its first entry.
+func (t *Table) HasOperator() bool { return t.operatorKey != round.Hash{} }
+
+// HasHash reports whether a token with this Hash is valid or revoked.
+func (t *Table) HasHash(hash round.Hash) bool {
+	_, isKnown := t.indexes[hash]
+	return isKnown
 }
 
-// Table is an immutable list of tokens, revoked ones included.
-type Table []Token
-
-// Position relates a stored table to the chain.
-type Position struct {
-	// CompleteRound is a round up to which the table has every change.
-	CompleteRound round.Number
-	// Term and Round are those of the newest checkpoint whose changes the table may have. Earlier releases stored neither.
-	Term  round.Term
-	Round round.ID
-	// AwaitedPublisher is zero, or the node whose disk may have changes that the chain lacks. It may be this node.
-	AwaitedPublisher identity.NodeID
+// FindToken returns the valid token of credential, or ErrRevoked or ErrUnknown.
+func (t *Table) FindToken(credential Credential) (Token, error) {
+	index, isKnown := t.indexes[credential.GetOperatorKey()]
+	if !isKnown || !t.tokens[index].IsOperator() {
+		index, isKnown = t.indexes[credential.hash]
+		isKnown = isKnown && !t.tokens[index].IsOperator()
+	}
+	switch {
+	case !isKnown:
+		return Token{}, ErrUnknown
+	case t.tokens[index].IsRevoked:
+		return Token{}, ErrRevoked
+	}
+	return t.tokens[index], nil
 }
 
-// LoadTable returns the stored table. A damaged one is empty, and the chain replaces it.
-func LoadTable(states store.Store) (Table, Position, error) {
-	var list wire.TokenList
-	encoded, err := states.ReadState(stateKey)
-	if store.IsMissingOrDamaged(err) {
-		return nil, Position{}, nil
-	}
-	if err == nil {
-		err = errors.Join(proto.Unmarshal(encoded, &list), list.Validate())
-	}
-	if err != nil {
-		return nil, Position{}, fmt.Errorf("read %s: %w", stateKey, err)
-	}
-	position := Position{CompleteRound: list.Round, Term: round.DecodeTerm(list.CheckpointTerm), Round: round.ID{Number: list.CheckpointRound}}
-	copy(position.Round.Hash[:], list.CheckpointHeaderHash)
-	copy(position.AwaitedPublisher[:], list.AwaitedPublisher)
-	return DecodeEntries(list.Entries), position, nil
+// IsRevoked reports whether the table revokes a token with this ID.
+func (t *Table) IsRevoked(id ID) bool { return t.isRevoked[id] }
+
+// ListTokens returns all tokens in the order of their creation.
+func (t *Table) ListTokens() []Token { return slices.Clone(t.tokens) }
+
+func (t *Table) selectTokens(isSelected func(Token) bool) []Token {
+	return slices.DeleteFunc(t.ListTokens(), func(token Token) bool { return !isSelected(token) })
 }
 
 // GetCustomerNames returns the names of the customers' tokens that are not revoked.
-func (t Table) GetCustomerNames() map[string]bool {
+func (t *Table) GetCustomerNames() map[string]bool {
 	names := map[string]bool{}
-	for _, token := range t {
+	for _, token := range t.tokens {
 		if !token.IsRevoked && !token.IsOperator() {
 			names[token.Name] = true
 		}
 	}
 	return names
-}
-
-func (t Table) selectRevoked() Table {
-	return t.selectTokens(func(token Token) bool { return token.IsRevoked })
-}
-
-func (t Table) findToken(hash round.Hash) (_ Token, isFound bool) {
-	if index := slices.IndexFunc(t, func(token Token) bool { return token.Hash == hash }); index >= 0 {
-		return t[index], true
-	}
-	return Token{}, false
-}
-
-func (t Table) selectTokens(isSelected func(Token) bool) (selected Table) {
-	for _, token := range t {
-		if isSelected(token) {
-			selected = append(selected, token)
-		}
-	}
-	return selected
-}
-
-// revokeTokens returns the selected tokens, revoked.
-func (t Table) revokeTokens(isSelected func(Token) bool) Table {
-	revoked := t.selectTokens(isSelected)
-	for index := range revoked {
-		revoked[index] = revoked[index].mergeToken(Token{IsRevoked: true})
-	}
-	return revoked
-}
-
-// mergeTable returns the union of both tables, in which a revocation wins. So the
-// order in which a publisher learns of changes does not matter.
-func (t Table) mergeTable(other Table) Table {
-	if len(other) == 0 {
-		return t
-	}
-	merged, indexes := slices.Clone(t), map[round.Hash]int{}
-	for index, token := range t {
-		indexes[token.Hash] = index
-	}
-	for _, token := range other {
-		if index, isKnown := indexes[token.Hash]; isKnown {
-			merged[index] = merged[index].mergeToken(token)
-		} else if len(merged) < wire.MaxTokenEntries {
-			indexes[token.Hash], merged = len(merged), append(merged, token)
-		}
-	}
-	return merged
-}
-
-// GetEncodedBytes bounds what t adds to a wire.ReservedRecord.
-func (t Table) GetEncodedBytes() (byteCount int) {
-	for _, token := range t {
-		byteCount += token.getEncodedBytes()
-	}
-	return byteCount
-}
-
-// EncodeEntries is the inverse of DecodeEntries.
-func (t Table) EncodeEntries() (entries []*wire.TokenEntry) {
-	for _, token := range t {
-		entries = append(entries, token.encodeEntry())
-	}
-	return entries
-}
-
-// DecodeEntries converts the entries of a message that has passed Validate.
-func DecodeEntries(entries []*wire.TokenEntry) (table Table) {
-	for _, entry := range entries {
-		token := Token{
-			Name: entry.Name, Hash: round.Hash(entry.Hash),
-			CreatedAt: time.Unix(entry.CreatedAtUnixSeconds, 0), IsRevoked: entry.IsRevoked,
-			changedAt: ChainTime{entry.ChangedAtConfiguration, entry.ChangedAtCounter, entry.ChangedAtRound},
-		}
-		copy(token.Publisher[:], entry.Publisher)
-		if inverted := token.invertPublisher(); token.IsOperator() && !inverted.isOfFormatVersion3() {
-			token = inverted
-		}
-		table = append(table, token)
-	}
-	return table
 }

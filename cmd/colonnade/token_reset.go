@@ -1,0 +1,44 @@
+package main
+
+import (
+	"crypto/rand"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+)
+
+// resetTokenFileName, beside the network file, gets the token of 'network update --reset-operator-token'.
+const resetTokenFileName = "operator-token"
+
+// tokenReset is the new token of a configuration update.
+type tokenReset struct{ path string }
+
+// prepareTokenReset names a new token in change. The token is durable before the update can be,
+// under another name, because the present file stays valid if the command fails.
+func prepareTokenReset(file *network.File, change *network.Change) (*tokenReset, error) {
+	reset, secret := &tokenReset{file.GetSiblingPath(resetTokenFileName)}, rand.Text()
+	change.OperatorKey = tokens.NewCredential(file.NetworkID, secret).GetOperatorKey()
+	return reset, api.WriteToken(reset.getPendingPath(), secret)
+}
+
+func (r *tokenReset) getPendingPath() string { return r.path + ".next" }
+
+// finishReset takes the result of the update. r may be nil.
+func (r *tokenReset) finishReset(command *cobra.Command, err error) error {
+	if r == nil {
+		return err
+	}
+	if err != nil {
+		return fmt.Errorf("%w; if the update is sent later, its token is the one in %s", err, r.getPendingPath())
+	}
+	if err := os.Rename(r.getPendingPath(), r.path); err != nil {
+		return err
+	}
+	command.PrintErrf("%s has the new operator's token. The active publisher stores it at its first use.\n", r.path)
+	return nil
+}

@@ -1,0 +1,203 @@
+// Package legacy reads the tokens that releases without a token log have stored, once, for the log's first entries.
+//
+// Every such release kept the table in the publisher's store. From format version 3 on, the records of the
+// counted rounds have it too: the newest one names the round from which the records hold the whole table.
+// The import is the union of both, in which a revocation wins. It is in doubt if a revocation may be
+// in neither, or if another publisher led last, since clients have the token of that one.
+package legacy
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+const (
+	// tableStateKey holds a wire.TokenList.
+	tableStateKey = "publisher-tokens"
+	// maxIdleRoundCount is the run of counted rounds without an index that shows the table to be empty.
+	maxIdleRoundCount = 4096
+	// maxFailureCount unreadable rounds end an attempt, because each takes a timeout.
+	maxFailureCount = 3
+)
+
+// Chain reads committed rounds. Each method makes one attempt, and calls onFinished once, after it has returned.
+type Chain interface {
+	// GetFloorRound returns the oldest round that has not expired.
+	GetFloorRound() round.Number
+	// ReadHeaders obtains the header of id and some of its ancestors from round first on, or none.
+	ReadHeaders(id round.ID, first round.Number, onFinished func([]*round.Header))
+	// ReadRecord obtains the record of a round with an index. It is nil if the round has none.
+	ReadRecord(header *round.Header, onFinished func(*wire.ReservedRecord, error))
+}
+
+// Importer implements tokens.Importer.
+type Importer struct {
+	Context *core.Context
+	Chain   Chain
+}
+
+// attempt is one call of ReadImport. It reads the counted rounds backward.
+type attempt struct {
+	Importer
+	committed  *checkpoint.Checkpoint
+	ownSecret  string
+	onFinished func(tokens.Import)
+
+	stored wire.TokenList
+	// hasStoredRound is set once the chain has shown the last round that stored reflects.
+	hasStoredRound bool
+	headers        []*round.Header
+	// last is the header of the last counted round, and newest the newest record, once isNewestRead is set.
+	last         *round.Header
+	newest       *wire.ReservedRecord
+	isNewestRead bool
+	idleCount    int
+	failureCount int
+	chain        table
+	doubt        string
+}
+
+// ReadImport implements tokens.Importer.
+func (i Importer) ReadImport(committed *checkpoint.Checkpoint, ownSecret string, onFinished func(tokens.Import)) {
+	a := &attempt{Importer: i, committed: committed, ownSecret: ownSecret, onFinished: onFinished}
+	i.Context.StartTask(core.QueueRead, func(resources core.Resources) error {
+		encoded, err := resources.Store.ReadState(tableStateKey)
+		if errors.Is(err, store.ErrNotFound) {
+			return nil
+		}
+		return cmp.Or(err, proto.Unmarshal(encoded, &a.stored), a.stored.Validate())
+	}, func(err error) {
+		if err != nil {
+			a.stored.Reset()
+			a.doubt = "this publisher's stored token table is unreadable"
+		}
+		a.readRound(committed.Round)
+	})
+}
+
+// readRound continues at id, which is an ancestor of the committed round.
+func (a *attempt) readRound(id round.ID) {
+	for {
+		id = a.committed.SkipGap(id)
+		a.hasStoredRound = a.hasStoredRound || id.Number == a.stored.CheckpointRound && slices.Equal(id.Hash[:], a.stored.CheckpointHeaderHash)
+		oldest := max(1, a.committed.FirstRound, a.Chain.GetFloorRound())
+		if id.Number == 0 || a.last != nil && a.hasAllRecords(id.Number) {
+			a.finish()
+			return
+		}
+		if id.Number < oldest || a.failureCount == maxFailureCount {
+			a.markUnread(id.Number)
+			a.finish()
+			return
+		}
+		index := slices.IndexFunc(a.headers, func(header *round.Header) bool { return header.ID == id })
+		if index < 0 {
+			a.readHeaders(id, oldest)
+			return
+		}
+		header := a.headers[index]
+		if a.last = cmp.Or(a.last, header); header.IndexBytes > 0 && !a.hasAllRecords(id.Number) {
+			a.readRecord(header)
+			return
+		}
+		id, a.idleCount = header.GetParentID(), a.idleCount+1
+	}
+}
+
+// hasAllRecords reports whether the rounds up to number can add nothing.
+func (a *attempt) hasAllRecords(number round.Number) bool {
+	switch {
+	case number < a.committed.FirstSealedRound, a.hasStoredRound && number <= a.stored.Round:
+		return true
+	case a.isNewestRead:
+		return a.newest.GetFirstTokenRound() == 0 || number < a.newest.FirstTokenRound
+	default:
+		return a.idleCount >= maxIdleRoundCount
+	}
+}
+
+// markUnread raises a doubt, unless the stored table has the changes of round number.
+// Format version 3 stored no round ID, so only its round number can show that.
+func (a *attempt) markUnread(number round.Number) {
+	isStored := number <= a.stored.Round && (a.hasStoredRound || len(a.stored.CheckpointHeaderHash) == 0)
+	if a.failureCount++; !isStored {
+		a.doubt = cmp.Or(a.doubt, fmt.Sprintf("round %d may have changed a token before the upgrade, and is unreadable or has expired", number))
+	}
+}
+
+func (a *attempt) readHeaders(id round.ID, oldest round.Number) {
+	a.Chain.ReadHeaders(id, oldest, func(headers []*round.Header) {
+		if a.headers = headers; slices.ContainsFunc(headers, func(header *round.Header) bool { return header.ID == id }) {
+			a.readRound(id)
+			return
+		}
+		a.markUnread(id.Number)
+		a.finish()
+	})
+}
+
+func (a *attempt) readRecord(header *round.Header) {
+	a.Chain.ReadRecord(header, func(record *wire.ReservedRecord, err error) {
+		if err != nil {
+			a.markUnread(header.Number)
+		} else if a.chain.mergeEntries(record.GetTokens()); !a.isNewestRead {
+			a.newest, a.isNewestRead = record, true
+		}
+		a.readRound(header.GetParentID())
+	})
+}
+
+func (a *attempt) finish() {
+	config, merged := a.Context.Config, &table{}
+	isInChain := func(entry *wire.TokenEntry) bool { return a.hasStoredRound || a.chain.findEntry(entry.Hash) != nil }
+	// If the chain has a whole table and lacks the stored table's round, that round was given up with its tokens.
+	isGivenUp := !a.hasStoredRound && a.stored.Round > 0 && a.failureCount == 0 && a.newest.GetFirstTokenRound() > 0 && len(a.stored.CheckpointHeaderHash) > 0
+	merged.mergeEntries(slices.DeleteFunc(slices.Clone(a.stored.Entries), func(entry *wire.TokenEntry) bool {
+		return isGivenUp && !entry.IsRevoked && !isInChain(entry)
+	}))
+	merged.mergeEntries(a.chain.entries)
+	result := tokens.Import{Customers: merged.listCustomers(isInChain)}
+	result.Doubt = cmp.Or(a.findAwaitedPublisher(result.Customers), a.doubt)
+	a.Context.RunFunction(core.QueueRead, func(core.Resources) {
+		result.IsOwnRevoked = merged.isOperatorRevoked(config.NetworkID, config.PublisherPrivateKey, config.NodeID, a.ownSecret)
+	}, func() { a.onFinished(result) })
+}
+
+// findAwaitedPublisher describes another publisher that should import instead, or whose disk may have a revocation.
+func (a *attempt) findAwaitedPublisher(customers []tokens.Token) string {
+	ownID := a.Context.Config.NodeID
+	isOther := func(id identity.NodeID) bool { return id != identity.NodeID{} && id != ownID }
+	if a.last != nil && isOther(identity.NodeID(a.last.Term.Publisher)) {
+		return fmt.Sprintf("publisher %s led before the upgrade, and has the operator's token and the last revocations", identity.NodeID(a.last.Term.Publisher))
+	}
+	if !slices.ContainsFunc(customers, func(token tokens.Token) bool { return !token.IsRevoked }) {
+		return ""
+	}
+	var awaited identity.NodeID
+	if copy(awaited[:], a.stored.AwaitedPublisher); a.isNewestRead {
+		awaited = identity.NodeID{}
+		copy(awaited[:], a.newest.GetAwaitedPublisher())
+	}
+	// Before rounds had records, a revocation reached only the publishers that were connected.
+	for _, record := range a.Context.Directory.ListPublishers() {
+		if a.committed.Round.Number < a.committed.FirstSealedRound && isOther(record.NodeID) {
+			awaited = record.NodeID
+		}
+	}
+	if isOther(awaited) {
+		return fmt.Sprintf("the disk of publisher %s may have revocations from before the upgrade", awaited)
+	}
+	return ""
+}
