@@ -56,3 +56,10 @@ and a submission of several rounds of which an earlier proof had too few copies.
 ## Verifying the stored bytes (S13)
 
 `publish --network` and `Publisher.Verifier` call `GetCertificates`. A failed download keeps the key, so the repetition verifies the same copy. Other bytes delete it, so the repetition publishes again.
+
+## Runs on real processes
+
+Each ran once, on a `devnet` of six processes on loopback (`sha256`, rounds of 2 s), on a busy host.
+
+- Forty `publish - --network` commands ran ten at a time, half of them with equal bytes. Each was killed at a random time and repeated until it succeeded. After 31 kills, there were 40 distinct references, 40 entries and no key file.
+- 0.3.0, 0.4.0 and 0.5.0 each acknowledged one submission and were stopped with two in the queue, one of them without a key. After the upgrade, the first key got the same reply, the queued key was retried, and three entries were listed.
