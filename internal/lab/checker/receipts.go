@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -15,16 +16,29 @@ func (c *checker) checkReceiptEvidence(released *roundModel) {
 		}
 	}
 	if !released.Term.IsSealing() || released.RowCount == 0 || acceptedAt == maxTime ||
-		c.skipWithoutCommits("voters' receipts at a member's acceptance", released, acceptedAt) {
+		c.skipWithoutCommits("voters' copies at the first acceptance", released, acceptedAt) {
 		return
 	}
-	until := acceptedAt.Add(c.getClockError())
-	var voters fraction
-	var advertised, stored round.ColumnSet
+	voters, stored, isKnown := c.countStoringVoters(released, acceptedAt.Add(c.getClockError()))
+	var advertised round.ColumnSet
+	for _, node := range c.nodes {
+		if node.isVoter() && !node.IsAbsent {
+			advertised = advertised.Union(node.getColumns(node.GroupCount))
+		}
+	}
+	if isKnown && advertised.Len() >= round.DataColumnCount && (!voters.isMajority() || stored.Len() < round.DataColumnCount) {
+		c.addViolation(promiseRecovery, nil, released.Round, acceptedAt,
+			"a member accepted while %d of %d voters had stored %d distinct columns", voters.matching, voters.total, stored.Len())
+	}
+}
+
+// countStoringVoters returns the voters that may have stored columns of a round by until, and those
+// columns. If the committee may have changed, it records the skipped rule, and isKnown is false.
+func (c *checker) countStoringVoters(released *roundModel, until history.Time) (voters fraction, stored round.ColumnSet, isKnown bool) {
 	for _, node := range c.nodes {
 		if node.findLastFault(until, scenario.ActionRegister, scenario.ActionUnregister) != minTime {
-			c.skipRule("voters' receipts at a member's acceptance", "the committee may have changed", released.Round)
-			return
+			c.skipRule("voters' copies at the first acceptance", "the committee may have changed", released.Round)
+			return fraction{}, round.ColumnSet{}, false
 		}
 		if !node.isVoter() {
 			continue
@@ -36,14 +50,8 @@ func (c *checker) checkReceiptEvidence(released *roundModel) {
 		if voters.total++; !columns.IsEmpty() {
 			voters.matching, stored = voters.matching+1, stored.Union(columns)
 		}
-		if !node.IsAbsent {
-			advertised = advertised.Union(node.getColumns(node.GroupCount))
-		}
 	}
-	if advertised.Len() >= round.DataColumnCount && (!voters.isMajority() || stored.Len() < round.DataColumnCount) {
-		c.addViolation(promiseRecovery, nil, released.Round, acceptedAt,
-			"a member accepted while %d of %d voters had stored %d distinct columns", voters.matching, voters.total, stored.Len())
-	}
+	return voters, stored, true
 }
 
 // canCoverWithReceipts reports whether, throughout period, the honest and healthy voters

@@ -112,22 +112,7 @@ func (c *checker) checkSealQuorum(released *roundModel) {
 	if slices.ContainsFunc(c.rounds[released.Round+1], func(next *roundModel) bool { return next.At <= until }) {
 		return
 	}
-	var voters fraction
-	for _, node := range c.nodes {
-		if node.findLastFault(until, scenario.ActionRegister, scenario.ActionUnregister) != minTime {
-			c.skipRule("voters' copies at the first acceptance", "the committee may have changed", released.Round)
-			return
-		}
-		if !node.isVoter() {
-			continue
-		}
-		voters.total++
-		if !node.listCommittedColumns(released, round.Hash{}, until).IsEmpty() || !node.isHonest() ||
-			c.mayLackRecords(node, span{released.At, until.Add(storageTime)}) {
-			voters.matching++
-		}
-	}
-	if !voters.isMajority() {
+	if voters, _, isKnown := c.countStoringVoters(released, until); isKnown && !voters.isMajority() {
 		c.addViolation(promiseRecovery, nil, released.Round, released.firstAcceptedAt,
 			"accepted while only %d of %d voters had stored it", voters.matching, voters.total)
 	}

@@ -139,7 +139,7 @@ func TestSampledRoundRules(t *testing.T) {
 			f.addVerdict(memberIndex, 9, 108.6).HeaderHash = acknowledgedRound.Hash
 		}},
 		{"pending while the voter with most columns is down", "", func(f *fixture) {
-			f.limitCommittee(3)
+			f.limitCommittee(4)
 			f.Nodes[fullIndex].HasSeat = true
 			f.keepPending(memberIndex)
 			f.addFault(fullIndex, scenario.ActionKill, 109.5)

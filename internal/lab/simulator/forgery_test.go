@@ -4,9 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/stretchr/testify/require"
 )
 
 func TestMembersThatSampleARoundWithAFalseSealStayPending(t *testing.T) {
