@@ -40,6 +40,9 @@ type CertifiedRound struct {
 	ReceiptCount int    `json:"receipt_count"`
 	VoterCount   int    `json:"voter_count"`
 	ColumnCount  int    `json:"column_count"`
+	// ToleratedFalseReceiptCount of those members may have lied, whichever they are, and the round was still
+	// stored recoverably. It is a lower bound. If it is 0, one member's word may decide, so also sample the round.
+	ToleratedFalseReceiptCount int `json:"tolerated_false_receipt_count"`
 }
 
 // GetCertificates returns a JSON document with the verified certificates of all
@@ -92,7 +95,9 @@ func verifyDocument(file *network.File, document []byte) (Certification, error) 
 	result := Certification{Reference: Reference{bundle.Reference}, Namespace: bundle.Namespace}
 	for _, bundled := range bundle.Rounds {
 		if len(bundled.Certificate) > 0 {
-			result.Rounds = append(result.Rounds, CertifiedRound{bundled.Round, bundled.HeaderHash.String(), bundled.ReceiptCount, bundled.VoterCount, bundled.ColumnCount})
+			result.Rounds = append(result.Rounds, CertifiedRound{
+				bundled.Round, bundled.HeaderHash.String(), bundled.ReceiptCount, bundled.VoterCount, bundled.ColumnCount, bundled.ToleratedFalseReceiptCount,
+			})
 		}
 	}
 	return result, err

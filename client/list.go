@@ -21,6 +21,7 @@ type Entry struct {
 
 // LostRoundError names a Round that may hold acknowledged submissions, and whose header
 // or index no reachable node supplied, or whose index is malformed. It wraps ErrUnavailable.
+// A dead custodian cannot be told from a failed path to it, so a later list may have the round's entries.
 type LostRoundError = listing.LostRoundError
 
 // ListOptions configure List and Follow. The zero value is valid.

@@ -30,7 +30,8 @@ func newAuditCommand() *cobra.Command {
 		Long: "Read random cells of retained rounds from every member, without being one, and verify them.\n" +
 			"The exit status is 1 if a round is lost or undecided, if too few members are up to seal, commit or elect,\n" +
 			"if members have conflicting configuration updates,\n" +
-			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.",
+			"or if the result is below --min-custodians or --min-quorum-margin, or above --max-failed.\n" +
+			"Otherwise it is 3 if too few voters answered for an election, but the network still commits.",
 		Args: cobra.NoArgs,
 	}
 	flags := addClientFlags(command, defaultAuditTimeout)
@@ -59,7 +60,7 @@ func newAuditCommand() *cobra.Command {
 		} else {
 			err = writeAudit(command.OutOrStdout(), result)
 		}
-		return cmp.Or(err, errors.Join(checkLosses(result), thresholds.checkAudit(result)))
+		return cmp.Or(err, errors.Join(checkLosses(result), thresholds.checkAudit(result)), checkElectionConfirmed(result))
 	}
 	return command
 }
@@ -103,6 +104,14 @@ func checkLosses(result reader.Audit) (err error) {
 		}
 	}
 	return err
+}
+
+func checkElectionConfirmed(result reader.Audit) error {
+	if quorum := result.Quorum; quorum.ElectionState == coverage.QuorumUnconfirmed {
+		return cli.NewUnconfirmedError("the election margin is unconfirmed: the network commits, but only %d voters answered this machine, and an election needs %d",
+			quorum.LiveCount, quorum.ElectionQuorum)
+	}
+	return nil
 }
 
 func (t auditThresholds) checkAudit(result reader.Audit) error {

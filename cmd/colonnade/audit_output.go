@@ -74,6 +74,7 @@ func writeFailures(text *bytes.Buffer, failures []coverage.Failure) {
 
 var quorumLabels = map[coverage.QuorumState]string{
 	coverage.QuorumAtRisk: "AT RISK. ", coverage.QuorumLost: "LOST. ", coverage.QuorumUnknown: "UNKNOWN. ",
+	coverage.QuorumUnconfirmed: "UNCONFIRMED. ",
 }
 
 func writeQuorum(text *bytes.Buffer, quorum coverage.Quorum) {
@@ -129,10 +130,14 @@ func writeRounds(text *bytes.Buffer, result reader.Audit) {
 		fmt.Fprintf(text, "Rounds: LOST. The members that are up cannot recover %d of %d rounds: %s.\n",
 			len(result.LostRounds), result.WindowRoundCount, formatNumbers(result.LostRounds))
 	case len(result.UndecidedRounds) > 0:
-	case result.AreAllRoundsChecked:
-		fmt.Fprintf(text, "Rounds: none of %d is lost, by the members' inventories and a spot check of each.\n", result.WindowRoundCount)
 	default:
-		fmt.Fprintf(text, "Rounds: the members claim enough columns of all %d. --all-rounds checks that claim.\n", result.WindowRoundCount)
+		fmt.Fprintf(text, "Rounds: no loss was found among %d. None was read in full.\n", result.WindowRoundCount)
+	}
+	if result.SpotCheckedRoundCount > 0 {
+		fmt.Fprintf(text, "Rounds that passed a spot check: %d, with at least %d cells of one row each.\n", result.SpotCheckedRoundCount, result.MinCellsPerRound)
+	}
+	if result.ClaimedRoundCount > 0 {
+		fmt.Fprintf(text, "Rounds that the members only claim to store: %d. --all-rounds spot-checks those too.\n", result.ClaimedRoundCount)
 	}
 	if len(result.UndecidedRounds) > 0 {
 		fmt.Fprintf(text, "Rounds after the newest checkpoint found, which cannot be recovered and may have been acknowledged: %s.\n",

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/cli"
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
@@ -134,4 +135,14 @@ func TestAuditFailsOnConflictingMembers(t *testing.T) {
 	require.NoError(t, checkLosses(result))
 	result.ConflictingMembers = append(result.ConflictingMembers, [32]byte{7})
 	require.ErrorContains(t, checkLosses(result), result.ConflictingMembers[0].String())
+}
+
+func TestUnconfirmedElectionMarginHasItsOwnExitStatus(t *testing.T) {
+	var result reader.Audit
+	require.NoError(t, checkElectionConfirmed(result))
+	result.Risks = []coverage.Risk{{Kind: coverage.RiskElecting, State: coverage.QuorumLost}}
+	require.ErrorContains(t, checkLosses(result), "electing")
+	result.MarkElectionUnconfirmed()
+	require.NoError(t, checkLosses(result))
+	require.ErrorAs(t, checkElectionConfirmed(result), new(cli.UnconfirmedError))
 }

@@ -74,8 +74,8 @@ func newVerifyCommand() *cobra.Command {
 		}
 		var text strings.Builder
 		for _, certified := range result.Rounds {
-			fmt.Fprintf(&text, "Round %d, header %s: %d of %d committee members stored %d columns.\n",
-				certified.Round, certified.HeaderHash, certified.ReceiptCount, certified.VoterCount, certified.ColumnCount)
+			fmt.Fprintf(&text, "Round %d, header %s: %d of %d committee members signed that they stored %d columns. False receipts that this tolerates: at least %d.\n",
+				certified.Round, certified.HeaderHash, certified.ReceiptCount, certified.VoterCount, certified.ColumnCount, certified.ToleratedFalseReceiptCount)
 		}
 		if result.Reference != (client.Reference{}) {
 			fmt.Fprintf(&text, "Every round of %s is certified.\n", result.Reference)

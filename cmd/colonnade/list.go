@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -27,7 +28,7 @@ func newListCommand() *cobra.Command {
 	command.Flags().Uint64Var(&options.FromRound, "from-round", 0, "list the data that ends in this round or later (default: the oldest retained round)")
 	command.Flags().BoolVar(&isFollowing, "follow", false, "go on with new rounds until interrupted")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each entry as one line of JSON")
-	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each round that cannot be read, and continue without its entries")
+	command.Flags().BoolVar(&isSkippingLost, "skip-lost", false, "name each unreachable round, continue without its entries, and then exit with status 3")
 	printEntry := func(entry client.Entry) (err error) {
 		if isJSON {
 			return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
@@ -45,8 +46,9 @@ func newListCommand() *cobra.Command {
 		if err := round.CheckNamespace(namespace); err != nil {
 			return cli.NewUsageError("--namespace: %w", err)
 		}
+		var skips unreachableRounds
 		if isSkippingLost {
-			options.OnLost = func(lost *client.LostRoundError) { command.PrintErrf("Entries may be missing: %v\n", lost) }
+			options.OnLost = func(lost *client.LostRoundError) { skips.reportRound(command, lost, isJSON) }
 		}
 		reader, err := flags.openClient()
 		if err != nil {
@@ -57,15 +59,39 @@ func newListCommand() *cobra.Command {
 			if err := reader.Follow(command.Context(), namespace, options, printEntry); !errors.Is(err, context.Canceled) {
 				return err
 			}
-			return nil
+			return skips.getError()
 		}
 		nextRound, err := reader.List(command.Context(), namespace, options, printEntry)
-		if err == nil {
-			command.PrintErrf("Continue with --from-round %d.\n", nextRound)
+		if err != nil {
+			return addLostRoundRemedy(err)
 		}
-		return addLostRoundRemedy(err)
+		command.PrintErrf("Continue with --from-round %d.\n", nextRound)
+		return skips.getError()
 	}
 	return command
+}
+
+// unreachableRounds describes the rounds that --skip-lost has left out. Their custodians may be up behind a failed path.
+type unreachableRounds struct {
+	count      int
+	firstRound uint64
+	writeError error
+}
+
+// reportRound also writes a line of JSON, because the consumer of --follow never sees an exit status.
+func (u *unreachableRounds) reportRound(command *cobra.Command, lost *client.LostRoundError, isJSON bool) {
+	u.count, u.firstRound = u.count+1, cmp.Or(u.firstRound, lost.Round)
+	command.PrintErrf("Entries may be missing: %v\n", lost)
+	if isJSON {
+		u.writeError = cmp.Or(u.writeError, json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{"unreachable_round": lost.Round}))
+	}
+}
+
+func (u *unreachableRounds) getError() error {
+	if u.count == 0 || u.writeError != nil {
+		return u.writeError
+	}
+	return cli.NewUnconfirmedError("%d unreachable rounds were skipped, from round %d on; a later list may have their entries", u.count, u.firstRound)
 }
 
 func addLostRoundRemedy(err error) error {

@@ -50,6 +50,8 @@ type BundledRound struct {
 	ColumnCount  int          `json:"column_count,omitzero"`
 	Certificate  []byte       `json:"certificate,omitempty"`
 	Header       []byte       `json:"header,omitempty"`
+	// ToleratedFalseReceiptCount is Certificate.CountToleratedFalseReceipts. The verifier derives it, so no document has it.
+	ToleratedFalseReceiptCount int `json:"-"`
 }
 
 // AddHeader appends a round that needs no certificate.
@@ -62,6 +64,7 @@ func (b *Bundle) AddCertificate(c *Certificate) {
 	b.addRound(BundledRound{
 		Round: c.Header.Number, HeaderHash: c.Header.Hash, Certificate: c.Encode(),
 		ReceiptCount: len(c.Receipts), VoterCount: c.CountVoters(), ColumnCount: c.GetColumns().Len(),
+		ToleratedFalseReceiptCount: c.CountToleratedFalseReceipts(),
 	})
 }
 
@@ -154,6 +157,7 @@ func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []b
 	if countTokens(text) != countTokens(expectedText) {
 		return errors.New("a field of the document is repeated")
 	}
+	b.Rounds = expected.Rounds
 	return nil
 }
 

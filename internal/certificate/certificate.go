@@ -70,6 +70,19 @@ func (c *Certificate) GetColumns() (columns round.ColumnSet) {
 	return columns
 }
 
+// CountToleratedFalseReceipts returns how many receipts may be false, whichever they are, while the others still
+// cover enough columns for recovery. It is a lower bound: each false receipt takes at most one signer from each column.
+func (c *Certificate) CountToleratedFalseReceipts() int {
+	signerCounts := make([]int, round.ColumnCount)
+	for index := range c.Receipts {
+		for column := range c.Receipts[index].GetColumns().All() {
+			signerCounts[column]++
+		}
+	}
+	slices.Sort(signerCounts)
+	return max(0, signerCounts[round.ColumnCount-round.DataColumnCount]-1)
+}
+
 // Verify parses encoded, which it retains, and checks all signatures, the quorum
 // and the coverage.
 func Verify(file *network.File, encoded []byte) (*Certificate, error) {

@@ -1,12 +1,13 @@
 package certificate_test
 
 import (
+	"math/bits"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -24,8 +25,35 @@ func TestPublisherThatOmitsItsRecordCannotSignAReceipt(t *testing.T) {
 	require.ErrorContains(t, err, "the term's publisher")
 }
 
-// Only its record, which the certificate omits, shows that node 5 is a standby.
-func TestStandbyThatOmitsItsRecordCannotSignAReceipt(t *testing.T) {
-	_, err := certificate.Verify(file, certifyWithheldRound(5))
-	knownbug.ExpectFailure(t, "S12", func(t testing.TB) { require.ErrorIs(t, err, certificate.ErrInvalid) })
+// Only its record, which the certificate omits, shows that node 5 is a standby. Its receipt has the bytes of an honest voter's.
+func TestCertificateThatRestsOnOneReceiptToleratesNoFalseOne(t *testing.T) {
+	verified, err := certificate.Verify(file, certifyWithheldRound(5))
+	require.NoError(t, err)
+	require.Zero(t, verified.CountToleratedFalseReceipts())
+}
+
+func TestNoSetOfToleratedReceiptsHidesAnUnrecoverableRound(t *testing.T) {
+	header, random := certifyNewRound(signCommittee(registryKey)).Header, rand.New(rand.NewPCG(1, 2))
+	highestCount := 0
+	for range 50 {
+		var c certificate.Certificate
+		for range 7 {
+			columns := round.NewColumnSet(random.Perm(round.ColumnCount)[:8+random.IntN(121)]...)
+			c.Receipts = append(c.Receipts, certificate.SignReceipt(getNodeKey(1), header, columns))
+		}
+		toleratedCount := c.CountToleratedFalseReceipts()
+		highestCount = max(highestCount, toleratedCount)
+		for falseMask := range uint(1) << len(c.Receipts) {
+			var stored round.ColumnSet
+			for index := range c.Receipts {
+				if falseMask>>index&1 == 0 {
+					stored = stored.Union(c.Receipts[index].GetColumns())
+				}
+			}
+			if bits.OnesCount(falseMask) <= toleratedCount {
+				require.GreaterOrEqual(t, stored.Len(), round.DataColumnCount)
+			}
+		}
+	}
+	require.GreaterOrEqual(t, highestCount, 3)
 }

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	exitFailure = 1
-	exitUsage   = 2
+	exitFailure     = 1
+	exitUsage       = 2
+	exitUnconfirmed = 3
 )
 
 // UsageError marks an error in the command line, which exits with status 2.
@@ -25,6 +26,14 @@ type UsageError struct{ error }
 // NewUsageError formats a UsageError.
 func NewUsageError(format string, arguments ...any) error {
 	return UsageError{fmt.Errorf(format, arguments...)}
+}
+
+// UnconfirmedError marks a result that is usable but rests on silent nodes, which exits with status 3.
+type UnconfirmedError struct{ error }
+
+// NewUnconfirmedError formats an UnconfirmedError.
+func NewUnconfirmedError(format string, arguments ...any) error {
+	return UnconfirmedError{fmt.Errorf(format, arguments...)}
 }
 
 // Execute runs root with a context that SIGINT and SIGTERM cancel, and returns
@@ -44,6 +53,9 @@ func Execute(root *cobra.Command) int {
 	if !hasStarted || errors.As(err, new(UsageError)) {
 		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 		return exitUsage
+	}
+	if errors.As(err, new(UnconfirmedError)) {
+		return exitUnconfirmed
 	}
 	return exitFailure
 }

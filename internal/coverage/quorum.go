@@ -21,6 +21,8 @@ const (
 	QuorumAtRisk QuorumState = "at_risk"
 	// QuorumLost means too few live members, or too few columns among them.
 	QuorumLost QuorumState = "lost"
+	// QuorumUnconfirmed means that too few voters answered an auditor, while the network went on committing.
+	QuorumUnconfirmed QuorumState = "unconfirmed"
 	// QuorumUnknown means that the auditor lacks the acting committee. The counts are then those of the registry's.
 	QuorumUnknown QuorumState = "unknown"
 )

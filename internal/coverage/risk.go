@@ -24,7 +24,7 @@ const (
 
 const reseatCommand = "'colonnade registry committee --reseat'"
 
-// Risk is a margin that is QuorumAtRisk or QuorumLost, with what the cooperative can do about it.
+// Risk is a margin that is neither safe nor unknown, with what the cooperative can do about it.
 type Risk struct {
 	Kind    RiskKind    `json:"kind"`
 	State   QuorumState `json:"state"`
@@ -34,6 +34,18 @@ type Risk struct {
 
 // IsLost reports whether the step cannot succeed now.
 func (r Risk) IsLost() bool { return r.State == QuorumLost }
+
+// MarkElectionUnconfirmed replaces the verdict that no publisher can be elected. A proof holds only the
+// first quorum of votes, so a voter that is in none and out of an auditor's reach may still be up.
+func (m *Margins) MarkElectionUnconfirmed() {
+	m.Quorum.ElectionState = QuorumUnconfirmed
+	for index := range m.Risks {
+		if risk := &m.Risks[index]; risk.Kind == RiskElecting {
+			risk.State = QuorumUnconfirmed
+			risk.Remedy = "The network still commits, so the others may be up. Repeat the audit from another link, and start those that are down."
+		}
+	}
+}
 
 func (m Margins) listRisks(isSuspended bool) []Risk {
 	quorum := m.Quorum

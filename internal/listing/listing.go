@@ -42,7 +42,7 @@ type LostRoundError struct {
 }
 
 func (e *LostRoundError) Error() string {
-	return fmt.Sprintf("round %d is lost, or its custodians are down: %v", e.Round, e.Err)
+	return fmt.Sprintf("round %d is unreachable: %v", e.Round, e.Err)
 }
 
 func (e *LostRoundError) Unwrap() error { return e.Err }

@@ -122,7 +122,7 @@ func TestLostRoundIsNamedAndSkippedOnlyOnRequest(t *testing.T) {
 		n.releaseRound(true, "own")
 		err := n.lister.ListRounds(t.Context())
 		require.ErrorIs(t, err, reader.ErrUnavailable)
-		require.ErrorContains(t, err, "round 2 is lost")
+		require.ErrorContains(t, err, "round 2 is unreachable")
 		require.Equal(t, []round.Number{1}, n.listedRounds)
 
 		var lostRounds []round.Number
@@ -253,7 +253,7 @@ func TestMalformedIndexIsALostRound(t *testing.T) {
 	n.releaseRound(true, "own")
 	n.indexes[n.releaseRound(true, "other").ID][0] = 0xff
 	n.releaseRound(true, "own")
-	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "round 2 is lost")
+	require.ErrorContains(t, n.lister.ListRounds(t.Context()), "round 2 is unreachable")
 	var lostRounds []round.Number
 	n.lister.OnLost = func(lost *listing.LostRoundError) { lostRounds = append(lostRounds, lost.Round) }
 	n.requireListed(1, 3)

@@ -50,6 +50,11 @@ type Audit struct {
 	CheckCount int `json:"check_count"`
 	// WindowRoundCount is the number of rounds that were looked up in the members' inventories.
 	WindowRoundCount int `json:"window_round_count"`
+	// Of those, ClaimedRoundCount rest on the inventories alone, and SpotCheckedRoundCount have each passed a read of
+	// at least MinCellsPerRound cells of one row. No round is read in full, so either kind can hide damage.
+	ClaimedRoundCount     int `json:"claimed_round_count"`
+	SpotCheckedRoundCount int `json:"spot_checked_round_count"`
+	MinCellsPerRound      int `json:"min_cells_per_round"`
 	// AreAllRoundsChecked is AuditOptions.ChecksAllRounds.
 	AreAllRoundsChecked bool `json:"all_rounds_checked"`
 	// LostRounds cannot be recovered from the members that answered. Each counts, or is
@@ -87,6 +92,8 @@ type auditRun struct {
 	inventory inventory
 	// liveMembers are the members that answered, in the order in which their checks ended.
 	liveMembers []*membership.Record
+	// evidence is complete once findLostRounds has returned.
+	evidence roundEvidence
 	// rowReads maps a round number to its *rowRead.
 	rowReads sync.Map
 	// lostIDs maps the number of a lost or undecided round to its round.ID, if a node supplied its header.
@@ -263,11 +270,15 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 		return Audit{}, err
 	}
 	getFinding := func(id identity.NodeID) coverage.Finding { return findings[id] }
+	result.ClaimedRoundCount, result.SpotCheckedRoundCount = int(a.evidence.claimedCount.Load()), a.evidence.spotCheckedCount
+	result.MinCellsPerRound = a.evidence.minCellCount
 	result.UnobtainableRounds = a.listUnobtainableRounds(unrecoverable)
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
-	if r.client != nil && committees.IsSealing && a.hasMissedMembers(ctx, directory, committees, findings) {
-		return Audit{}, errMembersMissed
+	if r.client != nil && committees.IsSealing {
+		if err := a.checkMargins(ctx, directory, committees, findings, &result.Margins); err != nil {
+			return Audit{}, err
+		}
 	}
 	result.ConflictingMembers, err = a.findConflicts(ctx)
 	return result, cmp.Or(context.Cause(ctx), err)

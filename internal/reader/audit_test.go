@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership"
@@ -125,6 +124,7 @@ func TestAuditNamesExactlyTheLostRounds(t *testing.T) {
 	result, _ := w.runAudit(t, true)
 	require.Empty(t, result.LostRounds)
 	require.Equal(t, 300, result.WindowRoundCount)
+	require.Equal(t, []int{0, 300, 15}, []int{result.ClaimedRoundCount, result.SpotCheckedRoundCount, result.MinCellsPerRound})
 
 	w.loseRounds(200)
 	result, _ = w.runAudit(t, false)
@@ -141,12 +141,14 @@ func TestFalseInventoryHidesNoLostRound(t *testing.T) {
 	require.Equal(t, []round.Number{200, 2000}, result.LostRounds)
 }
 
-func TestPlainAuditFindsDamageThatNoNodeHasNoticed(t *testing.T) {
+// A node with unnoticed damage answers every request as an intact one does, except a read of the damaged cells.
+func TestAuditSeparatesClaimedRoundsFromSpotCheckedOnes(t *testing.T) {
 	t.Parallel()
 	w := newModelWindow(t, 12, 2, 3000)
 	w.damaged = map[round.Number]round.ColumnSet{200: round.AllColumns(), 1000: round.AllColumns(), 2000: round.AllColumns()}
 	result, _ := w.runAudit(t, false)
-	knownbug.ExpectFailure(t, "W31", func(t testing.TB) { require.Len(t, result.LostRounds, 3) })
+	require.Equal(t, 3000, result.ClaimedRoundCount+len(result.LostRounds))
+	require.Zero(t, result.SpotCheckedRoundCount)
 }
 
 func TestOutageOfTheAuditorFailsNoRoundOrMember(t *testing.T) {

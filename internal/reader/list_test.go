@@ -131,7 +131,7 @@ func TestConnectedClientNamesALostRound(t *testing.T) {
 		n.Withhold(round.AllColumns())
 		lister := n.newLister(listing.ReaderSource{Reader: n.openReader(3)}, nil)
 		lister.OnLost = nil
-		require.ErrorContains(t, lister.ListRounds(t.Context()), "round 1 is lost")
+		require.ErrorContains(t, lister.ListRounds(t.Context()), "round 1 is unreachable")
 	})
 }
 

@@ -10,11 +10,13 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// hasMissedMembers reports whether too few members answered for sealing, committing or electing, although enough are up.
+// checkMargins returns errMembersMissed if too few members answered for sealing, committing or electing, although enough
+// are up. It marks an election margin as unconfirmed if only silence makes it negative, and the network still commits.
 // It first waits until the network has had time to complete a round since the start of the audit.
-func (a *auditRun) hasMissedMembers(
+func (a *auditRun) checkMargins(
 	ctx context.Context, directory *membership.Directory, committees coverage.Committees, findings map[identity.NodeID]coverage.Finding,
-) bool {
+	reported *coverage.Margins,
+) error {
 	committees.IsSuspended = false // A suspension does not depend on the members.
 	isProvenLive := map[identity.NodeID]bool{}
 	// Only members that did not answer can be this client's fault.
@@ -28,26 +30,44 @@ func (a *auditRun) hasMissedMembers(
 	isSealingLost, isCommittingLost, isElectingLost := isLost(coverage.RiskSealing), isLost(coverage.RiskCommitting), isLost(coverage.RiskElecting)
 	dueAt := a.startedAt.Add(min(2*a.GetNetwork().Interval, maxReleaseWait))
 	if !isSealingLost && !isCommittingLost && !isElectingLost || a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))) != nil {
-		return false
+		return nil
 	}
 	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
 	// A certificate shows no seal, but a commit does.
 	signers := a.listNewSigners(ctx, a.newestRound, round.SelectNewest(answers.headers))
 	if (isSealingLost || isCommittingLost) && len(signers) > 0 || isSealingLost && a.isNewestProven(ctx, answers, a.newestRound+1, a.hasSeal) {
-		return true
+		return errMembersMissed
 	}
 	for _, signer := range signers {
 		isProvenLive[signer] = true
 	}
+	if !isElectingLost {
+		return nil
+	}
+	silent := slices.DeleteFunc(slices.Clone(directory.ListRecords()), func(record *membership.Record) bool {
+		return !committees.Acting.HasSeat(record.NodeID) || !getLiveness(record.NodeID).IsDown()
+	})
 	if isLost(coverage.RiskElecting) {
-		silent := slices.DeleteFunc(slices.Clone(directory.ListRecords()), func(record *membership.Record) bool {
-			return !committees.Acting.HasSeat(record.NodeID) || !getLiveness(record.NodeID).IsDown()
-		})
 		for _, voter := range a.redialMembers(ctx, silent) {
 			isProvenLive[voter.NodeID] = true
 		}
 	}
-	return isElectingLost && !isLost(coverage.RiskElecting)
+	if !isLost(coverage.RiskElecting) {
+		return errMembersMissed
+	}
+	for _, voter := range silent {
+		isProvenLive[voter.NodeID] = true
+	}
+	// Voters that never started, or that state that they have lost their votes, are missing for every auditor.
+	getBestCase := func(id identity.NodeID) coverage.Finding {
+		finding := getLiveness(id)
+		finding.IsVoteRecovering = findings[id].IsVoteRecovering
+		return finding
+	}
+	if len(signers) > 0 && coverage.AssessMargins(directory, committees, getBestCase).Quorum.ElectionState != coverage.QuorumLost {
+		reported.MarkElectionUnconfirmed()
+	}
+	return nil
 }
 
 // listNewSigners returns the voters that have committed a round after knownRound. newest may be nil.

@@ -2,6 +2,7 @@ package reader_test
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/reader/readertest"
@@ -230,8 +230,14 @@ func (n *virtualNetwork) auditThroughPartition(reachableCount int, outage time.D
 
 // Four of seven voters can commit, but cannot elect.
 func TestPartialOutageOfTheAuditorIsNoLackOfElectors(t *testing.T) {
+	areVotesIntact := true
 	runAudit := func(outage time.Duration, signerCount int) (result reader.Audit, err error) {
-		runInVirtualTime(t, 7, func(_ *testing.T, n *virtualNetwork) { result, err = n.auditThroughPartition(4, outage, signerCount) })
+		runInVirtualTime(t, 7, func(_ *testing.T, n *virtualNetwork) {
+			for _, node := range n.Mocks {
+				node.IsVoteIntact.Store(areVotesIntact)
+			}
+			result, err = n.auditThroughPartition(4, outage, signerCount)
+		})
 		return result, err
 	}
 	for outage, signerCount := range map[time.Duration]int{35 * time.Second: 7, 10 * time.Second: 4} {
@@ -246,8 +252,17 @@ func TestPartialOutageOfTheAuditorIsNoLackOfElectors(t *testing.T) {
 	// The auditor receives the same messages as if the other three were dead.
 	result, err := runAudit(time.Hour, 4)
 	require.NoError(t, err)
-	require.Equal(t, coverage.QuorumLost, result.Quorum.ElectionState)
-	knownbug.ExpectFailure(t, "W74", func(t testing.TB) { require.Equal(t, 7, result.Quorum.LiveCount) })
+	require.Equal(t, coverage.QuorumUnconfirmed, result.Quorum.ElectionState)
+	require.False(t, slices.ContainsFunc(result.Risks, coverage.Risk.IsLost))
+
+	result, err = runAudit(time.Hour, 0)
+	require.NoError(t, err)
+	require.Equal(t, coverage.QuorumLost, result.Quorum.ElectionState, "nothing is committed")
+
+	areVotesIntact = false
+	result, err = runAudit(time.Hour, 4)
+	require.NoError(t, err)
+	require.Equal(t, coverage.QuorumLost, result.Quorum.ElectionState, "the silent voters alone cannot elect")
 }
 
 func TestPartialOutageOfTheAuditorIsNoLackOfMembers(t *testing.T) {

@@ -67,6 +67,8 @@ type Node struct {
 	ReplyLatency atomic.Int64
 	// Certificates maps a header hash to the encoded certificate that the node has.
 	Certificates sync.Map
+	// IsVoteIntact is false for a node that replies as one with a new disk.
+	IsVoteIntact atomic.Bool
 	// IsAwaitingCertificates makes the node reply as one that still backfills those that it lacks.
 	IsAwaitingCertificates atomic.Bool
 	// Proof is the proof that the node has, or nil.
@@ -161,7 +163,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		if n.hasFault(FaultNewestHeaderOnly) && request.FirstRound > 0 {
 			break
 		}
-		reply := &wire.HeadersReply{RequestId: request.RequestId, OldestRound: n.network.getFloor()}
+		reply := &wire.HeadersReply{RequestId: request.RequestId, IsVoteIntact: n.IsVoteIntact.Load(), OldestRound: n.network.getFloor()}
 		if n.hasFault(FaultAllPruned) {
 			reply.OldestRound = n.network.newest.Number
 		}
