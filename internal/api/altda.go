@@ -82,6 +82,7 @@ func ServeAltDA(ctx context.Context, listener net.Listener, backend AltDABackend
 }
 
 func (s *altDAServer) serveInputs(ctx context.Context, listener net.Listener) error {
+	s.hasBodilessReadErrors = true
 	s.logger.Info("alt-DA server listening", "url", "http://"+listener.Addr().String())
 	return s.serveListener(ctx, listener, s.newHandler([]route{
 		{http.MethodPost, "/put", s.putInput},

@@ -36,6 +36,20 @@ func getInputPath(commitment []byte) string {
 	return fmt.Sprintf("/get/0x%x?l1_inclusion_block_number=7", commitment)
 }
 
+// requireFailedRead also requires an empty body, because the OP Stack's client would leak its connection.
+func requireFailedRead(t *testing.T, expected string, server devnet.Node, path, host string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.APIURL+path, nil)
+	require.NoError(t, err)
+	request.Host = host
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, expected, fmt.Sprintf("%d %s", response.StatusCode, response.Header.Get("Colonnade-Error")), path)
+	require.NotEmpty(t, response.Header.Get("Colonnade-Error-Message"))
+	require.Zero(t, response.ContentLength)
+}
+
 func putInput(t *testing.T, server devnet.Node, input []byte) (commitment []byte, reference round.Reference) {
 	statusCode, commitment := sendRequest(t, server, http.MethodPost, "/put", string(input), binaryContentType...)
 	require.Equal(t, http.StatusOK, statusCode, "%s", commitment)
@@ -80,16 +94,16 @@ func TestAltDAServer(t *testing.T) {
 		requireRefusal(t, "400 bad_request", publisher, http.MethodPost, "/put/0x00ab", "x", binaryContentType...)
 		requireRefusal(t, "415 unsupported_media_type", publisher, http.MethodPost, "/put", "x", "Content-Type", "text/plain")
 		requireRefusal(t, "403 forbidden_origin", publisher, http.MethodPost, "/put", "x", append([]string{"Origin", "null"}, binaryContentType...)...)
-		requireRefusal(t, "403 forbidden_host", publisher, http.MethodGet, getInputPath(commitment), "", "Host", "rebound.invalid")
+		requireFailedRead(t, "403 forbidden_host", publisher, getInputPath(commitment), "rebound.invalid")
 		requireRefusal(t, "403 not_publisher", member, http.MethodPost, "/put", "x", binaryContentType...)
 		requireRefusal(t, "404 not_found", publisher, http.MethodPost, "/v1/data", "x", binaryContentType...)
 		requireRefusal(t, "404 not_found", network.Nodes[0], http.MethodPost, "/put", "x", binaryContentType...)
-		requireRefusal(t, "400 bad_request", member, http.MethodGet, "/get/0xzz", "")
-		requireRefusal(t, "404 unknown_commitment", member, http.MethodGet, getInputPath(commitment[1:]), "")
-		requireRefusal(t, "404 unknown_commitment", member, http.MethodGet, getInputPath(commitment[:40]), "")
-		requireRefusal(t, "404 unknown_round", member, http.MethodGet, getChangedPath(func(r *round.Reference) { r.Digest[0]++ }), "")
-		requireRefusal(t, "503 unavailable", member, http.MethodGet, getChangedPath(func(r *round.Reference) { r.Round.Hash[0]++ }), "")
-		requireRefusal(t, "503 unavailable", member, http.MethodGet, getChangedPath(func(r *round.Reference) { r.Round.Number = 1 << 40 }), "")
+		requireFailedRead(t, "400 bad_request", member, "/get/0xzz", "")
+		requireFailedRead(t, "404 unknown_commitment", member, getInputPath(commitment[1:]), "")
+		requireFailedRead(t, "404 unknown_commitment", member, getInputPath(commitment[:40]), "")
+		requireFailedRead(t, "404 unknown_round", member, getChangedPath(func(r *round.Reference) { r.Digest[0]++ }), "")
+		requireFailedRead(t, "503 unavailable", member, getChangedPath(func(r *round.Reference) { r.Round.Hash[0]++ }), "")
+		requireFailedRead(t, "503 unavailable", member, getChangedPath(func(r *round.Reference) { r.Round.Number = 1 << 40 }), "")
 	})
 	t.Run("an isolated node does not deny a round that may exist", func(t *testing.T) {
 		stopPublisher()
@@ -112,7 +126,7 @@ func TestAltDAAnswersNotFoundAfterExpiry(t *testing.T) {
 		statusCode, _ := sendRequest(t, publisher, http.MethodGet, getInputPath(commitment), "")
 		return statusCode != http.StatusOK
 	})
-	requireRefusal(t, "404 expired", publisher, http.MethodGet, getInputPath(commitment), "")
+	requireFailedRead(t, "404 expired", publisher, getInputPath(commitment), "")
 }
 
 func TestAltDAAddressMustBeLoopback(t *testing.T) {

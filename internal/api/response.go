@@ -98,15 +98,31 @@ func convertError(err error) *Error {
 	return newError(http.StatusInternalServerError, "internal", "%v", err)
 }
 
+// writeFailure answers request with err.
+func (s frontend) writeFailure(writer http.ResponseWriter, request *http.Request, err error) {
+	if !s.hasBodilessReadErrors || request.Method != http.MethodGet {
+		writeError(writer, err)
+		return
+	}
+	response := convertError(err)
+	writer.Header().Set("Colonnade-Error", response.Code)
+	writer.Header().Set("Colonnade-Error-Message", strconv.QuoteToASCII(response.Message))
+	writeErrorHeader(writer, response)
+}
+
 func writeError(writer http.ResponseWriter, err error) {
 	response := convertError(err)
-	writer.Header().Del("Content-Length")
 	writer.Header().Set("Content-Type", contentTypeJSON)
+	writeErrorHeader(writer, response)
+	_ = json.NewEncoder(writer).Encode(response) // A failure means that the client is gone.
+}
+
+func writeErrorHeader(writer http.ResponseWriter, response *Error) {
+	writer.Header().Del("Content-Length")
 	if response.StatusCode == http.StatusServiceUnavailable {
 		writer.Header().Set("Retry-After", "1")
 	}
 	writer.WriteHeader(response.StatusCode)
-	_ = json.NewEncoder(writer).Encode(response) // A failure means that the client is gone.
 }
 
 func writeJSON(writer http.ResponseWriter, value any) error {

@@ -59,11 +59,11 @@ func (s frontend) newHandler(routes []route, authorize func(http.ResponseWriter,
 	for path, methods := range methodsByPath {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Allow", strings.Join(methods, ", "))
-			writeError(writer, newError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
+			s.writeFailure(writer, request, newError(http.StatusMethodNotAllowed, "method_not_allowed", "method is %.20q, expected one of %v", request.Method, methods))
 		})
 	}
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		writeError(writer, newError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
+		s.writeFailure(writer, request, newError(http.StatusNotFound, "not_found", "no route for path %.200q", request.URL.Path))
 	})
 	return mux
 }
@@ -89,7 +89,7 @@ func (s frontend) guardRoute(route route, authorize func(http.ResponseWriter, *h
 			s.logger.Debug("response aborted", "path", request.URL.Path, "error", err)
 			panic(http.ErrAbortHandler)
 		default:
-			writeError(writer, err)
+			s.writeFailure(writer, request, err)
 		}
 	}
 }

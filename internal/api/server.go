@@ -25,6 +25,9 @@ const (
 type frontend struct {
 	logger       *slog.Logger
 	allowedHosts []string
+	// hasBodilessReadErrors moves the error of a GET into headers. The OP Stack's client
+	// does not close the body of a failed read, and so leaks a connection for each that has one.
+	hasBodilessReadErrors bool
 }
 
 // Server is the HTTP API of one node.
@@ -56,7 +59,7 @@ func Listen(served *node.Node) (*Server, error) {
 		}
 	}
 	return &Server{
-		frontend: frontend{served.Logger, served.Config.APIAllowedHosts},
+		frontend: frontend{logger: served.Logger, allowedHosts: served.Config.APIAllowedHosts},
 		node:     served, tokenFile: ownToken, listener: listener, altDAListener: altDAListener,
 	}, nil
 }
