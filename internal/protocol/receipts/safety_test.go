@@ -128,7 +128,14 @@ func TestMemberThatLacksMostRecordsTakesNoPlainSeal(t *testing.T) {
 	member := n.Members[0]
 	header := n.releaseWithFalseSeal(member)
 	records := []*membership.Record{n.Publisher.Record, member.Record, n.Members[1].Record, n.Members[2].Record}
-	member.Inject(core.DirectoryChanged{Directory: membership.NewDirectory(records)})
+	partial := core.DirectoryChanged{Directory: membership.NewDirectory(records)}
+	// The engine supplies the whole directory again whenever a record changes.
+	member.Observe = func(engine.Step) {
+		if member.Machine.Directory != partial.Directory {
+			member.Inject(partial)
+		}
+	}
+	member.Inject(partial)
 	n.Run(protocoltest.Interval / 2)
 	require.Len(t, member.Machine.Directory.ListRecords(), len(records))
 	require.True(t, protocoltest.IsAwaitingSeal(member, header.ID))
