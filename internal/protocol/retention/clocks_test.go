@@ -146,6 +146,7 @@ func checkRandomFaults(t *testing.T, seed uint64) {
 	drawOffset := func() time.Duration { return offsets[random.IntN(len(offsets))] }
 	// Elections tolerate one voter with an old or empty disk.
 	faulty := s.Members[0]
+	s.runRounds(1) // The launch does not survive a restart before the first round.
 	backup := faulty.Store.Clone()
 	for range 4 * windowRounds {
 		node := s.Nodes[random.IntN(len(s.Nodes))]
