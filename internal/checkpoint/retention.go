@@ -72,6 +72,12 @@ func (c *Checkpoint) GetFloor() round.Number {
 	return max(1, c.Retention.Floor)
 }
 
+// PrecedesLaunch reports whether c, which may be nil, is from before the last launch. That
+// may have given up its rounds, so its floor and marks need not hold for those that reuse the numbers.
+func (c *Checkpoint) PrecedesLaunch(parameters round.Parameters) bool {
+	return c != nil && c.Term.Configuration < parameters.LaunchVersion
+}
+
 // GetMarks returns the zero Marks if c is nil.
 func (c *Checkpoint) GetMarks() Marks {
 	if c == nil {

@@ -14,7 +14,12 @@ var errNoFloor = fmt.Errorf("%w: nodes have pruned rounds, but none has a checkp
 	"after an upgrade, start the publisher and most voters", ErrUnavailable)
 
 // getFloor returns the lowest round that no known checkpoint shows to have expired.
-func (r *Reader) getFloor() round.Number { return r.getCheckpoint().GetFloor() }
+func (r *Reader) getFloor() round.Number {
+	if known := r.getCheckpoint(); !known.PrecedesLaunch(r.GetNetwork().Parameters) {
+		return known.GetFloor()
+	}
+	return 1
+}
 
 // FindFloor returns the lowest retained round as of committed, which may be nil. It fails if committed
 // has no floor yet although an earlier release has pruned rounds, because those would seem lost.

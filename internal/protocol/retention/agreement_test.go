@@ -183,3 +183,51 @@ func TestBaseBelowThePrunedRoundsStartsTheirAgesAgain(t *testing.T) {
 	s.runRounds(2 * windowRounds)
 	s.requirePruned(maxDelay, s.Nodes...)
 }
+
+func TestNodeThatMissedALaunchFromOldBackupsStoresTheReusedNumbers(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(2)
+	absent, restored := s.Members[3], s.Nodes[:len(s.Nodes)-1]
+	var backups []*storetest.Memory
+	for _, node := range restored {
+		backups = append(backups, node.Store.Clone())
+	}
+	s.runRounds(2*windowRounds + 2)
+	require.Greater(t, getOldestRound(absent), round.Number(6))
+	protocoltest.KillAll(s.Nodes...)
+	for index, node := range restored {
+		node.Store = backups[index]
+	}
+	s.restart(restored...)
+	s.Run(time.Millisecond)
+	launched := s.applyUpdate(networkfile.Change{NewestRound: 2, LaunchNonce: "nonce"}, restored...)
+	clear(s.releaseTimes)
+	s.Nodes = restored
+	first := s.runRounds(1)
+	require.EqualValues(t, 3, first.Number)
+
+	editNetworkFile(absent, launched)
+	absent.Start()
+	s.runRounds(3)
+	require.False(t, protocoltest.ListStoredColumns(absent, first.ID).IsEmpty())
+	s.Nodes = append(restored, absent)
+	s.runRounds(2 * windowRounds)
+	s.requirePruned(maxDelay, s.Nodes...)
+}
+
+func TestProofFromBeforeALaunchPrunesNothing(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(2 * windowRounds)
+	abandoned := s.signer.Machine.Proof
+	launched := s.applyUpdate(networkfile.Change{NewestRound: 2, LaunchNonce: "nonce"})
+	protocoltest.KillAll(s.Nodes...)
+	node := s.Members[0]
+	editNetworkFile(node, launched)
+	protocoltest.RestartWithDisk(node, storetest.NewMemory())
+	s.Run(time.Second)
+	node.Inject(core.PeerConnected{Peer: s.signer.ID})
+	node.Inject(core.MessageReceived{Peer: s.signer.ID, Message: &wire.CheckpointPush{Proof: abandoned.Encode()}})
+	s.Run(interval)
+	require.Greater(t, node.Machine.Proof.GetCheckpoint().GetFloor(), round.Number(1))
+	require.EqualValues(t, 1, getOldestRound(node))
+}

@@ -1,7 +1,6 @@
 package retention
 
 import (
-	"cmp"
 	"encoding/json"
 	"time"
 
@@ -16,49 +15,26 @@ const maxWritePeriod = time.Minute
 // pruner is the state of the job that moves the store's oldest round and writes the state.
 type pruner struct {
 	isBusy bool
-	// restoredRound is the round to which a base has lowered the floor, until the store has followed, or 0.
+	// restoredRound is the round to which a rollback has lowered the floor, until the store has followed, or 0.
 	restoredRound round.Number
 	nextWriteAt   time.Duration
-}
-
-// applyBase handles a new base, after which round numbers can be used again, even pruned ones.
-func (k *Keeper) applyBase() {
-	file := k.context.Config.Network
-	if !k.isLoaded || k.state.BaseVersion == file.Base.Version {
-		return
-	}
-	var last round.Number
-	if file.Base.Header != nil {
-		last = file.Base.Header.Number
-	}
-	floor := last + 1
-	if k.base != nil {
-		last = k.base.Round.Number
-		floor = cmp.Or(k.base.Retention.Floor, floor)
-	}
-	// The thief of the registry key could sign a committee, and with it any marks.
-	if file.CheckRegistryKey(k.state.BaseVersion) != nil && k.base != nil && k.base.Retention.Floor > 0 {
-		last = 0
-	}
-	k.state.Ages.truncate(last)
-	k.state.BaseVersion, k.nextWriteAt = file.Base.Version, 0
-	k.restoredRound = min(cmp.Or(k.restoredRound, floor), floor)
 }
 
 // getPruningBound returns the lowest round that this node must keep.
 func (k *Keeper) getPruningBound() round.Number {
 	k.state.Guard = k.state.Guard.dropOlderThan(k.state.Window, k.context.Wall.Round(0), k.state.Uptime)
-	return min(k.getCommitted().GetFloor(), k.state.Guard.getFirstRound())
+	return min(k.getFloor(), k.state.Guard.getFirstRound())
 }
 
 func (k *Keeper) pruneIfDue() {
-	if k.getCommitted().GetFloor() > k.status.OldestRound {
+	if k.getFloor() > k.status.OldestRound || k.isLaunchPending() {
 		k.maintainStore()
 	}
 }
 
 // maintainStore makes the store follow the floor, and writes the state if that is due.
 func (k *Keeper) maintainStore() {
+	k.applyLaunch()
 	if k.updateAges(); !k.isLoaded || k.isBusy {
 		return
 	}

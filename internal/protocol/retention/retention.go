@@ -120,11 +120,23 @@ func (k *Keeper) getCommitted() *checkpoint.Checkpoint {
 	return checkpoint.SelectNewest(proven, k.base)
 }
 
+// getFloor returns the floor that this node may prune by.
+func (k *Keeper) getFloor() round.Number {
+	if committed := k.getCommitted(); !committed.PrecedesLaunch(k.context.Config.Parameters) {
+		return committed.GetFloor()
+	}
+	return 1
+}
+
 // updateAges adds the elapsed time to the state, and then what is known to be decided now.
 func (k *Keeper) updateAges() {
 	k.state.advanceUptime(k.context.Now - k.updatedAt)
 	k.updatedAt = k.context.Now
-	if committed := k.getCommitted(); committed != nil {
+	committed := k.getCommitted()
+	if committed.PrecedesLaunch(k.context.Config.Parameters) {
+		return
+	}
+	if committed != nil {
 		k.state.Ages.addRound(committed.Round.Number, 0)
 		k.state.Ages.addMarks(committed.Retention.Marks)
 	}
@@ -145,7 +157,7 @@ func (k *Keeper) recordRelease(header *round.Header) {
 
 // compareFloors asks a member for the proof of the floor that it claims, if that is news.
 func (k *Keeper) compareFloors(peer identity.NodeID, claimed round.Number) {
-	if claimed > k.getCommitted().GetFloor() && k.context.Directory.GetRecord(peer) != nil {
+	if claimed > k.getFloor() && k.context.Directory.GetRecord(peer) != nil {
 		k.context.Notify(core.ProofNeeded{Peer: peer})
 	}
 }
@@ -153,7 +165,7 @@ func (k *Keeper) compareFloors(peer identity.NodeID, claimed round.Number) {
 // ListProblems implements health.Reporter.
 func (k *Keeper) ListProblems() (problems []health.Problem) {
 	minAge := k.state.Window - lagStepCount*getStepDuration(k.state.Window)
-	floor, recent := k.getCommitted().GetFloor(), k.state.Guard.dropOlderThan(minAge, k.context.Wall.Round(0), k.state.Uptime)
+	floor, recent := k.getFloor(), k.state.Guard.dropOlderThan(minAge, k.context.Wall.Round(0), k.state.Uptime)
 	if first := recent.getFirstRound(); first < floor {
 		problems = append(problems, health.WrongFloor.NewProblem(
 			"The voters have declared the rounds before %d expired, but this node saw the release of round %d within the retention window. It keeps those rounds.",

@@ -15,8 +15,8 @@ const stateKey = "retention"
 type state struct {
 	// Window is the retention window whose steps Ages counts.
 	Window time.Duration
-	// BaseVersion is that of the last base that was applied to Ages and to the store's oldest round.
-	BaseVersion uint64
+	// BaseVersion and LaunchVersion are the last such updates that Ages and the store's oldest round reflect.
+	BaseVersion, LaunchVersion uint64
 	// Uptime is the sum of the monotonic time of all runs. It never advances faster than real time.
 	Uptime time.Duration
 	Ages   ageTable
@@ -31,7 +31,7 @@ func (s *state) advanceUptime(elapsed time.Duration) {
 }
 
 func newState(file *network.File) state {
-	return state{Window: file.GetRetention(), BaseVersion: file.Base.Version}
+	return state{Window: file.GetRetention(), BaseVersion: file.Base.Version, LaunchVersion: file.LaunchVersion}
 }
 
 // readState returns the stored state, or an empty one if that is unreadable. A store

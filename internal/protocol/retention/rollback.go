@@ -1,0 +1,61 @@
+package retention
+
+import (
+	"cmp"
+
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
+)
+
+// rollBack handles an update after which round numbers can be used again, even pruned ones.
+// It deletes the ages of the rounds after last, and lets the store accept those from floor on.
+func (k *Keeper) rollBack(last, floor round.Number) {
+	k.state.Ages.truncate(last)
+	k.restoredRound, k.nextWriteAt = min(cmp.Or(k.restoredRound, floor), floor), 0
+}
+
+// applyBase rolls back to a new base.
+func (k *Keeper) applyBase() {
+	file := k.context.Config.Network
+	if !k.isLoaded || k.state.BaseVersion == file.Base.Version {
+		return
+	}
+	var last round.Number
+	if file.Base.Header != nil {
+		last = file.Base.Header.Number
+	}
+	floor := last + 1
+	if k.base != nil {
+		last, floor = k.base.Round.Number, cmp.Or(k.base.Retention.Floor, floor)
+		// The thief of the registry key could sign a committee, and with it any marks.
+		if k.base.Retention.Floor > 0 && file.CheckRegistryKey(k.state.BaseVersion) != nil {
+			last = 0
+		}
+	}
+	k.state.BaseVersion = file.Base.Version
+	k.rollBack(last, floor)
+}
+
+func (k *Keeper) isLaunchPending() bool {
+	return k.isLoaded && k.state.LaunchVersion != k.context.Config.LaunchVersion
+}
+
+// applyLaunch rolls back to the first checkpoint that this node learns after a launch, which
+// gives up the rounds that only absent nodes know. This node may have been one of them.
+func (k *Keeper) applyLaunch() {
+	if !k.isLaunchPending() {
+		return
+	}
+	switch committed := k.getCommitted(); {
+	case k.state.Ages == ageTable{} && k.status.OldestRound == 1:
+	case committed == nil || committed.PrecedesLaunch(k.context.Config.Parameters):
+		k.context.Notify(core.ProofNeeded{})
+		return
+	case committed.GetMarks() == checkpoint.Marks{}:
+		k.rollBack(committed.Round.Number, cmp.Or(committed.Retention.Floor, committed.Round.Number+1))
+	default:
+		k.rollBack(0, cmp.Or(committed.Retention.Floor, committed.Round.Number+1))
+	}
+	k.state.LaunchVersion = k.context.Config.LaunchVersion
+}
