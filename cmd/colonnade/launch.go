@@ -147,6 +147,13 @@ func describePendingLaunch(pending *election.PendingLaunch) string {
 	for _, id := range silent {
 		fmt.Fprintf(&text, "  %s\n", id)
 	}
+	if len(pending.SilentHolders) > 0 {
+		fmt.Fprintf(&text, "These rounds may have been acknowledged, but would never be listed: %s. Only these silent nodes may have their certificates:\n",
+			formatNumbers(pending.UncertifiedRounds))
+	}
+	for _, id := range pending.SilentHolders {
+		fmt.Fprintf(&text, "  %s\n", id)
+	}
 	if pending.UnstartedMemberCount > 0 {
 		fmt.Fprintf(&text, "It has no record of %d of the registered members, and would not count them as custodians.\n", pending.UnstartedMemberCount)
 	}

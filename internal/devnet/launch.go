@@ -39,7 +39,7 @@ func (s *supervisor) waitForElection(ctx context.Context) error {
 		}
 		pending, isActive := status.Publisher.PendingLaunch, status.Publisher.State == election.StateActive
 		switch {
-		case pending == nil || slices.ContainsFunc(pending.SilentVoters, func(id identity.NodeID) bool { return isStarted[id] }):
+		case pending == nil || slices.ContainsFunc(slices.Concat(pending.SilentVoters, pending.SilentHolders), func(id identity.NodeID) bool { return isStarted[id] }):
 		case isActive || launchNonce != "":
 			launchError = s.manifest.Nodes[0].GetClient().ConfirmLaunch(ctx, registry.GetHead().Version, signer.Network.GetConfigurationVersion(), launchNonce)
 		default:

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -34,8 +33,6 @@ type inheritedRound struct {
 	// hasRows is false for a run of lost headers that ends with this round. They count, so
 	// that readers report the loss.
 	hasRows bool
-	// publisher signed the round, and stored its certificate before any acknowledgement.
-	publisher identity.NodeID
 }
 
 // chainCursor is a position in a descending pass over the chain.
@@ -114,9 +111,7 @@ func (c *chainCursor) readRounds(source store.Store) (page []inheritedRound) {
 			_, err := source.ReadCertificate(header.ID)
 			isCertified = err == nil
 		}
-		page = append(page, inheritedRound{
-			ID: header.ID, isCertified: isCertified, hasRows: header.RowCount() > 0, publisher: identity.NodeID(header.Term.Publisher),
-		})
+		page = append(page, inheritedRound{ID: header.ID, isCertified: isCertified, hasRows: header.RowCount() > 0})
 		c.next, c.vouched = header.GetParentID(), c.vouched>>1|header.CertifiedAncestors
 	}
 	return page

@@ -2,33 +2,27 @@ package certification
 
 import (
 	"slices"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // maxMigrationSearches keeps the requests to one peer below maxQueuedRequests.
 const maxMigrationSearches = 64
 
-// silentSourceTimeout is how long the searches wait for a silent minority of the sources. A round that
-// they give up is never listed again, but no data is published until they end, and a large network
-// always has members that are down. It outlasts a restart during the upgrade.
-const silentSourceTimeout = time.Minute
-
 // certificateSearch asks every node that may have it for the certificate of an inherited round.
 type certificateSearch struct {
 	round     *inheritedRound
 	requestID uint64
-	// askedOn holds the connection on which each source was asked. askedAt is when
-	// the last source was first asked.
-	askedOn    map[identity.NodeID]*core.Peer
-	askedAt    time.Duration
+	// askedOn holds the connection on which each source has an unanswered request or gave its final reply.
+	askedOn map[identity.NodeID]*core.Peer
+	// hasReplied holds the sources that have sent a certificate, or stated that they have none.
 	hasReplied map[identity.NodeID]bool
-	// silent holds the sources that had not replied at the last check.
+	// silent holds the awaited sources that had not replied at the last check.
 	silent []identity.NodeID
 	// jobCount counts the copies that are being verified.
 	jobCount int
@@ -60,75 +54,60 @@ func (m *migration) advanceSearches() {
 		m.candidate.RecordProgress()
 	}
 	m.searches = append(remaining, m.searches[activeCount:]...)
+	m.candidate.AwaitHolders(m.describeWait())
 	if len(m.searches) == 0 {
 		m.onFinished(m.buildContents())
 	}
 }
 
-// advanceSearch asks the sources that have not replied, and reports whether the search
-// has ended. Silent sources are awaited for silentSourceTimeout, and until most of the
-// connected ones, half of all, and the round's publisher have replied.
+// advanceSearch asks the sources that have not replied, and reports whether the search has ended. A round that
+// it gives up is never listed again, and release 0.3.0 may have acknowledged it with one copy of its certificate
+// beside the publisher's. So only the operator can end the wait for a source.
 func (m *migration) advanceSearch(search *certificateSearch) bool {
-	if search.round.isCertified || search.jobCount > 0 {
+	if search.silent = nil; search.round.isCertified || search.jobCount > 0 {
 		return search.round.isCertified
 	}
 	context, id := m.context, search.round.ID
 	sources, _ := certificate.ListSources(context.Directory, id.Number, context.Random.Shuffle)
-	connectedSilentCount := 0
-	search.silent = nil
 	for _, source := range sources {
-		if search.hasReplied[source.NodeID] || source.NodeID == context.Config.NodeID {
+		if search.hasReplied[source.NodeID] || source.NodeID == context.Config.NodeID || m.candidate.IsHolderAbandoned(source.NodeID) {
 			continue
 		}
 		search.silent = append(search.silent, source.NodeID)
-		peer, earlier := context.Peers.Get(source.NodeID), search.askedOn[source.NodeID]
-		if peer == nil {
-			if context.Peers.HasDialCapacity() {
-				context.Peers.Connect(source)
-			}
-			continue
-		}
-		connectedSilentCount++
-		if earlier == nil {
-			search.askedAt = context.Now
-		}
-		if peer != earlier {
+		switch peer := context.Peers.Get(source.NodeID); {
+		case peer == nil && context.Peers.HasDialCapacity():
+			context.Peers.Connect(source)
+		case peer != nil && peer != search.askedOn[peer.ID]:
 			search.askedOn[peer.ID] = peer
-			context.Send(peer.ID,
-				&wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
+			context.Send(peer.ID, &wire.CertificateRequest{RequestId: search.requestID, Round: id.Number, HeaderHash: id.Hash[:]})
 		}
 	}
-	if len(search.silent) == 0 {
-		return true
-	}
-	if len(search.hasReplied) < len(search.silent) || search.isPublisherSilent() || context.Now-m.searchesStartedAt < silentSourceTimeout {
+	if len(search.silent) > 0 && m.isConnected() { // A standby would wait for the same nodes.
 		m.candidate.RecordProgress()
-		return false
 	}
-	return context.Now-search.askedAt >= requestTimeout && len(search.hasReplied) > connectedSilentCount && m.isConnected()
+	return len(search.silent) == 0
 }
 
-func (s *certificateSearch) isPublisherSilent() bool {
-	return slices.Contains(s.silent, s.round.publisher)
+// describeWait returns the rounds without a certificate and the nodes that are awaited, once those are overdue.
+func (m *migration) describeWait() (rounds []round.Number, silent []identity.NodeID) {
+	if m == nil || m.context.Now-m.searchesStartedAt < requestTimeout {
+		return nil, nil
+	}
+	for _, search := range slices.Backward(m.searches) {
+		rounds, silent = append(rounds, search.round.Number), append(silent, search.silent...)
+	}
+	slices.SortFunc(silent, identity.NodeID.Compare)
+	return rounds, slices.Compact(silent)
 }
 
-// listProblems describes a search whose publisher is silent, or else the one with the most silent sources.
 func (m *migration) listProblems() []health.Problem {
-	if m == nil || len(m.searches) == 0 || m.context.Now-m.searchesStartedAt < requestTimeout {
+	rounds, silent := m.describeWait()
+	if len(silent) == 0 {
 		return nil
 	}
-	if index := slices.IndexFunc(m.searches, (*certificateSearch).isPublisherSilent); index >= 0 {
-		awaited := m.searches[index].round
-		return []health.Problem{health.NewStall([]identity.NodeID{awaited.publisher},
-			"the first checkpoint waits for the publisher of round %d, which may have its only certificate", awaited.Number,
-		).WithRemedy("Start that publisher with its disk. If it is gone for good, remove it from the registry.")}
-	}
-	search := slices.MaxFunc(m.searches, func(a, b *certificateSearch) int { return len(a.silent) - len(b.silent) })
-	return []health.Problem{health.NewStall(slices.SortedFunc(slices.Values(search.silent), identity.NodeID.Compare),
-		"the first checkpoint waits for %d nodes that may have the certificate of round %d",
-		len(search.silent), search.round.Number,
-	).WithRemedy("Start those nodes, or remove them from the registry. After %v, answers from half of the holders suffice.",
-		silentSourceTimeout)}
+	return []health.Problem{health.NewStall(silent,
+		"the first checkpoint waits for %d nodes that may have the only certificates of %d rounds, from round %d on", len(silent), len(rounds), rounds[0],
+	).WithRemedy("Start those nodes with their disks. To give the rounds up, run 'colonnade network launch'.")}
 }
 
 func (m *migration) handleReply(peer identity.NodeID, reply *wire.CertificateReply) {
@@ -141,6 +120,10 @@ func (m *migration) handleReply(peer identity.NodeID, reply *wire.CertificateRep
 		return
 	}
 	search, file := m.searches[index], m.context.Config.Network
+	if len(reply.Certificate) == 0 && !reply.IsAbsent { // The source has failed to read its store, or still backfills.
+		delete(search.askedOn, peer)
+		return
+	}
 	search.hasReplied[peer] = true
 	if len(reply.Certificate) == 0 || search.round.isCertified {
 		return

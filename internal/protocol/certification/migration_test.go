@@ -6,15 +6,19 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/certificate"
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 type olderRound struct {
@@ -67,6 +71,16 @@ func storeOlderRounds(
 	return publisher, ids
 }
 
+// confirmLaunch returns the pending launch that it confirms, after the publisher has waited for ten minutes.
+func confirmLaunch(t *testing.T, network *protocoltest.Network, publisher *protocoltest.Signer) *election.PendingLaunch {
+	network.Run(10 * time.Minute)
+	require.False(t, publisher.HasTerm())
+	pending := publisher.Machine.Candidate.GetStatus().PendingLaunch
+	require.NotNil(t, pending)
+	publisher.Inject(election.LaunchConfirmed{OnFinished: func(err error) { assert.NoError(t, err) }})
+	return pending
+}
+
 // The publisher's disk is empty, and one of five voters is down.
 func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 0, 5)
@@ -85,6 +99,9 @@ func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 	require.True(t, network.RunUntil(time.Minute, func() bool { return down.Machine != nil && down.Machine.IsVoteIntact }))
 	down.Kill()
 
+	pending := confirmLaunch(t, network, publisher)
+	require.Equal(t, []round.Number{2, 6}, pending.UncertifiedRounds)
+	require.Equal(t, []identity.NodeID{down.ID}, pending.SilentHolders)
 	term := publisher.WaitForTerm()
 	require.Equal(t, ids[6], term.Parent.ID)
 	require.Equal(t, checkpoint.Contents{
@@ -146,7 +163,7 @@ func TestFirstCheckpointWaitsForThePublisherOfARoundUntilItLeavesTheRegistry(t *
 		}
 		network.Run(5 * time.Minute)
 		require.False(t, publisher.HasTerm())
-		require.Contains(t, fmt.Sprint(publisher.Machine.CollectProblems()), "waits for the publisher of round 1")
+		require.Contains(t, fmt.Sprint(publisher.Machine.CollectProblems()), "waits for 1 nodes")
 		expected := ids[1]
 		if isRemoved {
 			formerLeader.Unregister()
@@ -160,6 +177,26 @@ func TestFirstCheckpointWaitsForThePublisherOfARoundUntilItLeavesTheRegistry(t *
 
 // The round's publisher has lost its copy of the certificate.
 func TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown(t *testing.T) {
-	number := migrateWithoutHolder(t, 5*time.Minute)
-	knownbug.ExpectFailure(t, "W34", func(t testing.TB) { require.EqualValues(t, 1, number) })
+	require.EqualValues(t, 1, migrateWithoutHolder(t, 5*time.Minute))
+}
+
+func TestFirstCheckpointWaitsForAHolderThatCannotReadItsStore(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 0, 3)
+	holder := network.FullNodes[0]
+	publisher, ids := storeOlderRounds(t, network, holder, []olderRound{{hasCertificate: true}})
+	holder.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if reply, isReply := send.Message.(*wire.CertificateReply); isReply {
+				reply.Certificate = nil // The reply after a read error has neither a certificate nor IsAbsent.
+			}
+		}
+	}
+	for _, node := range network.Nodes {
+		node.Start()
+	}
+	network.Run(2 * time.Minute)
+	require.False(t, publisher.HasTerm())
+	holder.Observe = nil
+	require.Equal(t, ids[1], publisher.WaitForTerm().Checkpoint.Round)
 }

@@ -47,6 +47,8 @@ type Candidate struct {
 	pendingLaunchAt time.Duration
 	// knownRegistryVersion is the version of the last registry whose committee was added to known.
 	knownRegistryVersion uint64
+	// holders is zero unless the current term computes the network's first checkpoint.
+	holders holderWait
 	// isLaunchConfirmed is set from LaunchConfirmed until the next checkpoint.
 	isLaunchConfirmed bool
 	// isNetworkNew is set if that confirmation came from the driver that created the network.
@@ -123,7 +125,7 @@ func (c *Candidate) setPhase(next phase) {
 	if c.phase == phaseLeading || next == phaseLeading {
 		c.termChangedAt = c.context.Now
 	}
-	c.phase, c.poll, c.silentVoterDeadline, c.pendingLaunch = next, nil, 0, nil
+	c.phase, c.poll, c.silentVoterDeadline, c.pendingLaunch, c.holders = next, nil, 0, nil, holderWait{}
 }
 
 func (c *Candidate) getElectorate() electorate {

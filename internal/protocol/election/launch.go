@@ -15,7 +15,7 @@ import (
 // ErrLaunchRefused is wrapped by the errors that LaunchConfirmed.OnFinished receives.
 var ErrLaunchRefused = errors.New("the publisher refuses the launch")
 
-// PendingLaunch describes an election, or a readmission of voters, that lacks only
+// PendingLaunch describes an election, a readmission of voters or a first checkpoint that lacks only
 // LaunchConfirmed. The replies cannot show that no silent node has a newer round or registry.
 type PendingLaunch struct {
 	// NewestRound is the round after which the chain would continue, or 0 for a new chain.
@@ -24,6 +24,9 @@ type PendingLaunch struct {
 	SilentVoters []identity.NodeID `json:"silent_voters,omitempty"`
 	// SilentPublishers holds the other publishers that are not connected. They are not awaited.
 	SilentPublishers []identity.NodeID `json:"silent_publishers,omitempty"`
+	// UncertifiedRounds are of release 0.3.0, and will never be listed unless one of SilentHolders has their certificates.
+	UncertifiedRounds []round.Number    `json:"uncertified_rounds,omitempty"`
+	SilentHolders     []identity.NodeID `json:"silent_holders,omitempty"`
 	// UnstartedMemberCount counts the registry's members without a record. Seals do not count them.
 	UnstartedMemberCount int `json:"unstarted_member_count"`
 	// RegistryVersion is the version of the registry that the other fields describe.
@@ -65,7 +68,11 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 		err = c.checkLaunch(event)
 		event.OnFinished(err)
 	}
-	if err == nil {
+	switch pending := c.getPendingLaunch(); {
+	case err != nil:
+	case event.OnFinished != nil && len(pending.SilentHolders) > 0:
+		c.holders = holderWait{abandoned: slices.Concat(c.holders.abandoned, pending.SilentHolders)}
+	default:
 		c.isLaunchConfirmed, c.isNetworkNew, c.pendingLaunch = true, event.OnFinished == nil, nil
 	}
 }
@@ -97,7 +104,7 @@ func (c *Candidate) checkLaunch(event LaunchConfirmed) error {
 func (c *Candidate) getPendingLaunch() *PendingLaunch {
 	if c.poll == nil || c.pendingLaunch == nil || c.context.Now-c.pendingLaunchAt > c.context.Config.GetVerdictTimeout() ||
 		c.pendingLaunch.RegistryVersion != c.membership.GetRegistry().GetHead().Version {
-		return nil
+		return c.describeHolderWait()
 	}
 	return c.pendingLaunch
 }

@@ -72,6 +72,8 @@ func (c *Candidate) ListProblems() []health.Problem {
 	var problem health.Problem
 	_, isCommitteeKnown := c.known.listIncumbents()
 	switch {
+	case status.PendingLaunch != nil && len(status.PendingLaunch.SilentHolders) > 0:
+		return nil // Package certification reports that wait.
 	case status.PendingLaunch != nil && status.PendingLaunch.NewestRound == 0:
 		problem = health.TooFewMembers.NewProblem("The publisher signs nothing, because it knows no round, and only the operator may start a chain.").
 			WithRemedy("Start all members that have ever run, and run 'colonnade network launch'.")
