@@ -7,3 +7,5 @@
 **Fix.** A committee counts as genuine if an update of a replaced registry key lists it. That also helps existing directories. The current key's updates prove nothing, because the rotation may be meant for its thief.
 
 **Test.** `TestCommitteeThatAnEarlierRotationListedStaysGenuine` fails without the fix, and the tester's case passes with it.
+
+**Superseded** by [committee ranges](decisions/committee-ranges.md).

@@ -1,4 +1,4 @@
-# S12: the publisher's own receipt certified an unrecoverable round (partly fixed)
+# S12: the publisher's own receipt certified an unrecoverable round
 
 **Found by** a model tester, with a mock publisher and 12 members. It released under 64 columns, left its record out of the certificate, and added its own receipt for 128. `verify` accepted that.
 
@@ -20,3 +20,5 @@ A second model also checked the argument about equal receipts and the failed att
 
 **Tests.** `TestPublisherThatOmitsItsRecordCannotSignAReceipt` failed without the fix, and `TestPublisherThatOmitsItsRecordCannotVote` covers proofs. `TestStandbyThatOmitsItsRecordCannotSignAReceipt` is expected to fail.
 The reproducer's mock sent its certificate only if that verified. It now sends it in any case, and the script also hands it to `verify`, which must refuse it for this reason.
+
+**Closed** as a limit of the threat model. The product now [claims only what it knows](decisions/unconfirmed-results.md).

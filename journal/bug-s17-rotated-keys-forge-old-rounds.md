@@ -42,3 +42,5 @@ The same check was built for rotations with `--base-round`, and not kept. It lis
 
 **Tests.** `TestRotatedKeysCannotCertifyAnOldRoundWithANewCommittee` fails without the check in `ReadElectorate`, `TestChosenBaseLeavesOutTheCommitteeOfAThief` without the limit at the base, `TestForgedVariantOfAnOldRoundAddsNoGenuineCommittee` without the ancestry, and `TestAncestrySkipsToRoundsThatAGenuineCommitteeCertified` without the skip. `TestForgedVariantBeforeALostRoundAddsNoGenuineCommittee` failed before the record.
 On real processes with 700 rounds and five committees, the rotation took under a second, and the documents of all retained committees stayed valid.
+
+**Closed** by [committee ranges](decisions/committee-ranges.md), which replaced all of the mechanisms above.

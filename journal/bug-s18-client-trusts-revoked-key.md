@@ -24,3 +24,5 @@ Asking half of the voters was rejected on paper: it takes 128 handshakes for eac
 - A range beyond a reference's first round rests on a certificate and not on the hash, but was exempt. It now runs the check, which costs it the directory and up to 31 handshakes.
 
 `TestSlowMembersStillRevealARevocation` and `TestRangeTrustsNoCertificateOfARevokedKey` failed before.
+
+**Closed** as a limit of the threat model. The product now [claims only what it knows](decisions/unconfirmed-results.md).

@@ -39,3 +39,5 @@ The argument holds. A node with unnoticed damage answers every request as an int
 The test of the open part is deterministic. It failed under the race detector only because a test that ran in parallel had a data race.
 
 A second model also checked the bound of the failed attempt, and found that it holds.
+
+**Closed** as a limit of the threat model. The product now [claims only what it knows](decisions/unconfirmed-results.md).

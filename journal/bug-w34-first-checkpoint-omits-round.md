@@ -1,4 +1,4 @@
-# W34: the upgrade to checkpoints omitted a round whose holders were silent (partly fixed)
+# W34: the upgrade to checkpoints omitted a round whose holders were silent
 
 **Found by** a model that read the documented assumptions. It affects only a network that upgrades from a version without checkpoints.
 
@@ -32,3 +32,5 @@ A further model checked the argument again after the wait for the round's publis
 
 **Tests.** `TestFirstCheckpointWaitsForARestartingHolder` and `TestFirstCheckpointWaitsForThePublisherOfARoundUntilItLeavesTheRegistry` failed without the fix, as did `TestFirstCheckpointWaitsWhileMostHoldersAreDown`, which now waits ten minutes instead of one.
 `TestFirstCheckpointCountsARoundWhoseOnlyHolderStaysDown` is expected to fail.
+
+**Closed.** The publisher now [waits for every source or the operator](decisions/unconfirmed-results.md).

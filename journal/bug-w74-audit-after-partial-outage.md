@@ -21,3 +21,5 @@ That check took a certificate for a seal, although rounds are certified without 
 Relaying the signed votes that arrive after the quorum was considered and not built. They would prove a slow voter to be up without trust in the publisher, but nodes would have to keep and serve them, which is an addition to the protocol.
 
 **Test.** `TestRoundThatIsReadableAtTheEndOfAnAuditIsNotLost`.
+
+**Closed.** The margin is now reported as [unconfirmed](decisions/unconfirmed-results.md).
