@@ -114,15 +114,23 @@ func createEarlierNetwork(t *testing.T, binary string) *earlierNetwork {
 	shared := readTokenFile(t, n.leader.TokenFile)
 	if runCommand(t, "token", "revoke", "default", "--api", n.leader.APIURL, "--token-file", n.leader.TokenFile).exitCode == 0 {
 		n.revokedOperator = shared
-		// Release 0.4.0 replaces the file at its next start, and later ones at once.
-		if readTokenFile(t, n.leader.TokenFile) == shared {
-			n.revokedOperator = ""
-			t.Log("the file still has the token")
-		}
 	}
 	requireTokens(t, n.leader, map[string]bool{n.valid: true, n.revoked: false})
 	time.Sleep(3 * time.Second) // The standby reads the last rounds, and the leader records its own token.
 	stop()
+	if readTokenFile(t, n.leader.TokenFile) == n.revokedOperator { // Release 0.4.0 leaves the replacement to the operator.
+		require.NoError(t, os.Remove(n.leader.TokenFile))
+		for _, described := range n.Nodes {
+			if described.Name != n.standby.Name {
+				n.startNode(described, binary)
+			}
+		}
+		waitForStatus(t, n.leader)
+		requireTokens(t, n.leader, map[string]bool{readTokenFile(t, n.leader.TokenFile): true})
+		for _, described := range n.Nodes {
+			n.stopNode(described, syscall.SIGTERM)
+		}
+	}
 	t.Cleanup(func() {
 		for _, described := range n.Nodes {
 			n.stopNode(described, syscall.SIGKILL)

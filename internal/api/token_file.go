@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
@@ -84,17 +83,13 @@ func (f *tokenFile) storeToken(ctx context.Context, credential tokens.Credential
 	return errors.Join(err, f.node.ReplaceOwnToken(ctx, credential))
 }
 
-// adoptToken stores the operator's token that a request has presented. Only the active publisher
-// does, because a standby's table may lack a replacement that its file already has.
+// adoptToken stores the operator's token that a request has presented.
 func (f *tokenFile) adoptToken(ctx context.Context, presented tokens.Credential) {
 	if presented.GetOperatorKey() == f.node.GetOwnToken().GetOperatorKey() {
 		return
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if _, err := f.node.QueryToken(ctx, &publishing.TokenQuery{Credential: presented}); err != nil {
-		return
-	}
 	if err := f.storeToken(ctx, presented); err != nil {
 		f.node.Logger.Warn("cannot write the operator's token into the token file", "token_file", f.path, "error", err)
 	}

@@ -86,15 +86,14 @@ func (n *Node) FindToken(ctx context.Context, credential tokens.Credential) (tok
 	})
 	query := &publishing.TokenQuery{Credential: credential}
 	err := n.repeatUntilReady(ctx, func() (isRetryable bool, err error) {
-		token, err = n.QueryToken(ctx, query)
+		token, err = n.queryToken(ctx, query)
 		return token.Name != "" || credential.GetOperatorKey() == n.GetOwnToken().GetOperatorKey() ||
 			errors.Is(err, publishing.ErrNotReady) && admitUnknown(), err
 	})
 	return token, err
 }
 
-// QueryToken is one call of publishing.Publisher.FindToken.
-func (n *Node) QueryToken(ctx context.Context, query *publishing.TokenQuery) (tokens.Token, error) {
+func (n *Node) queryToken(ctx context.Context, query *publishing.TokenQuery) (tokens.Token, error) {
 	found := make(chan tokens.Token, 1)
 	err := n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
 		return publishing.TokenQueried{Query: query, OnFinished: func(token tokens.Token, err error) {

@@ -20,9 +20,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-func (h *host) waitForAcknowledgement(key byte) (result publishing.Acknowledgement) {
+func (h *host) waitForAcknowledgement() (result publishing.Acknowledgement) {
 	h.Inject(publishing.Submitted{
-		Submission: h.spool.AddContent(round.DefaultNamespace, []byte("content"), round.Hash{key}),
+		Submission: h.spool.AddContent(round.DefaultNamespace, []byte("content"), round.Hash{1}),
 		OnFinished: func(acknowledgement publishing.Acknowledgement, _ error) { result = acknowledgement },
 	})
 	require.True(h.t, h.network.RunUntil(3*protocoltest.Interval, func() bool { return result.Length > 0 }))
@@ -35,14 +35,14 @@ func TestRetryAtAWipedPublisherHasTheDurabilityOfItsSeal(t *testing.T) {
 		network.Run(time.Millisecond)
 		h := newHost(t, network, network.Publisher)
 		h.waitForTerm()
-		expected := h.waitForAcknowledgement(1)
+		expected := h.waitForAcknowledgement()
 		require.Equal(t, isReduced, expected.IsDurabilityReduced)
 		network.Run(3 * protocoltest.Interval)
 		network.StartMember(round.ColumnCount - 1) // The directory then covers enough columns.
 		network.Run(3 * protocoltest.Interval)
 
 		h.restartWithEmptyDisk()
-		retry := h.waitForAcknowledgement(1)
+		retry := h.waitForAcknowledgement()
 		require.Equal(t, expected.Reference, retry.Reference)
 		require.Equal(t, isReduced, retry.IsDurabilityReduced)
 	}
@@ -59,7 +59,7 @@ func acknowledgeWithUnsealedWarning(t *testing.T) (*host, publishing.Acknowledge
 	h.startSubmission(1)
 	network.Run(2 * protocoltest.Interval)
 	protocoltest.SetPartition(1, network.Members...)
-	result := h.waitForAcknowledgement(1)
+	result := h.waitForAcknowledgement()
 	require.True(t, result.IsDurabilityReduced)
 	protocoltest.SetPartition(0, network.Members...)
 	return h, result
@@ -76,7 +76,7 @@ func TestRetryAtAWipedPublisherRepeatsAWarningThatNoSealHas(t *testing.T) {
 	h, expected := acknowledgeWithUnsealedWarning(t)
 	h.network.Run(5 * protocoltest.Interval)
 	h.restartWithEmptyDisk()
-	retry := h.waitForAcknowledgement(1)
+	retry := h.waitForAcknowledgement()
 	require.Equal(t, expected.Reference, retry.Reference)
 	require.True(t, retry.IsDurabilityReduced)
 	h.network.Run(3 * protocoltest.Interval)
@@ -88,20 +88,20 @@ func TestWarningSurvivesAWipeBeforeTheNextRound(t *testing.T) {
 	// The members vote for the new term's first checkpoint, and again fail to store its proof.
 	protocoltest.OnFirstSend[*wire.CheckpointPush](h.Node, func() { h.setMemberWriteError(errDiskFull) })
 	h.restartWithEmptyDisk()
-	retry := h.waitForAcknowledgement(1)
+	retry := h.waitForAcknowledgement()
 	require.Equal(t, expected.Reference, retry.Reference)
 	require.True(t, retry.IsDurabilityReduced)
 
 	h.setMemberWriteError(nil)
 	h.network.Run(3 * protocoltest.Interval)
-	require.False(t, h.waitForAcknowledgement(1).IsDurabilityReduced, "a later proof has enough copies")
+	require.False(t, h.waitForAcknowledgement().IsDurabilityReduced, "a later proof has enough copies")
 }
 
 // With such a majority, the proof survives the loss of any half of each column's custodians.
 func TestWarningEndsAfterAWipeOnlyOnceMostCustodiansOfAColumnStoreAProof(t *testing.T) {
 	h, expected := acknowledgeWithUnsealedWarning(t)
 	h.restartWithEmptyDisk()
-	retry := h.waitForAcknowledgement(1)
+	retry := h.waitForAcknowledgement()
 	require.Equal(t, expected.Reference, retry.Reference)
 
 	var surplusCounts [round.ColumnCount]int
@@ -141,7 +141,7 @@ func TestCertificateWarningSurvivesAWipeBeforeTheReply(t *testing.T) {
 	require.Zero(t, *reference)
 
 	h.restartWithEmptyDisk()
-	retry := h.waitForAcknowledgement(1)
+	retry := h.waitForAcknowledgement()
 	require.Equal(t, (*certified)[0].Header.ID, retry.Reference.Round)
 	require.True(t, retry.IsDurabilityReduced)
 }
