@@ -25,3 +25,7 @@ A customer's entry has about 13 more bytes.
 `TestTokenOfALostRoundDoesNotOutliveTheRevocationOfItsName` and `TestRevocationOfANameDoesNotDependOnThePublishersClocks` fail without the fix. `TestReplacementFromAPublisherWithAnEarlierClockStaysValid`, `TestGivenUpRevocationDoesNotCoverALaterTokenOfALowerRound` and `TestTokenOfAnEarlierReleaseIsAsOldAsItsRound` cover the other side.
 
 `TestRevocationOfAnEarlierReleaseCoversALostReplacement` is expected to fail.
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

@@ -55,3 +55,7 @@ A model tester showed on real processes that a rotation by 81e0f60 counts as one
 ## Test
 
 `TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestOperatorTokensOfFormatVersion3KeepTheirState` fail without the fix, and so does `TestTokenOfFormatVersion3KeepsItsStateIfItsPublisherReturnsAfterARotation`. So do `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeWithoutTheEarlierKey`, `TestRestoredTokenStaysRevokedIfItsPublisherHasKeptTheEarlierKey`, `TestRevokedChosenTokenStaysRevokedOnAReplacementNodeAfterARotation`, `TestRevokedTokenOfFormatVersion3IsRefusedByItsPublisherAfterARotation`, `TestSharedTokenOfFormatVersion3StaysRevokedAfterARotation`, `TestTokenOfFormatVersion3KeepsItsStateIfTheRotationKeepsTheEarlierKey`, `TestRotationKeepsTheEarlierPublisherKeysUnlessTheLastIsLost` and `TestUpdateAddsTheKeyThatARotationOfAnEarlierReleaseOmitted`. `TestRevokedTokenOfFormatVersion3StaysRevokedOnANewNodeAfterARotation` runs both announcements without the old key, and is expected to fail.
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

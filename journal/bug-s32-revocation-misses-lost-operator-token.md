@@ -41,3 +41,7 @@ A token without a usable age is still recorded as a new one: that of a standby o
 ## Test
 
 `TestLateRevocationOfDefaultCoversALostReplacement` and `TestRevocationOfDefaultCoversAnUnannouncedReplacement` are expected to fail. `TestRevocationOfDefaultCoversAReplacementByItsAge`, `TestRevocationOfDefaultCoversALostReplacement`, `TestRevocationOfDefaultCoversTheOperatorTokenOfALostRound`, `TestRevocationOfDefaultCoversAnUnrecordedPublisherThatTakesOver` and `TestRevocationOfDefaultCoversAnUnrecordedStandbyOfFormatVersion3` fail without the fixes, and so does `TestStandbyOfFormatVersion3CanReplaceARevokedSharedToken`.
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

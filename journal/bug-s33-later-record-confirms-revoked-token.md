@@ -28,3 +28,7 @@ The sizes are equal if the second lost round also created a token that the reade
 
 `TestRecordFromAfterALossConfirmsNoReturningToken` and `TestRecordFromAfterTwoLossesConfirmsNoReturningToken` fail without the fixes. The second also has the expected failure for equal sizes, and `TestRecordOfAnEarlierReleaseFromAfterALossConfirmsNoReturningToken` that for a record of 81e0f60.
 `TestRecordWithoutATokenCountFromAfterTwoLossesConfirmsNoReturningToken` is the one for a record of 2a4cf5b, which has no `token_count`.
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

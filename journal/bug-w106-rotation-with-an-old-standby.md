@@ -35,3 +35,7 @@ A leader that spares the entries of every version was built. It kept that token,
 `TestStandbyOfFormatVersion3KeepsItsTokenWhileItAwaitsTheRotatedKey` and `TestRolledBackStandbyKeepsItsTokenWhileItAwaitsTheRotatedKey` fail without the fix, and `TestRotationDoesNotReviveTheReplacedTokenOfARolledBackStandby` shows the regression. `TestRolledBackStandbyKeepsItsTokenIfNoLeaderHasRecordedItsRollback` and `TestRolledBackStandbyKeepsItsTokenIfItIsUpgradedAfterARotation` are expected to fail.
 
 A model tester also found that the former leader answers the token of a standby of 81e0f60 with 401, if that standby gets the rotated key first and takes over. It ends when the former leader has the key. 81e0f60 does the same. This case has no test, and no fix was tried.
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

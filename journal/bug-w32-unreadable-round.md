@@ -73,3 +73,7 @@ The tester's script expected an acknowledgement within 400 s of a permanent loss
 | The round returns after 400 s. The retry must get the first reference, and be listed once. | 90 s after the return |
 | The round never returns, and the retention window is 5 minutes. | 400 s |
 | The round never returns. | 400 s after the retry window |
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

@@ -36,3 +36,7 @@ A second model checked this argument and found that it holds, and that 81e0f60 r
 ## Test
 
 `TestOperatorTokenKeepsItsStateAcrossAKeyRotation` and `TestTokenOfAStoppedPublisherIsNotRefusedForGoodAfterARotation` fail without the fixes. `TestTokenOfAStoppedPublisherIsAdmittedAfterARotation` applies both requirements to one answer, and that of W38 is expected to fail.
+
+## Closed
+
+[The token log](decisions/token-log.md) replaces the mechanisms above. No round holds a token, and no token file enrolls itself.

@@ -37,3 +37,7 @@ A publisher awaits nobody if it can read neither a record nor the header of the 
 `TestStandbySendsTheKeysAndTokensThatOnlyItsDiskHas`, `TestRetryIsNotPublishedAgainBeforeTheFormerLeaderIsUpgraded`, `TestWipedPublisherWaitsForTheFormerLeader`, `TestPublisherWithoutATableWaitsForTheFormerLeader` and `TestCustomersTokensWaitForTheFormerLeader` fail without the fixes. The last replaces an expected failure that required 401, which the new leader cannot know.
 
 `TestRevocationThatTheFormerLeaderHasSentSurvivesItsRemoval` fails without the merge. `TestRevocationSurvivesTheRemovalOfTheFormerLeader` is expected to fail.
+
+## Closed for tokens
+
+The two histories still look alike, so [the import](decisions/token-log.md#the-import) publishes nothing until the former leader is back or the operator has confirmed the table.

@@ -57,7 +57,9 @@ func (h *host) newCredential(secret string) tokens.Credential {
 
 func (h *host) openQueue(ownSecret string) {
 	opened := publishingtest.NewSpool().Open()
-	opened.Encoder, opened.OwnToken = engine.Encoder{}, h.newCredential(ownSecret)
+	if opened.Encoder = (engine.Encoder{}); ownSecret != "" {
+		opened.OwnToken = h.newCredential(ownSecret)
+	}
 	h.Inject(opened)
 }
 
