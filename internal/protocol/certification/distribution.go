@@ -16,8 +16,8 @@ import (
 // fullCustodyPushCount is the number of full-custody nodes in each push.
 const fullCustodyPushCount = 2
 
-// transferTimeRatio allows for retransmissions and other traffic on the uplink.
-const transferTimeRatio = 2
+// transferTimeRatio allows for retransmissions, and for the round's chunks, which can take most of a slow uplink.
+const transferTimeRatio = 4
 
 // distribution tracks the first copies of a certificate, or of a checkpoint's proof.
 // The other holders fetch theirs.

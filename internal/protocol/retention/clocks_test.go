@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
@@ -114,6 +115,18 @@ func TestFrequentRestartsOfAllVotersDoNotStopExpiry(t *testing.T) {
 		s.runRounds(1)
 	}
 	s.requirePruned(maxDelay+2*interval, s.Nodes...)
+}
+
+// No process lives for a mark's share of the window, and the release times show no age.
+func TestUptimeAddsUpAcrossRestarts(t *testing.T) {
+	const retentionRounds = 8 * checkpoint.MarkCount
+	s := startScenario(t, protocoltest.NewNetwork(t, 2, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = retentionRounds }))
+	for range 5 {
+		s.signer.WaitForCheckpoint(s.releaseRound(year))
+		s.run(6 * interval)
+		s.restart(s.Nodes...)
+	}
+	require.Positive(t, s.signer.Checkpoint.Retention.Marks[0])
 }
 
 func TestTimeInWhichAllNodesAreDownDoesNotCount(t *testing.T) {

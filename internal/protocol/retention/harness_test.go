@@ -75,6 +75,10 @@ func (s *scenario) run(duration time.Duration) {
 			if node.IsRunning() && node.Machine != nil {
 				floor = max(floor, node.Machine.Headers.GetFloorRound())
 			}
+			// The nodes' guards must not hide an early floor that the voters have committed.
+			if node == s.signer.Node {
+				floor = max(floor, s.signer.Checkpoint.GetFloor())
+			}
 			for number, releasedAt := range s.releaseTimes {
 				if age := s.Now() - releasedAt; number < floor && age < s.window {
 					s.t.Fatalf("node %d has dropped round %d at age %v of %v", node.Index, number, age, s.window)
