@@ -39,7 +39,7 @@ The acting committee must have committed in the newest known term. Otherwise a m
 
 ## Measurements
 
-Simulator, 1,000 members, `--scale 1 --configure-rates`, KZG costs, seed 1, one run each; virtual time, so the host's load does not matter. "Before" is a6211bf. "Seal only" is this design with the component disabled, which is unsafe and bounds what any cheaper proof could gain. Times are seconds. A range covers three rounds. The "before" rows of `asymmetric` cover its 950 undisturbed members, and the others all 1,000.
+Simulator, 1,000 members, `--scale 1 --configure-rates`, KZG costs, seed 1, one run each; virtual time, so the host's load does not matter. "Before" is a6211bf, and "after" the first complete version, shortly before cbb86fd1. "Seal only" is this design with the component disabled, which is unsafe and bounds what any cheaper proof could gain. Times are seconds. A range covers three rounds. The "before" rows of `asymmetric` cover its 950 undisturbed members, and the others all 1,000.
 
 | Scenario | p50 before | p50 after | p99 before | p99 after | p99, seal only | Receipts cost at p99 |
 |---|---|---|---|---|---|---|
@@ -60,7 +60,10 @@ Negative costs show the noise of one seed, so 17 ms is not significant. In `asym
 | Each of 7 hubs sends | 2.0 MB more, of 68 |
 | The publisher sends | Under 0.1 MB more |
 
-Not measured: 6,000 members, a network without hubs at scale 1, and the latency of real processes. Not tried: canceling the second copy, half-aggregated Ed25519 (half the bytes), and batch verification.
+Two further cases, with two rounds each. Without hubs, p99 fell from 0.893 to 0.898 to 0.871 to 0.878. `home-publisher` had 3.22 to 3.32 before, and has 3.13 to 3.27.
+At `--scale 8` the receipts keep their size while the links shrink, so such runs overstate their cost eightfold.
+
+Not measured: 6,000 members, and the latency of real processes. Not tried: canceling the second copy, half-aggregated Ed25519 (half the bytes), and batch verification.
 
 ## What is weaker than before
 
@@ -71,6 +74,7 @@ Not measured: 6,000 members, a network without hubs at scale 1, and the latency 
 ## Wrong guesses
 
 - The first search attempt waited 250 ms whenever a set had been requested. A test whose only header sender was banned showed that this waits for a dead path. It now waits only while both paths are connected.
+- I queued the publisher's sets behind its first copies of the chunks. A publisher on a home link is still sending the round's second half when the set is ready, so `home-publisher` rose to a p99 of 3.9 to 4.4 s, although the five planned scenarios all gained. The publisher now sends the set at once to the peers that got the header from it.
 - I expected the lab's `starve` to mislead members in any network. With 24 or 48 members and no hub, every member had the round after 3 to 6 s, probably through temporary custody of the samples, so a first test of `forge` passed without the receipts. With 56 members and hubs, 11 accept without the receipts, and none with them.
 - The simulator charged no disk time for reading a certificate, so a hub with a blocked disk kept serving them. It does now.
 

@@ -55,6 +55,17 @@ func TestSecondPathSuppliesTheReceiptsIfAHubDiesAfterTheHeader(t *testing.T) {
 	require.Zero(t, *requestCount)
 }
 
+func TestReceiptsDoNotQueueBehindTheChunksOfASlowPublisher(t *testing.T) {
+	t.Parallel()
+	n := &testNetwork{Network: protocoltest.NewCustomNetwork(t, 32, 3, protocoltest.SetPublisherUplink(10e6)), t: t}
+	n.publisher = n.NewSigner(n.Publisher)
+	n.publisher.WaitForTerm()
+	n.Run(2 * protocoltest.Interval)
+	requestCount := countSearchRequests(n.Members...)
+	n.waitForAcceptance(protocoltest.Interval, n.publisher.Release(24), n.Members...)
+	require.Zero(t, *requestCount)
+}
+
 // releaseUncertified returns a round that a new term has sealed, and restarts every running node, so that none has its set.
 func (n *testNetwork) releaseUncertified(running []*engine.Node) *round.Header {
 	header := n.publisher.Release(1)

@@ -87,6 +87,8 @@ type exchange struct {
 	unverified []receivedSet
 	// requesters get the set once it is known.
 	requesters []*core.Peer
+	// isOnPath holds, on a publisher, the requesters that asked because it sent them the header.
+	isOnPath map[identity.NodeID]bool
 	// replies holds the last reply to each member.
 	replies map[identity.NodeID]*reply
 	// hasSigned is set once this voter has sent its receipt unasked.
@@ -220,7 +222,7 @@ func (s *Service) findExchange(id round.ID) *exchange {
 func (s *Service) ensureExchange(id round.ID) *exchange {
 	e := s.findExchange(id)
 	if e == nil {
-		e = &exchange{id: id, isAsked: map[identity.NodeID]bool{}, replies: map[identity.NodeID]*reply{}}
+		e = &exchange{id: id, isAsked: map[identity.NodeID]bool{}, isOnPath: map[identity.NodeID]bool{}, replies: map[identity.NodeID]*reply{}}
 	}
 	s.exchanges = slices.DeleteFunc(s.exchanges, func(other *exchange) bool { return other == e })
 	if len(s.exchanges) >= maxExchangeCount {

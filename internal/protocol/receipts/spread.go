@@ -135,6 +135,9 @@ func (s *Service) handleSetRequest(peer *core.Peer, request *wire.ReceiptSetRequ
 	case peer.Record == nil:
 		s.sendSetToClient(e, peer)
 	case e != nil:
+		if !request.IsOverdue && s.context.Config.IsPublisher {
+			e.isOnPath[peer.ID] = true
+		}
 		if s.addRequester(e, peer); mayCollect {
 			s.requestReceipts(e)
 		}
@@ -165,6 +168,7 @@ func (s *Service) sendSetToClient(e *exchange, peer *core.Peer) {
 }
 
 // sendSet queues at most one reply for a connection. Only the first for a peer precedes the chunks of a new round.
+// A publisher does not queue that for the roots of the paths, because a slow one is still sending the round's second half.
 func (s *Service) sendSet(e *exchange, peer *core.Peer) {
 	earlier, class := e.replies[peer.ID], upload.ClassRelay
 	if !s.context.Peers.IsOpen(peer) || earlier != nil && earlier.peer == peer && !earlier.isSent {
@@ -175,5 +179,10 @@ func (s *Service) sendSet(e *exchange, peer *core.Peer) {
 	}
 	queued := &reply{peer: peer}
 	e.replies[peer.ID] = queued
+	if class == upload.ClassRelay && s.context.Config.IsPublisher && e.isOnPath[peer.ID] {
+		queued.isSent = true
+		s.context.Send(peer.ID, e.set)
+		return
+	}
 	s.scheduler.Enqueue(&upload.Item{Peer: peer.ID, Class: class, Message: e.set, OnSent: func() { queued.isSent = true }})
 }
