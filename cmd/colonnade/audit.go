@@ -91,8 +91,8 @@ func checkLosses(result reader.Audit) (err error) {
 			formatNumbers(result.UndecidedRounds)))
 	}
 	if len(result.ConflictingMembers) > 0 {
-		err = errors.Join(err, fmt.Errorf("the margins are too high, because these members have updates that conflict with this client's, "+
-			"and exchange no rounds or votes with the others; see configuration_conflict in docs/running-a-member.md: %v", result.ConflictingMembers))
+		err = errors.Join(err, fmt.Errorf("these members count as down, because their updates conflict with this client's; "+
+			"see configuration_conflict in docs/running-a-member.md: %v", result.ConflictingMembers))
 	}
 	for _, risk := range result.Risks {
 		switch {

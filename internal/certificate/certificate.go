@@ -138,7 +138,7 @@ func VerifyCommittee(file *network.File, term round.Term, encoded []byte) (*memb
 		return nil, fmt.Errorf("committee has hash %s, but term %s names %s", committee.Hash, term, term.Committee)
 	}
 	if err := committee.Verify(file.NetworkID, file.GetRegistryKey(term.Configuration)); err != nil {
-		return nil, err
+		return nil, file.ClassifySignatureError(term.Configuration, err)
 	}
 	return committee, nil
 }

@@ -159,7 +159,7 @@ func Verify(file *network.File, encoded []byte) (*Checkpoint, error) {
 	}
 	message := getSignedMessage(checkpointDomain, file.NetworkID, c.Hash)
 	if !signature.Verify(configuration.PublisherKey, message, encoded[len(encoded)-ed25519.SignatureSize:]) {
-		return nil, fmt.Errorf("%w: signature in term %s is not the publisher's", ErrInvalid, c.Term)
+		return nil, file.ClassifySignatureError(c.Term.Configuration, fmt.Errorf("%w: signature in term %s is not the publisher's", ErrInvalid, c.Term))
 	}
 	return c, nil
 }

@@ -7,8 +7,7 @@ var (
 	NetworkMismatch = Kind{"network_mismatch", SeverityCritical,
 		"Get the cooperative's network file, and run 'colonnade init' with it on a new data directory that holds only identity.key."}
 	ConfigurationConflict = Kind{"configuration_conflict", SeverityWarning,
-		"Tell the cooperative, and stop the node. If the network was restored or wiped, delete this node's store directory, " +
-			"whose rounds could replace acknowledged ones. Then put the cooperative's updates.bin beside this node's network file, and start the node."}
+		"Tell the cooperative, because a key rotation may have been lost. Put its updates.bin beside this node's network file, and restart the node."}
 	VersionMismatch = Kind{"version_mismatch", SeverityCritical,
 		"Install the release that the cooperative runs. CHANGELOG.md says which releases can be mixed."}
 	AddressFamily = Kind{"address_family", SeverityWarning,

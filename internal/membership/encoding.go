@@ -259,7 +259,8 @@ func (r *Record) Verify(parameters round.Parameters) error {
 		return fmt.Errorf("countersignature of node %s %w", r.NodeID, err)
 	}
 	if !signature.Verify(configuration.PublisherKey, getSignedMessage(countersignDomain, parameters.NetworkID, body), signatures[ed25519.SignatureSize:]) {
-		return classifyRecordError(r.encoded, fmt.Errorf("countersignature of node %s is not the publisher's", r.NodeID))
+		return parameters.ClassifySignatureError(r.KeyConfiguration,
+			classifyRecordError(r.encoded, fmt.Errorf("countersignature of node %s is not the publisher's", r.NodeID)))
 	}
 	return nil
 }

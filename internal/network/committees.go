@@ -29,7 +29,7 @@ func (f *File) CheckCommittee(term round.Term, number round.Number) error {
 	if !f.IsKeyRevoked(term.Configuration) {
 		return nil
 	}
-	later := f.updates[term.Configuration:]
+	later := f.updates[f.CountUpdatesUpTo(term.Configuration):]
 	index := slices.IndexFunc(later, func(update appliedUpdate) bool { return len(update.genuineCommittees.final) > 0 })
 	if index >= 0 && !later[index].genuineCommittees.allowsRound(term.Committee, number) {
 		return fmt.Errorf("committee %s %w and the rotation did not list it for round %d", term.Committee, round.ErrRevokedKey, number)

@@ -63,6 +63,9 @@ func (f *File) CheckRegistryKey(version uint64) error {
 	if _, err := f.GetConfiguration(version); err != nil {
 		return fmt.Errorf("registry %w", err)
 	}
+	if !f.HasVersion(version) {
+		return fmt.Errorf("registry of configuration %d %w", version, round.ErrOtherBranch)
+	}
 	if !f.GetRegistryKey(version).Equal(f.RegistryKey) {
 		return fmt.Errorf("registry of configuration %d %w", version, round.ErrRevokedKey)
 	}

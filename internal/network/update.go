@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -27,9 +28,9 @@ const (
 var (
 	// ErrInvalidUpdate is wrapped by every error about an update's encoding, signature or content.
 	ErrInvalidUpdate = errors.New("invalid configuration update")
-	// ErrConflictingUpdate reports that a registry key signed two updates with one
-	// version. Each node keeps the one that it received first.
-	ErrConflictingUpdate = fmt.Errorf("configuration update %w, because another update has its version or that of its predecessor", round.ErrUnverifiable)
+	// ErrConflictingUpdate reports an update of another branch. As the result of File.SelectBranch,
+	// it reports that neither branch supersedes the other.
+	ErrConflictingUpdate = fmt.Errorf("configuration update %w, because it conflicts with another update", round.ErrUnverifiable)
 )
 
 // Change is the content of a configuration update. A zero field changes nothing.
@@ -75,13 +76,16 @@ type Change struct {
 // before it over a domain string, the network ID and those fields. Unknown keys of
 // the body are ignored. A list of updates is their concatenation.
 type updateBody struct {
-	// Previous is the SHA-256 of the previous update, or File.GetDigest for version 1.
+	// Previous is the SHA-256 of the previous update, or File.GetDigest for the first.
 	Previous round.Hash `json:"previous"`
 	Change
 }
 
 // appliedUpdate is an encoded update with the registry key that signed it.
 type appliedUpdate struct {
+	version uint64
+	// rotatesKey is set if the update replaces the publisher key or the operator's token.
+	rotatesKey        bool
 	encoded           []byte
 	hash              round.Hash
 	signingKey        ed25519.PublicKey
@@ -121,8 +125,8 @@ func (f *File) getOriginal() *File { return cmp.Or(f.original, f) }
 // GetRegistryKey returns the registry key of a configuration version, which is
 // the current key for every version that is not superseded.
 func (f *File) GetRegistryKey(version uint64) ed25519.PublicKey {
-	if version < uint64(len(f.updates)) {
-		return f.updates[version].signingKey
+	if count := f.CountUpdatesUpTo(version); count < len(f.updates) {
+		return f.updates[count].signingKey
 	}
 	return f.RegistryKey
 }
@@ -132,7 +136,7 @@ func (f *File) EncodeUpdates() []byte { return slices.Concat(f.ListUpdatesAfter(
 
 // ListUpdatesAfter returns the encoded updates with a higher version than version.
 func (f *File) ListUpdatesAfter(version uint64) (updates [][]byte) {
-	for _, update := range f.updates[min(version, uint64(len(f.updates))):] {
+	for _, update := range f.updates[f.CountUpdatesUpTo(version):] {
 		updates = append(updates, update.encoded)
 	}
 	return updates
@@ -146,51 +150,21 @@ func (f *File) GetConfigurationHash() round.Hash {
 	return f.updates[len(f.updates)-1].hash
 }
 
-// GetShortConfigurationHash returns the first 8 bytes of GetConfigurationHash, or 0 without an update.
-func (f *File) GetShortConfigurationHash() uint64 {
-	return f.GetShortHashOfVersion(f.GetConfigurationVersion())
-}
-
-// GetShortHashOfVersion returns what GetShortConfigurationHash was at version, or 0 if f lacks that version.
-func (f *File) GetShortHashOfVersion(version uint64) uint64 {
-	if version == 0 || version > uint64(len(f.updates)) {
-		return 0
-	}
-	return binary.BigEndian.Uint64(f.updates[version-1].hash[:])
-}
-
-// HasOtherHash reports whether f has the update version, and shortHash is neither 0 nor that update's.
-func (f *File) HasOtherHash(version, shortHash uint64) bool {
-	own := f.GetShortHashOfVersion(version)
-	return own != 0 && shortHash != 0 && shortHash != own
-}
-
-// AcceptsRoundsOf reports whether f reads the newest rounds as other does, although their updates may conflict.
-func (f *File) AcceptsRoundsOf(other *File) bool {
-	return f.GetConfigurationVersion() == other.GetConfigurationVersion() && f.RegistryKey.Equal(other.RegistryKey) &&
-		f.GetShortHashOfVersion(f.Base.Version) == other.GetShortHashOfVersion(other.Base.Version) && // A new publisher key needs a base.
-		f.Interval == other.Interval && f.MaxRows >= other.MaxRows
-}
-
-// CanSwitchTo reports whether other has the first keptVersion updates of f, and lacks no launch, base or key rotation of f.
-func (f *File) CanSwitchTo(other *File, keptVersion uint64) bool {
-	version := max(keptVersion, f.Base.Version, f.LaunchVersion)
-	for !f.GetRegistryKey(version).Equal(f.RegistryKey) {
-		version++
-	}
-	return version == 0 || version <= other.GetConfigurationVersion() && f.updates[version-1].hash == other.updates[version-1].hash
-}
-
 // WithoutUpdates returns the file as it is before its first update.
 func (f *File) WithoutUpdates() *File { return f.getOriginal() }
 
-// SignUpdate returns a copy of f with one more update. key is the current registry key.
+// SignUpdate is SignUpdateAt for the next version.
 func (f *File) SignUpdate(key ed25519.PrivateKey, change Change) (*File, error) {
+	return f.SignUpdateAt(key, f.GetConfigurationVersion()+1, change)
+}
+
+// SignUpdateAt returns a copy of f with one more update. key is the current registry key, and version exceeds f's.
+func (f *File) SignUpdateAt(key ed25519.PrivateKey, version uint64, change Change) (*File, error) {
 	body, err := json.Marshal(updateBody{Previous: f.GetConfigurationHash(), Change: change})
 	if err != nil {
 		return nil, err
 	}
-	encoded := binary.BigEndian.AppendUint64(nil, f.GetConfigurationVersion()+1)
+	encoded := binary.BigEndian.AppendUint64(nil, version)
 	encoded = append(binary.BigEndian.AppendUint32(encoded, uint32(len(body))), body...)
 	return f.ApplyUpdates(append(encoded, ed25519.Sign(key, f.getSignedMessage(encoded))...))
 }
@@ -199,7 +173,7 @@ func (f *File) getSignedMessage(unsigned []byte) []byte {
 	return slices.Concat([]byte(updateDomain), f.NetworkID[:], unsigned)
 }
 
-// ApplyUpdates verifies a list of consecutive updates and returns a copy of f with
+// ApplyUpdates verifies a list of updates of f's branch and returns a copy of f with
 // those that it lacks, or f itself if it lacks none. It never modifies f.
 func (f *File) ApplyUpdates(encoded []byte) (*File, error) {
 	current := f
@@ -213,11 +187,11 @@ func (f *File) ApplyUpdates(encoded []byte) (*File, error) {
 		switch known := current.GetConfigurationVersion(); {
 		case size > int64(min(len(encoded), MaxUpdateBytes)):
 			err = fmt.Errorf("%w: size is %d bytes, expected at most %d", ErrInvalidUpdate, size, min(len(encoded), MaxUpdateBytes))
-		case version == 0 || version > known+1:
-			err = fmt.Errorf("%w: expected version 1 to %d", ErrInvalidUpdate, known+1)
+		case version == 0 || version > math.MaxInt64:
+			err = fmt.Errorf("%w: expected version 1 to %d", ErrInvalidUpdate, math.MaxInt64)
 		case version > known:
-			current, err = current.applyUpdate(slices.Clone(encoded[:size]))
-		case !slices.Equal(encoded[:size], current.updates[version-1].encoded):
+			current, err = current.applyUpdate(version, slices.Clone(encoded[:size]))
+		case !current.HasVersion(version) || !slices.Equal(encoded[:size], current.updates[current.CountUpdatesUpTo(version)-1].encoded):
 			err = ErrConflictingUpdate
 		}
 		if err != nil {
@@ -228,7 +202,7 @@ func (f *File) ApplyUpdates(encoded []byte) (*File, error) {
 	return current, nil
 }
 
-func (f *File) applyUpdate(encoded []byte) (*File, error) {
+func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 	unsigned := encoded[:len(encoded)-ed25519.SignatureSize]
 	var body updateBody
 	if err := json.Unmarshal(unsigned[updatePrefixBytes:], &body); err != nil {
@@ -246,10 +220,11 @@ func (f *File) applyUpdate(encoded []byte) (*File, error) {
 		return nil, fmt.Errorf("%w: %w", ErrInvalidUpdate, err)
 	}
 	previous, err := f.GetConfiguration(f.GetConfigurationVersion())
-	previous.EndRound = body.NewestRound
+	previous.NextVersion, previous.EndRound = version, body.NewestRound
 	next := *f
 	next.original, next.IsSuspended = f.getOriginal(), body.IsSuspended
 	next.updates = append(slices.Clone(f.updates), appliedUpdate{
+		version: version, rotatesKey: len(body.PublisherKey) > 0 || body.OperatorKey != round.Hash{},
 		encoded: encoded, hash: sha256.Sum256(encoded), signingKey: f.RegistryKey, genuineCommittees: genuineCommittees{ranges, body.GenuineCommittees},
 	})
 	next.EarlierConfigurations = append(slices.Clone(f.EarlierConfigurations), previous)
@@ -292,9 +267,9 @@ func (f *File) applyKeys(change Change) error {
 		if len(key) != 0 && len(key) != ed25519.PublicKeySize {
 			return fmt.Errorf("key has %d bytes, expected %d", len(key), ed25519.PublicKeySize)
 		}
-		for version, earlier := range f.EarlierConfigurations {
-			if key.Equal(earlier.PublisherKey) || key.Equal(f.updates[version].signingKey) {
-				return fmt.Errorf("key %#x is a key of configuration %d, expected a new key", []byte(key), version)
+		for index, earlier := range f.EarlierConfigurations {
+			if key.Equal(earlier.PublisherKey) || key.Equal(f.updates[index].signingKey) {
+				return fmt.Errorf("key %#x is a key of configuration %d, expected a new key", []byte(key), f.GetVersionBefore(earlier.NextVersion))
 			}
 		}
 	}
@@ -310,9 +285,9 @@ func (f *File) applyKeys(change Change) error {
 		isAnchor[id] = true
 	}
 	f.PublisherKey, f.IsAnchor = change.PublisherKey, isAnchor
-	for version := range f.EarlierConfigurations {
+	for index := range f.EarlierConfigurations {
 		// A base before an earlier rotation also shortens the range of that rotation's key.
-		if earlier := &f.EarlierConfigurations[version]; !earlier.IsRevoked || earlier.LastHeader.IsNewerThan(f.Base.Header) {
+		if earlier := &f.EarlierConfigurations[index]; !earlier.IsRevoked || earlier.LastHeader.IsNewerThan(f.Base.Header) {
 			earlier.IsRevoked, earlier.LastHeader = true, f.Base.Header
 		}
 	}

@@ -94,7 +94,7 @@ func TestOnlyTheCurrentRegistryKeySignsTheNextUpdate(t *testing.T) {
 	require.Equal(t, next.RegistryKey, next.GetRegistryKey(1))
 
 	_, err = original.ApplyUpdates(next.ListUpdatesAfter(1)[0])
-	require.ErrorIs(t, err, ErrInvalidUpdate, "a gap")
+	require.ErrorIs(t, err, ErrConflictingUpdate, "a gap")
 	_, fork := newUpdatedFile(t, Change{MaxRows: 5}, Change{MaxRows: 6})
 	for version := range uint64(2) {
 		_, err = rotated.ApplyUpdates(fork.ListUpdatesAfter(version)[0])

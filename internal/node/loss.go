@@ -70,10 +70,6 @@ func (n *Node) monitorLoss(ctx context.Context) {
 
 // updateSuspects runs on the event loop, and returns the suspects to read now.
 func (m lossMonitor) updateSuspects(machine *protocol.Machine) (due []round.Number) {
-	if machine.Discovery.IsSeparated() { // Members that are up ignore this node's reads, so a failure proves no loss.
-		clear(m.suspects)
-		return nil
-	}
 	isCounted := func(number round.Number) bool {
 		return machine.Proof != nil && machine.Proof.Checkpoint.CountsRound(number)
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 // The test starts from a real loss, so that it can wait for the problem's end instead of asserting its absence for a duration.
-func TestSeparatedNodeReportsNoLossOfARoundThatConflictingPeersHave(t *testing.T) {
+func TestConflictingNodeReportsNoLossOfARoundThatConflictingPeersHave(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const intactIndex, observerIndex = 1, 3

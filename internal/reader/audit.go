@@ -66,7 +66,7 @@ type Audit struct {
 	// UnobtainableRounds adds the other rounds that were found with fewer than 64
 	// columns. They count against no member.
 	UnobtainableRounds []round.Number `json:"unobtainable_rounds"`
-	// ConflictingMembers have proven an update that conflicts with the auditor's. Report counts them as live.
+	// ConflictingMembers have proven an update that conflicts with the auditor's. Report counts them as down.
 	ConflictingMembers []identity.NodeID `json:"conflicting_members,omitempty"`
 	coverage.Report
 	Roster []coverage.RosterEntry `json:"roster"`
@@ -269,10 +269,18 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	} else if err != nil {
 		return Audit{}, err
 	}
-	getFinding := func(id identity.NodeID) coverage.Finding { return findings[id] }
 	result.ClaimedRoundCount, result.SpotCheckedRoundCount = int(a.evidence.claimedCount.Load()), a.evidence.spotCheckedCount
 	result.MinCellsPerRound = a.evidence.minCellCount
 	result.UnobtainableRounds = a.listUnobtainableRounds(unrecoverable)
+	if result.ConflictingMembers, err = a.findConflicts(ctx); err != nil {
+		return Audit{}, cmp.Or(context.Cause(ctx), err)
+	}
+	getFinding := func(id identity.NodeID) coverage.Finding {
+		if slices.Contains(result.ConflictingMembers, id) {
+			return coverage.Finding{Outcome: coverage.OutcomeUnreachable}
+		}
+		return findings[id]
+	}
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
 	if r.client != nil && committees.IsSealing {
@@ -280,11 +288,10 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 			return Audit{}, err
 		}
 	}
-	result.ConflictingMembers, err = a.findConflicts(ctx)
-	return result, cmp.Or(context.Cause(ctx), err)
+	return result, context.Cause(ctx)
 }
 
-// findConflicts returns the live members with conflicting updates. It can adopt updates, so it follows all other checks.
+// findConflicts returns the live members with conflicting updates. It can adopt updates, so it follows the checks of rounds.
 func (a *auditRun) findConflicts(ctx context.Context) ([]identity.NodeID, error) {
 	if a.GetNetwork().GetConfigurationVersion() == 0 {
 		return nil, nil

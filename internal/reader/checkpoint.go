@@ -41,9 +41,7 @@ func (r *Reader) addProof(proof *checkpoint.Proof) *checkpoint.Proof {
 	if proof.GetCheckpoint().IsNewerThan(cache.proof.GetCheckpoint()) {
 		cache.proof = proof
 	}
-	// Only switchUpdates leaves a proof above the configuration version.
-	if file, cached := r.GetNetwork(), cache.proof.GetCheckpoint(); cached != nil &&
-		(cached.IsReplaced(file) || cached.Term.Configuration > file.GetConfigurationVersion()) {
+	if cached := cache.proof.GetCheckpoint(); cached != nil && cached.IsReplaced(r.GetNetwork()) {
 		cache.proof = nil
 	}
 	return cache.proof

@@ -16,7 +16,7 @@ var errForgottenBase = errors.New("see \"Restoring to before an update\" in docs
 func (r *Registrar) checkForgottenBase(ctx context.Context) error {
 	base := r.Network.Base
 	// The version before a base is its suspension, during which no round is acknowledged.
-	if !r.isOnline() || errors.Is(r.dialError, remote.ErrUnreachable) || r.sentVersion+1 >= base.Version {
+	if !r.isOnline() || errors.Is(r.dialError, remote.ErrUnreachable) || r.sentVersion >= r.Network.GetVersionBefore(base.Version) {
 		return nil
 	}
 	var lastRound round.Number

@@ -16,7 +16,7 @@ import (
 func (r *Registrar) GetMinLaunchVersion() uint64 {
 	version := r.Network.GetConfigurationVersion()
 	if version > 0 && version == r.Network.LaunchVersion {
-		return version - 1
+		return r.Network.GetVersionBefore(version)
 	}
 	return version
 }

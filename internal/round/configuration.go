@@ -27,6 +27,8 @@ type Configuration struct {
 	PublisherKey    ed25519.PublicKey
 	MaxRows         int
 	RetentionRounds uint64
+	// NextVersion is the version of the update that followed, or 0 for the current version.
+	NextVersion uint64
 	// EndRound is the newest round when the next version was signed, or 0 for the
 	// current version. A few later rounds may still have this version.
 	EndRound Number
@@ -36,26 +38,11 @@ type Configuration struct {
 	LastHeader *Header
 }
 
-// GetConfigurationVersion returns the number of configuration updates in p.
-func (p Parameters) GetConfigurationVersion() uint64 { return uint64(len(p.EarlierConfigurations)) }
-
-// GetConfiguration returns a configuration, or ErrNewerConfiguration.
-func (p Parameters) GetConfiguration(version uint64) (Configuration, error) {
-	switch current := p.GetConfigurationVersion(); {
-	case version < current:
-		return p.EarlierConfigurations[version], nil
-	case version == current:
-		return Configuration{PublisherKey: p.PublisherKey, MaxRows: p.MaxRows, RetentionRounds: p.RetentionRounds}, nil
-	default:
-		return Configuration{}, fmt.Errorf("%w: version is %d, and %d is known", ErrNewerConfiguration, version, current)
-	}
-}
-
 // IsKeyRevoked reports whether the publisher key of a configuration version was
 // replaced. Whoever has that key can still sign a second header for an old round
 // number, so a member stores such a header only as an ancestor of a valid one.
 func (p Parameters) IsKeyRevoked(version uint64) bool {
-	return version < p.GetConfigurationVersion() && p.EarlierConfigurations[version].IsRevoked
+	return version < p.GetConfigurationVersion() && p.EarlierConfigurations[p.CountUpdatesUpTo(version)].IsRevoked
 }
 
 // IsHeaderRevoked reports whether header has a revoked key, and is neither the last
@@ -64,7 +51,7 @@ func (p Parameters) IsHeaderRevoked(header *Header) bool {
 	if !p.IsKeyRevoked(header.Term.Configuration) {
 		return false
 	}
-	last := p.EarlierConfigurations[header.Term.Configuration].LastHeader
+	last := p.EarlierConfigurations[p.CountUpdatesUpTo(header.Term.Configuration)].LastHeader
 	return last == nil || header.ID != last.ID && (header.Number >= last.Number && !p.IsAnchor[header.ID] || header.IsNewerThan(last))
 }
 
@@ -118,7 +105,8 @@ func (p Parameters) VerifyHeader(encoded []byte) (*Header, error) {
 	case header.RowCount() > configuration.MaxRows:
 		return nil, fmt.Errorf("%w: row count %d exceeds max_blobs %d", ErrInvalidHeader, header.RowCount(), configuration.MaxRows)
 	case !signature.Verify(configuration.PublisherKey, getSignedMessage(header.Hash), header.Signature):
-		return nil, fmt.Errorf("%w: signature of round %d is not the publisher's", ErrInvalidHeader, header.Number)
+		return nil, p.ClassifySignatureError(header.Term.Configuration,
+			fmt.Errorf("%w: signature of round %d is not the publisher's", ErrInvalidHeader, header.Number))
 	case header.Number > math.MaxInt64: // Arithmetic on higher numbers overflows.
 		return nil, fmt.Errorf("header of round %d %w, because no reference can name that number", header.Number, ErrUnverifiable)
 	case p.IsHeaderRevoked(header):

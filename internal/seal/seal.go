@@ -87,7 +87,8 @@ func appendTrailer(body []byte, domain string, parameters round.Parameters, key 
 func verifyTrailer(
 	encoded []byte, domain string, parameters round.Parameters, survivesRevocation func(*round.Header) bool,
 ) error {
-	configuration, err := parameters.GetConfiguration(binary.BigEndian.Uint64(encoded[len(encoded)-trailerBytes:]))
+	version := binary.BigEndian.Uint64(encoded[len(encoded)-trailerBytes:])
+	configuration, err := parameters.GetConfiguration(version)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func verifyTrailer(
 	bodyBytes := len(encoded) - ed25519.SignatureSize
 	message := getSignedMessage(domain, parameters.NetworkID, encoded[:bodyBytes])
 	if !signature.Verify(configuration.PublisherKey, message, encoded[bodyBytes:]) {
-		return fmt.Errorf("%w: signature does not match", ErrInvalid)
+		return parameters.ClassifySignatureError(version, fmt.Errorf("%w: signature does not match", ErrInvalid))
 	}
 	return nil
 }

@@ -87,7 +87,7 @@ func TestRevokedKeySealsOnlyItsOwnRounds(t *testing.T) {
 	rotated := parameters
 	rotated.PublisherKey = identity.GetPublicKey(memberKey)
 	rotated.EarlierConfigurations = []round.Configuration{
-		{PublisherKey: parameters.PublisherKey, IsRevoked: true, LastHeader: &round.Header{ID: roundID}},
+		{NextVersion: 1, PublisherKey: parameters.PublisherKey, IsRevoked: true, LastHeader: &round.Header{ID: roundID}},
 	}
 	later := round.ID{Number: roundID.Number + 1}
 	require.NoError(t, new(seal.Sign(parameters, publisherKey, roundID, false)).Verify(rotated))

@@ -56,25 +56,31 @@ func ReadConfigurationVersion(ctx context.Context, connection Connection) (uint6
 	return reply.GetNewestVersion(), err
 }
 
-// DownloadConfiguration returns file with the node's configuration updates, or file
-// itself if the node has no others.
+// DownloadConfiguration returns file or the node's configuration, by network.File.SelectBranch.
 func DownloadConfiguration(ctx context.Context, connection Connection, file *network.File) (*network.File, error) {
-	// Asking for the newest known update again reveals a conflicting one.
-	for known := max(file.GetConfigurationVersion(), 1) - 1; ; known = file.GetConfigurationVersion() {
-		if err := connection.Send(ctx, &wire.UpdatesRequest{RequestId: RequestID, KnownVersion: known}); err != nil {
+	branch, err := DownloadBranch(ctx, connection, file)
+	if err != nil {
+		return nil, err
+	}
+	return file.SelectBranch(branch)
+}
+
+// DownloadBranch returns the node's configuration, or file if that contains it.
+func DownloadBranch(ctx context.Context, connection Connection, file *network.File) (*network.File, error) {
+	download := configuration.NewDownload(file)
+	for hasMore := true; hasMore; {
+		if err := connection.Send(ctx, download.NewRequest(RequestID)); err != nil {
 			return nil, err
 		}
 		reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
 		if err == nil {
-			file, err = file.ApplyUpdates(reply.Updates)
+			hasMore, err = download.AddReply(reply)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("download configuration updates: %w", err)
 		}
-		if version := file.GetConfigurationVersion(); version >= reply.NewestVersion || version == known {
-			return file, nil
-		}
 	}
+	return download.Branch, nil
 }
 
 // ReadNewestHeader returns the node's newest header, or nil if it has none that is valid under file.

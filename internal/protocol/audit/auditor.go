@@ -55,6 +55,8 @@ type Auditor struct {
 	engine     *fetch.Engine
 	backfiller *backfill.Backfiller
 	keeper     *retention.Keeper
+	// hasConflict is discovery.Service.HasConflict.
+	hasConflict func(identity.NodeID) bool
 	// random is separate from Context.Random, so that checks do not change the
 	// other components' draws in a seeded run.
 	random  *rand.Rand
@@ -79,10 +81,13 @@ type Auditor struct {
 }
 
 // NewAuditor returns an auditor without findings or credit.
-func NewAuditor(context *core.Context, initial core.InitialState, engine *fetch.Engine, backfiller *backfill.Backfiller, keeper *retention.Keeper) *Auditor {
+func NewAuditor(
+	context *core.Context, initial core.InitialState, engine *fetch.Engine, backfiller *backfill.Backfiller, keeper *retention.Keeper,
+	hasConflict func(identity.NodeID) bool,
+) *Auditor {
 	seed := sha256.Sum256(append([]byte("colonnade/audit"), context.Config.Seed[:]...))
 	return &Auditor{
-		context: context, engine: engine, backfiller: backfiller, keeper: keeper, random: rand.New(rand.NewChaCha8(seed)),
+		context: context, engine: engine, backfiller: backfiller, keeper: keeper, hasConflict: hasConflict, random: rand.New(rand.NewChaCha8(seed)),
 		registry: initial.Registry, heardAt: map[identity.NodeID]time.Duration{},
 		entries: map[identity.NodeID]*entry{}, status: Status{CheckCounts: map[coverage.Outcome]int{}},
 	}

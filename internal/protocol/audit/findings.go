@@ -71,6 +71,9 @@ func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
 	if id == a.context.Config.NodeID {
 		return a.getOwnFinding()
 	}
+	if a.hasConflict(id) {
+		return coverage.Finding{Outcome: coverage.OutcomeUnreachable}
+	}
 	peer, known := a.context.Peers.Get(id), a.entries[id]
 	finding := coverage.Finding{IsLive: peer != nil && !peer.IsSuspect || a.isRecentlyHeard(id) && (known == nil || !known.isDown)}
 	if known == nil {
@@ -91,7 +94,7 @@ func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
 // getConfirmedFinding is getFinding, without the failures that an outage of this node's link can explain.
 func (a *Auditor) getConfirmedFinding(id identity.NodeID) coverage.Finding {
 	finding := a.getFinding(id)
-	if finding.Outcome == coverage.OutcomeUnreachable && a.entries[id].failureCount < confirmingFailureCount {
+	if finding.Outcome == coverage.OutcomeUnreachable && !a.hasConflict(id) && a.entries[id].failureCount < confirmingFailureCount {
 		return coverage.Finding{}
 	}
 	return finding

@@ -283,7 +283,7 @@ func (k *Keeper) verifyAndStore(peer identity.NodeID, encoded []byte, verifyQueu
 func (k *Keeper) isAuthentic(verified *certificate.Certificate) bool {
 	config, directory, id := k.context.Config, k.context.Directory, verified.Header.ID
 	version := verified.Header.Term.Configuration
-	if !config.IsKeyRevoked(version) || config.Network.CheckRegistryKey(version) == nil || k.searches[id] != nil && !k.isUnproven[id] {
+	if !config.IsKeyRevoked(version) || config.Network.GetRegistryKey(version).Equal(config.Network.RegistryKey) || k.searches[id] != nil && !k.isUnproven[id] {
 		return true
 	}
 	signerCount := 0

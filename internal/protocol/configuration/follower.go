@@ -3,6 +3,7 @@
 package configuration
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -17,59 +18,82 @@ const (
 	requestInterval = time.Second
 	// A client asks the first pollCount peers that connect or answer in each pollInterval.
 	// Old rounds name no newer configuration, so it would not learn of a revocation otherwise.
+	// A peer with a conflicting branch is also asked once in each pollInterval.
 	pollCount    = 3
 	pollInterval = time.Minute
-	// maxBatchBytes bounds a reply with several updates. Nodes of earlier versions accept no larger one.
-	maxBatchBytes = 128 << 10
 )
 
-// NewReply returns the answer to request from the updates of file.
-func NewReply(file *network.File, request *wire.UpdatesRequest) *wire.UpdatesReply {
-	reply := &wire.UpdatesReply{RequestId: request.RequestId, NewestVersion: file.GetConfigurationVersion(), NewestHash: file.GetShortConfigurationHash()}
-	for _, update := range file.ListUpdatesAfter(request.KnownVersion) {
-		if len(reply.Updates) > 0 && len(reply.Updates)+len(update) > maxBatchBytes {
-			break
-		}
-		reply.Updates = append(reply.Updates, update...)
-	}
-	return reply
+// source is the state of a peer that was asked for updates.
+type source struct {
+	// download is nil unless a request with requestID is unanswered.
+	download  *Download
+	requestID uint64
+	allowedAt time.Duration
+	// hasConflict is set if the last download proved a branch that conflicts with the own one.
+	hasConflict bool
 }
 
-// Downloader asks peers for updates, and verifies their replies.
+// Downloader asks peers for updates, verifies their replies, and selects a branch.
 type Downloader struct {
 	context *core.Context
-	// verified is the result of the last reply with a new update, or nil.
+	// pinnedVersion is that of network.File.IsSupersededBy.
+	pinnedVersion uint64
+	// verified is the last branch that was selected, or nil.
 	verified   *network.File
 	onVerified func()
-	// allowedAt is when each peer may be asked again, and requestIDs holds the unanswered requests.
-	allowedAt  map[identity.NodeID]time.Duration
-	requestIDs map[identity.NodeID]uint64
+	sources    map[identity.NodeID]*source
 }
 
 // NewDownloader returns a component that calls onVerified when GetNewest has changed.
-func NewDownloader(context *core.Context, onVerified func()) *Downloader {
-	return &Downloader{context: context, onVerified: onVerified, allowedAt: map[identity.NodeID]time.Duration{}, requestIDs: map[identity.NodeID]uint64{}}
+func NewDownloader(context *core.Context, pinnedVersion uint64, onVerified func()) *Downloader {
+	return &Downloader{context: context, pinnedVersion: pinnedVersion, onVerified: onVerified, sources: map[identity.NodeID]*source{}}
 }
 
 // GetNewest returns the newest verified configuration, which Context.Config may not have yet.
 func (d *Downloader) GetNewest() *network.File {
-	if d.verified != nil && d.verified.GetConfigurationVersion() > d.context.Config.GetConfigurationVersion() {
+	if d.verified != nil && d.context.Config.Network.IsSupersededBy(d.verified, d.pinnedVersion) {
 		return d.verified
 	}
 	return d.context.Config.Network
 }
 
+// OfferBranch makes a verified branch the newest, if it supersedes that.
+func (d *Downloader) OfferBranch(branch *network.File) {
+	if d.GetNewest().IsSupersededBy(branch, d.pinnedVersion) {
+		d.verified = branch
+		maps.DeleteFunc(d.sources, func(_ identity.NodeID, asked *source) bool { return asked.download == nil })
+		d.onVerified()
+	}
+}
+
+// HasConflict reports whether peer, whose last update has version and shortHash, has proven a conflicting branch.
+func (d *Downloader) HasConflict(peer identity.NodeID, version, shortHash uint64) bool {
+	asked := d.sources[peer]
+	return asked != nil && asked.hasConflict && !d.GetNewest().HasUpdate(version, shortHash)
+}
+
 // RequestUpdates asks peer, unless it is not connected or was asked in vain just before.
 func (d *Downloader) RequestUpdates(peer identity.NodeID) {
-	if d.context.Peers.Get(peer) == nil || d.allowedAt[peer] > d.context.Now {
+	if d.context.Peers.Get(peer) == nil {
+		return
+	}
+	if d.sources[peer] == nil {
+		d.sources[peer] = &source{}
+	}
+	asked := d.sources[peer]
+	if asked.allowedAt > d.context.Now {
 		return
 	}
 	// A repeated request keeps its ID, so that a slow reply still counts.
-	if d.requestIDs[peer] == 0 {
-		d.requestIDs[peer] = d.context.AllocateID()
+	if asked.download == nil {
+		asked.download, asked.requestID = NewDownload(d.GetNewest()), d.context.AllocateID()
 	}
-	d.allowedAt[peer] = d.context.Now + requestInterval
-	d.context.Send(peer, &wire.UpdatesRequest{RequestId: d.requestIDs[peer], KnownVersion: d.GetNewest().GetConfigurationVersion()})
+	d.sendRequest(peer, asked)
+}
+
+func (d *Downloader) sendRequest(peer identity.NodeID, asked *source) {
+	asked.allowedAt = d.context.Now + requestInterval
+	d.context.Send(peer, asked.download.NewRequest(asked.requestID))
 }
 
 // HandleEvent implements core.Component.
@@ -78,29 +102,32 @@ func (d *Downloader) HandleEvent(event core.Event) {
 	case core.NewerConfigurationSeen:
 		d.RequestUpdates(event.Peer)
 	case core.PeerDisconnected:
-		delete(d.allowedAt, event.Peer)
-		delete(d.requestIDs, event.Peer)
+		delete(d.sources, event.Peer)
 	case core.MessageReceived:
-		if reply, isReply := event.Message.(*wire.UpdatesReply); isReply && reply.RequestId != 0 && reply.RequestId == d.requestIDs[event.Peer] {
-			d.handleReply(event.Peer, reply)
+		if reply, isReply := event.Message.(*wire.UpdatesReply); isReply {
+			if asked := d.sources[event.Peer]; asked != nil && asked.download != nil && reply.RequestId == asked.requestID {
+				d.handleReply(event.Peer, asked, reply)
+			}
 		}
 	}
 }
 
-func (d *Downloader) handleReply(peer identity.NodeID, reply *wire.UpdatesReply) {
-	delete(d.requestIDs, peer)
-	updated, err := d.GetNewest().ApplyUpdates(reply.Updates)
+func (d *Downloader) handleReply(peer identity.NodeID, asked *source, reply *wire.UpdatesReply) {
+	download := asked.download
+	hasMore, err := download.AddReply(reply)
+	if hasMore {
+		asked.requestID = d.context.AllocateID()
+		d.sendRequest(peer, asked)
+	} else {
+		asked.download, asked.hasConflict = nil, false
+	}
 	if err != nil {
 		d.context.RejectInput(peer, err)
 		return
 	}
-	if updated != d.GetNewest() {
-		d.verified = updated
-		clear(d.allowedAt)
-		d.onVerified()
-	}
-	if reply.NewestVersion > updated.GetConfigurationVersion() {
-		d.RequestUpdates(peer)
+	d.OfferBranch(download.Branch)
+	if _, err := d.GetNewest().SelectBranch(download.Branch); err != nil && !hasMore {
+		asked.hasConflict, asked.allowedAt = true, d.context.Now+pollInterval
 	}
 }
 
@@ -112,14 +139,10 @@ type Follower struct {
 	pollEndsAt time.Duration
 }
 
-// NewFollower returns the component. context.Config.Network must not be nil.
+// NewFollower returns the component. It discards no key rotation of context.Config.Network, which must not be nil.
 func NewFollower(context *core.Context) *Follower {
 	f := &Follower{}
-	f.Downloader = NewDownloader(context, func() {
-		verified := f.verified
-		f.verified = nil // The client may switch to other updates with a lower version.
-		context.SetNetwork(verified)
-	})
+	f.Downloader = NewDownloader(context, context.Config.GetConfigurationVersion(), func() { context.SetNetwork(f.verified) })
 	return f
 }
 

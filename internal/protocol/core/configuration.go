@@ -51,13 +51,13 @@ func (c *Context) replaceConfig(config *Config) {
 }
 
 // RejectInput handles err, the failed verification of something that peer sent.
-// It bans peer unless err wraps round.ErrUnverifiable, or DeferBan takes over.
+// It bans peer unless err wraps round.ErrUnverifiable.
 func (c *Context) RejectInput(peer identity.NodeID, err error) {
 	switch {
 	case errors.Is(err, round.ErrNewerConfiguration):
 		c.Notify(NewerConfigurationSeen{Peer: peer})
 	case errors.Is(err, round.ErrUnverifiable):
-	case c.DeferBan == nil || !c.DeferBan(peer, err.Error()):
+	default:
 		c.Peers.Ban(peer, err.Error())
 	}
 }

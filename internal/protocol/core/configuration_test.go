@@ -16,7 +16,7 @@ func TestHeaderThatAJobVerifiedBeforeItsRevocationIsIgnored(t *testing.T) {
 	context.ObserveHeader(forged)
 	require.Equal(t, forged.Number, context.NewestRound)
 
-	context.SetNetwork(&network.File{Parameters: round.Parameters{PublisherKey: []byte{1}, EarlierConfigurations: []round.Configuration{{IsRevoked: true}}}})
+	context.SetNetwork(&network.File{Parameters: round.Parameters{PublisherKey: []byte{1}, EarlierConfigurations: []round.Configuration{{NextVersion: 1, IsRevoked: true}}}})
 	context.ObserveHeader(forged)
 	require.Zero(t, context.NewestRound)
 	require.Nil(t, context.NewestHeader)

@@ -95,10 +95,7 @@ type Context struct {
 	Equivocated map[round.Number]bool
 	// OnControlSent, if not nil, is called by Send. The first upload scheduler sets it.
 	OnControlSent func(wire.Control)
-	// DeferBan, if not nil, reports whether it takes over the decision on a ban by RejectInput. Discovery sets it.
-	DeferBan func(peer identity.NodeID, reason string) bool
 
-	isEventDiscarded        bool
 	phase                   roundPhase
 	highestTerm             round.Term
 	components              []Component
@@ -177,16 +174,10 @@ func (c *Context) dispatchEvent(event Event) {
 	if !c.Peers.handleEvent(event) {
 		return
 	}
-	c.isEventDiscarded = false
 	for _, component := range c.components {
-		if component.HandleEvent(event); c.isEventDiscarded {
-			return
-		}
+		component.HandleEvent(event)
 	}
 }
-
-// DiscardEvent withholds the current event from the components that were added after the caller.
-func (c *Context) DiscardEvent() { c.isEventDiscarded = true }
 
 // Emit appends an action.
 func (c *Context) Emit(action Action) { c.actions = append(c.actions, action) }

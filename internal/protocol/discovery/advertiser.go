@@ -376,11 +376,12 @@ func (a *advertiser) signRecord(next membership.Advertisement) (*membership.Reco
 	var publisherKey ed25519.PrivateKey
 	if config.HasPublisherKey() {
 		publisherKey, record.IsPublisher, record.KeyConfiguration = config.PublisherPrivateKey, true, config.GetConfigurationVersion()
-	} else if version := slices.IndexFunc(config.EarlierConfigurations, func(earlier round.Configuration) bool {
+	} else if index := slices.IndexFunc(config.EarlierConfigurations, func(earlier round.Configuration) bool {
 		return config.PublisherPrivateKey != nil && earlier.PublisherKey.Equal(config.PublisherPrivateKey.Public())
-	}); version >= 0 {
+	}); index >= 0 {
 		// A revoked key grants nothing, but distinguishes a publisher that awaits the new key from a former one.
-		publisherKey, record.IsPublisher, record.KeyConfiguration = config.PublisherPrivateKey, true, uint64(version)
+		publisherKey, record.IsPublisher, record.KeyConfiguration = config.PublisherPrivateKey, true,
+			config.Network.GetVersionBefore(config.EarlierConfigurations[index].NextVersion)
 	}
 	if previous != nil {
 		record.Sequence, record.CustodySequence = previous.Sequence+1, previous.CustodySequence

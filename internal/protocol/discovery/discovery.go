@@ -15,6 +15,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
@@ -88,9 +89,8 @@ type Status struct {
 type Service struct {
 	context    *core.Context
 	advertiser *advertiser
-	// exchange and banCheck are nil if the driver supplies the directory.
+	// exchange is nil if the driver supplies the directory.
 	exchange *exchange
-	banCheck *banCheck
 }
 
 // NewService returns the component for the state that LoadInitialState returned.
@@ -98,7 +98,6 @@ func NewService(context *core.Context, scheduler *upload.Scheduler, initial core
 	s := &Service{context: context, advertiser: newAdvertiser(context, initial)}
 	if !context.Config.IsDirectorySupplied {
 		s.exchange = newExchange(context, scheduler, s.advertiser, initial)
-		s.banCheck = newBanCheck(s.exchange)
 	}
 	return s
 }
@@ -111,10 +110,6 @@ func (s *Service) HandleEvent(event core.Event) {
 	s.advertiser.handleEvent(event)
 	if s.exchange != nil {
 		s.exchange.handleEvent(event)
-		s.banCheck.handleEvent(event)
-		if received, isMessage := event.(core.MessageReceived); isMessage && s.exchange.crossesConflict(received) {
-			s.context.DiscardEvent()
-		}
 	}
 }
 
@@ -123,7 +118,12 @@ func (s *Service) ListProblems() []health.Problem {
 	if s.exchange == nil {
 		return nil
 	}
-	return append(s.listConflicts(), s.exchange.recordCheck.listProblems()...)
+	return append(s.exchange.updater.listConflicts(), s.exchange.recordCheck.listProblems()...)
+}
+
+// HasConflict reports whether peer has proven updates that conflict with this node's, so that the two share no new round.
+func (s *Service) HasConflict(peer identity.NodeID) bool {
+	return s.exchange != nil && s.exchange.updater.hasConflict(s.exchange.peerStates[peer])
 }
 
 // GetRegistry returns the newest registry, or nil.

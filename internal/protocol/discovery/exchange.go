@@ -311,12 +311,11 @@ func ignoreUnverifiable(err error) error {
 func (e *exchange) checkHead(remote *peerState) error {
 	remote.headKey = nil
 	newest := e.updater.downloader.GetNewest()
-	if remote.configurationVersion > newest.GetConfigurationVersion() {
+	if !newest.HasUpdate(remote.configurationVersion, remote.configurationHash) {
 		e.updater.downloader.RequestUpdates(remote.peer)
 		return nil
 	}
-	if !newest.GetRegistryKey(remote.configurationVersion).Equal(newest.RegistryKey) ||
-		!e.puller.isNewerHead(remote.head) || remote.conflictsWith(newest) {
+	if !newest.GetRegistryKey(remote.configurationVersion).Equal(newest.RegistryKey) || !e.puller.isNewerHead(remote.head) {
 		return nil
 	}
 	if remote.head != e.verifiedHead || !newest.RegistryKey.Equal(e.verifiedHeadKey) {

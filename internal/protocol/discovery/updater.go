@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
@@ -13,6 +14,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
+
+// minConflictCount members must prove a conflict before the node reports it, because a replaced key can sign the proof.
+const minConflictCount = 2
 
 // updater makes verified configuration updates durable, adopts them and serves them.
 //
@@ -25,17 +29,17 @@ import (
 type updater struct {
 	*exchange
 	downloader *configuration.Downloader
-	// durableVersion is the configuration version that a restart would keep.
-	durableVersion uint64
-	isWriting      bool
-	writeError     error
+	// durable is the configuration that a restart would keep.
+	durable    *network.File
+	isWriting  bool
+	writeError error
 	// isServing holds the peers whose UpdatesReply has not been sent.
 	isServing map[identity.NodeID]bool
 }
 
 func newUpdater(e *exchange) *updater {
-	u := &updater{exchange: e, durableVersion: e.context.Config.GetConfigurationVersion(), isServing: map[identity.NodeID]bool{}}
-	u.downloader = configuration.NewDownloader(e.context, u.handleVerifiedUpdate)
+	u := &updater{exchange: e, durable: e.context.Config.Network, isServing: map[identity.NodeID]bool{}}
+	u.downloader = configuration.NewDownloader(e.context, network.AllVersions, u.handleVerifiedUpdate)
 	return u
 }
 
@@ -59,14 +63,14 @@ func (u *updater) adoptNewest() {
 	switch {
 	case u.isAwaitingRegistry():
 		u.puller.startPull()
-	case !u.isWriting && newest.GetConfigurationVersion() > u.durableVersion:
+	case !u.isWriting && newest.GetConfigurationVersion() > u.durable.GetConfigurationVersion():
 		u.isWriting = true
 		u.context.StartTask(core.QueueBackground, func(resources core.Resources) error {
 			return store.WriteReservedState(resources.Store, updatesKey, newest.EncodeUpdates())
 		}, func(err error) {
 			u.isWriting, u.writeError = false, err
 			if err == nil {
-				u.durableVersion = newest.GetConfigurationVersion()
+				u.durable = newest
 			}
 			if u.setNetwork(newest) {
 				u.sendSummaryToAll()
@@ -97,9 +101,29 @@ func (u *updater) answerRequest(peer identity.NodeID, request *wire.UpdatesReque
 	u.isServing[peer] = true
 	reply := configuration.NewReply(u.context.Config.Network, request)
 	// A key rotation takes this version as proof that the node signs no receipt of an earlier one.
-	reply.NewestVersion = min(reply.NewestVersion, u.durableVersion)
-	reply.NewestHash = u.context.Config.Network.GetShortHashOfVersion(reply.NewestVersion)
+	if u.durable.GetConfigurationVersion() < reply.NewestVersion {
+		reply.NewestVersion, reply.NewestHash = u.durable.GetConfigurationVersion(), u.durable.GetShortConfigurationHash()
+	}
 	u.responder.scheduler.Enqueue(&upload.Item{Peer: peer, Class: upload.ClassBulk, Message: reply, OnSent: func() { delete(u.isServing, peer) }})
+}
+
+// hasConflict reports whether remote, which may be nil, has proven a branch that conflicts with the own one.
+func (u *updater) hasConflict(remote *peerState) bool {
+	return remote != nil && u.downloader.HasConflict(remote.peer, remote.configurationVersion, remote.configurationHash)
+}
+
+func (u *updater) listConflicts() []health.Problem {
+	conflictCount := 0
+	for _, remote := range u.orderedPeers {
+		if u.hasConflict(remote) && u.isTrusted(remote.peer) {
+			conflictCount++
+		}
+	}
+	if conflictCount < minConflictCount {
+		return nil
+	}
+	return []health.Problem{health.ConfigurationConflict.NewProblem(
+		"%d members have updates that conflict with this node's configuration %d.", conflictCount, u.context.Config.GetConfigurationVersion())}
 }
 
 // loadConfiguration checks the network file against the one that s is bound to,
@@ -115,11 +139,13 @@ func loadConfiguration(config *core.Config, s store.Store) error {
 			return err
 		}
 	}
-	file, err := config.Network.ApplyUpdates(stored)
-	// The updates beside the network file are the operator's way to leave a chain
-	// that was signed with a stolen registry key.
+	file, err := config.Network.WithoutUpdates().ApplyUpdates(stored)
+	if err == nil {
+		file, err = config.Network.SelectBranch(file)
+	}
+	// The updates beside the network file are the operator's way to end a conflict.
 	if errors.Is(err, network.ErrConflictingUpdate) {
-		file, err = config.Network, checkDiscardedUpdates(config.Network, stored, s.GetNewestHeader())
+		file, err = config.Network, nil
 	}
 	if err != nil {
 		return err

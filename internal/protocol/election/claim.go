@@ -39,7 +39,8 @@ func verifyClaim(parameters round.Parameters, encoded []byte) (claim, error) {
 		return claim{}, fmt.Errorf("claim of term %s %w", parsed.getTerm(), err)
 	}
 	if !signature.Verify(configuration.PublisherKey, parsed.getSignedMessage(parameters.NetworkID), parsed[round.TermBytes:]) {
-		return claim{}, fmt.Errorf("claim of term %s is not signed by the publisher key", parsed.getTerm())
+		return claim{}, parameters.ClassifySignatureError(parsed.getTerm().Configuration,
+			fmt.Errorf("claim of term %s is not signed by the publisher key", parsed.getTerm()))
 	}
 	return parsed, nil
 }

@@ -60,7 +60,7 @@ func (k *knownState) addCheckpoint(encoded []byte) error {
 		return nil
 	}
 	reported, err := checkpoint.Verify(k.context.Config.Network, encoded)
-	if err != nil && !errors.Is(err, checkpoint.ErrReplaced) {
+	if err != nil && !errors.Is(err, checkpoint.ErrReplaced) && !errors.Is(err, round.ErrOtherBranch) {
 		return err
 	}
 	if reported.IsNewerThan(k.signed) {
@@ -135,20 +135,29 @@ func (k *knownState) addState(state *wire.VoterState) error {
 		if slices.ContainsFunc(k.committees, func(known *knownCommittee) bool { return slices.Equal(known.lastClaim[:], granted.GetClaim()) }) {
 			continue
 		}
-		claimed, err := verifyClaim(config.Parameters, granted.GetClaim())
+		// A repaired voter keeps the grants of its discarded branch, whose terms precede all current ones.
+		if err := k.addGrant(granted); err != nil && !errors.Is(err, round.ErrOtherBranch) {
+			return err
+		}
+	}
+	return k.addCheckpoint(state.NewestCheckpoint)
+}
+
+func (k *knownState) addGrant(granted *wire.Grant) error {
+	config := k.context.Config
+	claimed, err := verifyClaim(config.Parameters, granted.GetClaim())
+	if err != nil {
+		return err
+	}
+	if len(granted.Committee) > 0 {
+		committee, err := certificate.VerifyCommittee(config.Network, claimed.getTerm(), granted.Committee)
 		if err != nil {
 			return err
 		}
-		if len(granted.Committee) > 0 {
-			committee, err := certificate.VerifyCommittee(config.Network, claimed.getTerm(), granted.Committee)
-			if err != nil {
-				return err
-			}
-			k.addCommittee(committee)
-		}
-		k.addClaim(claimed)
+		k.addCommittee(committee)
 	}
-	return k.addCheckpoint(state.NewestCheckpoint)
+	k.addClaim(claimed)
+	return nil
 }
 
 func (k *knownState) addClaim(claimed claim) {

@@ -50,8 +50,6 @@ const (
 	FaultNoColumns
 	// FaultNewestHeaderOnly answers no request for headers but that for the newest.
 	FaultNewestHeaderOnly
-	// FaultNoUpdatesHash omits UpdatesReply.NewestHash, as 81e0f60 does.
-	FaultNoUpdatesHash
 )
 
 // Node is one mock node.
@@ -142,9 +140,6 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		}
 	case *wire.UpdatesRequest:
 		reply := configuration.NewReply(cmp.Or(n.Configuration.Load(), n.network.Updated.Load(), &network.File{}), request)
-		if n.hasFault(FaultNoUpdatesHash) {
-			reply.NewestHash = 0
-		}
 		replies = append(replies, reply)
 	case *wire.RecordsRequest:
 		if n.hasFault(FaultEndlessRecords) {
