@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -16,12 +18,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
@@ -53,12 +52,38 @@ func TestLaunchThatWasSignedButNotSentCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
-	n.restartNodes(n.Nodes[:8], n.Nodes) // The absent standby makes the publisher wait for a launch.
+	n.restartNodes(n.Nodes, n.Nodes)
+	n.updateNetwork()
+	n.waitForConfiguration(n.Nodes[0])
 	n.saveUpdate(network.Change{LaunchNonce: "interrupted"})
 	publisher := n.Nodes[0]
 	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile)
-	require.EqualValues(t, 2, waitForStatus(t, publisher).ConfigurationVersion, "the launch has signed no update with a new nonce")
+	require.NotEqual(t, "interrupted", n.loadOperatorFile().LaunchNonce)
+	n.waitForConfiguration(publisher)
 	n.requirePublication(1001)
+}
+
+func getLaunchCommand(publisher devnet.Node, networkFile string) []string {
+	return []string{"network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", networkFile}
+}
+
+// copyOperatorDirectory returns the network file of a backup of the operator's directory.
+func (n *operatedNetwork) copyOperatorDirectory() string {
+	directory := filepath.Join(n.t.TempDir(), "backup")
+	require.NoError(n.t, os.CopyFS(directory, os.DirFS(filepath.Dir(n.operatorFile))))
+	require.NoError(n.t, os.Chmod(filepath.Join(directory, network.RegistryKeyFileName), 0o600))
+	return filepath.Join(directory, network.FileName)
+}
+
+// requireListed checks that new clients list each reference, whichever bootstrap node they reach first.
+func (n *operatedNetwork) requireListed(references ...round.Reference) {
+	n.t.Helper()
+	for range 8 {
+		listed := requireSuccess(n.t, "list", "--namespace", "default", "--network", n.clientFile)
+		for _, reference := range references {
+			require.Contains(n.t, listed, reference.String())
+		}
+	}
 }
 
 func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing.T) {
@@ -66,20 +91,17 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
-	staleFile := filepath.Join(t.TempDir(), filepath.Base(n.operatorFile))
-	copyFile(t, n.operatorFile, staleFile)
-	copyFile(t, getSiblingPath(n.NetworkFile, network.RegistryFileName), getSiblingPath(staleFile, network.RegistryFileName))
+	backupFile := n.copyOperatorDirectory()
 	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
-	// Empty stores are the oldest backup. The absent standby makes the publisher wait for a launch.
-	n.restartNodes(n.Nodes[:8], n.Nodes)
-	publisher := n.Nodes[0]
-	launch := []string{"network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network"}
-	const refusal = "has configuration 0, expected 2"
-	requireFailure(t, refusal, append(launch, n.operatorFile)...)
-	devnettest.WaitUntil(t, "a launch is pending", func() bool { return waitForStatus(t, publisher).Publisher.PendingLaunch != nil })
+	n.restartNodes(n.Nodes, n.Nodes) // Empty stores are the oldest backup.
+	publisher, version := n.Nodes[0], n.loadOperatorFile().GetConfigurationVersion()
+	refusal := fmt.Sprint("has configuration 0, expected ", version)
+	requireFailure(t, refusal, getLaunchCommand(publisher, n.operatorFile)...)
+	devnettest.WaitUntil(t, "a launch is pending", func() bool { return isLaunchDue(waitForStatus(t, publisher)) })
 	require.False(t, health.HasProblem(waitForStatus(t, publisher).Problems, health.Backfilling.Code), "no round exists")
 	for body, expectedMessage := range map[string]string{
-		`{"registry_version": 1}`: "configuration_version is missing", `{"registry_version": 1, "configuration_version": 2}`: refusal,
+		`{"registry_version": 1}`: "configuration_version is missing",
+		fmt.Sprintf(`{"registry_version": 1, "configuration_version": %d}`, version):   refusal,
 		`{"registry_version": 1, "configuration_version": 0}`:                          `no update with launch_nonce ""`,
 		`{"registry_version": 1, "configuration_version": 0, "launch_nonce": "other"}`: `no update with launch_nonce "other"`,
 	} {
@@ -87,227 +109,123 @@ func TestRotationThatARestoreHasLostGivesUpNoRoundWithoutConfirmation(t *testing
 		require.ErrorContains(t, err, expectedMessage)
 	}
 
-	n.startNode(n.Nodes[8], executable) // With all members up, the publisher starts without a launch and its update.
+	requireSuccess(t, getLaunchCommand(publisher, backupFile)...)
 	published := n.requirePublication(1000)
-	const warning = "sending configuration 2 gives up"
+	const conflict = "Conflicting updates"
+	requireFailure(t, conflict, "registry", "send", "--network", n.operatorFile)
+	requireFailure(t, conflict, "registry", "add", "--network", n.operatorFile, "--yes", identity.NodeID{1}.String())
+	n.requireRefusal(conflict, "--yes")
+	n.requireListed(published)
+}
+
+// A node cannot recognize the snapshot of its volume, so the network continues without a launch.
+func TestRotationThatSnapshotsHaveLostIsSentOnlyAfterAConfirmation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.saveUpdate(network.Change{IsSuspended: true})
+	n.saveUpdate(network.Change{PublisherKey: make([]byte, ed25519.PublicKeySize), HasBase: true})
+	published := n.requirePublication(1001)
+	const warning = "as after a restore"
 	requireFailure(t, warning, "registry", "send", "--network", n.operatorFile)
 	requireFailure(t, warning, "registry", "add", "--network", n.operatorFile, "--yes", identity.NodeID{1}.String())
 	n.requireRefusal(warning)
-	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", staleFile), published.String())
-
-	n.updateNetwork("--yes")
-	devnettest.WaitUntil(t, "the publisher has the rotation", func() bool { return waitForStatus(t, publisher).ConfigurationVersion == 2 })
+	n.requireListed(published)
 }
 
-// restoreToBeforeARotation leaves a key rotation only at returning, which is down.
-func restoreToBeforeARotation(t *testing.T) (n *operatedNetwork, publisher, returning devnet.Node) {
+// launchWithoutLostChanges wipes all nodes but returning, which stays down with the changes
+// of loseChanges, and launches the network from a backup of the operator's directory.
+func launchWithoutLostChanges(t *testing.T, loseChanges func(*operatedNetwork)) (n *operatedNetwork, returning devnet.Node, published round.Reference) {
 	n = startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
-	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--rotate-publisher-key")
-	publisher, returning = n.Nodes[0], n.Nodes[7]
-	devnettest.WaitUntil(t, "the returning node has the rotation", func() bool { return waitForStatus(t, returning).ConfigurationVersion == 2 })
+	backupFile, keyPath := n.copyOperatorDirectory(), getSiblingPath(n.NetworkFile, network.PublisherKeyFileName)
+	copyFile(t, keyPath, keyPath+".backup")
+	loseChanges(n)
+	returning = n.Nodes[7]
+	devnettest.WaitForAcceptance(t, returning, n.requirePublication(1001).Round.Number)
+	n.restartNodes(nil, nil)
+	copyFile(t, keyPath+".backup", keyPath)
 	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
-	return n, publisher, returning
+	n.operatorFile = backupFile
+	requireSuccess(t, getLaunchCommand(n.Nodes[0], backupFile)...)
+	return n, returning, n.requirePublication(1002)
 }
 
-// The operator's directory is restored together with the nodes.
 func TestRotationFromAReturningNodeKeepsTheRoundsOfALaunch(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	n, publisher, returning := restoreToBeforeARotation(t)
-	backupFile := filepath.Join(t.TempDir(), network.FileName)
-	for _, name := range []string{network.FileName, network.RegistryKeyFileName, network.RegistryFileName} {
-		copyFile(t, getSiblingPath(n.NetworkFile, name), getSiblingPath(backupFile, name))
-	}
-	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", backupFile)
-	published := n.requirePublication(1001)
-	fetch := []string{"fetch", published.String(), "--timeout=5s", "--output", filepath.Join(t.TempDir(), "output"), "--network"}
-	requireSuccess(t, append(fetch, n.clientFile)...)
-
-	n.startNode(returning, executable)
-	devnettest.WaitUntil(t, "the returning node reports a conflict", func() bool {
-		require.NotEqualValues(t, 2, waitForStatus(t, publisher).ConfigurationVersion, "the rotation has spread")
-		return slices.ContainsFunc(waitForStatus(t, returning).Problems, func(problem health.Problem) bool { return problem.Code == "configuration_conflict" })
-	})
-	requireSuccess(t, append(fetch, backupFile)...)
-
-	n.operatorFile = backupFile
-	n.requireRefusal("have updates that conflict with yours", "--max-blobs=3")
-
-	// Until this repair, a client without updates can adopt the rotation from the returning node.
-	n.stopNode(returning, syscall.SIGTERM)
-	require.NoError(t, os.RemoveAll(filepath.Join(returning.DataDirectory, node.StoreDirectoryName)))
-	copyFile(t, getSiblingPath(backupFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
-	n.startNode(returning, executable)
-	later := n.requirePublication(1002)
-	devnettest.WaitUntil(t, "the returning node follows the launched chain", func() bool {
-		status := waitForStatus(t, returning)
-		return status.ConfigurationVersion == 1 && status.LatestRound >= later.Round.Number
-	})
-	requireSuccess(t, append(fetch, n.clientFile)...)
-	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile), published.String())
-}
-
-// A wiped network whose registered members are all up needs no launch, so no command signs an update.
-func TestRotationFromAReturningNodeKeepsTheRoundsOfAStartWithoutALaunch(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	n, _, returning := restoreToBeforeARotation(t)
-	directory := filepath.Join(returning.DataDirectory, node.StoreDirectoryName)
-	require.NoError(t, os.Rename(directory, directory+".backup"))
-	n.startNode(returning, executable)
-	n.startNode(n.Nodes[8], executable)
-	rotated, err := network.Load(n.operatorFile)
-	require.NoError(t, err)
-	// Below the base, the random nonces of the terms decide whether a round is revoked.
-	published := n.requirePublication(1001)
-	for published.Round.Number <= rotated.Base.Header.Number {
-		published = n.requirePublication(1001)
-	}
-	// Unlike fetch, sample adopts the members' updates before it reads.
-	sample := []string{"sample", published.String(), "--network", n.clientFile}
-	requireSuccess(t, sample...)
-
-	n.stopNode(returning, syscall.SIGKILL)
-	require.NoError(t, os.RemoveAll(directory))
-	require.NoError(t, os.Rename(directory+".backup", directory))
-	n.startNode(returning, executable)
-	for _, described := range n.Nodes {
-		devnettest.WaitUntil(t, described.Name+" has the rotation", func() bool { return waitForStatus(t, described).ConfigurationVersion == 2 })
-	}
-	result := runCommand(t, append(sample, "--timeout=5s")...)
-	knownbug.ExpectFailure(t, "L27", func(t testing.TB) { require.Zero(t, result.exitCode, result.stderr) })
-}
-
-// updateWithoutAConflictingNode raises a launched network to the configuration version of returning. It and publisher are down.
-func updateWithoutAConflictingNode(t *testing.T) (n *operatedNetwork, publisher, returning devnet.Node, published round.Reference) {
-	n = startOperatedNetwork(t, time.Second)
-	n.requirePublication(1000)
-	for _, flag := range []string{"--max-blobs=3", "--max-blobs=4"} {
-		requireSuccess(t, "network", "update", "--network", n.operatorFile, flag)
-	}
-	publisher, returning = n.Nodes[0], n.Nodes[7]
-	devnettest.WaitForAcceptance(t, returning, n.requirePublication(1001).Round.Number)
-	n.restartNodes(n.Nodes[:7], append(slices.Clone(n.Nodes[:7]), n.Nodes[8:]...))
-	require.NoError(t, os.Remove(getSiblingPath(n.operatorFile, network.UpdatesFileName)))
-	requireSuccess(t, "network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile)
-	published = n.requirePublication(1002)
-
-	n.stopNode(publisher, syscall.SIGTERM)
-	requireSuccess(t, "network", "update", "--network", n.operatorFile, "--max-blobs=5", "--yes")
-	return n, publisher, returning, published
-}
-
-// The returning node is down during the update, and starts before the first term of that configuration.
-func TestUpdateWithoutAConflictingNodeKeepsTheRoundsOfALaunch(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	n, publisher, returning, published := updateWithoutAConflictingNode(t)
+	n, returning, published := launchWithoutLostChanges(t, func(n *operatedNetwork) { n.updateNetwork("--rotate-publisher-key") })
 	n.startNode(returning, executable)
 	devnettest.WaitUntil(t, "the returning node reports a conflict", func() bool {
 		return health.HasProblem(waitForStatus(t, returning).Problems, health.ConfigurationConflict.Code)
 	})
-	time.Sleep(3 * time.Second) // The members would adopt its newest header meanwhile.
-	list := []string{"list", "--namespace", "default", "--network", n.operatorFile}
-	for range 5 {
-		require.Contains(t, requireSuccess(t, list...), published.String())
+	n.requireListed(published)
+	requireSuccess(t, "sample", published.String(), "--network", n.clientFile)
+	requireFailure(t, "count as down", "audit", "--network", n.clientFile)
+	n.updateNetwork("--max-blobs=3")
+	n.requireListed(published, n.requirePublication(1003))
+
+	// The repair keeps the store.
+	n.stopNode(returning, syscall.SIGTERM)
+	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
+	n.startNode(returning, executable)
+	later := n.requirePublication(1004)
+	devnettest.WaitForAcceptance(t, returning, later.Round.Number)
+	n.waitForConfiguration(returning)
+	n.requireListed(published, later)
+
+	// The next election needs the repaired voter.
+	for _, described := range []devnet.Node{n.Nodes[0], n.Nodes[6]} {
+		n.stopNode(described, syscall.SIGKILL)
 	}
+	n.startNode(n.Nodes[0], executable)
+	n.requireListed(published, later, n.requirePublication(1005))
+}
+
+// The returning node is down during the next update, and starts before the first term of that configuration.
+func TestReturningNodeDiscardsLostChangesAndKeepsTheRoundsOfALaunch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	lostID, addedID := identity.NodeID{1}.String(), identity.NodeID{2}.String()
+	n, returning, published := launchWithoutLostChanges(t, func(n *operatedNetwork) {
+		n.updateNetwork("--max-blobs=3")
+		n.updateNetwork("--replace-committee", "--yes")
+		for stake := range 3 {
+			n.requireRegistryEdit("add", lostID, fmt.Sprint("--stake=", stake+1))
+		}
+	})
+	publisher := n.Nodes[0]
+	n.stopNode(publisher, syscall.SIGTERM)
+	n.requireRegistryEdit("add", addedID)
+	n.updateNetwork("--max-blobs=5")
+	n.startNode(returning, executable)
+	n.waitForConfiguration(returning)
+	time.Sleep(3 * time.Second) // The members would adopt its newest header and registry meanwhile.
+	n.requireListed(published)
+	members := requireSuccess(t, "registry", "list", "--network", n.clientFile)
+	require.Contains(t, members, addedID)
+	require.NotContains(t, members, lostID)
+
 	n.startNode(publisher, executable)
 	later := n.requirePublication(1003)
-	listed := requireSuccess(t, list...)
-	require.Contains(t, listed, published.String())
-	require.Contains(t, listed, later.String())
+	devnettest.WaitForAcceptance(t, returning, later.Round.Number)
+	n.requireListed(published, later)
 }
 
-func TestRepairThatKeepsTheStoreKeepsTheRoundsOfALaunch(t *testing.T) {
+func TestSecondLaunchFromTheSameBackupSupersedesTheFirst(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	n, publisher, returning, published := updateWithoutAConflictingNode(t)
-	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(n.NetworkFile, network.UpdatesFileName))
-	requireFailure(t, "delete the directory 'store'", "node", "--data-dir", returning.DataDirectory)
-	directory := filepath.Join(returning.DataDirectory, node.StoreDirectoryName)
-	require.FileExists(t, filepath.Join(directory, "state", "configuration-updates"), "the refusal names this file")
-	require.NoError(t, os.RemoveAll(directory))
-	n.startNode(returning, executable)
-	file, err := network.Load(n.operatorFile)
-	require.NoError(t, err)
-	// Members take the header with the highest term for the newest, so it must not verify.
-	returningKey, err := identity.ReadKeyFile(filepath.Join(returning.DataDirectory, identity.KeyFileName))
-	require.NoError(t, err)
-	source, err := reader.Open(reader.Options{Network: file})
-	require.NoError(t, err)
-	defer source.Close()
-	var headers []*round.Header
-	devnettest.WaitUntil(t, "the returning node answers", func() bool {
-		directory, err := source.RefreshDirectory(t.Context())
-		if err != nil || directory.GetRecord(identity.GetNodeID(returningKey)) == nil {
-			return false
-		}
-		reply, err := source.ReadHeadersFrom(t.Context(), directory.GetRecord(identity.GetNodeID(returningKey)), 0, 1)
-		headers = reply.Headers
-		return err == nil && !reply.IsCatchingUp
+	n, returning, published := launchWithoutLostChanges(t, func(n *operatedNetwork) {
+		n.restartNodes(n.Nodes, n.Nodes)
+		launchNetwork(t, n.operatorFile, n.Nodes[0])
+		n.updateNetwork("--max-blobs=3")
 	})
-	for _, header := range headers {
-		require.LessOrEqual(t, header.Term.Configuration, file.LaunchVersion, "round %d of the lost term %s supersedes the launch", header.Number, header.Term)
-	}
-	n.startNode(publisher, executable)
-	n.requirePublication(1003)
-	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.operatorFile), published.String())
-}
-
-// A conflicting voter keeps a launch from becoming pending, but a member without a seat does not.
-func TestSecondLaunchRefusesWhileAMemberHasConflictingUpdates(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
-		t.Skip("the file system provides no file IDs")
-	}
-	t.Parallel()
-	n := startOperatedNetwork(t, time.Second)
-	publisher, returning, restored := n.Nodes[0], n.Nodes[7], n.Nodes[:7]
-	n.waitForAllRecords(restored)
-	n.stopNode(n.Nodes[8], syscall.SIGTERM)
-	n.requirePublication(1000)
-	firstCommittee := waitForStatus(t, publisher).Publisher.Term.Committee
-	n.stopNode(returning, syscall.SIGTERM)
-	requireSuccess(t, "registry", "committee", "--reseat", "--network", n.operatorFile)
-	devnettest.WaitUntil(t, "the new committee acts", func() bool {
-		status := waitForStatus(t, publisher).Publisher
-		return status.State == election.StateActive && status.Term.Committee != firstCommittee
-	})
-	n.requirePublication(1000)
-	n.restartNodes(nil, nil)
-	for _, described := range restored {
-		require.NoError(t, os.CopyFS(filepath.Join(described.DataDirectory, "backup"), os.DirFS(filepath.Join(described.DataDirectory, node.StoreDirectoryName))))
-	}
-	n.restartNodes(n.Nodes[:8], nil)
-	for _, flag := range []string{"--max-blobs=3", "--max-blobs=4"} {
-		requireSuccess(t, "network", "update", "--network", n.operatorFile, flag)
-	}
-	devnettest.WaitForAcceptance(t, returning, n.requirePublication(1001).Round.Number)
-	n.restartNodes(nil, restored)
-	for _, described := range restored {
-		require.NoError(t, os.Rename(filepath.Join(described.DataDirectory, "backup"), filepath.Join(described.DataDirectory, node.StoreDirectoryName)))
-	}
-	n.restartNodes(restored, nil)
-	require.NoError(t, os.Remove(getSiblingPath(n.operatorFile, network.UpdatesFileName)))
-	launch := []string{"network", "launch", "--yes", "--api", publisher.APIURL, "--token-file", publisher.TokenFile, "--network", n.operatorFile}
-	requireSuccess(t, launch...)
-	published := n.requirePublication(1002)
-
-	for _, described := range restored {
-		n.stopNode(described, syscall.SIGTERM)
-		replaceStoreWithCopy(t, described)
-	}
-	n.restartNodes(restored, nil)
 	n.startNode(returning, executable)
-	waitForStatus(t, returning)
-	requireFailure(t, "have updates that conflict with yours", launch...)
-	require.EqualValues(t, 1, waitForStatus(t, publisher).ConfigurationVersion)
-
-	n.stopNode(returning, syscall.SIGTERM)
-	requireSuccess(t, launch...)
-	n.requirePublication(1003)
-	require.Contains(t, requireSuccess(t, "list", "--namespace", "default", "--network", n.operatorFile), published.String())
+	n.waitForConfiguration(returning)
+	later := n.requirePublication(1003)
+	devnettest.WaitForAcceptance(t, returning, later.Round.Number)
+	n.requireListed(published, later)
 }
 
 // replaceStoreWithCopy makes a stopped node count as restored.

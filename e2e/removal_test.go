@@ -20,7 +20,7 @@ func TestRepeatedRemovalSendsTheUnsentRegistry(t *testing.T) {
 	requireSuccess(t, append(remove, "--offline")...)
 	requireSuccess(t, remove...)
 	devnettest.WaitUntil(t, "a client reads the removal", func() bool {
-		return strings.Contains(requireSuccess(t, "registry", "list", "--network", n.clientFile), "version 3, member count 9")
+		return strings.Contains(requireSuccess(t, "registry", "list", "--network", n.clientFile), "member count 9")
 	})
 	requireFailure(t, "is not in the registry", remove...)
 }

@@ -145,7 +145,7 @@ func TestUpdateThatNoElectionCanFollowIsRefused(t *testing.T) {
 	for _, described := range n.Nodes[5:8] {
 		n.stopNode(described, syscall.SIGKILL)
 	}
-	n.requireRefusal("4 of the 7 voters answered, and an election needs 5", "--max-blobs=4")
+	n.requireRefusal("4 of the 7 voters answered, and a change needs 5", "--max-blobs=4", "--yes")
 }
 
 func TestCommitteeReplacementRemovesOnlyNamedMembersAndLeavesEnoughCustodians(t *testing.T) {

@@ -31,10 +31,10 @@ func newNetworkLaunchCommand() *cobra.Command {
 	f := new(launchFlags)
 	command := &cobra.Command{
 		Use:   "launch --network PATH --api URL --token-file PATH",
-		Short: "Let a publisher start although the voters cannot rule out newer rounds",
-		Long: "Let a publisher start a new network while registered voters are absent, or continue after most voters were wiped, restored or moved. " +
-			"Rounds that only absent nodes know are given up, so the command shows what is missing and asks first. It applies to one election, " +
-			"and signs a configuration update, so that no key rotation that a restore has lost can revoke the new rounds.",
+		Short: "Start a new network, or continue after a restore",
+		Long: "Start a new network, or continue after most voters were wiped, restored or moved. " +
+			"What only absent nodes know is given up, so the command shows what is missing and asks first. It applies to one election, " +
+			"and signs a configuration update that supersedes all that a restore has lost.",
 		Args: cobra.NoArgs, RunE: f.launchNetwork,
 	}
 	flags := command.Flags()
@@ -82,7 +82,12 @@ func (f *launchFlags) launchNetwork(command *cobra.Command, _ []string) error {
 			return err
 		}
 		if err := pending.CheckRegistryVersion(registry.GetHead().Version); err != nil {
-			return err
+			// 'registry send' refuses a new registry while the voters cannot rule out later ones.
+			if err := signer.SendLaunchRegistry(ctx); err != nil {
+				return err
+			}
+			time.Sleep(launchPollInterval)
+			continue
 		}
 		askedAt := time.Now()
 		if description := describePendingLaunch(pending); description != confirmedDescription {
@@ -142,7 +147,8 @@ func describePendingLaunch(pending *election.PendingLaunch) string {
 	}
 	silent := slices.Concat(pending.SilentVoters, pending.SilentPublishers)
 	if len(silent) > 0 {
-		text.WriteString("These voters and publishers have not answered. Rounds that only they know would be given up, even if they were acknowledged:\n")
+		text.WriteString("These voters and publishers have not answered. The rounds, token changes, updates and custody rises " +
+			"that only they know would be given up, even if they were confirmed:\n")
 	}
 	for _, id := range silent {
 		fmt.Fprintf(&text, "  %s\n", id)

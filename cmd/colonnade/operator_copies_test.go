@@ -4,14 +4,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/registrar"
@@ -84,7 +85,7 @@ func TestConcurrentUpdatesNeverShareAVersion(t *testing.T) {
 		require.Contains(t, statuses, 0, messages)
 		for index, path := range paths {
 			if statuses[index] != 0 {
-				require.Regexp(t, "was discarded|does not match registry_key", messages[index])
+				require.Regexp(t, "was discarded|was not signed|does not match registry_key", messages[index])
 			}
 			own, err := network.Load(path)
 			require.NoError(t, err)
@@ -98,50 +99,86 @@ func TestConcurrentUpdatesNeverShareAVersion(t *testing.T) {
 	}
 }
 
-// runOnBothSidesOfAPartition runs a command from each of two copies of the operator's
-// directory, which reach different nodes, and reports whether both succeeded.
-func runOnBothSidesOfAPartition(t *testing.T, prepareCommand func(path string, index int) []string) bool {
-	nodes := devnettest.Create(t, 1, 2)
-	stops := nodes.StartAll()
-	nodes.Publish(100)
-	for _, stop := range stops {
-		stop()
+// A command on either side of a partition reaches one of three voters, or only the publisher.
+func TestNoSideOfAPartitionWithoutAQuorumConfirmsAChange(t *testing.T) {
+	t.Parallel()
+	for name, prepareCommand := range map[string]func(t *testing.T, path string) []string{
+		"offline registry": func(t *testing.T, path string) []string {
+			requireExit(t, 0, "", "registry", "add", "--network", path, "--yes", "--offline", identity.NodeID{1}.String())
+			return []string{"registry", "send"}
+		},
+		"interrupted update": func(t *testing.T, path string) []string {
+			file, err := network.Load(path)
+			require.NoError(t, err)
+			key, err := file.ReadRegistryKey(file.GetSiblingPath(network.RegistryKeyFileName))
+			require.NoError(t, err)
+			updated, err := file.SignUpdateAt(key, round.MinClockVersion, network.Change{MaxRows: 4})
+			require.NoError(t, err)
+			require.NoError(t, updated.SaveUpdates())
+			return []string{"network", "update"}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			nodes := devnettest.Create(t, 1, 2)
+			stops := nodes.StartAll()
+			_, publication := nodes.Publish(100)
+			devnettest.WaitForAcceptance(t, nodes.Nodes[1], publication.Round)
+			for _, stop := range stops[2:] {
+				stop()
+			}
+			path := copyOperatorFiles(t, nodes.NetworkFile, network.RegistryKeyFileName, network.RegistryFileName)
+			command := append(prepareCommand(t, path), "--network", path)
+			requireExit(t, 1, "1 of the 3 voters", command...)
+
+			// The other side confirms changes of another copy, and all nodes end with those.
+			stops[0]()
+			stops[1]()
+			for index := 2; index < len(stops); index++ {
+				nodes.StartNode(nodes.GetOptions(index))
+			}
+			other := copyOperatorFiles(t, nodes.NetworkFile, network.RegistryKeyFileName, network.RegistryFileName)
+			requireExit(t, 0, "", "registry", "add", "--network", other, "--yes", identity.NodeID{2}.String())
+			requireExit(t, 0, "", "network", "update", "--network", other, "--max-blobs=5")
+			confirmed, err := network.Load(other)
+			require.NoError(t, err)
+			for index := range 2 {
+				running, _ := nodes.StartNode(nodes.GetOptions(index))
+				devnettest.WaitUntil(t, "the node has the confirmed update", func() bool {
+					return running.GetNetwork().GetConfigurationHash() == confirmed.GetConfigurationHash()
+				})
+			}
+			nodes.Publish(101)
+			_, listing, _ := runWithInput("", "registry", "list", "--network", copyOperatorFiles(t, other))
+			require.Contains(t, listing, identity.NodeID{2}.String())
+		})
 	}
-	var statuses [2]int
-	for index := range statuses {
-		path := copyOperatorFiles(t, nodes.NetworkFile, network.RegistryKeyFileName, network.RegistryFileName)
-		_, stop := nodes.StartNode(nodes.GetOptions(index))
-		var message string
-		statuses[index], _, message = runWithInput("", append(prepareCommand(path, index), "--network", path)...)
-		t.Log(message)
-		stop()
-	}
-	return statuses == [2]int{}
 }
 
-func TestOnlyOneSideOfAPartitionAcceptsARegistryVersion(t *testing.T) {
+func TestConcurrentRegistryChangesAreAllKept(t *testing.T) {
 	t.Parallel()
-	isSplit := runOnBothSidesOfAPartition(t, func(path string, index int) []string {
-		requireExit(t, 0, "", "registry", "add", "--network", path, "--yes", "--offline", identity.NodeID{1, byte(index)}.String())
-		return []string{"registry", "send"}
-	})
-	knownbug.ExpectFailure(t, "L19", func(t testing.TB) { require.False(t, isSplit) })
-}
-
-// Each copy sends an update that an interrupted command has signed.
-func TestOnlyOneSideOfAPartitionAcceptsAnUpdate(t *testing.T) {
-	t.Parallel()
-	isSplit := runOnBothSidesOfAPartition(t, func(path string, index int) []string {
-		file, err := network.Load(path)
-		require.NoError(t, err)
-		key, err := file.ReadRegistryKey(file.GetSiblingPath(network.RegistryKeyFileName))
-		require.NoError(t, err)
-		updated, err := file.SignUpdate(key, network.Change{MaxRows: 4 + index})
-		require.NoError(t, err)
-		require.NoError(t, updated.SaveUpdates())
-		return []string{"network", "update"}
-	})
-	knownbug.ExpectFailure(t, "W19", func(t testing.TB) { require.False(t, isSplit) })
+	paths := startNetworkWithOperators(t)
+	requireExit(t, 0, "", "registry", "committee", "--network", paths[0], "--reseat")
+	var commands sync.WaitGroup
+	var confirmed [len(paths)][]string
+	for index, path := range paths {
+		commands.Go(func() {
+			for count := range byte(3) {
+				id := identity.NodeID{1, byte(index), count}.String()
+				status, _, message := runWithInput("", "registry", "add", "--network", path, "--yes", id)
+				if assert.Zero(t, status, message) {
+					confirmed[index] = append(confirmed[index], id)
+				}
+			}
+		})
+	}
+	commands.Wait()
+	for _, path := range paths {
+		_, listing, _ := runWithInput("", "registry", "list", "--network", path)
+		for _, id := range slices.Concat(confirmed[:]...) {
+			require.Contains(t, listing, id)
+		}
+	}
 }
 
 func TestDirectoryRestoredWithoutItsUpdatesWorksAfterARegistryKeyRotation(t *testing.T) {
@@ -156,7 +193,7 @@ func TestDirectoryRestoredWithoutItsUpdatesWorksAfterARegistryKeyRotation(t *tes
 	withoutUpdates := copyOperatorFiles(t, restored, network.RegistryFileName)
 	report := runForJSON[initReport](t, "", "init", "--network", withoutUpdates, "--data-dir", t.TempDir(), "--port-mapping=false")
 	newcomer, _ := startDaemon(t, report.DataDirectory, listenOnLoopback(t))
-	devnettest.WaitUntil(t, "the new node has the update", func() bool { return getNodeStatus(t, newcomer).ConfigurationVersion == 1 })
+	devnettest.WaitUntil(t, "the new node has the update", func() bool { return getNodeStatus(t, newcomer).ConfigurationVersion > 0 })
 	requireExit(t, 0, "", "registry", "send", "--network", withoutUpdates)
 }
 

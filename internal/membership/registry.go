@@ -131,6 +131,9 @@ func SignRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, 
 // the default committee if seats is empty. It keeps the list of previous, which
 // may be nil, if that has the same seats and key, so that no term has to end.
 func SignSeatedRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, members []Member, seats []identity.NodeID, previous *Registry) (*Registry, error) {
+	if version == 0 {
+		return nil, fmt.Errorf("%w: its key has used up the versions, and must be rotated", ErrInvalidRegistry)
+	}
 	registry := &Registry{head: RegistryHead{Version: version, format: registryFormat}, members: slices.Clone(members)}
 	slices.SortFunc(registry.members, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
 	if err := validateMembers(registry.members); err != nil {

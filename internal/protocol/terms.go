@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/certification"
+	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -36,5 +37,8 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 	replica := tokens.NewReplica(m.Context, voter)
 	voter.AddCondition(replica)
 	m.AddComponents(replica, voter, certification.NewSigner(m.Context, voter, m.Discovery))
+	if !m.Config.IsDirectorySupplied {
+		m.AddComponents(discovery.NewReserver(m.Discovery, voter))
+	}
 	m.AddComponents(certification.NewVoterCatchUp(m.Context, voter, proofs))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
@@ -24,6 +25,11 @@ type connection struct {
 	unread []wire.Message
 	// onProgress reports each page and each reply.
 	onProgress func()
+}
+
+// Connect returns a connection to peer, for requests that have a reply.
+func (r *Reader) Connect(peer *membership.Record) remote.Connection {
+	return &connection{reader: r, peers: []*membership.Record{peer}, onProgress: func() {}}
 }
 
 // getSender returns the peer that has answered, or zero. It may be called concurrently.

@@ -50,7 +50,7 @@ func (r *Registrar) DescribeCommittee(ctx context.Context) (CommitteeDescription
 }
 
 // signRegistry returns the version after previous, with the stakes after the change.
-func (a assessment) signRegistry(key ed25519.PrivateKey, previous *membership.Registry, isReseating bool) (*membership.Registry, error) {
+func (a assessment) signRegistry(key ed25519.PrivateKey, version uint64, previous *membership.Registry, isReseating bool) (*membership.Registry, error) {
 	members := a.after.listMembers()
 	var seats []identity.NodeID
 	switch {
@@ -64,7 +64,7 @@ func (a assessment) signRegistry(key ed25519.PrivateKey, previous *membership.Re
 	default:
 		seats = membership.ChooseSeats(key, previous, members, a.directory)
 	}
-	return membership.SignSeatedRegistry(key, a.network.NetworkID, previous.GetHead().Version+1, members, seats, previous)
+	return membership.SignSeatedRegistry(key, a.network.NetworkID, version, members, seats, previous)
 }
 
 // getKnownRecords returns the directory, or else an empty one.

@@ -61,6 +61,8 @@ func (r *Registrar) checkInterruptedUpdate() error {
 	switch {
 	case isPending || r.Network.IsSuspended && r.sentVersion < r.Network.GetConfigurationVersion():
 		return errors.New("an update is incomplete; first " + remedy)
+	case r.hasForgottenBase():
+		return fmt.Errorf("the bootstrap nodes lack configuration %d, as after a restore; first run 'colonnade network update' without a change", r.Network.Base.Version)
 	case r.Network.IsSuspended:
 		fmt.Fprintf(r.Progress, "Warning: publishing is suspended; %s.\n", remedy)
 	}

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
@@ -27,20 +26,27 @@ type Registrar struct {
 	// Progress receives messages for the operator.
 	Progress io.Writer
 
-	// dialError is set once no bootstrap node was reachable, to save a second timeout.
-	dialError error
+	// downloadError is set once no bootstrap node has supplied its state, to save a second timeout.
+	downloadError error
 	// contacts are dialed besides the bootstrap nodes of Network, and precede them.
 	contacts []network.BootstrapNode
 	// sentVersion is the highest configuration version that a bootstrap node has reported.
 	sentVersion uint64
+	// hasRound is set if a bootstrap node has reported a round.
+	hasRound bool
+	// voterRegistry is a registry that a voter had before the bootstrap nodes, or nil.
+	voterRegistry *membership.Registry
 }
+
+// isLaunched reports whether changes need the voters. Before the launch they may not have started, and the launch settles what they have.
+func (r *Registrar) isLaunched() bool { return r.hasRound || r.Network.LaunchVersion > 0 }
 
 func (r *Registrar) isOnline() bool { return !r.IsOffline && len(r.Network.Bootstrap) > 0 }
 
 // LoadRegistry returns the newer of the local file and the network's registry.
 // If the network does not answer, it reports that and uses the file alone.
 func (r *Registrar) LoadRegistry(ctx context.Context) (*membership.Registry, error) {
-	newest, err := r.loadNewest(ctx)
+	newest, _, err := r.loadNewest(ctx)
 	if errors.Is(err, remote.ErrConflict) {
 		fmt.Fprintf(r.Progress, "Warning: %v.\n", err)
 		err = nil
@@ -48,9 +54,8 @@ func (r *Registrar) LoadRegistry(ctx context.Context) (*membership.Registry, err
 	return newest.Registry, err
 }
 
-// loadNewest is LoadRegistry with the lineage. Its result is also valid with remote.ErrConflict.
-func (r *Registrar) loadNewest(ctx context.Context) (localRegistry, error) {
-	var downloaded *membership.Registry
+// loadNewest is LoadRegistry with the lineage, and with the network's registry or nil. Its result is also valid with remote.ErrConflict.
+func (r *Registrar) loadNewest(ctx context.Context) (newest localRegistry, downloaded *membership.Registry, _ error) {
 	if r.isOnline() {
 		var err error
 		downloaded, err = r.downloadRegistry(ctx)
@@ -62,18 +67,14 @@ func (r *Registrar) loadNewest(ctx context.Context) (localRegistry, error) {
 	if err == nil && local.Registry == nil && downloaded == nil {
 		err = r.newMissingRegistryError()
 	}
-	return local.selectNewer(downloaded), cmp.Or(ctx.Err(), err)
+	return local.selectNewer(downloaded), downloaded, cmp.Or(ctx.Err(), err)
 }
 
-// getContacts returns r.Network with the nodes to dial, in an order that all copies of the directory share.
+// getContacts returns r.Network with the nodes to dial.
 func (r *Registrar) getContacts() *network.File {
 	contacts := *r.Network
-	contacts.Bootstrap = network.MergeBootstrapNodes(r.contacts, sortBootstrapNodes(r.Network.Bootstrap))
+	contacts.Bootstrap = network.MergeBootstrapNodes(r.contacts, r.Network.Bootstrap)
 	return &contacts
-}
-
-func sortBootstrapNodes(nodes []network.BootstrapNode) []network.BootstrapNode {
-	return slices.SortedFunc(slices.Values(nodes), func(a, b network.BootstrapNode) int { return slices.Compare(a.PublicKey, b.PublicKey) })
 }
 
 func (r *Registrar) newMissingRegistryError() error {
@@ -83,18 +84,27 @@ func (r *Registrar) newMissingRegistryError() error {
 // downloadRegistry applies the network's configuration updates to r.Network, and
 // returns the newest registry of the current key that a node has, or nil.
 func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Registry, err error) {
+	newest = r.voterRegistry
 	err = remote.VisitBootstrapNodes(ctx, r.getContacts(), func(ctx context.Context, connection remote.Connection) error {
 		version, err := remote.ReadConfigurationVersion(ctx, connection)
 		if err != nil {
 			return err
 		}
-		r.sentVersion = max(r.sentVersion, version)
 		updated, err := remote.DownloadConfiguration(ctx, connection, r.Network)
 		if err != nil {
 			return err
 		}
+		hasRound, err := remote.HasRound(ctx, connection)
+		if err != nil {
+			return err
+		}
+		r.sentVersion, r.hasRound = max(r.sentVersion, version), r.hasRound || hasRound
+		if !updated.Contains(r.Network) {
+			fmt.Fprintf(r.Progress, "Warning: the network has discarded configuration %d of %s, after a restore or an interruption. Repeat its changes.\n",
+				r.Network.GetConfigurationVersion(), network.UpdatesFileName)
+		}
 		if !updated.RegistryKey.Equal(r.Network.RegistryKey) {
-			newest = nil
+			newest, r.voterRegistry = nil, nil
 		}
 		r.Network = updated
 		downloaded, err := remote.DownloadRegistry(ctx, connection, r.Network)
@@ -106,9 +116,10 @@ func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Re
 		}
 		return err
 	})
-	if errors.Is(err, remote.ErrUnreachable) {
-		r.dialError = err
+	if errors.Is(err, network.ErrConflictingUpdate) {
+		err = fmt.Errorf("%w; %s", err, conflictRemedy)
 	}
+	r.downloadError = err
 	return newest, err
 }
 
@@ -128,7 +139,7 @@ func (r *Registrar) lockRegistry() (io.Closer, error) {
 
 // downloadDirectory returns the members' records, or nil if no node supplies them.
 func (r *Registrar) downloadDirectory(ctx context.Context) (directory *membership.Directory) {
-	if !r.isOnline() || r.dialError != nil {
+	if !r.isOnline() || r.downloadError != nil {
 		return nil
 	}
 	err := remote.VisitBootstrapNodes(ctx, r.Network, func(ctx context.Context, connection remote.Connection) error {
@@ -143,53 +154,4 @@ func (r *Registrar) downloadDirectory(ctx context.Context) (directory *membershi
 		fmt.Fprintf(r.Progress, "Could not download the members' records: %v\n", err)
 	}
 	return directory
-}
-
-// SendRegistry sends the local registry file to the network.
-func (r *Registrar) SendRegistry(ctx context.Context) error {
-	// Sending also works from a read-only directory, whose file then keeps its lineage.
-	lock, lockError := r.lockRegistry()
-	if lockError == nil {
-		defer lock.Close()
-	}
-	// The file may have the key of an update that this directory lacks.
-	if _, err := r.downloadRegistry(ctx); err != nil {
-		return err
-	}
-	local, err := r.readLocalRegistry(nil)
-	if err = cmp.Or(r.checkInterruptedUpdate(), err); err != nil {
-		return err
-	}
-	if local.Registry == nil {
-		return fmt.Errorf("%s does not exist, or its key was replaced", r.Network.GetSiblingPath(network.RegistryFileName))
-	}
-	if err := r.checkForgottenBase(ctx); err != nil {
-		return err
-	}
-	err = r.submitRegistry(ctx, local)
-	if err == nil && lockError == nil {
-		err = r.writeRegistry(localRegistry{Registry: local.Registry})
-	}
-	return err
-}
-
-func (r *Registrar) submitRegistry(ctx context.Context, local localRegistry) error {
-	if r.dialError != nil {
-		return r.dialError
-	}
-	err := remote.VisitBootstrapNodesInOrder(ctx, r.getContacts(), func(ctx context.Context, connection remote.Connection) error {
-		// A node that lacks the newest key has no registry of that key.
-		current, err := remote.DownloadRegistry(ctx, connection, r.Network)
-		if err != nil && !errors.Is(err, round.ErrRevokedKey) {
-			return err
-		}
-		if err := local.checkConflict(current); err != nil {
-			return err
-		}
-		return remote.SubmitRegistry(ctx, connection, r.Network, local.Registry)
-	})
-	if err == nil {
-		fmt.Fprintf(r.Progress, "The network accepted registry version %d.\n", local.GetHead().Version)
-	}
-	return err
 }

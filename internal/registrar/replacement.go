@@ -41,7 +41,8 @@ func (u *updater) chooseReplacement(ctx context.Context, members *memberScan) ([
 		consequence = "become invalid for good"
 	}
 	return seats, u.confirmHazard("%s. They are replaced by %d members that answered, and %d members leave the registry. "+
-		"The newest reported round is %d. Rounds that only silent members know %s.", members.describeAnswers(members.acting),
+		"The newest reported round is %d. Rounds that only silent members know %s. "+
+		"Their token changes, updates and registry changes are given up too.", members.describeAnswers(members.acting),
 		len(seats), len(u.registry.ListMembers())-len(u.listRemainingMembers(members.directory)), members.getNewestRound(), consequence)
 }
 

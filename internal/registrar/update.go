@@ -52,7 +52,12 @@ func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*ne
 		return nil, err
 	}
 	defer lock.Close()
+	return repeatIfOutdated(ctx, func() (*network.File, error) { return r.attemptUpdate(ctx, update) })
+}
+
+func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.File, error) {
 	u := &updater{Registrar: r, Update: update}
+	defer func() { u.voters.close() }()
 	if err := u.loadState(ctx); err != nil {
 		return nil, err
 	}
@@ -77,17 +82,18 @@ func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*ne
 	if err != nil || update.IsDryRun {
 		return preview, err
 	}
-	if err := u.confirmForgottenBase(ctx); err != nil {
+	if err := u.confirmForgottenBase(); err != nil {
 		return nil, err
 	}
 	if reflect.DeepEqual(update.Change, network.Change{}) && !u.needsBase() && !u.RotatesRegistryKey && !r.Network.IsSuspended {
-		return r.Network, u.sendUpdate(ctx)
+		err = u.resendUpdates(ctx)
+		return r.Network, err
 	}
 	if r.Network.IsSuspended && !u.needsBase() {
 		fmt.Fprintln(r.Progress, "Warning: this ends the suspension of an interrupted command. Its keys were not rotated and its committee was not replaced; repeat it to do so.")
 	}
 	err = u.applyUpdate(ctx)
-	if err != nil && r.Network.IsSuspended {
+	if err != nil && r.Network.IsSuspended && !errors.Is(err, errOutdated) {
 		err = fmt.Errorf("%w; publishing may be suspended until this command is repeated, or run without a change", err)
 	}
 	return r.Network, err
@@ -108,6 +114,10 @@ type updater struct {
 	stored localRegistry
 	// areLostVotesConfirmed is set once confirmLostVotes has asked the operator.
 	areLostVotesConfirmed bool
+	// voters is nil until openVoters.
+	voters *voterPoll
+	// isLaunching is set for the steps of a launch, and isReconfirming while confirmUpdate signs an update.
+	isLaunching, isReconfirming bool
 }
 
 func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
@@ -131,12 +141,10 @@ func (u *updater) loadState(ctx context.Context) (err error) {
 	// A moved node may be the only one that is up.
 	u.contacts = network.MergeBootstrapNodes(u.Change.AddedBootstrap, u.Network.Bootstrap)
 	downloaded, err := u.downloadRegistry(ctx)
-	if errors.Is(err, network.ErrConflictingUpdate) {
-		return fmt.Errorf("%w; %s", err, conflictRemedy)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
-	u.contacts = network.MergeBootstrapNodes(sortBootstrapNodes(u.Network.Bootstrap), u.contacts)
+	u.contacts = network.MergeBootstrapNodes(u.Network.Bootstrap, u.contacts)
 	if err := u.promoteKeys(); err != nil {
 		return err
 	}
@@ -190,7 +198,7 @@ func (u *updater) signRegistryIfStale() error {
 }
 
 func (u *updater) signRegistry(members []membership.Member, seats []identity.NodeID) (err error) {
-	u.registryVersion++
+	u.registryVersion = max(u.registryVersion, u.Network.GetConfigurationVersion()) + 1 // See getRegistryVersionFloor.
 	u.registry, err = membership.SignSeatedRegistry(u.key, u.Network.NetworkID, u.registryVersion, members, seats, u.registry)
 	return err
 }
@@ -202,25 +210,52 @@ func (u *updater) confirmHazard(format string, arguments ...any) error {
 	return nil
 }
 
+// openVoters sets voters, after it has sent what the directory has and the nodes lack.
+func (u *updater) openVoters(ctx context.Context) (err error) {
+	if u.downloaded == nil || u.sentVersion < u.Network.GetConfigurationVersion() ||
+		!u.hasUnreservedRegistry() && u.registry.GetHead().Supersedes(u.downloaded.GetHead()) {
+		if err := u.sendStoredUpdates(ctx); err != nil {
+			return err
+		}
+		if len(u.stored.ancestors) == 0 && u.registry.GetHead().Supersedes(u.downloaded.GetHead()) {
+			u.downloaded = u.registry
+		}
+	}
+	if u.voters, err = u.openVoterPoll(ctx, u.registry, u.downloaded); err != nil {
+		return err
+	}
+	u.voters.isRecovery, u.voters.acceptsLostVotes = u.ReplacesCommittee || !u.isLaunched(), u.hasChosenBase()
+	if !u.hasUnreservedRegistry() {
+		return nil
+	}
+	if err := u.sendStoredRegistry(ctx, u.stored, u.voters); err != nil {
+		return err
+	}
+	u.stored, u.downloaded = localRegistry{Registry: u.registry}, u.registry
+	return u.writeRegistry(u.stored)
+}
+
+// resendUpdates is the update without a change.
+func (u *updater) resendUpdates(ctx context.Context) error {
+	if !u.isLaunched() {
+		return u.sendStoredUpdates(ctx)
+	}
+	if err := u.openVoters(ctx); err != nil {
+		return err
+	}
+	return cmp.Or(u.explainUnconfirmedUpdate(u.confirmUpdate(ctx)), u.Network.SaveUpdates())
+}
+
 func (u *updater) applyUpdate(ctx context.Context) error {
-	// An interrupted call may have stored an update without sending it.
-	if u.downloaded == nil || u.sentVersion < u.Network.GetConfigurationVersion() {
-		if err := u.sendUpdate(ctx); err != nil {
+	if err := u.openVoters(ctx); err != nil {
+		return err
+	}
+	if !u.ReplacesCommittee { // chooseReplacement explains what a replacement lacks.
+		if err := u.voters.waitForQuorum(ctx); err != nil {
 			return err
 		}
 	}
-	source, err := openReader(ctx, u.getContacts(), pollTimeout)
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	if err := u.confirmLostUpdates(ctx, source); err != nil {
-		return err
-	}
-	members, err := newMemberScan(ctx, source, u.Network, u.registry)
-	if err != nil {
-		return err
-	}
+	members := u.voters.members
 	u.Change.NewestRound = members.getNewestRound()
 	seats, err := u.checkUpdate(ctx, members)
 	if err == nil && u.RotatesRegistryKey {
@@ -238,6 +273,11 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if u.RotatesRegistryKey || seats != nil {
+		if err := u.blockRegistryChanges(ctx, u.key); err != nil {
+			return fmt.Errorf("the update was not signed: %w", err)
+		}
 	}
 	signingKey := u.key
 	u.key = nextKey
@@ -381,6 +421,9 @@ func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *rou
 
 func (u *updater) suspendPublishing(ctx context.Context) error {
 	err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.Change.NewestRound, IsSuspended: true})
+	if err == nil && !u.Network.IsSuspended {
+		err = fmt.Errorf("the suspension has ended, so repeat the command: %w", errPreempted)
+	}
 	if err == nil {
 		fmt.Fprintln(u.Progress, "Publishing is suspended until the update is complete.")
 	}

@@ -193,6 +193,209 @@ func (x *UpdatesReply) GetNewestHash() uint64 {
 	return 0
 }
 
+// ReservationRequest asks a voter to reserve versions for a command of the operator.
+// Without them, it only asks for the answer, a ReservationReply.
+type ReservationRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// A signed reservation of a configuration version.
+	Configuration []byte `protobuf:"bytes,2,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The update with that version. The voter adopts it only while it holds that reservation.
+	Update []byte `protobuf:"bytes,3,opt,name=update,proto3" json:"update,omitempty"`
+	// The signed head of a registry that the command is about to send.
+	RegistryHead  []byte `protobuf:"bytes,4,opt,name=registry_head,json=registryHead,proto3" json:"registry_head,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationRequest) Reset() {
+	*x = ReservationRequest{}
+	mi := &file_upgrade_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationRequest) ProtoMessage() {}
+
+func (x *ReservationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_upgrade_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationRequest.ProtoReflect.Descriptor instead.
+func (*ReservationRequest) Descriptor() ([]byte, []int) {
+	return file_upgrade_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReservationRequest) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ReservationRequest) GetConfiguration() []byte {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *ReservationRequest) GetUpdate() []byte {
+	if x != nil {
+		return x.Update
+	}
+	return nil
+}
+
+func (x *ReservationRequest) GetRegistryHead() []byte {
+	if x != nil {
+		return x.RegistryHead
+	}
+	return nil
+}
+
+// ReservationReply is the voter's state after the request.
+type ReservationReply struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The highest reservations of the current registry key.
+	ReservedConfiguration []byte `protobuf:"bytes,2,opt,name=reserved_configuration,json=reservedConfiguration,proto3" json:"reserved_configuration,omitempty"`
+	ReservedRegistryHead  []byte `protobuf:"bytes,3,opt,name=reserved_registry_head,json=reservedRegistryHead,proto3" json:"reserved_registry_head,omitempty"`
+	// Set if both survive a restart.
+	AreReservationsStored bool `protobuf:"varint,4,opt,name=are_reservations_stored,json=areReservationsStored,proto3" json:"are_reservations_stored,omitempty"`
+	// The version of the last verified update, and the first 8 bytes of its hash.
+	ConfigurationVersion  uint64 `protobuf:"varint,5,opt,name=configuration_version,json=configurationVersion,proto3" json:"configuration_version,omitempty"`
+	ConfigurationHash     uint64 `protobuf:"fixed64,6,opt,name=configuration_hash,json=configurationHash,proto3" json:"configuration_hash,omitempty"`
+	IsConfigurationStored bool   `protobuf:"varint,7,opt,name=is_configuration_stored,json=isConfigurationStored,proto3" json:"is_configuration_stored,omitempty"`
+	RegistryHead          []byte `protobuf:"bytes,8,opt,name=registry_head,json=registryHead,proto3" json:"registry_head,omitempty"`
+	IsRegistryStored      bool   `protobuf:"varint,9,opt,name=is_registry_stored,json=isRegistryStored,proto3" json:"is_registry_stored,omitempty"`
+	// The last term that the voter has granted, which names the committee that may act.
+	GrantedTerm []byte `protobuf:"bytes,10,opt,name=granted_term,json=grantedTerm,proto3" json:"granted_term,omitempty"`
+	// Set unless the voter's disk is new or restored.
+	IsVoteIntact  bool `protobuf:"varint,11,opt,name=is_vote_intact,json=isVoteIntact,proto3" json:"is_vote_intact,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReservationReply) Reset() {
+	*x = ReservationReply{}
+	mi := &file_upgrade_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReservationReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReservationReply) ProtoMessage() {}
+
+func (x *ReservationReply) ProtoReflect() protoreflect.Message {
+	mi := &file_upgrade_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReservationReply.ProtoReflect.Descriptor instead.
+func (*ReservationReply) Descriptor() ([]byte, []int) {
+	return file_upgrade_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ReservationReply) GetRequestId() uint64 {
+	if x != nil {
+		return x.RequestId
+	}
+	return 0
+}
+
+func (x *ReservationReply) GetReservedConfiguration() []byte {
+	if x != nil {
+		return x.ReservedConfiguration
+	}
+	return nil
+}
+
+func (x *ReservationReply) GetReservedRegistryHead() []byte {
+	if x != nil {
+		return x.ReservedRegistryHead
+	}
+	return nil
+}
+
+func (x *ReservationReply) GetAreReservationsStored() bool {
+	if x != nil {
+		return x.AreReservationsStored
+	}
+	return false
+}
+
+func (x *ReservationReply) GetConfigurationVersion() uint64 {
+	if x != nil {
+		return x.ConfigurationVersion
+	}
+	return 0
+}
+
+func (x *ReservationReply) GetConfigurationHash() uint64 {
+	if x != nil {
+		return x.ConfigurationHash
+	}
+	return 0
+}
+
+func (x *ReservationReply) GetIsConfigurationStored() bool {
+	if x != nil {
+		return x.IsConfigurationStored
+	}
+	return false
+}
+
+func (x *ReservationReply) GetRegistryHead() []byte {
+	if x != nil {
+		return x.RegistryHead
+	}
+	return nil
+}
+
+func (x *ReservationReply) GetIsRegistryStored() bool {
+	if x != nil {
+		return x.IsRegistryStored
+	}
+	return false
+}
+
+func (x *ReservationReply) GetGrantedTerm() []byte {
+	if x != nil {
+		return x.GrantedTerm
+	}
+	return nil
+}
+
+func (x *ReservationReply) GetIsVoteIntact() bool {
+	if x != nil {
+		return x.IsVoteIntact
+	}
+	return false
+}
+
 var File_upgrade_proto protoreflect.FileDescriptor
 
 const file_upgrade_proto_rawDesc = "" +
@@ -210,7 +413,27 @@ const file_upgrade_proto_rawDesc = "" +
 	"\aupdates\x18\x02 \x01(\fR\aupdates\x12%\n" +
 	"\x0enewest_version\x18\x03 \x01(\x04R\rnewestVersion\x12\x1f\n" +
 	"\vnewest_hash\x18\x04 \x01(\x06R\n" +
-	"newestHashB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
+	"newestHash\"\x96\x01\n" +
+	"\x12ReservationRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x12$\n" +
+	"\rconfiguration\x18\x02 \x01(\fR\rconfiguration\x12\x16\n" +
+	"\x06update\x18\x03 \x01(\fR\x06update\x12#\n" +
+	"\rregistry_head\x18\x04 \x01(\fR\fregistryHead\"\x8e\x04\n" +
+	"\x10ReservationReply\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\x04R\trequestId\x125\n" +
+	"\x16reserved_configuration\x18\x02 \x01(\fR\x15reservedConfiguration\x124\n" +
+	"\x16reserved_registry_head\x18\x03 \x01(\fR\x14reservedRegistryHead\x126\n" +
+	"\x17are_reservations_stored\x18\x04 \x01(\bR\x15areReservationsStored\x123\n" +
+	"\x15configuration_version\x18\x05 \x01(\x04R\x14configurationVersion\x12-\n" +
+	"\x12configuration_hash\x18\x06 \x01(\x06R\x11configurationHash\x126\n" +
+	"\x17is_configuration_stored\x18\a \x01(\bR\x15isConfigurationStored\x12#\n" +
+	"\rregistry_head\x18\b \x01(\fR\fregistryHead\x12,\n" +
+	"\x12is_registry_stored\x18\t \x01(\bR\x10isRegistryStored\x12!\n" +
+	"\fgranted_term\x18\n" +
+	" \x01(\fR\vgrantedTerm\x12$\n" +
+	"\x0eis_vote_intact\x18\v \x01(\bR\fisVoteIntactB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
 
 var (
 	file_upgrade_proto_rawDescOnce sync.Once
@@ -224,11 +447,13 @@ func file_upgrade_proto_rawDescGZIP() []byte {
 	return file_upgrade_proto_rawDescData
 }
 
-var file_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_upgrade_proto_goTypes = []any{
-	(*Unknown)(nil),        // 0: colonnade.v1.Unknown
-	(*UpdatesRequest)(nil), // 1: colonnade.v1.UpdatesRequest
-	(*UpdatesReply)(nil),   // 2: colonnade.v1.UpdatesReply
+	(*Unknown)(nil),            // 0: colonnade.v1.Unknown
+	(*UpdatesRequest)(nil),     // 1: colonnade.v1.UpdatesRequest
+	(*UpdatesReply)(nil),       // 2: colonnade.v1.UpdatesReply
+	(*ReservationRequest)(nil), // 3: colonnade.v1.ReservationRequest
+	(*ReservationReply)(nil),   // 4: colonnade.v1.ReservationReply
 }
 var file_upgrade_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -249,7 +474,7 @@ func file_upgrade_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_upgrade_proto_rawDesc), len(file_upgrade_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

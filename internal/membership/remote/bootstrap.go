@@ -26,8 +26,6 @@ const (
 	visitTimeout, maxVisitDuration = 30 * time.Second, 5 * time.Minute
 	// extraDialTimeout is the wait for each further node after a successful visit.
 	extraDialTimeout = 500 * time.Millisecond
-	// orderTimeout is how long VisitBootstrapNodesInOrder waits for an earlier node once a later one is connected.
-	orderTimeout = 2 * time.Second
 )
 
 // ErrUnreachable reports that no bootstrap node accepted a connection.
@@ -49,20 +47,6 @@ func VisitBootstrapNodes(ctx context.Context, file *network.File, visit func(con
 func VisitBootstrapNodesFrom(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
 	c := &bootstrapConnection{undialed: slices.Clone(file.Bootstrap)}
 	rand.Shuffle(len(c.undialed), func(i, j int) { c.undialed[i], c.undialed[j] = c.undialed[j], c.undialed[i] })
-	return c.visitNodes(ctx, conn, file, visit)
-}
-
-// VisitBootstrapNodesInOrder is VisitBootstrapNodes, but starts with the first listed node that
-// is up. Concurrent callers with the same list thus meet at one node, which decides between them.
-func VisitBootstrapNodesInOrder(ctx context.Context, file *network.File, visit func(context.Context, Connection) error) error {
-	c := &bootstrapConnection{undialed: slices.Clone(file.Bootstrap)}
-	for _, node := range file.Bootstrap {
-		c.preferred = append(c.preferred, node.GetNodeID())
-	}
-	return c.visitNodes(ctx, nil, file, visit)
-}
-
-func (c *bootstrapConnection) visitNodes(ctx context.Context, conn net.PacketConn, file *network.File, visit func(context.Context, Connection) error) error {
 	opened, err := transport.Open(transport.Options{NetworkID: file.NetworkID, ParametersDigest: file.GetDigest(), PacketConn: conn, IsDialOnly: true})
 	if err != nil {
 		return err
@@ -73,7 +57,6 @@ func (c *bootstrapConnection) visitNodes(ctx context.Context, conn net.PacketCon
 	for successCount := 0; successCount < maxVisitCount && ctx.Err() == nil && !errors.Is(err, ErrConflict); {
 		if successCount == 0 {
 			c.waitForConnection(ctx)
-			c.waitForPreferred(ctx)
 		} else {
 			dialContext, cancel := context.WithTimeout(ctx, extraDialTimeout)
 			c.waitForConnection(dialContext)
@@ -114,8 +97,6 @@ type bootstrapConnection struct {
 	isClosed bool
 	// receiveDeadline bounds Receive.
 	receiveDeadline time.Time
-	// preferred orders the nodes that have neither failed nor been visited. It is empty if any order will do.
-	preferred []identity.NodeID
 }
 
 // waitForConnection returns once a node is connected, every dial has failed, or ctx ends.
@@ -141,21 +122,6 @@ func (c *bootstrapConnection) waitForConnection(ctx context.Context) {
 	}
 }
 
-// waitForPreferred moves the most preferred node that connects within orderTimeout to the start of connected.
-func (c *bootstrapConnection) waitForPreferred(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
-	defer cancel()
-	for len(c.preferred) > 0 && len(c.connected) > 0 {
-		if index := slices.Index(c.connected, c.preferred[0]); index >= 0 {
-			c.connected[0], c.connected[index], c.preferred = c.connected[index], c.connected[0], c.preferred[1:]
-			return
-		}
-		if _, err := c.readEvent(ctx); err != nil {
-			c.preferred = c.preferred[1:]
-		}
-	}
-}
-
 // readEvent waits for an event, which may be nil, and tracks the connections.
 func (c *bootstrapConnection) readEvent(ctx context.Context) (core.Event, error) {
 	select {
@@ -169,7 +135,6 @@ func (c *bootstrapConnection) readEvent(ctx context.Context) (core.Event, error)
 		c.pendingDialCount--
 		c.connected = append(c.connected, event.Peer)
 	case core.DialFailed:
-		c.preferred = slices.DeleteFunc(c.preferred, func(peer identity.NodeID) bool { return peer == event.Peer })
 		c.pendingDialCount--
 	case core.PeerDisconnected:
 		c.isClosed = c.isClosed || event.Peer == c.current

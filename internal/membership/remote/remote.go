@@ -35,6 +35,9 @@ type Connection interface {
 // initial congestion window of a QUIC connection.
 const sampleBytes = 30_000
 
+// ErrSuperseded is wrapped by the error of SubmitRegistry for a node with a later registry.
+var ErrSuperseded = errors.New("the node has a different registry")
+
 // RequestID is constant because each function has one request outstanding.
 const RequestID = 1
 
@@ -83,19 +86,13 @@ func DownloadBranch(ctx context.Context, connection Connection, file *network.Fi
 	return download.Branch, nil
 }
 
-// ReadNewestHeader returns the node's newest header, or nil if it has none that is valid under file.
-func ReadNewestHeader(ctx context.Context, connection Connection, file *network.File) (*round.Header, error) {
+// HasRound reports whether the node claims to have a round.
+func HasRound(ctx context.Context, connection Connection) (bool, error) {
 	if err := connection.Send(ctx, &wire.HeadersRequest{RequestId: RequestID, RoundCount: 1}); err != nil {
-		return nil, err
+		return false, err
 	}
 	reply, err := receiveMessage[*wire.HeadersReply](ctx, connection)
-	var headers []*round.Header
-	for _, encoded := range reply.GetHeaders() {
-		if header, err := file.VerifyHeader(encoded); err == nil {
-			headers = append(headers, header)
-		}
-	}
-	return round.SelectNewest(headers), err
+	return len(reply.GetHeaders()) > 0, err
 }
 
 // DownloadRegistry returns the node's registry, or nil if it has none.
@@ -278,7 +275,7 @@ func SubmitRegistry(ctx context.Context, connection Connection, file *network.Fi
 			case other == head:
 				return nil
 			case err == nil && other.Supersedes(head) && other.Verify(file.NetworkID, file.RegistryKey) == nil:
-				return fmt.Errorf("the node has a different registry of version %d, which supersedes version %d", other.Version, head.Version)
+				return fmt.Errorf("%w: its version %d supersedes version %d", ErrSuperseded, other.Version, head.Version)
 			case message.ConfigurationVersion > version && other.Verify(file.NetworkID, file.RegistryKey) != nil:
 				return fmt.Errorf("the node's registry %w", round.ErrNewerConfiguration)
 			case other.Version > 0 && other.Verify(file.NetworkID, file.RegistryKey) != nil:

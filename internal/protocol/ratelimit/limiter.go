@@ -91,6 +91,8 @@ func getCost(message wire.Message) int {
 		return 0
 	case *wire.Ping, *wire.ProbeRequest, *wire.HeaderQuery, *wire.AttestationRequest, *wire.SealRequest, *wire.ReceiptSetRequest:
 		return packetCost
+	case *wire.ReservationRequest:
+		return packetCost + len(message.Update)/16
 	case *wire.ChunkControl:
 		// A reply repeats these entries, at about 2 bytes each.
 		return packetCost + 2*(len(message.Reserve)+len(message.Request)+len(message.Watch)+len(message.Cancel))

@@ -1,0 +1,160 @@
+package registrar
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+var (
+	// errPreempted reports that no node has this command's change, or that all will discard it.
+	errPreempted = errors.New("another command has reserved or sent a change first")
+	// errLaterReservation reports that an update can be confirmed only as part of a higher version.
+	errLaterReservation = errors.New("another command has reserved a later version")
+)
+
+// chooseVersion returns the time in microseconds, or else the version after highestVersion.
+func chooseVersion(highestVersion uint64) uint64 {
+	return max(uint64(max(round.MinClockVersion, time.Now().UnixMicro())), highestVersion+1)
+}
+
+// reserveVersion reserves the version of the update after Network. key is the current registry key.
+func (p *voterPoll) reserveVersion(ctx context.Context, key ed25519.PrivateKey) (network.Reservation, error) {
+	file := p.Network
+	own := file.SignReservation(key, chooseVersion(max(file.GetConfigurationVersion(), p.reservation.GetVersion())))
+	return own, p.waitForVoters(ctx, pollStep{
+		request: &wire.ReservationRequest{Configuration: own[:]}, timeout: slowMemberTimeout,
+		checkAbort: func() error {
+			if p.Network != file || p.reservation != own && p.reservation.GetVersion() >= own.GetVersion() {
+				return errPreempted
+			}
+			return nil
+		},
+		checkQuorum: func() error {
+			return p.checkReservingQuorum(func(reply *wire.ReservationReply) bool {
+				return reply.AreReservationsStored && network.DecodeReservation(reply.ReservedConfiguration) == own
+			})
+		},
+	})
+}
+
+// offerUpdate gives the last update of Network to one voter that still holds reservation. A concurrent command
+// that reaches this voter either sees the update, or has made it refuse. Nodes would not leave a fork with a key rotation.
+func (p *voterPoll) offerUpdate(ctx context.Context, reservation network.Reservation) error {
+	version := reservation.GetVersion()
+	request := &wire.ReservationRequest{Configuration: reservation[:], Update: p.Network.ListUpdatesAfter(version - 1)[0]}
+	err := errPreempted
+	for _, id := range slices.SortedFunc(maps.Keys(p.replies), identity.NodeID.Compare) {
+		if network.DecodeReservation(p.replies[id].ReservedConfiguration) != reservation {
+			continue
+		}
+		switch reply := p.askVoter(ctx, id, request); {
+		case reply == nil:
+			err = errors.New("a voter did not answer")
+		case reply.ConfigurationVersion == version && reply.ConfigurationHash == p.Network.GetShortConfigurationHash():
+			return nil
+		case network.DecodeReservation(reply.ReservedConfiguration) != reservation:
+			return err
+		}
+	}
+	return err
+}
+
+// confirmUpdate waits until the last update of Network is confirmed, by itself or as part of a later one.
+func (p *voterPoll) confirmUpdate(ctx context.Context) error {
+	if p.isRecovery {
+		return nil
+	}
+	file, startedAt := p.Network, time.Now()
+	checkQuorum := func() error {
+		version := p.Network.GetConfigurationVersion()
+		return p.checkStoringQuorum(func(reply *wire.ReservationReply) bool {
+			return reply.ConfigurationVersion == version && reply.IsConfigurationStored &&
+				network.DecodeReservation(reply.ReservedConfiguration).GetVersion() <= version
+		})
+	}
+	return p.waitForVoters(ctx, pollStep{request: &wire.ReservationRequest{}, timeout: slowMemberTimeout, checkQuorum: checkQuorum, checkAbort: func() error {
+		switch {
+		case !p.Network.Contains(file):
+			return errPreempted
+		case p.reservation.GetVersion() > p.Network.GetConfigurationVersion() && time.Since(startedAt) > pollTimeout && checkQuorum() != nil:
+			return errLaterReservation
+		}
+		return nil
+	}})
+}
+
+// reserveRegistry reserves the head of local, unless the voters have that registry or one that includes it.
+func (p *voterPoll) reserveRegistry(ctx context.Context, local localRegistry) error {
+	head, base := local.GetHead(), p.registry
+	if err := local.checkConflict(base); err != nil || !head.Supersedes(base.GetHead()) {
+		return err
+	}
+	return p.waitForVoters(ctx, pollStep{
+		request: &wire.ReservationRequest{RegistryHead: head.Encode()}, timeout: slowMemberTimeout,
+		checkAbort: func() error {
+			if p.registry != base && p.registry.GetHead() != head || p.reservedHead.Supersedes(head) {
+				return errPreempted
+			}
+			return nil
+		},
+		checkQuorum: func() error {
+			return p.checkReservingQuorum(func(reply *wire.ReservationReply) bool {
+				return reply.AreReservationsStored && decodeHead(reply.ReservedRegistryHead) == head
+			})
+		},
+	})
+}
+
+// confirmRegistry waits until local, which was sent, is confirmed, by itself or as part of a later registry.
+func (p *voterPoll) confirmRegistry(ctx context.Context, local localRegistry) error {
+	if local.GetHead().Supersedes(p.registry.GetHead()) {
+		p.setRegistry(local.Registry)
+	}
+	return p.waitForVoters(ctx, pollStep{
+		request: &wire.ReservationRequest{}, timeout: quorumTimeout,
+		checkAbort: func() error {
+			if p.registry != nil && !local.isContainedIn(p.registry) {
+				return local.newConflictError(p.registry)
+			}
+			return nil
+		},
+		checkQuorum: func() error {
+			head := p.registry.GetHead()
+			return p.checkStoringQuorum(func(reply *wire.ReservationReply) bool {
+				return p.registry != nil && decodeHead(reply.RegistryHead) == head && reply.IsRegistryStored && !decodeHead(reply.ReservedRegistryHead).Supersedes(head)
+			})
+		},
+	})
+}
+
+// getRegistryVersionFloor returns the version that a new registry must exceed. That of the configuration
+// ranks a registry after a recovery above those that a backup lacks. p may be nil.
+func (r *Registrar) getRegistryVersionFloor(p *voterPoll, previous *membership.Registry) uint64 {
+	version := max(previous.GetHead().Version, r.Network.GetConfigurationVersion())
+	if p != nil {
+		version = max(version, p.reservedHead.Version)
+	}
+	return version
+}
+
+// repeatIfOutdated calls runCommand again once it has learned a newer change from the voters.
+func repeatIfOutdated[T any](ctx context.Context, runCommand func() (T, error)) (result T, err error) {
+	const maxAttemptCount = 4
+	for range maxAttemptCount {
+		if result, err = runCommand(); !errors.Is(err, errOutdated) || ctx.Err() != nil {
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("%w; repeat the command", err)
+}
