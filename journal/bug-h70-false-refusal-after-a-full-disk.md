@@ -9,3 +9,5 @@
 No fix was tried. Repeating the write before the first round is stored should suffice.
 
 **Test.** `TestFailedWriteOfUpdatesCausesNoLaterRefusal` is expected to fail.
+
+**Closed** by [reserved versions](decisions/reserved-versions.md). The refusal to start is deleted.

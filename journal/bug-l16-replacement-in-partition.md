@@ -18,3 +18,5 @@ It rejected a repair after the partition on paper. Once both sides have listed a
 A further model checked these arguments, and found that they hold.
 
 **Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix. `TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide` is expected to fail.
+
+**Since [reserved versions](decisions/reserved-versions.md),** the names are still required, and the prompt also names the token changes, updates and registry changes that the other side may have confirmed.

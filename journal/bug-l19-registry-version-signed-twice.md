@@ -57,3 +57,5 @@ No threshold does better. A command cannot tell whether the nodes that it does n
 A further model checked the attempt and its argument, and found that they hold.
 
 **Test.** `TestRegistriesOfTwoOfflineCopiesLoseNoChange` fails without the fix. `TestOnlyOneSideOfAPartitionAcceptsARegistryVersion` is expected to fail.
+
+**Closed** by [reserved versions](decisions/reserved-versions.md).

@@ -102,3 +102,5 @@ A model tester found these on real processes, and no fix was tried.
 - A zeroed `configuration-updates` is read as absent, so the node starts and its lost rounds spread. `TestDestroyedUpdatesDoNotBypassTheRefusal` is expected to fail.
 - If all nodes keep their rounds but move to a shorter list of updates, the newest header names a configuration that no longer exists, and no election succeeds. That also happened before the refusal existed. The documented repair keeps the publishers' updates, and avoids it. This case has no test.
 - A full disk can cause a false refusal, which is [H70](bug-h70-false-refusal-after-a-full-disk.md).
+
+**Closed** by [reserved versions](decisions/reserved-versions.md).

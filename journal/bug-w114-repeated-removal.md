@@ -9,3 +9,5 @@
 **Test.** `TestRepeatedRemovalSendsTheUnsentRegistry` fails without the fix, and the tester's case passes with it.
 
 **Remainder.** A model tester showed that the repetition assesses its hazards against the unsent registry, so it finds none, even if voters have gone down since. Publishing continued in those runs. The fix is kept, because a removal that silently stays unsent is worse. No correction was tried. `TestRepeatedRemovalChecksItsHazards` is expected to fail.
+
+**Closed.** The hazards are assessed against the network's registry, and the test passes.

@@ -13,3 +13,5 @@
 **Tests.** `TestAuditNamesExactlyTheMembersWithConflictingUpdates` and `TestAuditFailsOnConflictingMembers` fail without the fix.
 
 A model tester saw no false conflict in 137 audits, also with members of 81e0f60. Once, an audit without `updates.bin` adopted the minority's updates, and named the healthy majority.
+
+**Closed** by [reserved versions](decisions/reserved-versions.md). Members with a proven conflict count as down in both reports, and all other forks heal.

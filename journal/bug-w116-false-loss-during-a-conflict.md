@@ -14,3 +14,5 @@
 The tester's script depends on timing. On saturated cores, it showed the report in 1 of 2 runs without the fix, and in 0 of 2 with it.
 
 A model tester showed that a node with fewer updates than the others detects no conflict, and reports only `catching_up`. The fix therefore does not cover it. Neither remainder has produced a false alarm, so neither has a test.
+
+**Closed** by [reserved versions](decisions/reserved-versions.md). Nodes no longer ignore the requests of a conflicting peer, which was the cause.

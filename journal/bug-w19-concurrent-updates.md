@@ -23,3 +23,5 @@ A model tester then found that no node reported a conflict if one side had more 
 A further model checked the attempt and its argument, and found that they hold.
 
 **Tests.** `TestConcurrentUpdatesNeverShareAVersion` and `TestNodeWithAConflictingUpdateReportsItAndIsNotBanned` fail without the fix. `TestOnlyOneSideOfAPartitionAcceptsAnUpdate` is expected to fail.
+
+**Closed** by [reserved versions](decisions/reserved-versions.md).
