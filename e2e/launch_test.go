@@ -256,7 +256,6 @@ func TestUpdatesAfterARestoreOfAllVotersNeedAConfirmation(t *testing.T) {
 	}
 	n.restartNodes(voters, nil)
 	n.requireRefusal("Later rounds that only those members know become invalid for good", "--rotate-publisher-key")
-	n.requireRefusal("Later rounds that only those members know may expire early", "--round-interval=2s")
 }
 
 func TestCopiedDevnetResumes(t *testing.T) {

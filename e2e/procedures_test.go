@@ -133,11 +133,11 @@ func requireFetch(t *testing.T, reading *client.Client, reference string) {
 	require.NoError(t, reading.Fetch(t.Context(), parsed, io.Discard))
 }
 
-// sendHeader signs an empty round of a high term with key, and gives it to a node.
+// sendHeader signs an empty round with key, in a high term of the launch's configuration, and gives it to a node.
 func (n *operatedNetwork) sendHeader(key ed25519.PrivateKey, number round.Number) round.ID {
-	file, err := network.Load(n.clientFile)
-	require.NoError(n.t, err)
-	header, err := round.HeaderFields{NetworkID: file.NetworkID, Parent: round.ID{Number: number - 1}, ReleasedAt: time.Now(), Term: round.Term{Counter: math.MaxUint64}}.Sign(key)
+	file := n.loadOperatorFile()
+	term := round.Term{Configuration: file.LaunchVersion, Counter: math.MaxUint64}
+	header, err := round.HeaderFields{NetworkID: file.NetworkID, Parent: round.ID{Number: number - 1}, ReleasedAt: time.Now(), Term: term}.Sign(key)
 	require.NoError(n.t, err)
 	require.NoError(n.t, remote.VisitBootstrapNodes(n.t.Context(), file, func(ctx context.Context, connection remote.Connection) error {
 		err := connection.Send(ctx, &wire.EquivocationEvidence{FirstHeader: header.Encode(), SecondHeader: header.Encode()})

@@ -92,7 +92,6 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 	n.requirePublication(1000)
 	n.restartNodes(n.Nodes[3:8], n.Nodes[3:8])
 	launchVersion := n.loadOperatorFile().GetConfigurationVersion()
-	intervalChange := runCommand(t, "network", "update", "--network", n.operatorFile, "--round-interval=2s")
 	rotation := []string{"network", "update", "--network", n.operatorFile, "--rotate-publisher-key"}
 	result := runCommand(t, rotation...)
 	replacement := runCommand(t, append(rotation, "--replace-committee")...)
@@ -103,9 +102,8 @@ func TestUpdatesDoNotTakeWipedVotersForANewNetwork(t *testing.T) {
 		waitForStatus(t, described)
 	}
 	n.verifyAcknowledged()
-	require.Contains(t, result.stderr, "expected all, or 6 that include half with intact disks")
+	require.Contains(t, result.stderr, "5 of the 9 voters answered, and a change needs 6")
 	require.Contains(t, replacement.stderr, "a certificate needs 64")
-	require.Contains(t, intervalChange.stderr, "needs the network's newest round")
 	require.Equal(t, launchVersion, n.loadOperatorFile().GetConfigurationVersion())
 }
 

@@ -70,7 +70,7 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
-	// A member whose record is missing gets no seat, and the wiped network would then need a launch confirmation.
+	// A member whose record is missing gets no seat.
 	n.waitForAllRecords(n.Nodes)
 	replacement := runCommand(t, "network", "update", "--network", n.operatorFile, "--replace-committee", "--yes")
 	require.Zero(t, replacement.exitCode, replacement.stderr)
@@ -79,6 +79,7 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	n.updateNetwork()
 	n.startNode(n.Nodes[0], executable)
 	n.startNode(n.Nodes[8], executable)
+	launchNetwork(t, n.operatorFile, n.Nodes[0])
 	// In the second iteration, the nodes store the rounds that are given up.
 	for range 2 {
 		n.requireRefusal("Rounds 1 to ", "--rotate-publisher-key", "--base-round=none")
@@ -110,7 +111,7 @@ func TestBaseOfARetiredCommitteeResumesPublishing(t *testing.T) {
 	require.Contains(t, listed, next.String())
 }
 
-func TestLongerIntervalNeedsOnlyTheActingCommittee(t *testing.T) {
+func TestUpdateNeedsOnlyTheActingCommittee(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)

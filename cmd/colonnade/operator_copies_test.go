@@ -11,9 +11,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/daemon"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/registrar"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -99,6 +101,16 @@ func TestConcurrentUpdatesNeverShareAVersion(t *testing.T) {
 	}
 }
 
+func countStoredRecords(t *testing.T, running *daemon.Daemon) int {
+	encoded, err := running.Store.ReadState("directory")
+	if err != nil {
+		return 0
+	}
+	records, err := membership.DecodeSnapshot(running.Network.NetworkID, encoded)
+	require.NoError(t, err)
+	return len(records)
+}
+
 // A command on either side of a partition reaches one of three voters, or only the publisher.
 func TestNoSideOfAPartitionWithoutAQuorumConfirmsAChange(t *testing.T) {
 	t.Parallel()
@@ -121,9 +133,16 @@ func TestNoSideOfAPartitionWithoutAQuorumConfirmsAChange(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			nodes := devnettest.Create(t, 1, 2)
-			stops := nodes.StartAll()
+			daemons, stops := make([]*daemon.Daemon, len(nodes.Nodes)), make([]func(), len(nodes.Nodes))
+			for index := range nodes.Nodes {
+				daemons[index], stops[index] = nodes.StartNode(nodes.GetOptions(index))
+			}
 			_, publication := nodes.Publish(100)
-			devnettest.WaitForAcceptance(t, nodes.Nodes[1], publication.Round)
+			for index, described := range nodes.Nodes {
+				devnettest.WaitForAcceptance(t, described, publication.Round)
+				// A publisher without a record would count as a silent voter.
+				devnettest.WaitUntil(t, "the node has stored every record", func() bool { return countStoredRecords(t, daemons[index]) == len(nodes.Nodes) })
+			}
 			for _, stop := range stops[2:] {
 				stop()
 			}

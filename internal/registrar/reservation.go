@@ -28,9 +28,8 @@ func chooseVersion(highestVersion uint64) uint64 {
 	return max(uint64(max(round.MinClockVersion, time.Now().UnixMicro())), highestVersion+1)
 }
 
-// reserveVersion reserves the version of the update after Network. key is the current registry key.
-func (p *voterPoll) reserveVersion(ctx context.Context, key ed25519.PrivateKey) (network.Reservation, error) {
-	file := p.Network
+// reserveVersion reserves the version of the update after file, unless the voters have another. key is the registry key of file.
+func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key ed25519.PrivateKey) (network.Reservation, error) {
 	own := file.SignReservation(key, chooseVersion(max(file.GetConfigurationVersion(), p.reservation.GetVersion())))
 	return own, p.waitForVoters(ctx, pollStep{
 		request: &wire.ReservationRequest{Configuration: own[:]}, timeout: slowMemberTimeout,

@@ -19,9 +19,9 @@ const conflictRemedy = "see \"Conflicting updates\" in docs/procedures.md"
 // signUpdate reserves a version, signs change with it, and returns once the voters have confirmed the update.
 // It restores the directory if another command has preempted it. key is the registry key before change.
 func (u *updater) signUpdate(ctx context.Context, key ed25519.PrivateKey, change network.Change) error {
-	reservation, err := u.voters.reserveVersion(ctx, key)
+	reservation, err := u.voters.reserveVersion(ctx, u.checked, key)
 	if err != nil {
-		return fmt.Errorf("the update was not signed: %w", err)
+		return fmt.Errorf("the update was not signed, so repeat the command: %w", err)
 	}
 	previous, stored := u.Network, u.stored
 	signed, err := previous.SignUpdateAt(key, reservation.GetVersion(), change)
@@ -29,6 +29,7 @@ func (u *updater) signUpdate(ctx context.Context, key ed25519.PrivateKey, change
 		return err
 	}
 	u.voters.setNetwork(signed)
+	u.checked = signed
 	if err := u.writeUpdate(); err != nil {
 		return err
 	}

@@ -116,6 +116,8 @@ type updater struct {
 	areLostVotesConfirmed bool
 	// voters is nil until openVoters.
 	voters *voterPoll
+	// checked is the configuration that this command has scanned or signed. Its checks hold for no later one.
+	checked *network.File
 	// isLaunching is set for the steps of a launch, and isReconfirming while confirmUpdate signs an update.
 	isLaunching, isReconfirming bool
 }
@@ -224,6 +226,7 @@ func (u *updater) openVoters(ctx context.Context) (err error) {
 	if u.voters, err = u.openVoterPoll(ctx, u.registry, u.downloaded); err != nil {
 		return err
 	}
+	u.checked = u.Network
 	u.voters.isRecovery, u.voters.acceptsLostVotes = u.ReplacesCommittee || !u.isLaunched(), u.hasChosenBase()
 	if !u.hasUnreservedRegistry() {
 		return nil
@@ -276,7 +279,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	}
 	if u.RotatesRegistryKey || seats != nil {
 		if err := u.blockRegistryChanges(ctx, u.key); err != nil {
-			return fmt.Errorf("the update was not signed: %w", err)
+			return fmt.Errorf("the update was not signed, so repeat the command: %w", err)
 		}
 	}
 	signingKey := u.key
@@ -298,17 +301,6 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 // checkUpdate refuses, or asks about, an update that may lose rounds or stop publishing.
 // It returns the seats of the next registry, or nil if they do not change.
 func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats []identity.NodeID, err error) {
-	// A longer interval means a window of fewer rounds, so a NewestRound that is too low would prune early.
-	if u.Change.Interval > u.Network.Interval && !u.needsBase() {
-		for _, committee := range members.listConsentingCommittees() {
-			if err := members.checkAnswers(committee); err != nil {
-				return nil, fmt.Errorf("a longer --round-interval needs the network's newest round, but %w", err)
-			}
-		}
-		if err := u.confirmLostVotes(members, "may expire early"); err != nil {
-			return nil, err
-		}
-	}
 	if u.hasChosenBase() {
 		if err := u.confirmBase(members); err != nil {
 			return nil, err
@@ -421,8 +413,8 @@ func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *rou
 
 func (u *updater) suspendPublishing(ctx context.Context) error {
 	err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.Change.NewestRound, IsSuspended: true})
-	if err == nil && !u.Network.IsSuspended {
-		err = fmt.Errorf("the suspension has ended, so repeat the command: %w", errPreempted)
+	if err == nil && u.Network != u.checked {
+		err = fmt.Errorf("another update has followed the suspension, so repeat the command: %w", errPreempted)
 	}
 	if err == nil {
 		fmt.Fprintln(u.Progress, "Publishing is suspended until the update is complete.")

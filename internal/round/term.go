@@ -10,9 +10,6 @@ import (
 // TermBytes is the size of an encoded Term.
 const TermBytes = 8 + 8 + 8 + 32 + 32
 
-// MinLaunchStep is the least rise of Term.Counter at a confirmed launch. Any other election raises it by one.
-const MinLaunchStep = 1 << 20
-
 const (
 	// sealingMarker is the high 24 bits of the nonce of a term whose rounds need seals.
 	sealingMarker   = 0x5ea1ed
@@ -48,11 +45,6 @@ func NewSealingNonce(random uint64) uint64 {
 // IsSealing reports whether the rounds of t are accepted only with a seal. It is false for the
 // terms of publishers from before seals, whose nonces have 64 random bits.
 func (t Term) IsSealing() bool { return t.Nonce>>randomNonceBits == sealingMarker }
-
-// HasLaunchSince reports whether the counters of t and earlier show a confirmed launch between them.
-func (t Term) HasLaunchSince(earlier Term) bool {
-	return t.Configuration >= earlier.Configuration && t.Counter > earlier.Counter && t.Counter-earlier.Counter >= MinLaunchStep
-}
 
 // Compare returns -1, 0 or 1 if t is lower than, equal to or higher than other.
 func (t Term) Compare(other Term) int {

@@ -42,6 +42,5 @@ func isGivenUp(parameters round.Parameters, header, newest *round.Header) bool {
 		return false // The store follows a revoked branch until it has a header of the new key.
 	}
 	version := header.Term.Configuration
-	return newest.Term.HasLaunchSince(header.Term) || version < parameters.LaunchVersion ||
-		version < parameters.BaseVersion && !parameters.IsAnchor[header.ID]
+	return version < parameters.LaunchVersion || version < parameters.BaseVersion && !parameters.IsAnchor[header.ID]
 }

@@ -54,6 +54,12 @@ func (n *forkedNetwork) signChild(parent *round.Header, configuration, counter u
 	return child
 }
 
+// signLaunchChild signs the update of a launch, which nodes get at their next start, and returns the first round of its term.
+func (n *forkedNetwork) signLaunchChild(parent *round.Header) *round.Header {
+	require.NoError(n.t, n.SignUpdate(networkfile.Change{LaunchNonce: "nonce"}))
+	return n.signChild(parent, n.GetNetworkFile().GetConfigurationVersion(), 1)
+}
+
 // restartWithBatches gives each node but the publisher a disk with root and batches.
 func (n *forkedNetwork) restartWithBatches(batches ...store.Batch) {
 	for _, node := range n.Nodes[1:] {
@@ -90,18 +96,17 @@ func TestLaunchThatContinuesADeposedBranchGivesUpTheOtherBranch(t *testing.T) {
 		deposed = n.signChild(deposed, 0, n.root.Term.Counter)
 		batches = append(batches, store.Batch{Header: deposed})
 	}
-	n.restartWithBatches(append(batches, store.Batch{Header: n.signChild(deposed, 0, 2*round.MinLaunchStep)})...)
+	n.restartWithBatches(append(batches, store.Batch{Header: n.signLaunchChild(deposed)})...)
 	n.requireNothingMissing()
 }
 
 func TestLaunchAfterAnUpdateGivesUpRoundsOfTheEarlierConfiguration(t *testing.T) {
 	n := newForkedNetwork(t, 3)
 	require.NoError(t, n.SignUpdate(networkfile.Change{}))
-	n.restartWithBatches(append(n.branch, store.Batch{Header: n.signChild(n.root, 1, 2*round.MinLaunchStep)})...)
+	n.restartWithBatches(append(n.branch, store.Batch{Header: n.signLaunchChild(n.root)})...)
 	n.requireNothingMissing()
 }
 
-// The newest term is the first after a further update, so its counter shows no launch.
 // A failover of an earlier release may have superseded the accepted round.
 func TestOnlyTheUpdateOfALaunchOrWithABaseGivesUpAnAcceptedRound(t *testing.T) {
 	for _, change := range []networkfile.Change{{}, {LaunchNonce: "nonce"}, {HasBase: true}} {
@@ -125,15 +130,16 @@ func TestOnlyTheUpdateOfALaunchOrWithABaseGivesUpAnAcceptedRound(t *testing.T) {
 
 func TestLaunchGivesUpRoundsThatWereAlreadyWaiting(t *testing.T) {
 	n := newForkedNetwork(t, 12)
+	launched := n.signLaunchChild(n.root)
 	n.restartWithBatches(n.branch...)
 	require.Equal(t, 12*8, n.Members[0].Machine.Backfill.GetStatus().MissingColumnCount)
-	n.pushHeader(n.signChild(n.root, 0, 2*round.MinLaunchStep))
+	n.pushHeader(launched)
 	n.requireNothingMissing()
 }
 
 func TestUnobtainableHeadersAboveTheChainAreNotMissing(t *testing.T) {
 	n := newForkedNetwork(t, 5)
-	n.restartWithBatches(n.branch[4], store.Batch{Header: n.signChild(n.root, 0, 2*round.MinLaunchStep)})
+	n.restartWithBatches(n.branch[4], store.Batch{Header: n.signLaunchChild(n.root)})
 	n.requireNothingMissing()
 }
 
@@ -148,8 +154,7 @@ func TestRevokedRoundsBelowTheBaseAreNotMissing(t *testing.T) {
 
 func TestCompleteGivenUpVariantHidesNoLossInTheChain(t *testing.T) {
 	n := newForkedNetwork(t, 1)
-	givenUp, term := n.branch[0].Header, n.branch[0].Header.Term
-	term.Counter += round.MinLaunchStep
+	givenUp, term := n.branch[0].Header, n.signLaunchChild(n.root).Term
 	lost, err := round.HeaderFields{
 		NetworkID: givenUp.NetworkID, Parent: n.root.ID, ReleasedAt: givenUp.ReleasedAt, Term: term,
 		DataBytes: givenUp.DataBytes, Commitments: givenUp.Commitments,
@@ -181,7 +186,8 @@ func TestGivenUpRoundsAreRetriedRarelyAndDelayNoOlderRound(t *testing.T) {
 		network.StoreColumns(built, round.AllColumns(), network.FullNodes...)
 		signHeader(round.HeaderFields{Term: round.Term{Counter: 1}, DataBytes: 1, Commitments: built.Header.Commitments}, network.Headers[index])
 	}
-	signHeader(round.HeaderFields{Term: round.Term{Counter: 2 * round.MinLaunchStep}}, network.Headers[len(network.Headers)-1])
+	require.NoError(t, network.SignUpdate(networkfile.Change{LaunchNonce: "nonce"}))
+	signHeader(round.HeaderFields{Term: round.Term{Configuration: 1, Counter: 1}}, network.Headers[len(network.Headers)-1])
 	for _, node := range network.FullNodes {
 		require.NoError(t, node.Store.Commit(batches...))
 		node.Start()

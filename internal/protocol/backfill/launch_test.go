@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
@@ -14,7 +15,7 @@ import (
 
 // No node has the columns of two certified rounds. The later term has reached only the number of the first.
 func TestSupersededRoundIsMissingUnlessALaunchGaveItUp(t *testing.T) {
-	for counterStep, expectedCount := range map[uint64]int{1: 16, round.MinLaunchStep: 0} {
+	for isLaunched, expectedCount := range map[bool]int{false: 16, true: 0} {
 		network := protocoltest.NewNetwork(t, 1, 4)
 		publisher, member := network.NewSigner(network.Publisher), network.Members[0]
 		parent := publisher.ReleaseCertified()
@@ -26,7 +27,10 @@ func TestSupersededRoundIsMissingUnlessALaunchGaveItUp(t *testing.T) {
 			batches = append(batches, store.Batch{Header: lost, Certificate: certificate})
 		}
 		term := parent.Term
-		term.Counter += counterStep
+		if term.Counter++; isLaunched {
+			require.NoError(t, network.SignUpdate(networkfile.Change{LaunchNonce: "nonce"}))
+			term.Configuration++
+		}
 		successor, err := round.HeaderFields{NetworkID: parent.NetworkID, Parent: parent.ID, Term: term, ReleasedAt: parent.ReleasedAt.Add(time.Minute)}.
 			Sign(publisher.Machine.Config.PublisherPrivateKey)
 		require.NoError(t, err)

@@ -51,8 +51,6 @@ type Candidate struct {
 	holders holderWait
 	// isLaunchConfirmed is set from LaunchConfirmed until the next checkpoint.
 	isLaunchConfirmed bool
-	// isNetworkNew is set if that confirmation came from the driver that created the network.
-	isNetworkNew bool
 	termState
 }
 

@@ -3,9 +3,7 @@ package election
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -53,6 +51,7 @@ func CheckConfigurationVersion(version, expectedVersion uint64) error {
 
 // LaunchConfirmed is the operator's statement that a PendingLaunch gives nothing up. It
 // is never stored, and expires with the next checkpoint, so no later disk loss can reuse it.
+// The launch's update precedes it, so that the next term supersedes those that only absent nodes know.
 type LaunchConfirmed struct {
 	core.EventMarker
 	// RegistryVersion and ConfigurationVersion are the newest versions that the operator has signed.
@@ -73,20 +72,8 @@ func (c *Candidate) confirmLaunch(event LaunchConfirmed) {
 	case event.OnFinished != nil && len(pending.SilentHolders) > 0:
 		c.holders = holderWait{abandoned: slices.Concat(c.holders.abandoned, pending.SilentHolders)}
 	default:
-		c.isLaunchConfirmed, c.isNetworkNew, c.pendingLaunch = true, event.OnFinished == nil, nil
+		c.isLaunchConfirmed, c.pendingLaunch = true, nil
 	}
-}
-
-// getLaunchCounter returns a term counter above those that absent nodes may have, which would otherwise
-// supersede the rounds after the launch. Only the clock orders two launches from the same backup.
-func getLaunchCounter(nextCounter uint64, wall time.Time) uint64 {
-	return max(nextCounter+round.MinLaunchStep, uint64(max(0, wall.UnixMicro())))
-}
-
-// hasLaunchCounter reports whether later configurations continue the counter of term, to stay above the terms of lost
-// configurations with their versions. A counter that a thief may have raised starts again.
-func hasLaunchCounter(parameters round.Parameters, term round.Term) bool {
-	return term.Counter >= round.MinLaunchStep && term.Counter < math.MaxInt64 && !parameters.IsKeyRevoked(term.Configuration)
 }
 
 func (c *Candidate) checkLaunch(event LaunchConfirmed) error {

@@ -197,6 +197,11 @@ func TestNodeThatReturnsAfterALaunchRetractsNoLaterDecision(t *testing.T) {
 		publisher.Restart(backups[publisher.Node].CopyFiles())
 		requireNoTerm(t, network, publisher)
 		require.Equal(t, []identity.NodeID{standby.ID}, publisher.Machine.Candidate.GetStatus().PendingLaunch.SilentPublishers)
+		require.NoError(t, network.SignUpdate(networkfile.Change{LaunchNonce: "nonce"}))
+		for _, node := range restored {
+			node.Machine.SetNetwork(network.GetNetworkFile())
+		}
+		requireNoTerm(t, network, publisher)
 		require.NoError(t, confirmLaunch(t, network, publisher, network.Registry.GetHead().Version))
 		committed := publisher.ReleaseCommitted()
 		require.Positive(t, committed.Term.Compare(lost.Term))
@@ -205,28 +210,6 @@ func TestNodeThatReturnsAfterALaunchRetractsNoLaterDecision(t *testing.T) {
 		network.Run(protocoltest.Interval)
 		require.Equal(t, committed.ID, publisher.ReleaseCommitted().GetParentID())
 	}
-}
-
-// An absent node may have terms of lost configurations, whose versions later updates use again.
-func TestUpdateKeepsTheCounterOfALaunch(t *testing.T) {
-	network, publisher := newNetwork(t, 3)
-	publisher.ReleaseCommitted()
-	for _, node := range network.FullNodes {
-		protocoltest.RestartWithDisk(node, node.Store.CopyFiles())
-	}
-	publisher.Restart(publisher.Store.CopyFiles())
-	requireNoTerm(t, network, publisher)
-	require.NoError(t, confirmLaunch(t, network, publisher, 1))
-	launched := publisher.ReleaseCommitted().Term
-
-	require.NoError(t, network.SignUpdate(networkfile.Change{}))
-	for _, node := range network.Nodes {
-		node.Machine.SetNetwork(network.GetNetworkFile())
-	}
-	network.Run(protocoltest.Interval)
-	updated := publisher.ReleaseCommitted().Term
-	require.EqualValues(t, 1, updated.Configuration)
-	require.Greater(t, updated.Counter, launched.Counter)
 }
 
 func TestPendingLaunchOfAnOlderRegistryIsNeitherShownNorConfirmed(t *testing.T) {

@@ -172,7 +172,7 @@ func (c *Candidate) hasInformedConsent(incumbent *knownCommittee, answers replie
 	if isInformed && !votes.isHalfIntact() && !voters.isLaunchConfirmed {
 		// The registry may be restored too, and the few intact voters may have missed a later committee.
 		// Without a round, a new network looks like a wiped one whose updates are lost.
-		isInformed = !c.known.isActive(incumbent) && c.known.getParent() != nil
+		isInformed = !c.known.isActive(incumbent) && c.known.getParent() != nil && c.known.newestHeader != nil
 	}
 	if !c.known.hasActed(incumbent) {
 		isInformed = isInformed || voters.isLaunchConfirmed

@@ -67,11 +67,8 @@ func (c *Candidate) claimTerm(committee *knownCommittee) {
 		Configuration: config.GetConfigurationVersion(), Counter: 1, Nonce: round.NewSealingNonce(c.context.Random.Uint64()),
 		Committee: committee.Hash, Publisher: round.Hash(config.NodeID),
 	}
-	if highest := c.known.highestTerm; highest.Configuration == term.Configuration || hasLaunchCounter(config.Parameters, highest) {
+	if highest := c.known.highestTerm; highest.Configuration == term.Configuration {
 		term.Counter = highest.Counter + 1
-	}
-	if c.isLaunchConfirmed && !c.isNetworkNew {
-		term.Counter = getLaunchCounter(term.Counter, c.context.Wall)
 	}
 	c.setPhase(phaseClaiming)
 	c.termState = termState{
