@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,11 +17,10 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
-	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/registrar"
 	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
@@ -125,15 +125,12 @@ func TestLossEndsWithoutAReadOnceItsRoundIsGivenUp(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, member.IsLossKept(lost.ID))
 
-	registryKey, err := identity.ReadKeyFile(member.Network.GetSiblingPath(networkfile.RegistryKeyFileName))
-	require.NoError(t, err)
-	launched, err := member.GetNetwork().SignUpdate(registryKey, networkfile.Change{LaunchNonce: "nonce"})
-	require.NoError(t, err)
-	require.NoError(t, member.Inspect(t.Context(), func(machine *protocol.Machine) { machine.SetNetwork(launched) }))
-	devnettest.WaitUntil(t, "the member has the launch", func() bool { return member.GetNetwork() == launched })
+	signer := &registrar.Registrar{Network: member.GetNetwork(), Progress: io.Discard}
+	require.NoError(t, signer.SignLaunchUpdate(t.Context(), 0, lost.Number-1))
+	devnettest.WaitUntil(t, "the member has the launch", func() bool { return member.GetNetwork().LaunchVersion > 0 })
 	require.True(t, member.IsLossKept(lost.ID))
 	term := lost.Term
-	term.Configuration++
+	term.Configuration = signer.Network.LaunchVersion
 	parent := round.ID{Number: lost.Number - 1, Hash: lost.ParentHash}
 	successor, err := round.HeaderFields{NetworkID: lost.NetworkID, Parent: parent, ReleasedAt: lost.ReleasedAt, Term: term}.Sign(key)
 	require.NoError(t, err)

@@ -34,8 +34,8 @@ func (s *memberScan) isHalfIntact(committee *membership.Committee) bool {
 }
 
 // confirmLostVotes asks the operator, as a launch does, if the voters that answered may all have
-// forgotten rounds that another member has. consequence is what the update does to those rounds.
-func (u *updater) confirmLostVotes(members *memberScan, consequence string) error {
+// forgotten rounds that another member has.
+func (u *updater) confirmLostVotes(members *memberScan) error {
 	silentCount := len(slices.DeleteFunc(slices.Clone(members.registry.ListMembers()), func(member membership.Member) bool {
 		return members.hasAnswered(member.NodeID)
 	}))
@@ -46,8 +46,8 @@ func (u *updater) confirmLostVotes(members *memberScan, consequence string) erro
 	}
 	u.areLostVotesConfirmed = true
 	return u.confirmHazard("%s. Most voters have new or restored disks, and %d members did not answer or were not asked. The newest reported round is %d. "+
-		"Later rounds that only those members know %s. To keep them, start all nodes and run 'colonnade network launch' first.",
-		members.describeAnswers(committees[index]), silentCount, members.getNewestRound(), consequence)
+		"Later rounds that only those members know become invalid for good. To keep them, start all nodes and run 'colonnade network launch' first.",
+		members.describeAnswers(committees[index]), silentCount, members.getNewestRound())
 }
 
 // chooseRotatedSeats returns the seats that a new registry key must sign, or nil for those of the registry. No term

@@ -19,8 +19,8 @@ import (
 var (
 	// errPreempted reports that no node has this command's change, or that all will discard it.
 	errPreempted = errors.New("another command has reserved or sent a change first")
-	// errLaterReservation reports that an update can be confirmed only as part of a higher version.
-	errLaterReservation = errors.New("another command has reserved a later version")
+	// errOtherReservation reports that an update can be confirmed only as part of a higher version.
+	errOtherReservation = errors.New("the voters do not hold its reservation")
 )
 
 // chooseVersion returns the time in microseconds, or else the version after highestVersion.
@@ -82,15 +82,29 @@ func (p *voterPoll) confirmUpdate(ctx context.Context) error {
 				network.DecodeReservation(reply.ReservedConfiguration).GetVersion() <= version
 		})
 	}
-	return p.waitForVoters(ctx, pollStep{request: &wire.ReservationRequest{}, timeout: slowMemberTimeout, checkQuorum: checkQuorum, checkAbort: func() error {
+	err := p.waitForVoters(ctx, pollStep{request: &wire.ReservationRequest{}, timeout: slowMemberTimeout, checkQuorum: checkQuorum, checkAbort: func() error {
 		switch {
 		case !p.Network.Contains(file):
 			return errPreempted
 		case p.reservation.GetVersion() > p.Network.GetConfigurationVersion() && time.Since(startedAt) > pollTimeout && checkQuorum() != nil:
-			return errLaterReservation
+			return errOtherReservation
 		}
 		return nil
 	}})
+	if err == nil && !p.isReservedAtActingCommittee() {
+		return errOtherReservation
+	}
+	return err
+}
+
+// isReservedAtActingCommittee is false if the last update was reserved only at an earlier committee, which may have granted
+// a higher version too. A launch has no reservation, and voters with new disks await a launch.
+func (p *voterPoll) isReservedAtActingCommittee() bool {
+	version := p.Network.GetConfigurationVersion()
+	count := p.countVotes(p.members.acting, func(reply *wire.ReservationReply) bool {
+		return !reply.IsVoteIntact || network.DecodeReservation(reply.ReservedConfiguration).GetVersion() == version
+	})
+	return version < round.MinClockVersion || version == p.Network.LaunchVersion || count.reaches(membership.GetQuorum(count.voterCount))
 }
 
 // reserveRegistry reserves the head of local, unless the voters have that registry or one that includes it.

@@ -52,17 +52,17 @@ func (u *updater) signUpdate(ctx context.Context, key ed25519.PrivateKey, change
 	return cmp.Or(u.Network.SaveUpdates(), fmt.Errorf("the update was discarded, so repeat the command: %w", err))
 }
 
-// confirmUpdate waits until the voters have confirmed the last update. If an abandoned
-// reservation prevents that, it signs a higher update without a change.
+// confirmUpdate waits until the voters have confirmed the last update. If they lack its
+// reservation, as after an abandoned command, it signs a higher update without a change.
 func (u *updater) confirmUpdate(ctx context.Context) error {
 	err := u.voters.confirmUpdate(ctx)
-	if !errors.Is(err, errLaterReservation) || u.isReconfirming {
+	if !errors.Is(err, errOtherReservation) || u.isReconfirming || u.Network != u.checked {
 		return err
 	}
 	u.isReconfirming = true
 	defer func() { u.isReconfirming = false }()
 	if err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.voters.members.getNewestRound(), IsSuspended: u.Network.IsSuspended}); err != nil {
-		return fmt.Errorf("%w, and %s", errLaterReservation, err.Error()) // The earlier update may still be in force, so this is no errPreempted.
+		return fmt.Errorf("%w, and %s", errOtherReservation, err.Error()) // The earlier update may still be in force, so this is no errPreempted.
 	}
 	return nil
 }

@@ -362,7 +362,7 @@ func (u *updater) findBase(ctx context.Context, members *memberScan, version uin
 		base, _, err = members.findAuthenticTip(ctx)
 	default:
 		if base, err = members.findFinalHeader(ctx, version); err == nil {
-			err = u.confirmLostVotes(members, "become invalid for good")
+			err = u.confirmLostVotes(members)
 		}
 	}
 	return base, err
