@@ -189,7 +189,7 @@ func (f *updateFlags) writeConfiguration(output io.Writer, file *network.File) e
 	if err != nil {
 		return err
 	}
-	diskBytes := custody.GetStorageBytes(custody.MinGroupCount, file.RetentionRounds, float64(file.MaxRows), codec.ProofBytes())
+	diskBytes := custody.GetStorageBytes(custody.MinGroupCount, file.GetStoredRoundCount(), float64(file.MaxRows), codec.ProofBytes())
 	var baseRound round.Number
 	if file.Base.Header != nil {
 		baseRound = file.Base.Header.Number

@@ -139,7 +139,7 @@ func (c Contents) CanAddRound(parameters round.Parameters, number round.Number) 
 
 // AddRound returns c extended to id, a descendant of Round that counts. The rounds
 // between the two do not count.
-func (c Contents) AddRound(parameters round.Parameters, id round.ID) Contents {
+func (c Contents) AddRound(id round.ID) Contents {
 	if id.Number > c.Round.Number+1 {
 		c.Gaps = append(slices.Clip(c.Gaps), Gap{Previous: c.Round, Last: id.Number - 1})
 	}

@@ -19,7 +19,7 @@ func getID(number round.Number) round.ID {
 func countRounds(numbers ...round.Number) checkpoint.Contents {
 	contents := checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1}
 	for _, number := range numbers {
-		contents = contents.AddRound(file.Parameters, getID(number))
+		contents = contents.AddRound(getID(number))
 	}
 	return contents
 }
@@ -33,7 +33,7 @@ func TestDecisionsLastForTheRetentionWindow(t *testing.T) {
 		}
 		previous := history[len(history)-1]
 		previous.Retention.Floor = number - min(number-1, parameters.RetentionRounds)
-		signed := previous.AddRound(parameters, getID(number)).Sign(publisherKey, file.NetworkID)
+		signed := previous.AddRound(getID(number)).Sign(publisherKey, file.NetworkID)
 		contents := must(checkpoint.Verify(file, signed.Encode())).Contents
 		for first := number - min(number-1, parameters.RetentionRounds); first <= number; first++ {
 			require.Equal(t, isCounted[first], contents.CountsRound(first))
@@ -70,9 +70,9 @@ func TestChangedDecisionIsNoExtension(t *testing.T) {
 func TestGapBeyondTheLimitDisplacesTheOldest(t *testing.T) {
 	full := countRounds()
 	for index := range uint64(checkpoint.MaxGapCount) {
-		full = full.AddRound(file.Parameters, getID(2*index+2))
+		full = full.AddRound(getID(2*index + 2))
 	}
-	next := full.AddRound(file.Parameters, getID(full.Round.Number+2))
+	next := full.AddRound(getID(full.Round.Number + 2))
 	require.Len(t, must(checkpoint.Decode(next.Sign(publisherKey, file.NetworkID).Encode())).Gaps, checkpoint.MaxGapCount)
 	require.False(t, next.CountsRound(1))
 	require.True(t, next.CountsRound(2) && next.Extends(file.Parameters, full))
@@ -89,7 +89,7 @@ func TestRevisionOrdersTheCheckpointsOfOneRound(t *testing.T) {
 	first := countRounds(1)
 	revised := first
 	revised.Revision++
-	ordered := []checkpoint.Contents{first, revised, revised.AddRound(file.Parameters, getID(2))}
+	ordered := []checkpoint.Contents{first, revised, revised.AddRound(getID(2))}
 	for index, contents := range ordered[1:] {
 		older := ordered[index].Sign(publisherKey, file.NetworkID)
 		newer := must(checkpoint.Decode(contents.Sign(publisherKey, file.NetworkID).Encode()))
@@ -116,7 +116,7 @@ func TestGapsAtTheHighestAllowedRateDisplaceOnlyExpiredOnes(t *testing.T) {
 	for number := round.Number(2); number < 6*parameters.RetentionRounds; number += 2 {
 		contents.Retention.Floor = 1 + number - min(number, 2*parameters.RetentionRounds)
 		if contents.CanAddRound(parameters, number) {
-			contents = contents.AddRound(parameters, round.ID{Number: number})
+			contents = contents.AddRound(round.ID{Number: number})
 		}
 		require.LessOrEqual(t, contents.FirstRound, 1+number-min(number, 2*parameters.RetentionRounds))
 		require.Less(t, number-contents.Round.Number, 2*parameters.RetentionRounds/2000+1)

@@ -91,7 +91,7 @@ func (n *network) releaseRound(isCommitted bool, namespaces ...string) *round.He
 
 // commitRound gives up the rounds between the last committed one and header.
 func (n *network) commitRound(header *round.Header) {
-	n.committed = n.committed.AddRound(round.Parameters{RetentionRounds: 1 << 20}, header.ID)
+	n.committed = n.committed.AddRound(header.ID)
 	n.committed.Term, n.isCertified[header.ID] = n.term, true
 }
 

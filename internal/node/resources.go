@@ -27,7 +27,7 @@ type Resources struct {
 func EstimateResources(parameters round.Parameters, proofBytes, groupCount int, isPublisher bool) Resources {
 	rowCount, receivedCount := float64(parameters.MaxRows), min(groupCount+sampling.SampleCount, round.ColumnCount)
 	resources := Resources{
-		DiskBytes:           custody.GetStorageBytes(groupCount, parameters.RetentionRounds, rowCount, proofBytes),
+		DiskBytes:           custody.GetStorageBytes(groupCount, parameters.GetStoredRoundCount(), rowCount, proofBytes),
 		MonthlyTrafficBytes: 2 * custody.GetStorageBytes(receivedCount, uint64(month/parameters.Interval), rowCount, proofBytes),
 	}
 	switch {

@@ -123,7 +123,7 @@ func (n *Node) readMachine(machine *protocol.Machine) Status {
 		ReceivedColumnBytes: n.observed.receivedColumnBytes - machine.Fetch.GetStatus().ReadBytes,
 		PeerCount:           len(machine.Peers.List()), DirectoryRecordCount: membership.RecordCount,
 		MeasuredUplinkMbit: float64(rates.Uplink) / 1e6, MeasuredDownlinkMbit: float64(rates.Downlink) / 1e6,
-		DiskRequiredBytes: custody.GetStorageBytes(groupCount, machine.Config.RetentionRounds, meanRowCount, n.config.ProofBytes),
+		DiskRequiredBytes: custody.GetStorageBytes(groupCount, machine.Config.GetStoredRoundCount(), meanRowCount, n.config.ProofBytes),
 		DamagedReadCount:  n.disk.GetDamageCount(),
 	}
 	if n.publisher != nil {

@@ -108,7 +108,7 @@ func (n *network) certifyRound(certified core.RoundCertified) []core.Event {
 			break
 		}
 		n.committed.Durability = n.committed.Durability.AddRound(n.committed.Round.Number, header.Number, header.RowCount() > 0, n.isReduced[header.ID])
-		n.committed, isStalled = n.committed.AddRound(testParameters, header.ID), false
+		n.committed, isStalled = n.committed.AddRound(header.ID), false
 		notices = append(notices[:1], core.CheckpointCommitted{Checkpoint: &checkpoint.Checkpoint{Contents: n.committed}})
 	}
 	return notices

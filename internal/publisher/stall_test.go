@@ -104,7 +104,7 @@ func TestCommitsOfEmptyRoundsDoNotHideThatAllDataIsGivenUp(t *testing.T) {
 				headers := h.network.listHeaders()
 				if newest := headers[len(headers)-1]; newest.RowCount() == 0 {
 					h.network.mutex.Lock()
-					h.network.committed = h.network.committed.AddRound(testParameters, newest.ID)
+					h.network.committed = h.network.committed.AddRound(newest.ID)
 					h.network.mutex.Unlock()
 					h.injectEvent(core.CheckpointCommitted{Checkpoint: h.network.getCheckpoint()})
 				}

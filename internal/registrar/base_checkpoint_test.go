@@ -37,7 +37,7 @@ func getHeader(number round.Number) *round.Header {
 func countRounds(numbers ...round.Number) *checkpoint.Checkpoint {
 	contents := checkpoint.Contents{Term: testTerm, FirstRound: 1, FirstSealedRound: 1}
 	for _, number := range numbers {
-		contents = contents.AddRound(testFile.Parameters, getHeader(number).ID)
+		contents = contents.AddRound(getHeader(number).ID)
 	}
 	return &checkpoint.Checkpoint{Contents: contents, Hash: sha256.Sum256(contents.EncodeContents())}
 }

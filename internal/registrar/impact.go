@@ -114,7 +114,7 @@ func (a assessment) countCustodians(stakes Stakes) (coverage columnCoverage) {
 
 func (a assessment) listRises() []Rise {
 	getDiskBytes := func(groupCount int) int64 {
-		return custody.GetStorageBytes(groupCount, a.network.RetentionRounds, float64(a.network.MaxRows), a.proofBytes)
+		return custody.GetStorageBytes(groupCount, a.network.GetStoredRoundCount(), float64(a.network.MaxRows), a.proofBytes)
 	}
 	rises := []Rise{}
 	for id := range a.after {

@@ -111,7 +111,7 @@ func TestImpactCountsCoverageQuorumAndDisks(t *testing.T) {
 	require.Equal(t, impact.MinCustodianCount.Before-1, impact.MinCustodianCount.After)
 	require.Equal(t, Comparison[int]{128, 128}, impact.OrdinaryColumnCount)
 	require.Equal(t, []Comparison[int]{{49, 50}, {25, 26}, {49, 48}}, []Comparison[int]{impact.VoterCount, impact.Quorum, impact.StartedVoterCount})
-	require.Equal(t, []Rise{{member, Comparison[int]{8, 16}, Comparison[int64]{104_310_374_400, 208_620_748_800}}}, impact.Rises)
+	require.Equal(t, []Rise{{member, Comparison[int]{8, 16}, Comparison[int64]{107_570_073_600, 215_140_147_200}}}, impact.Rises)
 }
 
 func TestSeatOfARemovedPublisherCountsAsAVoter(t *testing.T) {

@@ -51,6 +51,9 @@ type Parameters struct {
 	LaunchVersion, BaseVersion uint64
 }
 
+// GetStoredRoundCount returns the rounds that a disk must hold: the window, and the share by which the floor trails it.
+func (p Parameters) GetStoredRoundCount() uint64 { return p.RetentionRounds + p.RetentionRounds/32 }
+
 // CountStripes returns the number of stripes in a round of rowCount rows.
 func (p Parameters) CountStripes(rowCount int) int {
 	return (rowCount + p.StripeRows - 1) / p.StripeRows

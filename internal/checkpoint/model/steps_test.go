@@ -227,7 +227,7 @@ func (s *search) visitProposals(current state, term uint8, visit func(state)) {
 	}
 	for index, released := range process.headers {
 		if id := s.getID(released); process.isCertified[index] && id.Number > s.checkpoints[last].Round.Number {
-			next, contents := current, s.checkpoints[process.committed].AddRound(parameters, id)
+			next, contents := current, s.checkpoints[process.committed].AddRound(id)
 			next.leaders[term].proposals[process.proposalCount] = s.addCheckpoint(contents)
 			next.leaders[term].proposalCount++
 			visit(next)

@@ -120,7 +120,7 @@ func TestVoterRefusesAnotherCommitteeForACountedRound(t *testing.T) {
 		protocoltest.KillAll(network.FullNodes[1:]...)
 		header := publisher.Release(1)
 		network.Run(time.Second)
-		contents, listed := publisher.Checkpoint.AddRound(config.Parameters, header.ID), header.Term.Committee
+		contents, listed := publisher.Checkpoint.AddRound(header.ID), header.Term.Committee
 		if isForged {
 			listed = round.Hash{1}
 		}

@@ -215,7 +215,7 @@ func (p *Proposer) proposeRounds() {
 		}
 		contents.Durability = contents.Durability.AddRound(
 			contents.Round.Number, current.id.Number, current.hasRows, current.isDurabilityReduced || current.isSealReduced)
-		contents, decidedCount = contents.AddRound(p.context.Config.Parameters, current.id), index+1
+		contents, decidedCount = contents.AddRound(current.id), index+1
 		next.releasedAt, next.mayCountData = current.releasedAt, next.mayCountData || current.hasRows
 		next.isDurabilityReduced = next.isDurabilityReduced || current.isDurabilityReduced
 	}

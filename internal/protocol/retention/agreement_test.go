@@ -123,6 +123,19 @@ func TestNewVotersInheritTheAges(t *testing.T) {
 	s.requirePruned(maxDelay+2*interval, s.Nodes...)
 }
 
+func TestCommitteeOfNewMembersKeepsThePaceOfExpiry(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(windowRounds)
+	for range 2 * len(s.listVoters()) {
+		s.StartMember(8)
+	}
+	s.signer.WaitForCheckpoint(s.runRounds(4))
+	require.Len(t, s.signer.WaitForTerm().Committee.ListVoters(s.signer.Machine.Directory), 3*len(s.listVoters()))
+	protocoltest.KillAll(s.Members...) // A certificate needs the columns of the full-custody node.
+	s.signer.WaitForCheckpoint(s.runRounds(windowRounds - 2))
+	s.requirePruned(maxDelay, s.Nodes[1+len(s.listVoters()):]...)
+}
+
 // The voters vouch for marks, and then do not vote for them.
 func TestMarksThatNoQuorumVotesForEndWithTheTerm(t *testing.T) {
 	network := protocoltest.NewNetwork(t, 4, 1)
@@ -210,7 +223,7 @@ func TestNodeThatMissedALaunchFromOldBackupsStoresTheReusedNumbers(t *testing.T)
 	absent.Start()
 	s.runRounds(3)
 	require.False(t, protocoltest.ListStoredColumns(absent, first.ID).IsEmpty())
-	s.Nodes = append(restored, absent)
+	s.Nodes = append(s.Nodes, absent)
 	s.runRounds(2 * windowRounds)
 	s.requirePruned(maxDelay, s.Nodes...)
 }

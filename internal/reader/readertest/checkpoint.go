@@ -24,7 +24,7 @@ func (n *Network) SignProof(counted ...round.ID) *checkpoint.Proof {
 func (n *Network) SignProofInTerm(term round.Term, counted ...round.ID) *checkpoint.Proof {
 	contents := checkpoint.Contents{Term: term, FirstRound: 1, FirstSealedRound: 1}
 	for _, id := range counted {
-		contents = contents.AddRound(n.File.Parameters, id)
+		contents = contents.AddRound(id)
 	}
 	contents.Retention.Floor = n.getFloor()
 	return n.SignContents(contents)

@@ -158,15 +158,7 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 		if n.hasFault(FaultNewestHeaderOnly) && request.FirstRound > 0 {
 			break
 		}
-		reply := &wire.HeadersReply{RequestId: request.RequestId, IsVoteIntact: n.IsVoteIntact.Load(), OldestRound: n.network.getFloor()}
-		if n.hasFault(FaultAllPruned) {
-			reply.OldestRound = n.network.newest.Number
-		}
-		first := cmp.Or(request.FirstRound, n.getNewestRound())
-		for _, stored := range n.listRounds(first, request.RoundCount) {
-			reply.Headers = append(reply.Headers, stored.Header.Encode())
-		}
-		replies = append(replies, reply)
+		replies = append(replies, n.answerHeadersRequest(request))
 	case *wire.CertificateRequest:
 		stored, _ := n.Certificates.Load(round.Hash(request.HeaderHash))
 		encoded, _ := stored.([]byte)
@@ -201,6 +193,17 @@ func (n *Node) handleMessage(peer identity.NodeID, message wire.Message) {
 	for _, reply := range replies {
 		n.transport.Perform(core.Send{Peer: peer, Message: reply})
 	}
+}
+
+func (n *Node) answerHeadersRequest(request *wire.HeadersRequest) *wire.HeadersReply {
+	reply := &wire.HeadersReply{RequestId: request.RequestId, IsVoteIntact: n.IsVoteIntact.Load(), OldestRound: n.network.getFloor()}
+	if n.hasFault(FaultAllPruned) {
+		reply.OldestRound = n.network.newest.Number
+	}
+	for _, stored := range n.listRounds(cmp.Or(request.FirstRound, n.getNewestRound()), request.RoundCount) {
+		reply.Headers = append(reply.Headers, stored.Header.Encode())
+	}
+	return reply
 }
 
 func (n *Node) getClaimedColumns(number round.Number) (columns round.ColumnSet) {
