@@ -12,6 +12,7 @@ require (
 	github.com/ethereum/c-kzg-4844/v2 v2.1.8
 	github.com/hashicorp/golang-lru/v2 v2.0.7
 	github.com/jackpal/go-nat-pmp v1.1.0
+	github.com/klauspost/compress v1.20.1
 	github.com/klauspost/reedsolomon v1.14.2
 	github.com/libp2p/go-buffer-pool v0.1.0
 	github.com/libp2p/go-libp2p v0.55.0
