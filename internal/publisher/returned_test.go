@@ -41,15 +41,16 @@ func (h *host) loseRounds(names ...string) (lostRounds []round.Number) {
 	return lostRounds
 }
 
-// requireReturned checks that h answers a retry of the submission that loseRounds made for name.
-func (h *host) requireReturned(name string) {
+// requireRollupReturned checks that h answers a retry of the submission that loseRounds made for "rollup".
+func (h *host) requireRollupReturned() {
+	const name = "rollup"
 	h.network.t.Helper()
 	reference := h.requirePublished(h.submitToOwnNamespace(name), []byte(name))
 	require.Equal(h.network.t, []round.Reference{reference}, h.network.listReferences(name))
 }
 
 func TestReturnedRoundIsReadUnderSteadyLoad(t *testing.T) {
-	runOnHost(t, func(t *testing.T, h *host) {
+	runOnHost(t, func(_ *testing.T, h *host) {
 		h.startPublisher()
 		h.loseRounds("rollup")
 		for index := range byte(100) {
@@ -57,7 +58,7 @@ func TestReturnedRoundIsReadUnderSteadyLoad(t *testing.T) {
 			h.network.unreadable.Clear()
 			time.Sleep(time.Second / 2)
 		}
-		h.requireReturned("rollup")
+		h.requireRollupReturned()
 	})
 }
 
@@ -74,7 +75,7 @@ func TestLostRoundIsAwaitedAfterASecondRestart(t *testing.T) {
 
 		h.network.unreadable.Clear()
 		time.Sleep(interval)
-		h.requireReturned("rollup")
+		h.requireRollupReturned()
 		h.publishKeyed("unknown", 1)
 	})
 }
@@ -89,7 +90,7 @@ func TestReturnedRoundIsReadDuringALargeSubmission(t *testing.T) {
 		h.network.unreadable.Clear()
 		time.Sleep(interval)
 		h.requirePublished(h.startCustomerSubmission("other", []byte{1}), []byte{1})
-		h.requireReturned("rollup")
+		h.requireRollupReturned()
 		require.Empty(t, large)
 		expected := []round.Reference{h.requirePublished(large, content)}
 		require.Equal(t, expected, h.network.listCounted())
@@ -123,7 +124,7 @@ func TestScanForAReturnedRoundPublishesEachSubmissionOnce(t *testing.T) {
 			expected := []round.Reference{h.publishKeyed("second", content...), h.publishKeyed("third", content...)}
 			require.Equal(t, expected, h.network.listCounted(), "delay %s", delay)
 			require.Len(t, h.network.listReferences("earlier"), 1, "delay %s", delay)
-			h.requireReturned("rollup")
+			h.requireRollupReturned()
 		})
 	}
 }
