@@ -1,7 +1,6 @@
 package election
 
 import (
-	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,30 +21,6 @@ type script struct {
 	voter     *Voter
 	disk      *storetest.Memory
 	voteCount int
-	// maxStateBytes, if not 0, is the size of the largest state that fits on the disk.
-	maxStateBytes int
-}
-
-// fullDisk refuses states above maxStateBytes, unless that is 0.
-type fullDisk struct {
-	*storetest.Memory
-	maxStateBytes int
-}
-
-func (d fullDisk) WriteState(key string, value []byte) error {
-	if d.maxStateBytes > 0 && len(value) > d.maxStateBytes {
-		return syscall.ENOSPC
-	}
-	return d.Memory.WriteState(key, value)
-}
-
-func (d fullDisk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
-	stateID, _ := d.GetStateID(key)
-	value, err := encodeValue(stateID)
-	if err != nil {
-		return err
-	}
-	return d.WriteState(key, value)
 }
 
 func (s *script) GetRegistry() *membership.Registry { return s.Registry }
@@ -85,7 +60,7 @@ func (s *script) runEvents(events ...core.Event) (state *wire.VoterState) {
 		for _, action := range s.context.Step(s.context.Clock, events[0]) {
 			switch action := action.(type) {
 			case core.RunJob:
-				action.Job.Run(core.Resources{Store: fullDisk{s.disk, s.maxStateBytes}})
+				action.Job.Run(core.Resources{Store: s.disk})
 				events = append(events, core.JobFinished{ID: action.ID})
 			case core.Send:
 				if _, isVote := action.Message.(*wire.CheckpointVote); isVote {

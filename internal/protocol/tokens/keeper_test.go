@@ -9,8 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -124,7 +126,19 @@ func TestChangeIsNotConfirmedWithoutAQuorumAndItsRevocationCoversIt(t *testing.T
 	for _, member := range h.network.Members[:3] {
 		member.Store.SetWriteError(errors.New("the disk has failed"))
 	}
+	committed := h.Machine.Proof.Checkpoint.Tokens
+	h.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if proposal, isProposal := send.Message.(*wire.CheckpointProposal); isProposal {
+				proposed, err := checkpoint.Decode(proposal.Checkpoint)
+				require.NoError(t, err)
+				require.Equal(t, committed, proposed.Tokens, "a proposal that voters cannot sign would block all later ones")
+			}
+		}
+	}
 	require.ErrorIs(t, h.applyChange(h.newCreation("rollup")), tokens.ErrNotCommitted)
+	h.Observe = nil
 	require.Error(t, h.checkToken("rollup"))
 	for _, member := range h.network.Members[:3] {
 		member.Store.SetWriteError(nil)
@@ -174,12 +188,13 @@ func TestChangeIsNotConfirmedWhileOnlyFullCustodyNodesHaveIt(t *testing.T) {
 	for _, member := range network.Members {
 		member.Store.SetWriteError(errors.New("the disk has failed"))
 	}
-	result := h.startChange(h.newRevocation("rollup"))
-	network.Run(protocoltest.Interval)
+	result := new(errUnanswered)
+	h.Inject(tokens.ChangeRequested{Change: h.newRevocation("rollup"), Timeout: time.Hour, OnFinished: func(err error) { *result = err }})
+	network.Run(2 * requestTimeout) // The proof's distribution has given up on the members by then.
 	require.ErrorIs(t, h.checkToken("rollup"), tokens.ErrRevoked)
 	require.ErrorIs(t, *result, errUnanswered)
 	network.Members[0].Store.SetWriteError(nil)
-	network.Run(protocoltest.Interval)
+	network.Run(2 * requestTimeout)
 	require.NoError(t, *result)
 }
 
