@@ -337,8 +337,10 @@ type VoterState struct {
 	NewestCheckpoint []byte `protobuf:"bytes,8,opt,name=newest_checkpoint,json=newestCheckpoint,proto3" json:"newest_checkpoint,omitempty"`
 	// Set if the write of TermPoll.tests_store failed.
 	IsStoreFailing bool `protobuf:"varint,9,opt,name=is_store_failing,json=isStoreFailing,proto3" json:"is_store_failing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set if the vote is from a release up to 0.4.0, whose backups look like originals.
+	MayBeCopied   bool `protobuf:"varint,11,opt,name=may_be_copied,json=mayBeCopied,proto3" json:"may_be_copied,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *VoterState) Reset() {
@@ -430,6 +432,13 @@ func (x *VoterState) GetNewestCheckpoint() []byte {
 func (x *VoterState) GetIsStoreFailing() bool {
 	if x != nil {
 		return x.IsStoreFailing
+	}
+	return false
+}
+
+func (x *VoterState) GetMayBeCopied() bool {
+	if x != nil {
+		return x.MayBeCopied
 	}
 	return false
 }
@@ -818,7 +827,7 @@ const file_terms_proto_rawDesc = "" +
 	"\x11newest_checkpoint\x18\a \x01(\fR\x10newestCheckpoint\";\n" +
 	"\x05Grant\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12\x1c\n" +
-	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\xe4\x02\n" +
+	"\tcommittee\x18\x02 \x01(\fR\tcommittee\"\x88\x03\n" +
 	"\n" +
 	"VoterState\x12\x17\n" +
 	"\apoll_id\x18\x01 \x01(\x04R\x06pollId\x12+\n" +
@@ -829,7 +838,8 @@ const file_terms_proto_rawDesc = "" +
 	"\x0fneeds_committee\x18\x06 \x01(\bR\x0eneedsCommittee\x12!\n" +
 	"\fis_restarted\x18\a \x01(\bR\visRestarted\x12+\n" +
 	"\x11newest_checkpoint\x18\b \x01(\fR\x10newestCheckpoint\x12(\n" +
-	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailingJ\x04\b\n" +
+	"\x10is_store_failing\x18\t \x01(\bR\x0eisStoreFailing\x12\"\n" +
+	"\rmay_be_copied\x18\v \x01(\bR\vmayBeCopiedJ\x04\b\n" +
 	"\x10\v\"(\n" +
 	"\x0eReceiptRequest\x12\x16\n" +
 	"\x06rounds\x18\x01 \x03(\x04R\x06rounds\"\xbd\x01\n" +

@@ -25,6 +25,8 @@
 // returns its recovery nonce, after a poll that began later than the nonce was drawn,
 // and once half of the voters, or all others, have granted the term.
 //
+// A vote of an earlier release may be a copy, so it counts as intact only after a launch or once all voters answer.
+//
 // With under half of the voters intact, a poll needs the reply of every registered
 // seat. No timeout replaces those, because a wiped network looks like a new one. Only
 // LaunchConfirmed does. An election always needs it if that committee has signed rounds,

@@ -1,6 +1,7 @@
 package election_test
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -306,4 +307,39 @@ func TestIntactMinorityDoesNotReplaceTheConfirmation(t *testing.T) {
 	}))
 	require.NoError(t, confirmLaunch(t, network, publisher, 1))
 	publisher.ReleaseCommitted()
+}
+
+// The backups lack the last checkpoint, which only the silent voters have.
+func TestVotesOfAnEarlierReleaseNeedAllVotersOrAConfirmation(t *testing.T) {
+	for _, areSilentVotersStarted := range []bool{true, false} {
+		network, publisher := newNetwork(t, 7)
+		publisher.ReleaseCommitted()
+		restored, silent, backups := network.FullNodes[:5], network.FullNodes[5:], map[*engine.Node]*storetest.Memory{}
+		for _, node := range restored {
+			backups[node] = node.Store.CopyFiles()
+			encoded, err := backups[node].ReadState("vote")
+			require.NoError(t, err)
+			require.NoError(t, backups[node].WriteState("vote", regexp.MustCompile(`,"StateID":"[^"]*"`).ReplaceAll(encoded, nil)))
+		}
+		committed := publisher.ReleaseCommitted()
+		network.Run(protocoltest.Interval / 2)
+		protocoltest.KillAll(network.Nodes...)
+		for range 2 { // The first start rewrites the vote.
+			for _, node := range restored {
+				protocoltest.RestartWithDisk(node, backups[node])
+			}
+			wipeDisks(publisher)
+			requireNoTerm(t, network, publisher)
+		}
+		if areSilentVotersStarted {
+			startAll(silent...)
+			require.Equal(t, committed.ID, publisher.WaitForTerm().Checkpoint.Round)
+		} else {
+			require.NoError(t, confirmLaunch(t, network, publisher, 1))
+			publisher.ReleaseCommitted()
+		}
+		protocoltest.KillAll(silent...)
+		publisher.Restart(publisher.Store)
+		publisher.ReleaseCommitted()
+	}
 }

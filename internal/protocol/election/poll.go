@@ -66,7 +66,10 @@ func (c *Candidate) sendPolls() {
 }
 
 func (p *poll) addReply(peer identity.NodeID, state *wire.VoterState) {
-	p.all[peer] = reply{recoveryNonce: state.RecoveryNonce, isLeased: state.IsLeased, isRestarted: state.IsRestarted, isStoreFailing: state.IsStoreFailing}
+	p.all[peer] = reply{
+		recoveryNonce: state.RecoveryNonce, isLeased: state.IsLeased, isRestarted: state.IsRestarted, isStoreFailing: state.IsStoreFailing,
+		mayBeCopied: state.MayBeCopied,
+	}
 	if state.RecoveryNonce == 0 || state.RecoveryNonce == p.knownNonces[peer] {
 		p.valid[peer] = p.all[peer]
 	}

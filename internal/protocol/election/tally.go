@@ -7,8 +7,8 @@ import (
 
 // reply is what counts of a voter's answer.
 type reply struct {
-	recoveryNonce                         uint64
-	isLeased, isRestarted, isStoreFailing bool
+	recoveryNonce                                      uint64
+	isLeased, isRestarted, isStoreFailing, mayBeCopied bool
 }
 
 type replies map[identity.NodeID]reply
@@ -43,6 +43,7 @@ type tally struct {
 }
 
 func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tally) {
+	doubtfulCount := 0
 	for _, id := range committee.Seats {
 		record := voters.directory.GetRecord(id)
 		if !record.CanVote() {
@@ -57,6 +58,11 @@ func (r replies) countVotes(committee *knownCommittee, voters electorate) (t tal
 		t.silentCount += countIf(!hasReplied && voters.isAwaited(committee, id))
 		t.registeredCount += countIf(hasReplied && record != nil && !answer.isStoreFailing)
 		t.unstartedCount += countIf(record == nil)
+		doubtfulCount += countIf(answer.mayBeCopied && answer.recoveryNonce == 0)
+	}
+	// After an upgrade every vote may be a copy, so they count once no silent voter can know more, or by the operator's word.
+	if t.silentCount > 0 && !voters.isLaunchConfirmed {
+		t.intactCount -= doubtfulCount
 	}
 	return t
 }

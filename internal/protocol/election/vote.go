@@ -25,6 +25,8 @@ type vote struct {
 	committedPart
 	// StateID is store.Store.GetStateID of the written file. Earlier releases stored none.
 	StateID string `json:",omitempty"`
+	// MayBeCopied is set from the first read of a vote without StateID until the next grant.
+	MayBeCopied bool `json:",omitempty"`
 
 	signed *checkpoint.Checkpoint
 }
@@ -82,6 +84,7 @@ func (v vote) findCommittee(hash round.Hash) []byte {
 func (v vote) addGrant(granted claim, committee []byte) vote {
 	others := slices.DeleteFunc(slices.Clone(v.Grants), func(earlier grant) bool { return slices.Equal(earlier.Committee, committee) })
 	v.Grants = slices.Concat(others[max(0, len(others)+1-wire.MaxGrantCount):], []grant{{granted[:], committee}})
+	v.MayBeCopied = false
 	return v
 }
 
@@ -102,6 +105,7 @@ func readVote(source store.Store) (stored vote, isIntact bool, err error) {
 	}
 	stateID, err := source.GetStateID(voteKey)
 	if err == nil && stored.StateID == "" && stateID != "" {
+		stored.MayBeCopied = true
 		_ = writeVote(source, stored) // After a failure, the next grant or checkpoint adds StateID.
 	}
 	return stored, !store.IsCopied(stored.StateID, stateID), err

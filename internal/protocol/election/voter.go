@@ -278,7 +278,7 @@ func (v *Voter) storeVote(known *wire.KnownState) {
 // describeState returns the durable vote and the newest header and checkpoint, without
 // what is known, which may be nil.
 func (v *Voter) describeState(known *wire.KnownState) *wire.VoterState {
-	state := &wire.VoterState{RecoveryNonce: v.recoveryNonce, IsRestarted: !v.hasSeenLiveRound}
+	state := &wire.VoterState{RecoveryNonce: v.recoveryNonce, IsRestarted: !v.hasSeenLiveRound, MayBeCopied: v.durable.MayBeCopied}
 	knownHeader := &round.Header{ID: round.ID{Number: known.GetNewestRound()}, Term: round.DecodeTerm(known.GetNewestTerm())}
 	if v.context.NewestHeader.IsNewerThan(knownHeader) {
 		state.NewestHeader = v.context.NewestHeader.Encode()
