@@ -87,7 +87,9 @@ func TestLostOperatorTokenIsResetAndALostLogIsDiscarded(t *testing.T) {
 		n.startNode(described, executable)
 	}
 	n.waitForProblem(publisher, health.TokenLogMissing)
+	discarded := readTokenFile(t, publisher.TokenFile)
 	n.updateNetwork("--rotate-publisher-key", "--discard-tokens")
+	requireTokens(t, publisher, map[string]bool{discarded: false})
 	requireTokens(t, publisher, map[string]bool{readTokenFile(t, publisher.TokenFile): true, reset: false, lost: false, customer: false})
 	n.verifyAcknowledged()
 }

@@ -81,9 +81,13 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 	n.startNode(n.Nodes[8], executable)
 	launchNetwork(t, n.operatorFile, n.Nodes[0])
 	// In the second iteration, the nodes store the rounds that are given up.
-	for range 2 {
+	for _, areTokensLost := range []bool{true, false} {
 		n.requireRefusal("Rounds 1 to ", "--rotate-publisher-key", "--base-round=none")
-		n.updateNetwork("--rotate-publisher-key", "--base-round=none", "--yes")
+		operator := readTokenFile(t, n.Nodes[0].TokenFile)
+		n.updateNetwork("--rotate-publisher-key", "--base-round=none", "--yes", fmt.Sprint("--discard-tokens=", areTokensLost))
+		if areTokensLost {
+			requireTokens(t, n.Nodes[0], map[string]bool{operator: false})
+		}
 		next := n.requirePublication(1000)
 		listed := requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile, "--json")
 		require.Len(t, strings.Split(listed, "\n"), 1)

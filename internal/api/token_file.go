@@ -131,7 +131,7 @@ func (f *tokenFile) updateToken(ctx context.Context) error {
 	if err := WriteToken(f.path, generated.Secret); err != nil {
 		return err
 	}
-	f.node.Logger.Warn("the token in the token file may have been revoked before the upgrade; the file has a new one", "token_file", f.path)
+	f.node.Logger.Warn("the token in the token file may have been revoked; the file has a new one", "token_file", f.path)
 	return f.node.ReplaceOwnToken(ctx, generated)
 }
 

@@ -67,7 +67,9 @@ var (
 	NotAcknowledging = Kind{"not_acknowledging", SeverityCritical,
 		"Run 'colonnade audit'. Start, repair or upgrade the members that do not sign, and 'colonnade registry remove' those that have left."}
 	TokenImportUnconfirmed = Kind{"token_import_unconfirmed", SeverityCritical,
-		"Start the publisher that led before the upgrade, or a node that has the round. Otherwise check 'colonnade token list', and run 'colonnade token confirm'."}
+		"Start the node that led or has the round, if the message names one. Otherwise, or if that is gone, check 'colonnade token list' and run 'colonnade token confirm' at this publisher."}
+	TokenFileRefused = Kind{"token_file_refused", SeverityCritical,
+		"Make the token file writable, or run 'colonnade network update --reset-operator-token'."}
 	TokenLogMissing = Kind{"token_log_missing", SeverityCritical,
 		"Start a former voter or publisher with its disk. If none is left, run 'colonnade network update --rotate-publisher-key --discard-tokens'."}
 	PublisherKeyRevoked = Kind{"publisher_key_revoked", SeverityCritical,

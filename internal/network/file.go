@@ -55,8 +55,9 @@ type File struct {
 	CommitteeReplacement CommitteeReplacement
 	// LaunchNonce is Change.LaunchNonce of the update LaunchVersion.
 	LaunchNonce string
-	// OperatorKeys holds each Change.OperatorKey, in order.
-	OperatorKeys []round.Hash
+	// OperatorKeys holds each Change.OperatorKey, in order. OperatorKeyVersion is the update of the last.
+	OperatorKeys       []round.Hash
+	OperatorKeyVersion uint64
 	// TokenDiscardVersion is the last update with Change.DiscardsTokens, or 0.
 	TokenDiscardVersion uint64
 

@@ -232,7 +232,7 @@ func (f *File) applyUpdate(version uint64, encoded []byte) (*File, error) {
 		next.LaunchVersion, next.LaunchNonce = next.GetConfigurationVersion(), body.LaunchNonce
 	}
 	if body.OperatorKey != (round.Hash{}) {
-		next.OperatorKeys = append(slices.Clip(f.OperatorKeys), body.OperatorKey)
+		next.OperatorKeys, next.OperatorKeyVersion = append(slices.Clip(f.OperatorKeys), body.OperatorKey), version
 	}
 	err = errors.Join(err, next.applyBase(body.Change), next.applyKeys(body.Change), next.applyLimits(body.Change), next.applyBootstrap(body.Change))
 	if err != nil {

@@ -122,7 +122,7 @@ func (n *Node) ConfirmImport(ctx context.Context, revokedNames []string) error {
 	err := n.injectAndWait(ctx, func(onFinished func(error)) core.Event {
 		return tokens.ImportConfirmed{RevokedNames: revokedNames, OnFinished: onFinished}
 	})
-	// A publisher in doubt passes its term on, so this one may be a standby until the term returns.
+	// A publisher without rounds passes its term on, so this one may be a standby until the term returns.
 	for timeout := time.After(2 * publishing.GetTimeout(n.GetNetwork().Interval)); err == nil && !n.publisher.GetTokens().HasOperator(); {
 		select {
 		case <-time.After(readinessPollPeriod):

@@ -173,10 +173,10 @@ func (r checkpointReports) encodeBase(
 	file *network.File, base *round.Header, isVoter func(identity.NodeID) bool, committees []reportingCommittee,
 	readHeader func(round.ID) (*round.Header, error),
 ) ([]byte, error) {
-	if base == nil {
-		return nil, nil
-	}
 	proven := r.getProven(file)
+	if base == nil {
+		return encodeEmptyBase(proven), nil
+	}
 	var selected *checkpoint.Contents
 	if proven != nil && !proven.IsAbandonedBy(base) {
 		selected = new(proven.Truncate(findAncestor(base, proven.Round, readHeader)))
@@ -218,6 +218,14 @@ func (r checkpointReports) encodeBase(
 		selected.Tokens = proven.Tokens
 	}
 	return selected.EncodeContents(), nil
+}
+
+// encodeEmptyBase returns a checkpoint without rounds that has the token log of proven, or nil if there is no log.
+func encodeEmptyBase(proven *checkpoint.Checkpoint) []byte {
+	if proven == nil || proven.Tokens.Length == 0 {
+		return nil
+	}
+	return checkpoint.Contents{Term: proven.Term, FirstRound: 1, FirstSealedRound: 1, Sections: checkpoint.Sections{Tokens: proven.Tokens}}.EncodeContents()
 }
 
 // newConflictingCheckpointsError names the base at which no checkpoints conflict. proven may be nil.

@@ -103,6 +103,15 @@ func TestForgedCheckpointRetractsNoDecision(t *testing.T) {
 	}
 }
 
+func TestEmptyBaseKeepsTheTokenLog(t *testing.T) {
+	proven, expected := countRounds(1, 2), countRounds()
+	proven.Tokens = checkpoint.Tokens{Length: 3, Hash: round.Hash{1}}
+	expected.Tokens = proven.Tokens
+	encoded, err := encodeBaseWithSilentVoters(1, 0, nil, proven, proven)
+	require.NoError(t, err)
+	require.Equal(t, expected.EncodeContents(), encoded)
+}
+
 // Two honest voters have signed the checkpoint of round 3, which is committed. One has also signed the next.
 func TestOneLyingVoterCannotOutweighTwoThatReportDifferentCheckpoints(t *testing.T) {
 	committed, next, forged := countRounds(1, 2, 3), countRounds(1, 2, 3, 4), countRounds(1, 2, 5)

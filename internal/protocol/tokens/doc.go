@@ -10,6 +10,7 @@
 // every entry, so the publisher key alone can change no token. Two entries are exempt. The first one
 // signs itself, and names the token in the token file of the network's first active publisher.
 // A reset names a key of a configuration update, which the registry key has signed.
+// If a log is lost and may have revoked the token in the file, the next one starts with a new token.
 //
 // # Replication
 //

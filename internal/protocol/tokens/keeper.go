@@ -179,6 +179,9 @@ func (k *Keeper) updateTable() {
 	for _, log := range []Log{k.log, k.replica.stored} {
 		if head := k.committed.Tokens; log.startsWith(head) {
 			k.table, k.tableHead = log.getPrefix(head.Length).buildTable(), head
+			if k.table.HasOperator() {
+				k.refusedKey = round.Hash{} // Another publisher may have started the log.
+			}
 			k.context.Notify(TableChanged{Table: k.table})
 			k.reportSuccessor()
 			return
@@ -195,7 +198,8 @@ func (k *Keeper) adoptLog(inherited Log) {
 
 // advance takes every step of the term that is due.
 func (k *Keeper) advance() {
-	if k.committee == nil || !k.replica.isLoaded {
+	// The notice that an update has ended the term may follow that of the update.
+	if k.committee == nil || !k.replica.isLoaded || k.term.Configuration != k.context.Config.GetConfigurationVersion() {
 		return
 	}
 	if stored := k.replica.stored; !k.hasLog && stored.startsWith(k.inherited) {
@@ -241,13 +245,13 @@ func (k *Keeper) extendLog() {
 	}
 }
 
-// mergeRevocations stops at the first entry that the present operator has not signed, which bounds the work for a hostile report.
+// mergeRevocations stops at the first entry that is not authorized, which bounds the work for a hostile report.
 func (k *Keeper) mergeRevocations(reported []Entry) {
 	for _, entry := range reported {
 		if !entry.revokesToken() || !k.pending.isChangedBy(entry.Token) {
 			continue
 		}
-		if len(k.log.entries) >= maxMergedLength || !k.pending.hasAuthorized(k.context.Config.NetworkID, entry) {
+		if len(k.log.entries) >= maxMergedLength || !k.pending.hasAuthorized(k.context.Config.Network, entry) {
 			return
 		}
 		k.appendEntries(entry)
@@ -277,7 +281,10 @@ func (k *Keeper) AmendProposal(committed checkpoint.Contents, next *checkpoint.C
 
 // IsWaiting reports whether the term has long been unable to get ready, so that another publisher should try.
 func (k *Keeper) IsWaiting() bool {
-	return k.committee != nil && !k.IsReady() && (k.getImportDoubt() != "" || k.context.Now-k.wonAt > k.context.Config.GetVerdictTimeout())
+	if k.getImportDoubt() != "" {
+		return k.isFormerLeaderConnected() // Any other publisher would have to ask too.
+	}
+	return k.committee != nil && !k.IsReady() && k.context.Now-k.wonAt > k.context.Config.GetVerdictTimeout()
 }
 
 // ListProblems implements health.Reporter.
@@ -285,6 +292,8 @@ func (k *Keeper) ListProblems() []health.Problem {
 	switch {
 	case k.getImportDoubt() != "":
 		return []health.Problem{health.TokenImportUnconfirmed.NewProblem("Nothing is published, because %s.", k.getImportDoubt())}
+	case k.isOwnTokenRefused() && k.context.Now-k.refusedAt > replacementTimeout:
+		return []health.Problem{health.TokenFileRefused.NewProblem("Nothing is published, because the token in the token file may be a revoked one, and the file cannot be written.")}
 	case !k.IsWaiting() || k.hasLog && len(k.log.entries) == 0:
 		return nil
 	case !k.hasLog:

@@ -270,8 +270,10 @@ func TestResetReplacesTheOperatorsTokenOnce(t *testing.T) {
 	discard.DiscardsTokens = true
 	h.Kill()
 	h.applyUpdate(discard)
-	h.restartWithDisk(h.Store, "generated")
-	h.requireTokens(map[string]error{"generated": nil, "reset": tokens.ErrRevoked, next: tokens.ErrUnknown, "rollup": tokens.ErrUnknown})
+	h.restartWithDisk(h.Store, next)
+	h.network.Run(failoverTimeout / 2)
+	h.Inject(tokens.OwnTokenLoaded{Credential: h.newCredential("generated")})
+	h.requireTokens(map[string]error{"generated": nil, "reset": tokens.ErrRevoked, next: tokens.ErrRevoked, "rollup": tokens.ErrUnknown})
 }
 
 func TestMissingLogIsAwaitedAndReported(t *testing.T) {

@@ -92,8 +92,7 @@ func (l Log) buildTable() *Table {
 func (l Log) verifyEntries(file *network.File, first uint32) error {
 	table := l.getPrefix(first).buildTable()
 	for offset, entry := range l.entries[first:] {
-		isReset := entry == newResetEntry(entry.Hash) && slices.Contains(file.OperatorKeys, entry.Hash)
-		if !table.isChangedBy(entry.Token) || !isReset && !table.hasAuthorized(file.NetworkID, entry) {
+		if !table.isChangedBy(entry.Token) || !table.hasAuthorized(file, entry) {
 			return fmt.Errorf("entry %d of the token log changes nothing, or lacks the operator's signature", int(first)+offset)
 		}
 		table.applyToken(entry.Token)

@@ -20,7 +20,8 @@ import (
 var (
 	networkID       = round.Hash{1}
 	operator, thief = NewCredential(networkID, "operator"), NewCredential(networkID, "thief")
-	reset           = NewCredential(networkID, "reset")
+	// superseded is the token of the reset before the last.
+	superseded, reset = NewCredential(networkID, "superseded"), NewCredential(networkID, "reset")
 )
 
 func signOperator(signer, next Credential) Entry {
@@ -53,7 +54,7 @@ func (v *voter) handleEvent(event core.Event) {
 }
 
 func (v *voter) start() {
-	file := &network.File{OperatorKeys: []round.Hash{reset.GetOperatorKey()}}
+	file := &network.File{OperatorKeys: []round.Hash{superseded.GetOperatorKey(), reset.GetOperatorKey()}}
 	file.NetworkID = networkID
 	context := core.NewContext(&core.Config{Network: file}, core.InitialState{Directory: membership.NewDirectory(nil)})
 	v.Replica = NewReplica(context, v)
@@ -87,6 +88,7 @@ func TestPublisherKeyAloneChangesNoToken(t *testing.T) {
 		"altered creation":      {log: committed.appendEntries(altered)},
 		"forged replacement":    {log: committed.appendEntries(signOperator(thief, thief))},
 		"forged reset":          {log: committed.appendEntries(newResetEntry(thief.GetOperatorKey()))},
+		"superseded reset":      {log: committed.appendEntries(newResetEntry(reset.GetOperatorKey()), newResetEntry(superseded.GetOperatorKey()))},
 		"replayed creation":     {log: committed.appendEntries(committed.entries[1])},
 		"replayed operator":     {log: committed.appendEntries(signOperator(operator, next), signOperator(next, operator))},
 		"former operator":       {log: committed.appendEntries(signOperator(operator, next), signCustomer(operator, "rollup", false))},

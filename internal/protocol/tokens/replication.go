@@ -120,10 +120,11 @@ func (k *Keeper) findReplicatedHead() Head {
 // findConfirmableLength returns how many entries survive the loss of all full-custody nodes, which may be a whole quorum.
 func (k *Keeper) findConfirmableLength() uint32 {
 	ordinary := slices.DeleteFunc(slices.Clone(k.committee.ListVoters(k.context.Directory)), func(id identity.NodeID) bool {
-		peer := k.context.Peers.Get(id)
-		return peer == nil || peer.Record == nil || peer.Record.IsFullCustody()
+		record := k.context.Directory.GetRecord(id)
+		return record == nil || record.IsFullCustody()
 	})
-	return k.findStoredLength(ordinary, (len(ordinary)+1)/2)
+	connected := slices.DeleteFunc(slices.Clone(ordinary), func(id identity.NodeID) bool { return k.context.Peers.Get(id) == nil })
+	return k.findStoredLength(connected, max((len(connected)+1)/2, min(1, len(ordinary))))
 }
 
 // requestPage continues the download, from a new source after a timeout.

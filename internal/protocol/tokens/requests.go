@@ -82,7 +82,11 @@ func (k *Keeper) requestChange(event ChangeRequested) {
 	}
 	added := &request{onFinished: event.OnFinished, refusal: refusal, length: k.log.getHead().Length}
 	added.timer = k.context.After(event.Timeout, func() {
-		k.finishRequest(added, fmt.Errorf("%w within %s, but still may; revoke %q, and then repeat a creation", ErrNotCommitted, event.Timeout, event.Name))
+		state := "but still may"
+		if k.tableHead.Length >= added.length && k.findConfirmableLength() < added.length {
+			state = "except that only full-custody nodes have it, so start ordinary voters"
+		}
+		k.finishRequest(added, fmt.Errorf("%w within %s, %s; revoke %q, and then repeat a creation", ErrNotCommitted, event.Timeout, state, event.Name))
 	})
 	k.requests = append(k.requests, added)
 	k.advance()

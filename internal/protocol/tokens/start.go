@@ -7,12 +7,17 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
-// importRetryDelay separates the attempts at an import that is in doubt.
-const importRetryDelay = 2 * time.Second
+const (
+	// importRetryDelay separates the attempts at an import that is in doubt.
+	importRetryDelay = 2 * time.Second
+	// replacementTimeout is ample for the node to answer an OwnTokenRefused.
+	replacementTimeout = 5 * time.Second
+)
 
 // ErrNoImport refuses an ImportConfirmed.
 var ErrNoImport = errors.New("this publisher has no token import that awaits a confirmation")
@@ -25,6 +30,8 @@ type Import struct {
 	IsOwnRevoked bool
 	// Doubt is empty, or says why a revocation may be missing or another publisher should import.
 	Doubt string
+	// FormerLeader is that other publisher, or zero.
+	FormerLeader identity.NodeID
 }
 
 // Importer reads the tokens that earlier releases have stored.
@@ -47,7 +54,7 @@ type ImportConfirmed struct {
 	OnFinished func(error)
 }
 
-// importState outlives a term, because publishers that are in doubt pass the term to each other.
+// importState outlives a term, because publishers without rounds pass the term to each other.
 type importState struct {
 	importer    Importer
 	isImporting bool
@@ -58,29 +65,42 @@ type importState struct {
 	importAt       time.Duration
 	isConfirmed    bool
 	revokedNames   []string
-	// refusedKeys holds the Credential.GetOperatorKey of each OwnTokenRefused.
-	refusedKeys []round.Hash
+	// refusedKey is zero, or the Credential.GetOperatorKey of the OwnTokenRefused that the next log must revoke.
+	refusedKey round.Hash
+	refusedAt  time.Duration
 }
 
-// startLog writes the first entries of an empty log, unless it must wait for the import.
+// startLog writes the first entries of an empty log, unless it must wait for the import or for a new token file.
 func (k *Keeper) startLog() {
-	config := k.context.Config
-	if len(k.log.entries) > 0 || k.own.Secret == "" || slices.Contains(k.refusedKeys, k.own.GetOperatorKey()) {
+	config, file := k.context.Config, k.context.Config.Network
+	if len(k.log.entries) > 0 || k.own.Secret == "" {
 		return
 	}
+	// An earlier log is lost if it was discarded, or if a recovery has followed a reset. It may have revoked any token.
+	lostResets := file.OperatorKeys
+	hasNewReset := len(lostResets) > 0 && file.OperatorKeyVersion >= max(file.Base.Version, file.LaunchVersion)
+	if hasNewReset {
+		lostResets = lostResets[:len(lostResets)-1]
+	}
+	mayOwnBeRevoked := file.TokenDiscardVersion > 0 || len(lostResets) > 0
 	var customers []Token
-	if config.Network.TokenDiscardVersion == 0 {
+	if file.TokenDiscardVersion == 0 {
 		if !k.advanceImport() {
 			return
 		}
-		customers = k.listImported()
+		customers, mayOwnBeRevoked = k.listImported(), mayOwnBeRevoked || k.imported.IsOwnRevoked
 	}
-	k.imported = nil
+	// A new reset follows these entries, and revokes the own token.
+	if mayOwnBeRevoked && !hasNewReset && !k.awaitNewOwnToken() {
+		return
+	}
 	first := []Token{{Name: round.DefaultNamespace, Hash: k.own.GetOperatorKey(), CreatedAt: k.context.Wall}}
-	// The resets belong to a log that is lost, and that may have revoked them.
-	for _, key := range slices.Concat(k.refusedKeys, config.Network.OperatorKeys) {
-		first = append(first, Token{Name: round.DefaultNamespace, Hash: key, IsRevoked: true})
+	for _, key := range append(slices.Clone(lostResets), k.refusedKey) {
+		if key != (round.Hash{}) {
+			first = append(first, Token{Name: round.DefaultNamespace, Hash: key, IsRevoked: true})
+		}
 	}
+	k.imported, k.refusedKey = nil, round.Hash{}
 	var entries []Entry
 	table := &Table{}
 	for _, token := range slices.Concat(first, customers) {
@@ -92,6 +112,20 @@ func (k *Keeper) startLog() {
 	k.appendEntries(entries...)
 }
 
+// awaitNewOwnToken refuses the own token once, and reports whether another has replaced it.
+func (k *Keeper) awaitNewOwnToken() bool {
+	if k.refusedKey == (round.Hash{}) {
+		k.refusedKey, k.refusedAt = k.own.GetOperatorKey(), k.context.Now
+		k.context.Notify(OwnTokenRefused{Credential: k.own})
+	}
+	return k.refusedKey != k.own.GetOperatorKey()
+}
+
+// isOwnTokenRefused reports whether the log waits for awaitNewOwnToken.
+func (k *Keeper) isOwnTokenRefused() bool {
+	return k.own.Secret != "" && k.refusedKey == k.own.GetOperatorKey()
+}
+
 // advanceImport reports whether imported may be written.
 func (k *Keeper) advanceImport() bool {
 	if k.imported != nil && k.importedRound != k.started.Round {
@@ -99,11 +133,6 @@ func (k *Keeper) advanceImport() bool {
 	}
 	isCurrent := k.imported != nil && k.importedSecret == k.own.Secret
 	if isCurrent && (k.imported.Doubt == "" || k.isConfirmed) {
-		if k.imported.IsOwnRevoked && len(k.refusedKeys) == 0 {
-			k.refusedKeys = append(k.refusedKeys, k.own.GetOperatorKey())
-			k.context.Notify(OwnTokenRefused{Credential: k.own})
-			return false
-		}
 		return true
 	}
 	if !k.isImporting && (!isCurrent || k.context.Now >= k.importAt) {
@@ -131,10 +160,14 @@ func (k *Keeper) listImported() []Token {
 
 // getImportDoubt returns what the operator must decide, or "".
 func (k *Keeper) getImportDoubt() string {
-	if k.imported == nil || k.isConfirmed || k.table.HasOperator() {
+	if k.imported == nil || k.isConfirmed || k.table.HasOperator() || k.committee == nil && k.isFormerLeaderConnected() {
 		return ""
 	}
 	return k.imported.Doubt
+}
+
+func (k *Keeper) isFormerLeaderConnected() bool {
+	return k.context.Peers.Get(k.imported.FormerLeader) != nil
 }
 
 // GetPendingImport returns the table that awaits ImportConfirmed, or nil.

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
@@ -57,6 +58,18 @@ func TestStandbyLeavesTheImportToTheFormerLeader(t *testing.T) {
 	standby.requireTokens(expected)
 }
 
+func TestOnlyTheFormerLeaderAsksForAConfirmationWhileItIsUp(t *testing.T) {
+	leader, standby := prepareUpgrade(t)
+	require.NoError(t, leader.Store.WriteState("publisher-tokens", []byte("damaged")))
+	leader.restartWithDisk(leader.Store, operatorSecret)
+	require.True(t, leader.network.RunUntil(failoverTimeout, func() bool { return leader.Machine != nil && len(leader.listProblemCodes()) > 0 }))
+	losses := protocoltest.CollectNotices[election.TermLost](leader.Node)
+	leader.network.Run(failoverTimeout)
+	require.LessOrEqual(t, len(*losses), 2, "only the timeout for a term without rounds ends it")
+	require.True(t, leader.network.RunUntil(failoverTimeout, func() bool { return len(standby.listProblemCodes()) == 0 }))
+	require.Equal(t, []string{"token_import_unconfirmed"}, leader.listProblemCodes())
+}
+
 func TestOperatorConfirmsTheImportWithoutTheFormerLeader(t *testing.T) {
 	_, standby := prepareUpgrade(t)
 	require.Len(t, standby.Machine.Tokens.GetPendingImport().ListTokens(), 2)
@@ -72,7 +85,8 @@ func TestOperatorConfirmsTheImportWithoutTheFormerLeader(t *testing.T) {
 	require.ErrorIs(t, confirmImport("rollup"), tokens.ErrNoImport)
 }
 
-func TestTokenFileThatMayBeRevokedStartsNoLog(t *testing.T) {
+// upgradeWithRevokedFile returns a publisher that has refused the token "restored" in its file.
+func upgradeWithRevokedFile(t *testing.T) *host {
 	network := protocoltest.NewNetwork(t, 4, 1)
 	network.Run(time.Millisecond)
 	h := &host{Node: network.Publisher, t: t, network: network}
@@ -81,6 +95,12 @@ func TestTokenFileThatMayBeRevokedStartsNoLog(t *testing.T) {
 	h.upgradeWithTable("restored", newEarlierEntry("default", true))
 	require.False(t, network.RunUntil(2*protocoltest.Interval, h.isReady))
 	require.Len(t, *refusals, 1)
+	return h
+}
+
+func TestTokenFileThatMayBeRevokedStartsNoLog(t *testing.T) {
+	h := upgradeWithRevokedFile(t)
+	require.Equal(t, []string{"token_file_refused"}, h.listProblemCodes())
 	h.Inject(tokens.OwnTokenLoaded{Credential: h.newCredential("generated")})
 	h.requireTokens(map[string]error{"generated": nil, "restored": tokens.ErrRevoked})
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -66,12 +67,16 @@ func (t *Table) isChangedBy(token Token) bool {
 	return !isKnown || token.IsRevoked && !t.tokens[index].IsRevoked && token.Hash != t.operatorKey
 }
 
-// hasAuthorized reports whether the operator has signed entry. The first entry names its own signer.
-func (t *Table) hasAuthorized(networkID round.Hash, entry Entry) bool {
-	if !t.HasOperator() {
-		return entry.isSignedBy(networkID, entry.Hash)
+// hasAuthorized reports whether the operator has signed entry, or entry is a reset of file that no later one has superseded.
+// The first entry names its own signer.
+func (t *Table) hasAuthorized(file *network.File, entry Entry) bool {
+	if index := slices.Index(file.OperatorKeys, entry.Hash); index >= 0 && entry == newResetEntry(entry.Hash) {
+		return !slices.ContainsFunc(file.OperatorKeys[index+1:], t.HasHash)
 	}
-	return entry.isSignedBy(networkID, t.operatorKey)
+	if !t.HasOperator() {
+		return entry.isSignedBy(file.NetworkID, entry.Hash)
+	}
+	return entry.isSignedBy(file.NetworkID, t.operatorKey)
 }
 
 func (t *Table) applyToken(token Token) {

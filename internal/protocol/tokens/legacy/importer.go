@@ -170,18 +170,21 @@ func (a *attempt) finish() {
 	merged.mergeEntries(a.chain.entries)
 	result := tokens.Import{Customers: merged.listCustomers(isInChain)}
 	result.Doubt = cmp.Or(a.findAwaitedPublisher(result.Customers), a.doubt)
+	if a.last != nil && a.isOther(identity.NodeID(a.last.Term.Publisher)) {
+		result.FormerLeader = identity.NodeID(a.last.Term.Publisher)
+		result.Doubt = fmt.Sprintf("publisher %s led before the upgrade, and has the operator's token and the last revocations", result.FormerLeader)
+	}
 	a.Context.RunFunction(core.QueueRead, func(core.Resources) {
 		result.IsOwnRevoked = merged.isOperatorRevoked(config.NetworkID, config.PublisherPrivateKey, config.NodeID, a.ownSecret)
 	}, func() { a.onFinished(result) })
 }
 
-// findAwaitedPublisher describes another publisher that should import instead, or whose disk may have a revocation.
+func (a *attempt) isOther(id identity.NodeID) bool {
+	return id != identity.NodeID{} && id != a.Context.Config.NodeID
+}
+
+// findAwaitedPublisher describes another publisher whose disk may have a revocation.
 func (a *attempt) findAwaitedPublisher(customers []tokens.Token) string {
-	ownID := a.Context.Config.NodeID
-	isOther := func(id identity.NodeID) bool { return id != identity.NodeID{} && id != ownID }
-	if a.last != nil && isOther(identity.NodeID(a.last.Term.Publisher)) {
-		return fmt.Sprintf("publisher %s led before the upgrade, and has the operator's token and the last revocations", identity.NodeID(a.last.Term.Publisher))
-	}
 	if !slices.ContainsFunc(customers, func(token tokens.Token) bool { return !token.IsRevoked }) {
 		return ""
 	}
@@ -192,11 +195,11 @@ func (a *attempt) findAwaitedPublisher(customers []tokens.Token) string {
 	}
 	// Before rounds had records, a revocation reached only the publishers that were connected.
 	for _, record := range a.Context.Directory.ListPublishers() {
-		if a.committed.Round.Number < a.committed.FirstSealedRound && isOther(record.NodeID) {
+		if a.committed.Round.Number < a.committed.FirstSealedRound && a.isOther(record.NodeID) {
 			awaited = record.NodeID
 		}
 	}
-	if isOther(awaited) {
+	if a.isOther(awaited) {
 		return fmt.Sprintf("the disk of publisher %s may have revocations from before the upgrade", awaited)
 	}
 	return ""
