@@ -1,6 +1,7 @@
 package certification_test
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	configuration "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -72,15 +74,25 @@ func TestWipedNodeLearnsTheCommitteesOfEarlierRounds(t *testing.T) {
 	}
 }
 
-// The thief has both keys, and seats a committee in which one voter is a quorum.
+// signStolenCommittee returns a committee in which one voter is a quorum, as a thief of both keys can sign it.
+func signStolenCommittee(t *testing.T, network *protocoltest.Network) *membership.Committee {
+	members := []membership.Member{{NodeID: network.FullNodes[1].ID}}
+	registry, err := membership.SignRegistry(network.GetRegistryKey(), network.GetNetworkFile().NetworkID, math.MaxInt64, members)
+	require.NoError(t, err)
+	return registry.GetCommittee()
+}
+
+func describeRanges(ranges ...round.CommitteeRange) checkpoint.Contents {
+	contents := checkpoint.Contents{Round: round.ID{Number: round.CommitteeRanges(ranges).GetLastRound()}, FirstRound: 1, FirstSealedRound: 1}
+	contents.Committees.Ranges = ranges
+	return contents
+}
+
 func TestForgedProofsChangeNoRecordedCommittee(t *testing.T) {
 	network, publisher, first, second := commitWithTwoCommittees(t)
-	registry, err := membership.SignRegistry(network.GetRegistryKey(), publisher.Machine.Config.NetworkID, 99, []membership.Member{{NodeID: network.FullNodes[1].ID}})
-	require.NoError(t, err)
-	stolen, victim := registry.GetCommittee(), network.FullNodes[0]
+	stolen, victim := signStolenCommittee(t, network), network.FullNodes[0]
 	forgeRanges := func(ranges ...round.CommitteeRange) {
-		contents := checkpoint.Contents{Round: round.ID{Number: round.CommitteeRanges(ranges).GetLastRound()}, FirstRound: 1, FirstSealedRound: 1}
-		contents.Committees.Ranges = ranges
+		contents := describeRanges(ranges...)
 		pushProof(network, publisher, victim, stolen, contents)
 		require.Equal(t, contents.Committees, victim.Machine.Proof.Checkpoint.Committees)
 		protocoltest.RestartWithDisk(victim, victim.Store)
@@ -100,6 +112,48 @@ func TestForgedProofsChangeNoRecordedCommittee(t *testing.T) {
 		forgeRanges(flood...)
 	}
 	require.Equal(t, expected, requestRanges(t, network, victim).Clip(1, 6))
+}
+
+func TestBaseOrLaunchTakesBackTheRecordOfLaterRounds(t *testing.T) {
+	for _, isLaunch := range []bool{false, true} {
+		network, publisher, first, second := commitWithTwoCommittees(t)
+		stolen, victim := signStolenCommittee(t, network), network.FullNodes[0]
+		base, err := victim.Store.ReadHeader(publisher.Checkpoint.Round)
+		require.NoError(t, err)
+		change := configuration.Change{NewestRound: 4, HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: publisher.Checkpoint.EncodeContents()}
+		if isLaunch {
+			change = configuration.Change{NewestRound: 4, LaunchNonce: "nonce"}
+		}
+		pushProof(network, publisher, victim, stolen, describeRanges(round.CommitteeRange{Committee: stolen.Hash, First: 1, Last: 6}))
+		require.EqualValues(t, 6, requestRanges(t, network, victim).GetLastRound())
+		victim.Kill() // Its proof would otherwise be the newest that the next election finds.
+		require.NoError(t, network.SignUpdate(change))
+		for _, node := range network.Nodes {
+			if node != victim && node != publisher.Node {
+				protocoltest.RestartWithDisk(node, node.Store)
+			}
+		}
+		publisher.Restart(publisher.Store)
+		publisher.ReleaseCommitted()
+		victim.Start()
+		network.Run(time.Minute)
+		expected := listRanges(first, second).Append(round.CommitteeRange{Committee: second.Hash, First: 5, Last: 5})
+		require.Equal(t, expected, requestRanges(t, network, victim))
+	}
+}
+
+func TestForgedProofCannotClaimARoundThatTheVoterHasSigned(t *testing.T) {
+	network, publisher := newNetwork(t, 0, 3)
+	first, victim := publisher.ReleaseCommitted(), network.FullNodes[0]
+	network.Run(protocoltest.Interval)
+	protocoltest.OnFirstSend[*wire.CheckpointVote](victim, func() { protocoltest.SetPartition(1, victim) })
+	publisher.ReleaseCommitted()
+	require.Equal(t, first.ID, victim.Machine.Proof.Checkpoint.Round)
+	stolen := signStolenCommittee(t, network)
+	pushProof(network, publisher, victim, stolen, describeRanges(round.CommitteeRange{Committee: stolen.Hash, First: 1, Last: 3}))
+	protocoltest.SetPartition(0, victim)
+	expected := round.CommitteeRanges{{Committee: first.Term.Committee, First: 1, Last: 2}, {Committee: stolen.Hash, First: 3, Last: 3}}
+	require.Equal(t, expected, requestRanges(t, network, victim))
 }
 
 func TestProofOfARetiredCommitteeIsNotAdopted(t *testing.T) {
