@@ -30,6 +30,8 @@ type Certification struct {
 	Reference Reference        `json:"reference,omitzero"`
 	Namespace string           `json:"namespace,omitempty"`
 	Rounds    []CertifiedRound `json:"rounds"`
+	// Configuration is never confirmed by the function VerifyCertificates, which asks no node.
+	Configuration ConfigurationCheck `json:"configuration"`
 }
 
 // CertifiedRound says that ReceiptCount of the committee's VoterCount members
@@ -84,6 +86,10 @@ func (c *Client) VerifyCertificates(ctx context.Context, document []byte) (Certi
 	if failure != nil && !errors.Is(err, round.ErrRevokedKey) && !errors.Is(err, network.ErrConflictingUpdate) {
 		return Certification{}, failure
 	}
+	if version := result.Configuration.Version; len(result.Rounds) > 0 {
+		result.Configuration = c.GetConfigurationCheck()
+		result.Configuration.Version = version // The document may have later updates than the members.
+	}
 	return result, err
 }
 
@@ -93,6 +99,7 @@ func verifyDocument(file *network.File, document []byte) (Certification, error) 
 		return Certification{}, err
 	}
 	result := Certification{Reference: Reference{bundle.Reference}, Namespace: bundle.Namespace}
+	result.Configuration.Version = bundle.ConfigurationVersion
 	for _, bundled := range bundle.Rounds {
 		if len(bundled.Certificate) > 0 {
 			result.Rounds = append(result.Rounds, CertifiedRound{

@@ -70,6 +70,14 @@ func Open(networkPath string, options Options) (*Client, error) {
 	return &Client{reader: opened}, nil
 }
 
+// ConfigurationCheck says how well a client knows that it has every key revocation. Unless
+// IsConfirmed is set, a result may trust a key that an update after Version has revoked.
+type ConfigurationCheck = reader.ConfigurationCheck
+
+// GetConfigurationCheck describes the check that preceded the last call of List, Follow, GetCertificates
+// or a method whose result has a ConfigurationCheck. One check serves all calls for a minute.
+func (c *Client) GetConfigurationCheck() ConfigurationCheck { return c.reader.GetConfigurationCheck() }
+
 // Close closes the client's connections.
 func (c *Client) Close() error { return c.reader.Close() }
 

@@ -35,6 +35,8 @@ type Verdict struct {
 	SampledColumns  []int   `json:"sampled_columns"`
 	MissingColumns  []int   `json:"missing_columns"`
 	HasEquivocation bool    `json:"equivocation"`
+	// Configuration is zero within a ReferenceVerdict, which has its own.
+	Configuration ConfigurationCheck `json:"configuration,omitzero"`
 }
 
 // Sample checks a round's availability by reading random whole columns. Columns
@@ -49,7 +51,9 @@ func (c *Client) Sample(ctx context.Context, options SampleOptions) (Verdict, er
 	if err != nil {
 		return Verdict{}, err
 	}
-	return newVerdict(result), nil
+	verdict := newVerdict(result)
+	verdict.Configuration = c.GetConfigurationCheck()
+	return verdict, nil
 }
 
 // ReferenceVerdict is the result of sampling every round of a reference.
@@ -60,8 +64,9 @@ type ReferenceVerdict struct {
 	// IsCertified is set if every round has a valid certificate.
 	IsCertified bool `json:"certified"`
 	// Confidence is the lowest of the rounds'. It is 0 unless IsAvailable is set.
-	Confidence float64        `json:"confidence"`
-	Rounds     []RoundVerdict `json:"rounds"`
+	Confidence    float64            `json:"confidence"`
+	Rounds        []RoundVerdict     `json:"rounds"`
+	Configuration ConfigurationCheck `json:"configuration"`
 }
 
 // RoundVerdict is the result for one round of a reference.
@@ -85,7 +90,7 @@ func (c *Client) SampleReference(ctx context.Context, reference Reference, colum
 	if err != nil {
 		return ReferenceVerdict{}, err
 	}
-	total := ReferenceVerdict{IsAvailable: true, IsCertified: true, Confidence: 1}
+	total := ReferenceVerdict{IsAvailable: true, IsCertified: true, Confidence: 1, Configuration: c.GetConfigurationCheck()}
 	for _, result := range results {
 		next := RoundVerdict{Verdict: newVerdict(result.SampleResult), IsCertified: result.IsCertified, NeedsCertificate: !result.Header.Term.IsZero()}
 		total.IsAvailable = total.IsAvailable && next.IsAvailable && (next.IsCertified || !next.NeedsCertificate)

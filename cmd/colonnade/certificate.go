@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -31,6 +32,7 @@ func newCertificateCommand() *cobra.Command {
 		return writeOutput(command, outputPath, func(output io.Writer) error {
 			document, err := reader.GetCertificates(command.Context(), reference)
 			if err == nil {
+				printConfigurationNote(command, reader.GetConfigurationCheck())
 				_, err = fmt.Fprintf(output, "%s\n", document)
 			}
 			return err
@@ -60,7 +62,7 @@ func newVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := verifyDocument(command, *networkPath, document, *isOffline)
+		result, err := verifyDocument(command.Context(), *networkPath, document, *isOffline)
 		switch isUnproven := errors.Is(err, client.ErrReferenceUnproven); {
 		case isUnproven && *isIndexOptional:
 			command.PrintErrf("Note: %v.\n", client.ErrReferenceUnproven)
@@ -69,6 +71,7 @@ func newVerifyCommand() *cobra.Command {
 		case err != nil:
 			return err
 		}
+		printConfigurationNote(command, result.Configuration)
 		if *isJSON {
 			return cli.WriteJSON(command.OutOrStdout(), result)
 		}
@@ -90,22 +93,18 @@ func newVerifyCommand() *cobra.Command {
 }
 
 // verifyDocument uses the members' configuration updates, unless isOffline is set or no member can be reached.
-func verifyDocument(command *cobra.Command, networkPath string, document []byte, isOffline bool) (client.Certification, error) {
+func verifyDocument(ctx context.Context, networkPath string, document []byte, isOffline bool) (client.Certification, error) {
 	if isOffline {
 		return client.VerifyCertificates(networkPath, document)
 	}
 	flags := clientFlags{networkPath: networkPath, timeout: updateCheckTimeout}
 	if reader, err := flags.openClient(); err == nil { // A sandbox may allow no socket.
 		defer reader.Close()
-		if result, err := reader.VerifyCertificates(command.Context(), document); !errors.Is(err, client.ErrUnavailable) {
+		if result, err := reader.VerifyCertificates(ctx, document); !errors.Is(err, client.ErrUnavailable) {
 			return result, err
 		}
 	}
-	result, err := client.VerifyCertificates(networkPath, document)
-	if len(result.Rounds) > 0 {
-		command.PrintErrln("Note: no member could be asked for key revocations, so only those in updates.bin and the document are known.")
-	}
-	return result, err
+	return client.VerifyCertificates(networkPath, document)
 }
 
 func readDocument(input io.Reader, path string) ([]byte, error) {

@@ -146,6 +146,7 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 		status, _, stderr := runWithInput(document, append([]string{"verify", "-", "--network", n.File.Path}, flags...)...)
 		require.Equal(t, expectedStatus, status, stderr)
 		require.Contains(t, stderr, expectedMessage)
+		require.Equal(t, expectedStatus == 0 && expectedMessage != "", strings.Contains(stderr, "unconfirmed"), stderr)
 	}
 	requireVerdict(0, "")
 	n.Mocks[0].SetFault(readertest.FaultNoRegistry) // A wiped node has no registry, and no update either.
@@ -158,7 +159,7 @@ func TestVerifyLearnsARevocationFromMembersAndWorksWithoutThem(t *testing.T) {
 	requireVerdict(1, round.ErrRevokedKey.Error())
 	n.Mocks[0].SetFault(readertest.FaultNoRegistry)
 	requireVerdict(1, round.ErrRevokedKey.Error())
-	requireVerdict(0, "", "--offline")
+	requireVerdict(0, "configuration 0 is unconfirmed", "--offline")
 	n.Mocks[0].Stop()
 	requireVerdict(0, "no member could be asked")
 }

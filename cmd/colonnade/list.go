@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -55,16 +56,22 @@ func newListCommand() *cobra.Command {
 			return err
 		}
 		defer reader.Close()
+		printNote := sync.OnceFunc(func() { printConfigurationNote(command, reader.GetConfigurationCheck()) })
+		visit := func(entry client.Entry) error {
+			printNote()
+			return printEntry(entry)
+		}
 		if isFollowing {
-			if err := reader.Follow(command.Context(), namespace, options, printEntry); !errors.Is(err, context.Canceled) {
+			if err := reader.Follow(command.Context(), namespace, options, visit); !errors.Is(err, context.Canceled) {
 				return err
 			}
 			return skips.getError()
 		}
-		nextRound, err := reader.List(command.Context(), namespace, options, printEntry)
+		nextRound, err := reader.List(command.Context(), namespace, options, visit)
 		if err != nil {
 			return addLostRoundRemedy(err)
 		}
+		printNote()
 		command.PrintErrf("Continue with --from-round %d.\n", nextRound)
 		return skips.getError()
 	}

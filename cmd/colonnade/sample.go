@@ -59,6 +59,7 @@ func newSampleCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		printConfigurationNote(command, verdict.Configuration)
 		if *isJSON {
 			err = cli.WriteJSON(command.OutOrStdout(), verdict)
 		} else {
@@ -77,6 +78,7 @@ func sampleReference(command *cobra.Command, reader *client.Client, reference cl
 	if err != nil {
 		return err
 	}
+	printConfigurationNote(command, total.Configuration)
 	if isJSON {
 		err = cli.WriteJSON(command.OutOrStdout(), total)
 	} else {

@@ -38,6 +38,8 @@ type Bundle struct {
 	// That index lists Reference under Namespace.
 	IndexCells [][]byte `json:"index_cells,omitempty"`
 	Namespace  string   `json:"namespace,omitempty"`
+	// ConfigurationVersion is the newest that the verifier knew, with Updates. No document has it.
+	ConfigurationVersion uint64 `json:"-"`
 }
 
 // BundledRound has a certificate, or only a header if the round lies between two
@@ -157,7 +159,7 @@ func (b *Bundle) verifyText(file *network.File, codec commitment.Codec, text []b
 	if countTokens(text) != countTokens(expectedText) {
 		return errors.New("a field of the document is repeated")
 	}
-	b.Rounds = expected.Rounds
+	b.Rounds, b.ConfigurationVersion = expected.Rounds, file.GetConfigurationVersion()
 	return nil
 }
 

@@ -74,6 +74,8 @@ type Reader struct {
 	proofs                       proofCache
 	// confirmedAt is when ConfirmConfiguration last asked the network, or nil.
 	confirmedAt atomic.Pointer[time.Time]
+	// configurationCheck describes the last poll for updates, or is nil.
+	configurationCheck atomic.Pointer[ConfigurationCheck]
 	// oldHeader is the header after which collectRecentHeaders has awaited a release in vain, or nil.
 	oldHeader atomic.Pointer[round.Header]
 	// proven holds headers that were signed before their key was revoked.
