@@ -20,3 +20,5 @@ A further model checked these arguments, and found that they hold.
 **Tests.** `TestReplacementOfALostCommittee` now expects a refusal despite `--yes`, and then names the lost members. `TestNetworkWithoutARoundRotatesItsKey` names its silent seats. `TestBaseBelowCommittedRoundsNeedsConfirmationAndResumesPublishing` fails without the fix. `TestReplacementBeyondAPartitionKeepsTheRoundsOfTheOtherSide` is expected to fail.
 
 **Since [reserved versions](decisions/reserved-versions.md),** the names are still required, and the prompt also names the token changes, updates and registry changes that the other side may have confirmed.
+
+What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

@@ -37,3 +37,5 @@ A second model also checked the argument about skipped parts, and found that it 
 ## Checking at the submission
 
 `publish --network` and `Publisher.Verifier` now run the check of `certificate` [before they return the reference](decisions/retry-keys.md#verifying-the-stored-bytes-s13). The limit of readers that skip data remains.
+
+What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

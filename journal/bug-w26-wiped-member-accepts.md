@@ -60,3 +60,5 @@ A model tester found that one such voter from a snapshot is enough, if the other
 ## Narrowed
 
 [A wider overlap and a quorum of readmitted voters](decisions/custody-rise-overlap.md) remove the triggers that were not impossible.
+
+What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

@@ -22,3 +22,5 @@ The disk has the same bytes and inodes, and no message arrives, so the member gi
 `TestIsolatedMemberFromASnapshotShowsNoSmallerSet` runs both histories from one snapshot. It requires the first result, and is expected to fail on the second.
 
 A second model checked this argument, and found that it holds.
+
+What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

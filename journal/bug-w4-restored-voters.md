@@ -33,3 +33,5 @@ A further model checked the argument that no rule can do better, and found that 
 `TestVotersWithSnapshotsBeyondTheOverlapCannotHideACertifiedRound` is expected to fail, and shows what remains.
 
 **Backups of 0.4.0 and earlier are covered.** Their votes have no file ID, and counted as intact. Such a vote now counts only if every registered voter answers, or after `network launch`, until its next grant. Treating it as a copy was rejected, because every upgrade would then need a launch. `TestVotesOfAnEarlierReleaseNeedAllVotersOrAConfirmation` fails without the fix.
+
+What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

@@ -65,3 +65,5 @@ A model tester found one more case. The member's clock is behind, and a restored
 ## Narrowed
 
 [A wider overlap and a quorum of readmitted voters](decisions/custody-rise-overlap.md) remove the triggers that were not impossible.
+
+What remains is a limit of the threat model in `docs/promises.md`, and no longer a known issue.

@@ -74,9 +74,9 @@ func TestAcknowledgedDataOutlivesThePublisherAndTheFullCustodyNode(t *testing.T)
 		var reply json.RawMessage
 		require.NoError(t, member.GetClient().Call(t.Context(), http.MethodGet, fmt.Sprintf("/v1/rounds/%d/certificate", publication.Round), nil, &reply))
 		requireStatus(0, string(reply), "verify", "-")
-		// A round without a header gets the refusal of the other routes, which says nothing about a certificate.
+		// A round without a header gets the refusal of the other routes. Without a publisher, no member can prove it unknown.
 		err := member.GetClient().Call(t.Context(), http.MethodGet, "/v1/rounds/9999/certificate", nil, &reply)
-		require.ErrorContains(t, err, "unknown_round")
+		require.ErrorContains(t, err, "backfilling")
 	}
 
 	for _, name := range []string{node.StoreDirectoryName, node.PublisherDirectoryName} {

@@ -1,4 +1,4 @@
-// Package knownbug marks tests that show a bug which is still open.
+// Package knownbug marks tests that show a bug which is still open, or a limit of the threat model.
 package knownbug
 
 import (
@@ -13,7 +13,7 @@ import (
 func ExpectFailure(t testing.TB, bugID string, test func(t testing.TB)) {
 	t.Helper()
 	if !runRecorded(t, bugID, test) {
-		t.Errorf("the test of bug %s passed: remove its ExpectFailure call and its entry in the README's known issues", bugID)
+		t.Errorf("the test of bug %s passed: remove its ExpectFailure call and its entry in docs/known-issues.md or docs/promises.md", bugID)
 	}
 }
 

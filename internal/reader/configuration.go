@@ -27,6 +27,7 @@ const (
 // ConfirmConfiguration precedes each read whose result rests on signatures alone. It adopts the updates of a
 // random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
 // It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
+// GetConfigurationCheck then says whether the answers were enough.
 // It fails if most answers prove a branch that conflicts with this client's.
 func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
 	if r.isConfigurationConfirmed() {
@@ -78,10 +79,12 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
 	defer cancel()
 	var tally branchTally
+	check := r.newConfigurationCheck(len(order), len(nodes))
 	var isOverdue atomic.Bool
 	cancelIfSufficient := func() {
 		matchCount, conflictCount := tally.countBranches(r.GetNetwork())
-		if 2*max(matchCount, conflictCount) > len(order) || isOverdue.Load() && 4*matchCount >= len(order) && matchCount >= conflictCount {
+		if check.isSufficient(matchCount) || 2*conflictCount > len(order) ||
+			isOverdue.Load() && 4*matchCount >= len(order) && matchCount >= conflictCount {
 			cancel()
 		}
 	}
@@ -99,6 +102,7 @@ func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
 		return nil
 	})
 	matchCount, conflictCount := tally.countBranches(r.GetNetwork())
+	r.recordConfigurationCheck(check, matchCount)
 	if conflictCount > matchCount {
 		return 0, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
 			conflictCount, matchCount+conflictCount, network.UpdatesFileName, network.ErrConflictingUpdate)
