@@ -283,10 +283,8 @@ func (r *Reader) runAudit(ctx context.Context, options AuditOptions, concurrency
 	}
 	result.Report = coverage.BuildReport(directory, committees, getFinding)
 	result.Roster = coverage.BuildRoster(r.getRegistry(), directory, committees.Acting, getFinding)
-	if r.client != nil && committees.IsSealing {
-		if err := a.checkMargins(ctx, directory, committees, findings, &result.Margins); err != nil {
-			return Audit{}, err
-		}
+	if err := a.checkMargins(ctx, directory, committees, findings, &result.Margins); err != nil {
+		return Audit{}, err
 	}
 	return result, context.Cause(ctx)
 }

@@ -17,6 +17,9 @@ func (a *auditRun) checkMargins(
 	ctx context.Context, directory *membership.Directory, committees coverage.Committees, findings map[identity.NodeID]coverage.Finding,
 	reported *coverage.Margins,
 ) error {
+	if a.client == nil || !committees.IsSealing {
+		return nil
+	}
 	committees.IsSuspended = false // A suspension does not depend on the members.
 	isProvenLive := map[identity.NodeID]bool{}
 	// Only members that did not answer can be this client's fault.
@@ -29,8 +32,11 @@ func (a *auditRun) checkMargins(
 	}
 	isSealingLost, isCommittingLost, isElectingLost := isLost(coverage.RiskSealing), isLost(coverage.RiskCommitting), isLost(coverage.RiskElecting)
 	dueAt := a.startedAt.Add(min(2*a.GetNetwork().Interval, maxReleaseWait))
-	if !isSealingLost && !isCommittingLost && !isElectingLost || a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))) != nil {
+	if !isSealingLost && !isCommittingLost && !isElectingLost {
 		return nil
+	}
+	if err := a.Sleep(ctx, max(0, dueAt.Sub(a.scheduler.getTime()))); err != nil {
+		return err
 	}
 	answers, _ := a.collectNewestHeaders(ctx, newestQuorum) // A failure refutes nothing.
 	// A certificate shows no seal, but a commit does.
