@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -15,6 +16,9 @@ import (
 // minAnnouncedBytes is the least length that an upload announces. It is the lowest queue
 // limit, and above the false sizes of the files in /proc and /sys.
 const minAnnouncedBytes = 1 << 20
+
+// maxBufferedBytes is the largest stream that is copied to memory, so that it needs no temporary directory.
+const maxBufferedBytes = 16 << 20
 
 // streamDetachTimeout bounds the wait for a running Read of a stream, which blocks while its producer is idle.
 const streamDetachTimeout = time.Second
@@ -134,14 +138,21 @@ func (r *hashingReader) getSummary() (length int64, digest [sha256.Size]byte) {
 	return r.length.Load(), [sha256.Size]byte(r.digest.Sum(nil))
 }
 
-// makeSeekable returns data and its position, or else a temporary copy that release deletes.
+// makeSeekable returns data and its position, or else a copy that release deletes.
 func makeSeekable(ctx context.Context, data io.Reader) (source io.ReadSeeker, start int64, release func(), err error) {
 	if seeker, position, isSeekable := getPosition(data); isSeekable {
 		return seeker, position, func() {}, nil
 	}
+	var buffer bytes.Buffer
+	if err := copyStream(ctx, &buffer, io.LimitReader(data, maxBufferedBytes+1)); err != nil {
+		return nil, 0, nil, err
+	}
+	if buffer.Len() <= maxBufferedBytes {
+		return bytes.NewReader(buffer.Bytes()), 0, func() {}, nil
+	}
 	file, err := os.CreateTemp("", "colonnade-upload-")
 	if err != nil {
-		return nil, 0, nil, err
+		return nil, 0, nil, fmt.Errorf("copy a stream of over %d bytes to a temporary file: %w", maxBufferedBytes, err)
 	}
 	// Where an open file can be deleted, a killed process leaves no copy behind.
 	isDeleted := os.Remove(file.Name()) == nil
@@ -151,20 +162,25 @@ func makeSeekable(ctx context.Context, data io.Reader) (source io.ReadSeeker, st
 			os.Remove(file.Name())
 		}
 	}
-	stream, copied := newHashingReader(ctx, data), make(chan error, 1)
-	go func() {
-		_, err := io.Copy(file, stream)
-		copied <- err
-	}()
-	select {
-	case err = <-copied:
-	case <-ctx.Done():
-		stream.detachSource()
-		err = ctx.Err()
-	}
-	if err != nil {
+	if err := copyStream(ctx, file, io.MultiReader(&buffer, data)); err != nil {
 		release()
 		return nil, 0, nil, err
 	}
 	return file, 0, release, nil
+}
+
+// copyStream returns when ctx ends, even if a Read blocks. destination may then still get one Write.
+func copyStream(ctx context.Context, destination io.Writer, source io.Reader) error {
+	stream, copied := newHashingReader(ctx, source), make(chan error, 1)
+	go func() {
+		_, err := io.Copy(destination, stream)
+		copied <- err
+	}()
+	select {
+	case err := <-copied:
+		return err
+	case <-ctx.Done():
+		stream.detachSource()
+		return ctx.Err()
+	}
 }

@@ -175,3 +175,17 @@ func TestUploadDoesNotEndUnlessItsKeyIsStored(t *testing.T) {
 	_, err := r.sendData(removingReader{strings.NewReader("data"), r.options.KeyDirectory}, "", nil)
 	require.ErrorContains(t, err, "keep the idempotency key")
 }
+
+// A container without a base image has no temporary directory.
+func TestFailedCallMakesNoSmallStreamNeedATemporaryDirectory(t *testing.T) {
+	runWithEachKeyStore(t, func(t *testing.T, r keyRecorder) {
+		large := strings.Repeat("x", 17<<20)
+		keys := map[string]string{"small": r.requireCall("small", "not_certified"), large: r.requireCall(large, "not_certified")}
+		for _, data := range []string{large, "small"} {
+			repeated, err := r.sendData(bytes.NewBufferString(data), "", nil)
+			require.NoError(t, err)
+			require.Equal(t, keys[data], repeated)
+			t.Setenv("TMPDIR", filepath.Join(os.TempDir(), rand.Text()))
+		}
+	})
+}

@@ -42,7 +42,7 @@ type Publisher struct {
 	URL string
 	// StandbyURLs are those of the network's other publishers. If there are any, data
 	// goes to whichever is active, and is sent again after a failover. Data that
-	// is not an io.Seeker is then first copied to a temporary file.
+	// is not an io.Seeker is then first copied, above 16 MiB to a temporary file.
 	StandbyURLs []string
 	// FailoverTimeout is how long a call continues while no active publisher answers, or
 	// with StandbyURLs, while one keeps failing. Zero means DefaultFailoverTimeout.
@@ -117,7 +117,7 @@ func (p Publisher) Publish(ctx context.Context, data io.Reader) (Reference, erro
 // its rounds. After an error the data may still be published. Repeating the call with the same
 // token and data within an hour then returns that copy's reference, because it sends the same
 // idempotency key. Every other call is a new entry. To recognize a repetition, Submit reads data twice
-// while the key of a failed call is kept, and first copies it to a temporary file unless it can seek.
+// while the key of a failed call is kept, and first copies it unless it can seek, above 16 MiB to a temporary file.
 //
 // Submit waits for a running data.Read, so the caller may rewind data as soon as it returns. If data
 // cannot seek, Submit waits for at most a second, and discards what that Read returns.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"github.com/cobalt-relay/colonnade/client"
 	"github.com/cobalt-relay/colonnade/internal/cli"
 	"github.com/cobalt-relay/colonnade/internal/units"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // standardStream is the file name of standard input or standard output.
@@ -81,8 +83,9 @@ func newPublishCommand() *cobra.Command {
 				defer publisher.Verifier.Close()
 			}
 			if options.IdempotencyKey == "" && options.KeyDirectory == "" {
-				if options.KeyDirectory, err = findKeyDirectory(); err != nil {
-					return err
+				if options.KeyDirectory = findKeyDirectory(); options.KeyDirectory == "" {
+					options.IdempotencyKey = rand.Text()
+					command.PrintErrf("No directory can keep the idempotency key. If this command fails, repeat it with --idempotency-key %s\n", options.IdempotencyKey)
 				}
 			}
 			return publishFile(command, publisher, arguments[0], options)
@@ -95,24 +98,19 @@ func newPublishCommand() *cobra.Command {
 	return command
 }
 
-// findKeyDirectory returns the first writable and private directory of those that every command of this user tries.
-func findKeyDirectory() (string, error) {
+// findKeyDirectory returns the first writable and private directory of those that every command of this user tries, or "".
+func findKeyDirectory() string {
 	paths := []string{filepath.Join(os.TempDir(), fmt.Sprint("colonnade-idempotency-keys-", os.Getuid()))}
 	if cache, err := os.UserCacheDir(); err == nil {
 		paths = slices.Insert(paths, 0, filepath.Join(cache, "colonnade", "idempotency-keys"))
 	}
-	var causes error
 	for _, path := range paths {
-		err := os.MkdirAll(path, 0o700)
-		if err == nil {
-			err = os.Chmod(path, 0o700) // It fails on a read-only volume, and for the directory of another user.
+		// Chmod fails on a read-only volume.
+		if os.MkdirAll(path, 0o700) == nil && vfs.IsOwnDirectory(path) && os.Chmod(path, 0o700) == nil {
+			return path
 		}
-		if err == nil {
-			return path, nil
-		}
-		causes = errors.Join(causes, err)
 	}
-	return "", fmt.Errorf("no directory can hold the idempotency key; pass --key-directory or --idempotency-key: %w", causes)
+	return ""
 }
 
 func validateAPIURL(text string) error {

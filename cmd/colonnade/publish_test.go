@@ -55,6 +55,22 @@ func TestRepeatedPublishCommandSendsTheKeyOfTheFailedOne(t *testing.T) {
 	}
 }
 
+func TestPublishWithoutAUsableKeyDirectoryPrintsItsKey(t *testing.T) {
+	temporary := t.TempDir()
+	t.Setenv("HOME", os.DevNull)
+	t.Setenv("XDG_CACHE_HOME", "")
+	// Another user may have prepared any entry of the temporary directory.
+	require.NoError(t, os.Symlink(t.TempDir(), filepath.Join(temporary, fmt.Sprint("colonnade-idempotency-keys-", os.Getuid()))))
+	reference := round.Reference{Round: round.ID{Number: 1}, Length: 4, Digest: sha256.Sum256([]byte("data"))}.String()
+	arguments, keys := startMockPublisher(t, func(int) string { return reference })
+	for _, path := range []string{os.DevNull, temporary} {
+		t.Setenv("TMPDIR", path)
+		status, _, stderr := runWithInput("data", arguments...)
+		require.Zero(t, status, stderr)
+		require.Contains(t, stderr, "--idempotency-key "+<-keys)
+	}
+}
+
 func TestPublishWithANetworkPrintsNoReferenceToOtherBytes(t *testing.T) {
 	for stored, expectedStatus := range map[string]int{"data": 0, "fake": 1} {
 		n := startMockNetwork(t)

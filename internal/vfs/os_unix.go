@@ -39,3 +39,9 @@ func isSameDevice(firstPath, secondPath string) bool {
 	var first, second unix.Stat_t
 	return unix.Stat(firstPath, &first) == nil && unix.Stat(secondPath, &second) == nil && first.Dev == second.Dev
 }
+
+// IsOwnDirectory reports whether path is a directory of this process's user, and no symbolic link.
+func IsOwnDirectory(path string) bool {
+	var status unix.Stat_t
+	return unix.Lstat(path, &status) == nil && status.Mode&unix.S_IFMT == unix.S_IFDIR && int(status.Uid) == os.Geteuid()
+}

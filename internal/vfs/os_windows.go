@@ -69,3 +69,9 @@ func getFreeBytes(path string) (int64, error) {
 
 // isSameDevice is called for a path and its parent, so only drives count as volumes.
 func isSameDevice(string, string) bool { return true }
+
+// IsOwnDirectory reports whether path is a directory, and no link. Each user has a private temporary directory here.
+func IsOwnDirectory(path string) bool {
+	info, err := os.Lstat(path)
+	return err == nil && info.IsDir()
+}
