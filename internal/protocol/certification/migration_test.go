@@ -99,6 +99,8 @@ func TestFirstCheckpointCountsTheCertifiedRoundsOfAnOlderNetwork(t *testing.T) {
 	require.True(t, network.RunUntil(time.Minute, func() bool { return down.Machine != nil && down.Machine.IsVoteIntact }))
 	down.Kill()
 
+	// The election waits for the voter, whose vote has no file ID. That confirmation names no round, so it gives up none.
+	require.Equal(t, []identity.NodeID{down.ID}, confirmLaunch(t, network, publisher).SilentVoters)
 	pending := confirmLaunch(t, network, publisher)
 	require.Equal(t, []round.Number{2, 6}, pending.UncertifiedRounds)
 	require.Equal(t, []identity.NodeID{down.ID}, pending.SilentHolders)
