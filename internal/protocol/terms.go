@@ -16,7 +16,6 @@ func (m *Machine) addTermComponents(scheduler *upload.Scheduler) {
 		voter = election.NewVoter(m.Context, m.Discovery)
 		m.Receipts.HasGrantedSeat = voter.HasSeat
 		voter.AddCondition(m.Retention)
-		m.Retention.GetVotedRound = voter.GetCommittedRound
 	}
 	proofs := certification.NewProofKeeper(m.Context)
 	keeper := certification.NewKeeper(m.Context, proofs)

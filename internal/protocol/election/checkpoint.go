@@ -32,14 +32,6 @@ func (v *Voter) GetNewestCheckpoint() *checkpoint.Checkpoint {
 // GetSignedCheckpoint returns the last checkpoint for which this node has stored a vote, or nil.
 func (v *Voter) GetSignedCheckpoint() *checkpoint.Checkpoint { return v.durable.signed }
 
-// GetCommittedRound returns the last round whose retraction this node would not vote for, or 0.
-func (v *Voter) GetCommittedRound() round.Number {
-	if committed := v.getCommittedContents(round.Term{}); committed != nil {
-		return committed.Round.Number
-	}
-	return 0
-}
-
 // selectCheckpoint returns the newest of signed, which may be nil, and the checkpoints
 // that the node's proof and the configuration commit.
 func selectCheckpoint(context *core.Context, signed *checkpoint.Checkpoint) *checkpoint.Checkpoint {

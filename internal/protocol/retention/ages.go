@@ -48,6 +48,9 @@ func (t *ageTable) advance(stepCount int64) {
 // getRound returns the highest round that is at least stepCount steps old, or 0.
 func (t *ageTable) getRound(stepCount int) round.Number { return t[stepCount+1] }
 
+// getNewestRound returns the highest round that has a bound, or 0.
+func (t *ageTable) getNewestRound() round.Number { return t[0] }
+
 func (t *ageTable) getMarks() (marks checkpoint.Marks) {
 	for index := range marks {
 		marks[index] = t.getRound((index + 1) * stepsPerMark)

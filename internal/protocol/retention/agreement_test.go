@@ -32,10 +32,10 @@ func TestVotersRefuseAnEarlyFloorAndEarlyMarks(t *testing.T) {
 	s := newScenario(t)
 	s.runRounds(windowRounds - 1)
 	honest := s.signer.Checkpoint.Retention
-	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Floor: 2, Marks: honest.Marks})))
-	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Floor: 1, Marks: honest.Marks.Merge(expireRounds(1))})))
-	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Marks: honest.Marks})), "a lower floor")
-	require.Equal(t, len(s.listVoters()), s.countVotes(s.signRevision(honest)))
+	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Floor: 2, Marks: honest.Marks}), s.listVoters()...))
+	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Floor: 1, Marks: honest.Marks.Merge(expireRounds(1))}), s.listVoters()...))
+	require.Zero(t, s.countVotes(s.signRevision(checkpoint.Retention{Marks: honest.Marks}), s.listVoters()...), "a lower floor")
+	require.Equal(t, len(s.listVoters()), s.countVotes(s.signRevision(honest), s.listVoters()...))
 }
 
 // A proposal that the voters have signed can still be retracted, so its numbers must not age.
@@ -55,6 +55,34 @@ func TestUncommittedRoundsDoNotAge(t *testing.T) {
 	s.runRounds(2)
 	areVotesLost.Store(true)
 	s.runRounds(windowRounds)
+	require.EqualValues(t, 2, highestReported.Load())
+}
+
+// A second proposal tells a voter that the first is committed, which a hostile publisher can pretend to each voter in turn.
+func TestSuccessiveProposalsToOneVoterAgeNoRound(t *testing.T) {
+	network := newNetwork(t)
+	var highestReported atomic.Uint64
+	filterMessages(network.Publisher, func(received core.MessageReceived) wire.Message {
+		if report, isReport := received.Message.(*wire.MarksReport); isReport && len(report.Rounds) > 0 {
+			highestReported.Store(max(highestReported.Load(), report.Rounds[0]))
+		}
+		return received.Message
+	})
+	s := startScenario(t, network)
+	s.signer.WaitForCheckpoint(s.runRounds(2))
+	s.run(4 * interval)
+	s.skipNumbers(300)
+	header, voter, config := s.signer.SignRound(0).Header, s.Members[0], s.signer.Machine.Config
+	voter.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().ObserveHeader(header) }})
+	contents := s.signer.Checkpoint.AddRound(header.ID)
+	for range 2 {
+		proposed := contents.Sign(config.PublisherPrivateKey, config.NetworkID)
+		require.Equal(t, 1, s.countVotes(proposed, voter))
+		contents.Revision++
+	}
+	s.run(2 * interval)
+	voter.Inject(core.MessageReceived{Peer: s.signer.ID, Message: &wire.MarksRequest{}})
+	s.run(time.Second)
 	require.EqualValues(t, 2, highestReported.Load())
 }
 
@@ -175,24 +203,37 @@ func TestHostileQuorumCannotEraseRoundsThatANodeSawReleased(t *testing.T) {
 	s.requirePruned(interval, s.listVoters()...)
 }
 
+// rotatePublisherKey applies change with a new publisher key, and gives up all released rounds.
+func (s *scenario) rotatePublisherKey(change networkfile.Change) {
+	key := s.FullNodes[0].Key
+	change.PublisherKey, change.HasBase = identity.GetPublicKey(key), true
+	s.applyUpdate(change, s.Nodes...)
+	s.Publisher.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().SetPublisherKey(key) }})
+	clear(s.releaseTimes)
+	s.run(time.Second)
+}
+
 func TestBaseBelowThePrunedRoundsStartsTheirAgesAgain(t *testing.T) {
 	s := newScenario(t)
 	base := s.runRounds(2)
 	s.runRounds(2*windowRounds + 2)
 	require.Greater(t, getOldestRound(s.Members[0]), base.Number+2)
-	key, contents := s.FullNodes[0].Key, s.signer.Checkpoint.Truncate(base.ID)
-	s.applyUpdate(networkfile.Change{
-		PublisherKey: identity.GetPublicKey(key), HasBase: true, BaseHeader: base.Encode(), BaseCheckpoint: contents.EncodeContents(),
-	}, s.Nodes...)
-	s.Publisher.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().SetPublisherKey(key) }})
-	clear(s.releaseTimes)
-	s.run(time.Second)
+	s.rotatePublisherKey(networkfile.Change{BaseHeader: base.Encode(), BaseCheckpoint: s.signer.Checkpoint.Truncate(base.ID).EncodeContents()})
 	first := s.runRounds(1)
 	require.Equal(t, base.ID, first.GetParentID())
 	s.signer.WaitForCheckpoint(first)
 	for _, node := range s.Members {
 		require.False(t, protocoltest.ListStoredColumns(node, first.ID).IsEmpty())
 	}
+	s.runRounds(2 * windowRounds)
+	s.requirePruned(maxDelay, s.Nodes...)
+}
+
+func TestEmptyBaseStartsTheAgesOfAllNumbersAgain(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(2 * windowRounds)
+	s.rotatePublisherKey(networkfile.Change{})
+	require.EqualValues(t, 1, s.runRounds(1).Number)
 	s.runRounds(2 * windowRounds)
 	s.requirePruned(maxDelay, s.Nodes...)
 }
@@ -243,4 +284,12 @@ func TestProofFromBeforeALaunchPrunesNothing(t *testing.T) {
 	s.Run(interval)
 	require.Greater(t, node.Machine.Proof.GetCheckpoint().GetFloor(), round.Number(1))
 	require.EqualValues(t, 1, getOldestRound(node))
+}
+
+// Of many voters, most hold no copy of a given round's proof.
+func TestVotersWithoutTheNewestProofAgeItsRound(t *testing.T) {
+	s := startScenario(t, protocoltest.NewNetwork(t, 40, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = windowRounds / 2 }))
+	s.signer.WaitForCheckpoint(s.runRounds(2))
+	s.run(s.window + maxDelay)
+	s.requirePruned(maxDelay, s.Nodes...)
 }

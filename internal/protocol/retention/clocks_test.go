@@ -1,6 +1,7 @@
 package retention_test
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -120,13 +121,21 @@ func TestFrequentRestartsOfAllVotersDoNotStopExpiry(t *testing.T) {
 // No process lives for a mark's share of the window, and the release times show no age.
 func TestUptimeAddsUpAcrossRestarts(t *testing.T) {
 	const retentionRounds = 8 * checkpoint.MarkCount
-	s := startScenario(t, protocoltest.NewNetwork(t, 2, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = retentionRounds }))
-	for range 5 {
-		s.signer.WaitForCheckpoint(s.releaseRound(year))
-		s.run(6 * interval)
-		s.restart(s.Nodes...)
+	for name, writeError := range map[string]error{"free space": nil, "full disks": errors.New("no space left on device")} {
+		t.Run(name, func(t *testing.T) {
+			s := startScenario(t, protocoltest.NewNetwork(t, 2, 1, func(o *engine.Options) { o.Parameters.RetentionRounds = retentionRounds }))
+			s.signer.WaitForCheckpoint(s.releaseRound(year))
+			for _, node := range s.Nodes {
+				node.Store.SetUnreservedWriteError(writeError)
+			}
+			for range 5 {
+				s.run(6 * interval)
+				s.restart(s.Nodes...)
+				s.signer.WaitForTerm()
+			}
+			require.Positive(t, s.signer.Checkpoint.Retention.Marks[0])
+		})
 	}
-	require.Positive(t, s.signer.Checkpoint.Retention.Marks[0])
 }
 
 func TestTimeInWhichAllNodesAreDownDoesNotCount(t *testing.T) {

@@ -7,7 +7,7 @@
 // # Ages
 //
 // Every node keeps lower bounds on the ages of decided rounds (ageTable). A round starts at
-// age 0 when the node learns that it is decided, and ages with the node's uptime. The marks of a
+// age 0 when the node has a proof that decides it, and ages with the node's uptime. The marks of a
 // committed checkpoint raise the bounds, which is how a new, wiped or restarted node catches
 // up. A restart, a suspension or an old disk can only lose time.
 //

@@ -166,10 +166,10 @@ func (s *scenario) signRevision(section checkpoint.Retention) *checkpoint.Checkp
 	return contents.Sign(config.PublisherPrivateKey, config.NetworkID)
 }
 
-// countVotes sends proposed to every voter in the publisher's name.
-func (s *scenario) countVotes(proposed *checkpoint.Checkpoint) (voteCount int) {
+// countVotes sends proposed to voters in the publisher's name.
+func (s *scenario) countVotes(proposed *checkpoint.Checkpoint, voters ...*engine.Node) (voteCount int) {
 	hasVoted := make([]bool, len(s.Nodes))
-	for _, voter := range s.listVoters() {
+	for _, voter := range voters {
 		voter.Observe = func(step engine.Step) {
 			for _, action := range step.Actions {
 				send, _ := action.(core.Send)

@@ -63,7 +63,7 @@ func (k *Keeper) maintainStore() {
 }
 
 // maintenanceJob lowers the store's oldest round to restoredRound, unless that is 0, and then
-// raises it to bound. Last it writes state, unless that is nil, into the space that it has freed.
+// raises it to bound. Last it writes state, unless that is nil.
 type maintenanceJob struct {
 	restoredRound, bound round.Number
 	state                *state
@@ -75,18 +75,16 @@ type maintenanceJob struct {
 func (*maintenanceJob) GetQueue() core.Queue { return core.QueueBackground }
 
 func (j *maintenanceJob) Run(resources core.Resources) {
-	if j.err = j.moveOldestRound(resources.Store); j.err == nil && j.state != nil {
-		encoded, _ := json.Marshal(j.state)               // Only a wall clock beyond the year 9999 fails.
-		_ = resources.Store.WriteState(stateKey, encoded) // A failure costs only uptime, and only after a restart.
-	}
-	j.oldest, _ = resources.Store.GetBounds()
-}
-
-func (j *maintenanceJob) moveOldestRound(target store.Store) error {
+	target := resources.Store
 	if j.restoredRound > 0 {
-		if err := target.LowerOldest(max(j.restoredRound, j.bound)); err != nil {
-			return err
+		j.err = target.LowerOldest(max(j.restoredRound, j.bound))
+	}
+	// The state records the rollback as done. It does not depend on the pruning, which can fail on a full disk.
+	if j.err == nil {
+		if j.err = target.PruneBefore(j.bound); j.state != nil {
+			encoded, _ := json.Marshal(j.state)                     // Only a wall clock beyond the year 9999 fails.
+			_ = store.WriteReservedState(target, stateKey, encoded) // A failure costs only uptime, and only after a restart.
 		}
 	}
-	return target.PruneBefore(j.bound)
+	j.oldest, _ = target.GetBounds()
 }

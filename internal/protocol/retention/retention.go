@@ -36,9 +36,6 @@ type Status struct {
 
 // Keeper is the component that measures the ages of rounds, prunes and scrubs.
 type Keeper struct {
-	// GetVotedRound, if not nil, returns the last round whose retraction this node would not vote for.
-	GetVotedRound func() round.Number
-
 	context *core.Context
 	syncer  *headers.Syncer
 	status  Status
@@ -128,20 +125,14 @@ func (k *Keeper) getFloor() round.Number {
 	return 1
 }
 
-// updateAges adds the elapsed time to the state, and then what is known to be decided now.
+// updateAges adds the elapsed time to the state, and then what is known to be committed now.
+// A vote does not count, because a publisher can make single voters sign numbers that it later uses again.
 func (k *Keeper) updateAges() {
 	k.state.advanceUptime(k.context.Now - k.updatedAt)
 	k.updatedAt = k.context.Now
-	committed := k.getCommitted()
-	if committed.PrecedesLaunch(k.context.Config.Parameters) {
-		return
-	}
-	if committed != nil {
+	if committed := k.getCommitted(); committed != nil && !committed.PrecedesLaunch(k.context.Config.Parameters) {
 		k.state.Ages.addRound(committed.Round.Number, 0)
 		k.state.Ages.addMarks(committed.Retention.Marks)
-	}
-	if k.GetVotedRound != nil {
-		k.state.Ages.addRound(k.GetVotedRound(), 0)
 	}
 }
 

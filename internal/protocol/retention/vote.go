@@ -25,9 +25,14 @@ func (k *Keeper) getMarks() checkpoint.Marks {
 	return k.state.Ages.getMarks().Merge(k.getCommitted().GetMarks())
 }
 
+// answerRequest also fetches a proof for the newest rounds, since a publisher sends each proof to only some voters.
 func (k *Keeper) answerRequest(peer identity.NodeID) {
-	if record := k.context.Directory.GetRecord(peer); k.isLoaded && record != nil && record.IsPublisher {
-		k.context.Send(peer, &wire.MarksReport{Rounds: k.getMarks().ListRounds()})
+	if record := k.context.Directory.GetRecord(peer); !k.isLoaded || record == nil || !record.IsPublisher {
+		return
+	}
+	k.context.Send(peer, &wire.MarksReport{Rounds: k.getMarks().ListRounds()})
+	if k.state.Ages.getNewestRound() < k.context.NewestRound {
+		k.context.Notify(core.ProofNeeded{})
 	}
 }
 
