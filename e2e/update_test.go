@@ -15,11 +15,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/devnet"
+	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
 	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // Each update must end with publishing working, or be refused before it changes anything.
@@ -236,4 +238,52 @@ func TestChosenBaseIsSignedDuringASuspension(t *testing.T) {
 	previous, err := file.WithoutUpdates().ApplyUpdates(slices.Concat(updates[:len(updates)-1]...))
 	require.NoError(t, err)
 	require.True(t, previous.IsSuspended)
+}
+
+func TestCommitteeWithoutALiveVoterCanBeReplaced(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.waitForAllRecords(n.Nodes)
+	n.requirePublication(1000)
+	seated, seatless := []devnet.Node{n.Nodes[1], n.Nodes[4], n.Nodes[5], n.Nodes[6], n.Nodes[7]}, n.Nodes[2:4]
+	for _, described := range seatless {
+		n.stopNode(described, syscall.SIGTERM)
+	}
+	firstCommittee := waitForStatus(t, n.Nodes[0]).Publisher.Term.Committee
+	n.requireRegistryEdit("committee", "--reseat")
+	devnettest.WaitUntil(t, "the new committee acts", func() bool { return waitForStatus(t, n.Nodes[0]).Publisher.Term.Committee != firstCommittee })
+	for _, described := range seatless {
+		n.startNode(described, executable)
+	}
+	published := n.requirePublication(1001)
+	devnettest.WaitForAcceptance(t, n.Nodes[2], published.Round.Number)
+	for _, described := range seated {
+		n.stopNode(described, syscall.SIGKILL)
+	}
+	n.updateNetwork(append(n.listNodeIDs(seated...), "--replace-committee", "--yes")...)
+	n.requireListed(published, n.requirePublication(1002))
+}
+
+// The publisher awaits the lost voter, so no launch is pending.
+func TestRestoredNetworkContinuesWithoutALostVoterOnlyAfterAReplacement(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	if fileID, _ := vfs.OS.GetFileID(t.TempDir()); fileID == "" {
+		t.Skip("the file system provides no file IDs")
+	}
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.waitForAllRecords(n.Nodes)
+	published := n.requirePublication(1000)
+	n.requirePublication(1001)
+	n.requirePublication(1002)
+	n.restartNodes(nil, nil)
+	for _, described := range n.Nodes {
+		replaceStoreWithCopy(t, described)
+	}
+	lostID := n.listNodeIDs(n.Nodes[7])[0]
+	n.restartNodes(slices.Delete(slices.Clone(n.Nodes), 7, 8), nil)
+	requireFailure(t, "--replace-committee", "registry", "remove", lostID, "--yes", "--network", n.operatorFile)
+	n.updateNetwork("--replace-committee", lostID, "--yes")
+	n.requireListed(published, n.requirePublication(1003))
 }

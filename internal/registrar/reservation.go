@@ -50,6 +50,9 @@ func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key 
 // offerUpdate gives the last update of Network to one voter that still holds reservation. A concurrent command
 // that reaches this voter either sees the update, or has made it refuse. Nodes would not leave a fork with a key rotation.
 func (p *voterPoll) offerUpdate(ctx context.Context, reservation network.Reservation) error {
+	if len(p.replies) == 0 { // A recovery may reach only publishers.
+		return nil
+	}
 	version := reservation.GetVersion()
 	request := &wire.ReservationRequest{Configuration: reservation[:], Update: p.Network.ListUpdatesAfter(version - 1)[0]}
 	err := errPreempted

@@ -53,7 +53,7 @@ func (r *Registrar) sendRegistryFile(ctx context.Context) (localRegistry, error)
 // openRegistryPoll returns nil if a registry is sent without a reservation, or not at all. downloaded may be nil.
 func (r *Registrar) openRegistryPoll(ctx context.Context, downloaded *membership.Registry) (*voterPoll, error) {
 	if downloaded == nil || r.downloadError != nil || !r.isLaunched() {
-		return nil, nil
+		return nil, nil //nolint:nilerr // submitRegistry returns downloadError, once the file is written.
 	}
 	// A voter's reply counts only on this directory's branch, which nodes learn from each other.
 	if r.sentVersion < r.Network.GetConfigurationVersion() {

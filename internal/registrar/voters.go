@@ -107,6 +107,11 @@ func (p *voterPoll) askVoters(ctx context.Context, request *wire.ReservationRequ
 			isAsked[id] = includesSilent || p.members.hasAnswered(id) || p.replies[id] != nil
 		}
 	}
+	if p.isRecovery { // The whole committee may be gone.
+		for id := range p.members.newestHeaders {
+			isAsked[id] = p.members.directory.GetRecord(id).CanVote()
+		}
+	}
 	var group errgroup.Group
 	var mutex sync.Mutex
 	group.SetLimit(maxConcurrentPolls)
@@ -286,8 +291,8 @@ func (c voteCount) reaches(quorum int) bool {
 
 func (p *voterPoll) checkReservingQuorum(isMatch func(*wire.ReservationReply) bool) error {
 	if p.isRecovery {
-		if !slices.ContainsFunc(slices.Collect(maps.Values(p.replies)), isMatch) {
-			return errors.New("no voter answered")
+		if len(p.replies) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(p.replies)), isMatch) {
+			return errors.New("no member has stored the reservation")
 		}
 		return nil
 	}
@@ -299,7 +304,8 @@ func (p *voterPoll) checkReservingQuorum(isMatch func(*wire.ReservationReply) bo
 		}
 		if count.missingCount > 0 && !p.acceptsLostVotes && !membership.IntersectsEveryQuorum(count.intactCount, count.voterCount) {
 			return fmt.Errorf("only %d of the %d voters answered from intact disks, and the %d silent ones may have a later change; "+
-				"start them, or run 'colonnade network launch' first", count.intactCount, count.voterCount, count.missingCount)
+				"start them and run 'colonnade network launch', or name those that are gone for good in 'colonnade network update --replace-committee'",
+				count.intactCount, count.voterCount, count.missingCount)
 		}
 	}
 	return nil
