@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
@@ -69,4 +70,7 @@ func TestConflictingNodeReportsNoLossOfARoundThatConflictingPeersHave(t *testing
 	waitForStatus(t, observer, "a conflict without a loss", func(status node.Status) bool {
 		return health.HasProblem(status.Problems, health.ConfigurationConflict.Code) && !health.HasProblem(status.Problems, health.DataLost.Code)
 	})
+	var report coverage.Report
+	require.NoError(t, observer.GetClient().GetJSON(t.Context(), "/v1/coverage", &report))
+	require.Negative(t, report.Quorum.Margin, "the conflicting voters count as live")
 }

@@ -40,10 +40,24 @@ Every chain starts with a launch. A wiped network whose base is only in its upda
 
 The second row was my first implementation, and had passed every test. A repeated command now signs an empty update with a new reservation in that case.
 
+## On real processes
+
+A script ran one publisher and seven voters for 200 s, with one-second `sha256` rounds, at a host load of 80 to 110 on 32 cores. Two copies of the operator's directory ran random commands, of which 30% got a SIGKILL after 50 to 700 ms if they were still running.
+Every 4 to 10 s, a voter was killed and restarted, or the nodes were partitioned for 2 to 14 s, with one copy on each side. One customer published throughout.
+
+| Program | Confirmed updates lost | Confirmed members lost | Acknowledged entries unlisted | End state |
+|---|---|---|---|---|
+| a6211bf, one run without rotations | 6 of 263 | 15 of 176 | 0 of 139 | One directory conflicts with the network |
+| This design, one run without and two with rotations of the publisher key | 0 of 438 | 0 of 250 | 0 of 363 | One version everywhere, and no ban |
+
+Networks of 0c6ec55, 81e0f60 and a6211bf, each with both keys rotated and an unsent registry, were upgraded, rotated both keys again, and verified all 8 references.
+
 ## Wrong guesses
 
 - I meant to delete the check for a forgotten base entirely. Snapshots of all nodes need no launch, so a command could still send a lost rotation over acknowledged rounds. A comparison of versions replaces the file's reading of headers.
 - I first let `registry send` and `network update` refuse every send without intact voters. A restored network then could neither take the operator's files nor be launched. Sending what was reserved earlier needs no quorum; only signing and reporting success do.
+- Counting a conflicting member as down made its peer report `data_lost` for too few custodians, which is W116 again. The long test showed it. Only the margins count it as down now.
+- A replacement first asked only the old committee for its reservation, and so failed when no voter was left. I found that by reading, and `TestCommitteeWithoutALiveVoterCanBeReplaced` failed before the fix.
 
 ## What remains
 

@@ -92,9 +92,10 @@ func (a *Auditor) getFinding(id identity.NodeID) coverage.Finding {
 }
 
 // getConfirmedFinding is getFinding, without the failures that an outage of this node's link can explain.
+// A member with conflicting updates still serves its rounds, so it proves no loss either.
 func (a *Auditor) getConfirmedFinding(id identity.NodeID) coverage.Finding {
 	finding := a.getFinding(id)
-	if finding.Outcome == coverage.OutcomeUnreachable && !a.hasConflict(id) && a.entries[id].failureCount < confirmingFailureCount {
+	if finding.Outcome == coverage.OutcomeUnreachable && (a.hasConflict(id) || a.entries[id].failureCount < confirmingFailureCount) {
 		return coverage.Finding{}
 	}
 	return finding

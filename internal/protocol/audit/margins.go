@@ -35,5 +35,10 @@ func (a *Auditor) findExcludedMembers() map[identity.NodeID]bool {
 			excluded[id] = true
 		}
 	}
+	for _, peer := range a.context.Peers.List() {
+		if a.hasConflict(peer.ID) {
+			excluded[peer.ID] = true
+		}
+	}
 	return excluded
 }

@@ -21,8 +21,7 @@ const (
 	StateElecting State = "electing"
 )
 
-const lostVotersRemedy = "Start the members that are down. If they are gone for good, remove them with 'colonnade registry remove', " +
-	"or run 'colonnade network update --replace-committee'."
+const lostVotersRemedy = "Start the members that are down. If they are gone for good, name them in 'colonnade network update --replace-committee'."
 
 // Status describes a candidate.
 type Status struct {
