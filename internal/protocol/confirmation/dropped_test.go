@@ -129,3 +129,25 @@ func TestReconnectingRenewsTheRequestLimitsOnlyAFewTimes(t *testing.T) {
 	}
 	require.Equal(t, 16*len(request.Request), declinedCount)
 }
+
+func TestChunksThatOvertakeTheHeaderOutliveThePublishersConnection(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 1, 1, func(options *engine.Options) { options.Design = core.DesignPull })
+	hub, isDropping := network.FullNodes[0], false
+	hub.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+		return filteredMachine{machine, func(received core.MessageReceived) bool {
+			_, isChunk := received.Message.(*wire.Chunk)
+			return !isDropping || isChunk
+		}}
+	}
+	network.Run(warmUpTime)
+	isDropping = true
+	header, err := network.Release(4)
+	require.NoError(t, err)
+	network.Run(time.Second)
+	network.Publisher.Shutdown()
+	network.Run(time.Second)
+	require.Nil(t, hub.Machine.Peers.Get(network.Publisher.ID))
+	isDropping = false
+	hub.Inject(core.MessageReceived{Peer: network.Members[0].ID, Message: &wire.HeaderPush{Header: header.Encode()}})
+	require.True(t, network.RunUntil(2*protocoltest.Interval, func() bool { return protocoltest.ListStoredColumns(hub, header.ID) == round.AllColumns() }))
+}

@@ -203,7 +203,7 @@ func (e *earlyMessages) takeEntries(isSelected func(earlyMessage) bool) []earlyM
 
 func (c *Confirmer) replayEarlyMessages(number round.Number) {
 	for _, entry := range c.early.takeEntries(func(entry earlyMessage) bool { return entry.number == number }) {
-		if c.context.Peers.IsOpen(entry.peer) {
+		if entry.isSeed || c.context.Peers.IsOpen(entry.peer) {
 			c.handleMessage(entry.peer, entry.message)
 		}
 	}

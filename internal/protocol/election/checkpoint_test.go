@@ -119,3 +119,24 @@ func TestVoterAcceptsABaseBelowItsCommittedRound(t *testing.T) {
 	require.False(t, s.proposeRounds(term), "a retraction of the base")
 	require.True(t, s.proposeRounds(term, ids[0]))
 }
+
+func TestVoterAcceptsAGapThatOnlyAnUncommittedCheckpointDeleted(t *testing.T) {
+	s := newScript(t)
+	term, _ := s.grantTerm(5)
+	ids := s.storeChain(term, round.ID{}, 4)
+	isVoted := func(contents checkpoint.Contents) bool {
+		s.voteCount, contents.Term = 0, term
+		s.sendMessage(0, &wire.CheckpointProposal{Checkpoint: contents.Sign(s.PublisherKey, s.File.NetworkID).Encode()})
+		return s.voteCount > 0
+	}
+	empty := checkpoint.Contents{FirstRound: 1, FirstSealedRound: 1}
+	committed := empty.AddRound(ids[0]).AddRound(ids[2])
+	uncommitted := committed.AddRound(ids[3])
+	uncommitted.Retention.Floor = 3
+	require.True(t, isVoted(committed))
+	require.True(t, isVoted(uncommitted.PruneGaps()))
+	s.startVoter()
+	term, _ = s.grantTerm(6)
+	require.False(t, isVoted(empty.AddRound(ids[0]).AddRound(ids[1]).AddRound(ids[2])), "round 2 was given up")
+	require.True(t, isVoted(committed))
+}

@@ -36,14 +36,22 @@ type committedPart struct {
 	CommittedRound    *round.ID `json:",omitempty"`
 	CommittedRevision uint64    `json:",omitempty"`
 	CommittedSections []byte    `json:",omitempty"`
+	// CommittedFirstRound is 0 unless the signed checkpoint has deleted gaps, which are DeletedGaps.
+	CommittedFirstRound round.Number     `json:",omitempty"`
+	DeletedGaps         []checkpoint.Gap `json:",omitempty"`
 }
 
-// describeCommitted returns the part for committed, which may be nil.
-func describeCommitted(committed *checkpoint.Contents) committedPart {
+// describeCommitted returns the part for committed, which may be nil, and which signed extends.
+func describeCommitted(committed *checkpoint.Contents, signed *checkpoint.Checkpoint) committedPart {
 	if committed == nil {
 		return committedPart{}
 	}
-	return committedPart{&committed.Round, committed.Revision, committed.EncodeSections()}
+	part := committedPart{CommittedRound: &committed.Round, CommittedRevision: committed.Revision, CommittedSections: committed.EncodeSections()}
+	if committed.FirstRound < signed.FirstRound {
+		part.CommittedFirstRound = committed.FirstRound
+		part.DeletedGaps = slices.DeleteFunc(slices.Clone(committed.Gaps), func(gap checkpoint.Gap) bool { return gap.Last >= signed.FirstRound })
+	}
+	return part
 }
 
 // isLaterThan reports whether the part describes a later decision than proven, which may be nil.
@@ -56,6 +64,7 @@ func (p committedPart) isLaterThan(proven *checkpoint.Checkpoint) bool {
 func (p committedPart) restoreContents(signed *checkpoint.Checkpoint) *checkpoint.Contents {
 	committed := signed.Truncate(*p.CommittedRound)
 	committed.Revision = p.CommittedRevision
+	committed.FirstRound, committed.Gaps = cmp.Or(p.CommittedFirstRound, committed.FirstRound), slices.Concat(p.DeletedGaps, committed.Gaps)
 	committed.Sections, _ = checkpoint.DecodeSections(p.CommittedSections) // This node has encoded them.
 	return &committed
 }

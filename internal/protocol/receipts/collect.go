@@ -1,7 +1,6 @@
 package receipts
 
 import (
-	"cmp"
 	"maps"
 	"time"
 
@@ -28,14 +27,9 @@ type collectedReceipts struct {
 	nextRequestAt time.Duration
 }
 
-// getOwnCommittee returns the committee whose receipts this publisher collects, or nil.
-func (s *Service) getOwnCommittee() *membership.Committee {
-	return cmp.Or(s.termCommittee, s.membership.GetRegistry().GetCommittee())
-}
-
 func (s *Service) handleReceipt(peer *core.Peer, message *wire.StorageReceipt) {
 	e := s.findExchange(getRoundID(message))
-	if e == nil || e.set != nil || !s.context.Config.IsPublisher || !s.getOwnCommittee().HasSeat(peer.ID) {
+	if e == nil || e.set != nil || !s.context.Config.IsPublisher || !s.isSeated(peer.ID) {
 		return
 	}
 	c, signed := &e.collected, seal.SignedReceipt{Signer: peer.Record, Receipt: seal.StorageReceipt(message.Receipt)}
@@ -58,10 +52,16 @@ func (s *Service) handleReceipt(peer *core.Peer, message *wire.StorageReceipt) {
 	})
 }
 
-// formSet spreads the collected receipts if they suffice.
+// formSet spreads the collected receipts if they suffice for any committee that members trust.
 func (s *Service) formSet(e *exchange) {
-	c, committee, directory := &e.collected, s.getOwnCommittee(), s.context.Directory
-	if committee == nil || len(c.receipts) < membership.GetQuorum(len(committee.ListVoters(directory))) {
+	for _, committee := range s.listCommittees() {
+		s.formSetOf(e, committee)
+	}
+}
+
+func (s *Service) formSetOf(e *exchange, committee *membership.Committee) {
+	c, directory := &e.collected, s.context.Directory
+	if len(c.receipts) < membership.GetQuorum(len(committee.ListVoters(directory))) {
 		return
 	}
 	receipts := maps.Clone(c.receipts)
@@ -111,9 +111,10 @@ func (s *Service) requestReceipts(e *exchange) {
 	}
 	e.collected.nextRequestAt = s.context.Now + max(minRequestPeriod, s.context.SamplingTime/2)
 	request := &wire.StorageReceiptRequest{Round: e.id.Number, HeaderHash: e.id.Hash[:]}
-	for _, id := range s.getOwnCommittee().ListVoters(s.context.Directory) {
-		if peer := s.context.Peers.Get(id); peer != nil && peer.Record != nil && e.collected.groupCounts[id] < peer.Record.Custody.GetCount(e.id.Number) {
-			s.context.Send(id, request)
+	for _, peer := range s.context.Peers.List() {
+		if record := peer.Record; record != nil && record.CanVote() && s.isSeated(peer.ID) &&
+			e.collected.groupCounts[peer.ID] < record.Custody.GetCount(e.id.Number) {
+			s.context.Send(peer.ID, request)
 		}
 	}
 }

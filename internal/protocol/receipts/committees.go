@@ -3,6 +3,7 @@ package receipts
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -13,7 +14,13 @@ import (
 // So a node trusts only the committee of its registry, and the acting one, which may be a predecessor.
 func (s *Service) listCommittees() []*membership.Committee {
 	committees := []*membership.Committee{s.membership.GetRegistry().GetCommittee(), s.getActingCommittee()}
-	return slices.DeleteFunc(committees, func(committee *membership.Committee) bool { return committee == nil })
+	committees = slices.DeleteFunc(committees, func(committee *membership.Committee) bool { return committee == nil })
+	return slices.CompactFunc(committees, func(a, b *membership.Committee) bool { return a.Hash == b.Hash })
+}
+
+// isSeated reports whether node id has a seat in one of listCommittees.
+func (s *Service) isSeated(id identity.NodeID) bool {
+	return slices.ContainsFunc(s.listCommittees(), func(committee *membership.Committee) bool { return committee.HasSeat(id) })
 }
 
 // getActingCommittee returns the committee that has committed a checkpoint in the newest known term,
@@ -54,26 +61,18 @@ func (s *Service) requestCheckpointFor(header *round.Header) {
 
 // hasTooFewVoterColumns reports whether this node's own directory shows that no receipts can cover 64 columns.
 // Such a network has no certificates either, and its members rely on the seal.
+//
+// It needs the records of a quorum, so a peer that withholds records cannot make a large committee seem small.
+// A committee that could be elected and has the columns overrules that, or a publisher could keep its small predecessor acting.
 func (s *Service) hasTooFewVoterColumns() bool {
-	return slices.ContainsFunc(s.listCommittees(), s.hasTooFewColumns) && !s.membership.IsDirectoryBehind()
-}
-
-// hasTooFewColumns needs the records of a quorum, so a peer that withholds records cannot make a large committee seem small.
-func (s *Service) hasTooFewColumns(committee *membership.Committee) bool {
-	var columns round.ColumnSet
-	voterCount, recordCount := 0, 0
-	for _, id := range committee.Seats {
-		record := s.context.Directory.GetRecord(id)
-		if !record.CanVote() {
-			continue
-		}
-		voterCount++
-		if record != nil {
-			recordCount++
-			if columns = columns.Union(record.Columns); columns.Len() >= round.DataColumnCount {
-				return false
-			}
+	hasTooFew := false
+	for _, committee := range s.listCommittees() {
+		known := committee.GetQuorumStatus(s.context.Directory, func(*membership.Record) bool { return true })
+		if known.ColumnCount < round.DataColumnCount {
+			hasTooFew = hasTooFew || known.Margin >= 0
+		} else if known.ElectionMargin >= 0 {
+			return false
 		}
 	}
-	return recordCount >= membership.GetQuorum(voterCount)
+	return hasTooFew && !s.membership.IsDirectoryBehind()
 }

@@ -189,3 +189,49 @@ func TestRoundIsPendingUntilTheLiveVotersCover64Columns(t *testing.T) {
 	hub.Store.SetWriteError(nil)
 	n.waitForAcceptance(3*protocoltest.Interval, header, n.Nodes...)
 }
+
+// The 5 running voters of 9 are a quorum, but too few for an election.
+func TestStandbyWithoutATermCollectsReceipts(t *testing.T) {
+	n := startNetwork(t, 8, 1)
+	returning := n.Members[0]
+	returning.Kill()
+	header := n.releaseUncertified(slices.Concat(n.FullNodes, n.Members[1:]))
+	standby := n.StartStandby()
+	n.Run(2 * protocoltest.Interval)
+	protocoltest.KillAll(slices.Concat(n.Members[4:], []*engine.Node{n.Publisher})...)
+	returning.Start()
+	n.Run(protocoltest.Interval)
+	returning.Inject(backfill.VerdictRequested{Number: header.Number})
+	n.waitForAcceptance(4*protocoltest.Interval, header, returning)
+	require.False(t, standby.HasTerm())
+}
+
+// The 4 running voters of 7 are a quorum of the acting committee, but too few for an election.
+func TestPublisherWithoutATermCollectsFromTheActingCommittee(t *testing.T) {
+	n := startNetwork(t, 6, 1)
+	for range 12 {
+		n.AddNode(engine.NewNodeOptions(custody.MinGroupCount)).Register()
+	}
+	returning := n.Members[0]
+	returning.Kill()
+	header := n.releaseUncertified(slices.Concat(n.FullNodes, n.Members[1:]))
+	protocoltest.KillAll(n.Members[3:]...)
+	n.publisher.Restart(n.Publisher.Store)
+	returning.Start()
+	n.waitForAcceptance(4*protocoltest.Interval, header, returning)
+	require.False(t, n.publisher.HasTerm())
+}
+
+// The 3 running voters of 5 seal rounds, but are too few to consent to the next committee.
+func TestRegisteredCommitteeSuppliesReceiptsWhileTheActingOneCannot(t *testing.T) {
+	n := startNetwork(t, 5, 0)
+	protocoltest.KillAll(n.Members[3:]...)
+	running := slices.Clone(n.Members[:3])
+	for range 4 {
+		running = append(running, n.StartMember(72))
+	}
+	n.Run(2 * protocoltest.Interval)
+	header := n.publisher.Release(1)
+	require.NotEqual(t, n.Registry.GetCommittee().Hash, header.Term.Committee)
+	n.waitForAcceptance(protocoltest.Interval, header, running...)
+}

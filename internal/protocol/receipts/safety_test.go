@@ -140,3 +140,18 @@ func TestMemberThatLacksMostRecordsTakesNoPlainSeal(t *testing.T) {
 	require.Len(t, member.Machine.Directory.ListRecords(), len(records))
 	require.True(t, protocoltest.IsAwaitingSeal(member, header.ID))
 }
+
+// The publisher ignores the new registry, so the first committee keeps acting.
+func TestPublisherCannotKeepACommitteeThatNeedsNoReceipts(t *testing.T) {
+	n := startNetwork(t, 4, 0)
+	member := n.Members[0]
+	protocoltest.SetPartition(1, n.Publisher)
+	for range 4 {
+		n.StartMember(72)
+	}
+	n.Run(engine.DirectoryDelay + time.Second)
+	header := n.releaseWithFalseSeal(member)
+	n.Run(protocoltest.Interval)
+	require.NotEqual(t, n.Registry.GetCommittee().Hash, member.Machine.Proof.Committee.Hash)
+	require.True(t, protocoltest.IsAwaitingSeal(member, header.ID))
+}

@@ -163,13 +163,15 @@ func (s *Service) askSource(current *search) {
 }
 
 // chooseSource returns in turn a full-custody node, one of a growing set of the certificate's holders, and
-// the publisher. If none of that kind is connected, it dials one, and returns a peer of the next kind or nil.
+// a publisher. That is the last leader in every second turn, and otherwise any, since a standby may lack a term.
+// If none of that kind is connected, it dials one, and returns a peer of the next kind or nil.
 func (s *Service) chooseSource(number round.Number, attemptCount int) *core.Peer {
 	directory, peers := s.context.Directory, s.context.Peers
 	kinds := [][]*membership.Record{
-		directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/6), nil), nil,
+		directory.ListFullCustody(), certificate.ListHolders(directory, number, certificate.MinHolderCount*(1+attemptCount/6), nil),
+		directory.ListPublishers(),
 	}
-	if publisher := s.context.GetPublisher(); publisher != nil {
+	if publisher := s.context.GetPublisher(); publisher != nil && attemptCount/len(kinds)%2 == 0 {
 		kinds[2] = []*membership.Record{publisher}
 	}
 	for offset := range kinds {

@@ -64,8 +64,6 @@ type Service struct {
 	searches   searchQueue
 	// hasUnsentReply holds the connected non-members whose set waits for the uplink.
 	hasUnsentReply map[identity.NodeID]bool
-	// termCommittee is that of this publisher's running term, or nil.
-	termCommittee *membership.Committee
 	// readCounts holds, on a publisher, the unfinished jobs for the requests of each member, connected or not.
 	readCounts map[identity.NodeID]int
 	// signingCount counts the running jobs for requested storage receipts.
@@ -140,10 +138,6 @@ func (s *Service) HandleEvent(event core.Event) {
 	case core.RoundAccepted:
 		delete(s.isVerified, event.Header.ID)
 		s.removeSearch(event.Header.ID)
-	case core.TermStarted:
-		s.termCommittee = event.Committee
-	case core.TermEnded:
-		s.termCommittee = nil
 	}
 }
 
