@@ -235,3 +235,22 @@ func TestRegisteredCommitteeSuppliesReceiptsWhileTheActingOneCannot(t *testing.T
 	require.NotEqual(t, n.Registry.GetCommittee().Hash, header.Term.Committee)
 	n.waitForAcceptance(protocoltest.Interval, header, running...)
 }
+
+func TestRoundFromBeforeSealsIsNotUnavailableWhileItAwaitsReceipts(t *testing.T) {
+	t.Parallel()
+	n := &testNetwork{Network: protocoltest.NewNetwork(t, 12, 1), t: t}
+	n.PreloadAll(12, 1)
+	require.False(t, n.Headers[0].Term.IsSealing())
+	n.Run(time.Millisecond)
+	n.Publisher.Kill()
+	joiner := n.StartMember(custody.MinGroupCount)
+	n.Run(protocoltest.Interval)
+	for range 3 {
+		joiner.Inject(backfill.VerdictRequested{Number: 1})
+		n.Run(protocoltest.Interval)
+		require.False(t, joiner.HasAccepted(n.Headers[0].ID))
+		require.False(t, joiner.Machine.Rounds.IsUnavailable(1))
+	}
+	n.Publisher.Start()
+	n.waitForAcceptance(2*protocoltest.Interval, n.Headers[0], joiner)
+}

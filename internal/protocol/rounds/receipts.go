@@ -16,6 +16,9 @@ func (r *Round) seekReceipts() (isAwaited bool) {
 	isAwaited = r.hasSealAndColumns() && !r.table.receipts.HasEvidence(r.Header, r.isCertified)
 	if isAwaited {
 		r.table.receipts.StartSearch(r.Header, r.isCertified)
+		if !r.Header.Term.IsSealing() { // Such a round records its sampling only with its verdict.
+			r.table.removeDeadline(r.Header.Number)
+		}
 	}
 	return isAwaited
 }

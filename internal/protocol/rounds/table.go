@@ -131,6 +131,11 @@ func (t *Table) ListProblems() []health.Problem {
 // HasDeadline reports whether a round's deadline is running or has passed.
 func (t *Table) HasDeadline(number round.Number) bool { return t.deadlines[number] != nil }
 
+func (t *Table) removeDeadline(number round.Number) {
+	t.deadlines[number].Stop()
+	delete(t.deadlines, number)
+}
+
 // IsRequested reports whether someone awaits the verdict of an old or active round.
 func (t *Table) IsRequested(number round.Number) bool { return t.requested[number] }
 

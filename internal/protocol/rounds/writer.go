@@ -142,8 +142,7 @@ func (r *Round) finishWrite(batch store.Batch, err error) {
 		r.isSampled = batch.Sampling.CustodyColumns == r.Custody
 	}
 	if err == nil && (batch.Sampling != nil || batch.Verdict != nil) {
-		t.deadlines[number].Stop()
-		delete(t.deadlines, number)
+		t.removeDeadline(number)
 	}
 	if err == nil && batch.Verdict != nil {
 		r.state = stateAccepted
