@@ -19,7 +19,7 @@
 
 ## What a voter remembers
 
-A voter stored its last signed checkpoint and the round up to which that was known to be committed, and truncated the one to the other to judge the next term's proposal. Sections cannot be truncated that way: a signed but uncommitted token would have made it refuse a valid successor for good. The vote now also stores the committed revision and sections.
+A voter stored its last signed checkpoint and the round up to which that was known to be committed, and truncated the one to the other to judge the next term's proposal. Sections cannot be truncated that way: a signed but uncommitted token would have made it refuse a valid successor for good. The vote now also stores the committed revision and sections, and any gaps that the signed floor has deleted (`bug-p60`).
 
 Rules that depend on a voter's own state, such as having stored a log, are `election.VoteCondition`s. Rules that two checkpoints show by themselves are part of `Contents.Extends`.
 
