@@ -82,4 +82,4 @@ Not measured: 6,000 members, and the latency of real processes. Not tried: cance
 
 The full-window study found a new member with 42,105 seals for 129,608 headers that called itself complete. Beyond 4,096 waiting rounds, `prefetchSeal` dropped a round, and nothing sought it again: not a restart, and not the end of an outage. With 2,000 rounds in the simulator, a restart left 578 seals, and an outage 514.
 
-Dropped rounds are now remembered by page of 256, which takes 4 KB for a window, where a list of IDs would take 5 MB. The scan at the start finds those of an earlier process. A round whose three requests got no seal is retried every 16 intervals. It no longer counts as missing then, because a seal may not exist and peers send no denial. Polls without a peer to ask do not count among the three.
+Dropped rounds are now remembered by page of 256, which takes 4 KB for a window, where a list of IDs would take 5 MB. The scan at the start finds those of an earlier process. A round whose three requests got no seal is retried every 16 intervals. It no longer counts as missing then, because a seal may not exist and peers send no denial, unless a checkpoint counts the round (`bug-w141`). Polls without a peer to ask do not count among the three.

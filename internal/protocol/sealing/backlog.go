@@ -24,9 +24,10 @@ const (
 	purposeNone purpose = iota
 	// purposeVerdict is that of a round that was sampled, released or accepted.
 	purposeVerdict
-	// purposeBackfill is that of the first search for any other old round. The node is incomplete until it ends.
+	// purposeBackfill is that of the first search for any other old round, and of later ones
+	// for a seal that is known to exist. The node is incomplete until they end.
 	purposeBackfill
-	// purposeRetry is that of a later search, and of one for a recent round.
+	// purposeRetry is that of any other search, such as one for a recent round.
 	purposeRetry
 	purposeCount
 )
@@ -34,9 +35,8 @@ const (
 // backlog remembers, by page, the stored rounds that lack their seals and are not in missingSeals.
 type backlog struct {
 	// due holds the pages that wait for room in missingSeals, by purpose, and delayed those that wait for retryTimer.
-	due        [purposeCount][]round.Number
-	delayed    []round.Number
-	retryTimer *core.Timer
+	due, delayed [purposeCount][]round.Number
+	retryTimer   *core.Timer
 	// listedPurpose is that of the page that is being listed, or purposeNone.
 	listedPurpose purpose
 	// isScanning is set during the scan of the store at the start.
@@ -52,10 +52,11 @@ func addPage(pages []round.Number, number round.Number) []round.Number {
 	return pages
 }
 
-// IsBackfilling reports whether this node has yet to ask its peers for the seal of some stored old round.
+// IsBackfilling reports whether this node lacks the seal of a stored old round that counts, or has yet to ask for that of another.
 func (s *Service) IsBackfilling() bool {
 	b := &s.backlog
-	return b.isScanning || b.listedPurpose == purposeBackfill || len(b.due[purposeBackfill]) > 0 || s.missing.counts[purposeBackfill] > 0
+	return b.isScanning || b.listedPurpose == purposeBackfill ||
+		len(b.due[purposeBackfill])+len(b.delayed[purposeBackfill])+s.missing.counts[purposeBackfill] > 0
 }
 
 func (s *Service) countPrefetches() int {
@@ -89,16 +90,21 @@ func (s *Service) prefetchStoredSeals(stored store.Round, sought purpose) {
 
 // retryLater makes round number due again after retryIntervalCount intervals at most.
 func (s *Service) retryLater(number round.Number) {
-	b := &s.backlog
-	b.delayed = addPage(b.delayed, number)
+	b, sought := &s.backlog, purposeRetry
+	if decided := s.context.Proof.GetCheckpoint(); decided != nil && number >= decided.FirstSealedRound && decided.CountsRound(number) {
+		sought = purposeBackfill
+	}
+	b.delayed[sought] = addPage(b.delayed[sought], number)
 	if b.retryTimer.IsPending() {
 		return
 	}
 	b.retryTimer = s.context.After(retryIntervalCount*s.context.Config.Interval, func() {
-		for _, first := range b.delayed {
-			b.due[purposeRetry] = addPage(b.due[purposeRetry], first)
+		for sought, pages := range b.delayed {
+			for _, first := range pages {
+				b.due[sought] = addPage(b.due[sought], first)
+			}
 		}
-		b.delayed = nil
+		clear(b.delayed[:])
 		s.refillFromBacklog()
 	})
 }

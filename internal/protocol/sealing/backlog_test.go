@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -82,4 +83,19 @@ func TestNodeWithoutPeersStaysIncompleteWithoutSeals(t *testing.T) {
 	member.Start()
 	network.Run(5 * protocoltest.Interval)
 	require.True(t, member.Machine.Sealing.IsBackfilling())
+}
+
+// A checkpoint counts only sealed rounds, so these seals exist although no peer supplies them.
+func TestNodeStaysIncompleteWithoutTheSealsOfCountedRounds(t *testing.T) {
+	network, member, addSeals := storeChainWithoutSeals(t, 40)
+	startAllButThePublisher(network)
+	network.Run(time.Millisecond)
+	last := network.Headers[len(network.Headers)-1]
+	contents := checkpoint.Contents{Term: last.Term, Round: last.ID, FirstRound: 1, FirstSealedRound: 1}
+	member.Machine.Proof = &checkpoint.Proof{Checkpoint: &checkpoint.Checkpoint{Contents: contents}}
+	member.Machine.Proof.Committee = network.Registry.GetCommittee()
+	require.False(t, network.RunUntil(20*protocoltest.Interval, func() bool { return !member.Machine.Sealing.IsBackfilling() }))
+	addSeals()
+	require.True(t, network.RunUntil(18*protocoltest.Interval, func() bool { return !member.Machine.Sealing.IsBackfilling() }))
+	require.Equal(t, len(network.Headers), countSeals(member, network.Headers))
 }
