@@ -107,9 +107,10 @@ func NewMachine(config *core.Config, initial core.InitialState) *Machine {
 	context.AddComponents(m.Headers, m.Serving, m.Fetch, m.Rounds, m.Backfill, m.Retention, m.Audit)
 	context.AddComponents(backfill.NewAnnouncer(context), rebuild.NewServer(context, scheduler, m.Fetch))
 	chain := publishing.NetworkSource{Engine: m.Fetch, Floor: m.Headers}
-	m.Tokens = tokens.NewKeeper(context, legacy.Importer{Context: context, Chain: chain})
+	importer := legacy.NewImporter(context, chain)
+	m.Tokens = tokens.NewKeeper(context, importer)
 	if config.IsPublisher {
-		context.AddComponents(m.Tokens)
+		context.AddComponents(m.Tokens, importer)
 	}
 	m.Publishing = publishing.NewPublisher(context, chain, m.Tokens)
 	context.AddComponents(m.Publishing, backpressure.NewReporter(context), backpressure.NewTimingMonitor(context))

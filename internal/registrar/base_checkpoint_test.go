@@ -103,6 +103,15 @@ func TestForgedCheckpointRetractsNoDecision(t *testing.T) {
 	}
 }
 
+func TestBaseKeepsTheProvenTokenLogWhateverItsRoundAndTheSignedCheckpoints(t *testing.T) {
+	proven, signed := countRounds(1, 2, 3), countRounds(1, 2, 3, 4)
+	proven.Tokens, signed.Tokens = checkpoint.Tokens{Length: 3, Hash: round.Hash{1}}, checkpoint.Tokens{Length: 4, Hash: round.Hash{2}}
+	for base, expected := range map[round.Number]*checkpoint.Checkpoint{2: countRounds(1, 2), 4: countRounds(1, 2, 3, 4)} {
+		expected.Tokens = proven.Tokens
+		require.Equal(t, expected.EncodeContents(), encodeTestBase(base, proven, signed, signed), base)
+	}
+}
+
 func TestEmptyBaseKeepsTheTokenLog(t *testing.T) {
 	proven, expected := countRounds(1, 2), countRounds()
 	proven.Tokens = checkpoint.Tokens{Length: 3, Hash: round.Hash{1}}

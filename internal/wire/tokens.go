@@ -18,12 +18,23 @@ func init() {
 	register[TokenLogRequest](113)
 	register[TokenLogPush](114)
 	register[TokenLogStatus](115)
+	register[EarlierTokensRequest](116)
+	register[EarlierTokensReply](117)
 }
 
 func (*TokenLogPage) isControl()    {}
 func (*TokenLogRequest) isControl() {}
 func (*TokenLogPush) isControl()    {}
 func (*TokenLogStatus) isControl()  {}
+
+func (*EarlierTokensRequest) isControl() {}
+func (*EarlierTokensReply) isControl()   {}
+
+// Validate implements Message.
+func (*EarlierTokensRequest) Validate() error { return nil }
+
+// Validate implements Message. The receiver decodes the table.
+func (*EarlierTokensReply) Validate() error { return nil }
 
 func checkTokenLogHeads(first, second *TokenLogHead) error {
 	return errors.Join(checkLength("hash", first.GetHash(), len(round.Hash{})), checkLength("hash", second.GetHash(), len(round.Hash{})))

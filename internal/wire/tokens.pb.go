@@ -306,6 +306,89 @@ func (x *TokenLogStatus) GetRevocations() [][]byte {
 	return nil
 }
 
+// EarlierTokensRequest asks a publisher for the token table that release 0.3.0 has stored only there.
+type EarlierTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierTokensRequest) Reset() {
+	*x = EarlierTokensRequest{}
+	mi := &file_tokens_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierTokensRequest) ProtoMessage() {}
+
+func (x *EarlierTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tokens_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierTokensRequest.ProtoReflect.Descriptor instead.
+func (*EarlierTokensRequest) Descriptor() ([]byte, []int) {
+	return file_tokens_proto_rawDescGZIP(), []int{5}
+}
+
+// EarlierTokensReply answers it, unless the table is unreadable.
+type EarlierTokensReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded TokenList, which is empty if the disk has none.
+	Table         []byte `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EarlierTokensReply) Reset() {
+	*x = EarlierTokensReply{}
+	mi := &file_tokens_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EarlierTokensReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EarlierTokensReply) ProtoMessage() {}
+
+func (x *EarlierTokensReply) ProtoReflect() protoreflect.Message {
+	mi := &file_tokens_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EarlierTokensReply.ProtoReflect.Descriptor instead.
+func (*EarlierTokensReply) Descriptor() ([]byte, []int) {
+	return file_tokens_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EarlierTokensReply) GetTable() []byte {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
 // StoredTokenLog is never sent as a message.
 type StoredTokenLog struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -318,7 +401,7 @@ type StoredTokenLog struct {
 
 func (x *StoredTokenLog) Reset() {
 	*x = StoredTokenLog{}
-	mi := &file_tokens_proto_msgTypes[5]
+	mi := &file_tokens_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +413,7 @@ func (x *StoredTokenLog) String() string {
 func (*StoredTokenLog) ProtoMessage() {}
 
 func (x *StoredTokenLog) ProtoReflect() protoreflect.Message {
-	mi := &file_tokens_proto_msgTypes[5]
+	mi := &file_tokens_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +426,7 @@ func (x *StoredTokenLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredTokenLog.ProtoReflect.Descriptor instead.
 func (*StoredTokenLog) Descriptor() ([]byte, []int) {
-	return file_tokens_proto_rawDescGZIP(), []int{5}
+	return file_tokens_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredTokenLog) GetEntries() [][]byte {
@@ -381,7 +464,10 @@ const file_tokens_proto_rawDesc = "" +
 	"\x0eTokenLogStatus\x122\n" +
 	"\x06pushed\x18\x01 \x01(\v2\x1a.colonnade.v1.TokenLogHeadR\x06pushed\x120\n" +
 	"\x05known\x18\x02 \x01(\v2\x1a.colonnade.v1.TokenLogHeadR\x05known\x12 \n" +
-	"\vrevocations\x18\x03 \x03(\fR\vrevocations\"P\n" +
+	"\vrevocations\x18\x03 \x03(\fR\vrevocations\"\x16\n" +
+	"\x14EarlierTokensRequest\"*\n" +
+	"\x12EarlierTokensReply\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\fR\x05table\"P\n" +
 	"\x0eStoredTokenLog\x12\x18\n" +
 	"\aentries\x18\x01 \x03(\fR\aentries\x12$\n" +
 	"\rconfiguration\x18\x02 \x01(\x04R\rconfigurationB1Z/github.com/cobalt-relay/colonnade/internal/wireb\x06proto3"
@@ -398,14 +484,16 @@ func file_tokens_proto_rawDescGZIP() []byte {
 	return file_tokens_proto_rawDescData
 }
 
-var file_tokens_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_tokens_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tokens_proto_goTypes = []any{
-	(*TokenLogHead)(nil),    // 0: colonnade.v1.TokenLogHead
-	(*TokenLogPage)(nil),    // 1: colonnade.v1.TokenLogPage
-	(*TokenLogRequest)(nil), // 2: colonnade.v1.TokenLogRequest
-	(*TokenLogPush)(nil),    // 3: colonnade.v1.TokenLogPush
-	(*TokenLogStatus)(nil),  // 4: colonnade.v1.TokenLogStatus
-	(*StoredTokenLog)(nil),  // 5: colonnade.v1.StoredTokenLog
+	(*TokenLogHead)(nil),         // 0: colonnade.v1.TokenLogHead
+	(*TokenLogPage)(nil),         // 1: colonnade.v1.TokenLogPage
+	(*TokenLogRequest)(nil),      // 2: colonnade.v1.TokenLogRequest
+	(*TokenLogPush)(nil),         // 3: colonnade.v1.TokenLogPush
+	(*TokenLogStatus)(nil),       // 4: colonnade.v1.TokenLogStatus
+	(*EarlierTokensRequest)(nil), // 5: colonnade.v1.EarlierTokensRequest
+	(*EarlierTokensReply)(nil),   // 6: colonnade.v1.EarlierTokensReply
+	(*StoredTokenLog)(nil),       // 7: colonnade.v1.StoredTokenLog
 }
 var file_tokens_proto_depIdxs = []int32{
 	0, // 0: colonnade.v1.TokenLogPage.head:type_name -> colonnade.v1.TokenLogHead
@@ -433,7 +521,7 @@ func file_tokens_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tokens_proto_rawDesc), len(file_tokens_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,30 +2,25 @@
 //
 // Every such release kept the table in the publisher's store. From format version 3 on, the records of the
 // counted rounds have it too: the newest one names the round from which the records hold the whole table.
-// The import is the union of both, in which a revocation wins. It is in doubt if a revocation may be
-// in neither, or if another publisher led last, since clients have the token of that one.
+// Before that, the other publishers' stores are the only further copies, so they are asked.
+// The import is the union of all, in which a revocation wins. It is in doubt if a change may be
+// in none, or if another publisher led last, since clients have the token of that one.
 package legacy
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (
-	// tableStateKey holds a wire.TokenList.
-	tableStateKey = "publisher-tokens"
 	// maxIdleRoundCount is the run of counted rounds without an index that shows the table to be empty.
 	maxIdleRoundCount = 4096
 	// maxFailureCount unreadable rounds end an attempt, because each takes a timeout.
@@ -42,15 +37,24 @@ type Chain interface {
 	ReadRecord(header *round.Header, onFinished func(*wire.ReservedRecord, error))
 }
 
-// Importer implements tokens.Importer.
+// Importer implements tokens.Importer. It is the component that exchanges the stored tables between publishers.
 type Importer struct {
-	Context *core.Context
-	Chain   Chain
+	context *core.Context
+	source  Chain
+	// peerTables has an element for each publisher that was asked. It is nil until the answer.
+	peerTables map[identity.NodeID]*wire.TokenList
+	// isServing bounds the reads for other publishers to one at a time.
+	isServing bool
+}
+
+// NewImporter returns an importer that reads the rounds of chain.
+func NewImporter(context *core.Context, chain Chain) *Importer {
+	return &Importer{context: context, source: chain, peerTables: map[identity.NodeID]*wire.TokenList{}}
 }
 
 // attempt is one call of ReadImport. It reads the counted rounds backward.
 type attempt struct {
-	Importer
+	*Importer
 	committed  *checkpoint.Checkpoint
 	ownSecret  string
 	onFinished func(tokens.Import)
@@ -70,14 +74,14 @@ type attempt struct {
 }
 
 // ReadImport implements tokens.Importer.
-func (i Importer) ReadImport(committed *checkpoint.Checkpoint, ownSecret string, onFinished func(tokens.Import)) {
+func (i *Importer) ReadImport(committed *checkpoint.Checkpoint, ownSecret string, onFinished func(tokens.Import)) {
 	a := &attempt{Importer: i, committed: committed, ownSecret: ownSecret, onFinished: onFinished}
-	i.Context.StartTask(core.QueueRead, func(resources core.Resources) error {
-		encoded, err := resources.Store.ReadState(tableStateKey)
-		if errors.Is(err, store.ErrNotFound) {
-			return nil
-		}
-		return cmp.Or(err, proto.Unmarshal(encoded, &a.stored), a.stored.Validate())
+	for _, id := range a.listTableHolders() {
+		i.requestTable(id)
+	}
+	i.context.StartTask(core.QueueRead, func(resources core.Resources) error {
+		encoded, err := readStoredTable(resources)
+		return cmp.Or(err, decodeTable(encoded, &a.stored))
 	}, func(err error) {
 		if err != nil {
 			a.stored.Reset()
@@ -92,7 +96,7 @@ func (a *attempt) readRound(id round.ID) {
 	for {
 		id = a.committed.SkipGap(id)
 		a.hasStoredRound = a.hasStoredRound || id.Number == a.stored.CheckpointRound && slices.Equal(id.Hash[:], a.stored.CheckpointHeaderHash)
-		oldest := max(1, a.committed.FirstRound, a.Chain.GetFloorRound())
+		oldest := max(1, a.committed.FirstRound, a.source.GetFloorRound())
 		if id.Number == 0 || a.last != nil && a.hasAllRecords(id.Number) {
 			a.finish()
 			return
@@ -138,7 +142,7 @@ func (a *attempt) markUnread(number round.Number) {
 }
 
 func (a *attempt) readHeaders(id round.ID, oldest round.Number) {
-	a.Chain.ReadHeaders(id, oldest, func(headers []*round.Header) {
+	a.source.ReadHeaders(id, oldest, func(headers []*round.Header) {
 		if a.headers = headers; slices.ContainsFunc(headers, func(header *round.Header) bool { return header.ID == id }) {
 			a.readRound(id)
 			return
@@ -149,7 +153,7 @@ func (a *attempt) readHeaders(id round.ID, oldest round.Number) {
 }
 
 func (a *attempt) readRecord(header *round.Header) {
-	a.Chain.ReadRecord(header, func(record *wire.ReservedRecord, err error) {
+	a.source.ReadRecord(header, func(record *wire.ReservedRecord, err error) {
 		if err != nil {
 			a.markUnread(header.Number)
 		} else if a.chain.mergeEntries(record.GetTokens()); !a.isNewestRead {
@@ -160,7 +164,7 @@ func (a *attempt) readRecord(header *round.Header) {
 }
 
 func (a *attempt) finish() {
-	config, merged := a.Context.Config, &table{}
+	config, merged := a.context.Config, &table{}
 	isInChain := func(entry *wire.TokenEntry) bool { return a.hasStoredRound || a.chain.findEntry(entry.Hash) != nil }
 	// If the chain has a whole table and lacks the stored table's round, that round was given up with its tokens.
 	isGivenUp := !a.hasStoredRound && a.stored.Round > 0 && a.failureCount == 0 && a.newest.GetFirstTokenRound() > 0 && len(a.stored.CheckpointHeaderHash) > 0
@@ -168,36 +172,55 @@ func (a *attempt) finish() {
 		return isGivenUp && !entry.IsRevoked && !isInChain(entry)
 	}))
 	merged.mergeEntries(a.chain.entries)
+	for _, id := range a.listTableHolders() {
+		merged.mergeEntries(a.peerTables[id].GetEntries())
+	}
 	result := tokens.Import{Customers: merged.listCustomers(isInChain)}
 	result.Doubt = cmp.Or(a.findAwaitedPublisher(result.Customers), a.doubt)
 	if a.last != nil && a.isOther(identity.NodeID(a.last.Term.Publisher)) {
 		result.FormerLeader = identity.NodeID(a.last.Term.Publisher)
 		result.Doubt = fmt.Sprintf("publisher %s led before the upgrade, and has the operator's token and the last revocations", result.FormerLeader)
 	}
-	a.Context.RunFunction(core.QueueRead, func(core.Resources) {
+	a.context.RunFunction(core.QueueRead, func(core.Resources) {
 		result.IsOwnRevoked = merged.isOperatorRevoked(config.NetworkID, config.PublisherPrivateKey, config.NodeID, a.ownSecret)
 	}, func() { a.onFinished(result) })
 }
 
 func (a *attempt) isOther(id identity.NodeID) bool {
-	return id != identity.NodeID{} && id != a.Context.Config.NodeID
+	return id != identity.NodeID{} && id != a.context.Config.NodeID
 }
 
-// findAwaitedPublisher describes another publisher whose disk may have a revocation.
+// listTableHolders returns the other publishers if no round has a record. A change then reached only those that were connected.
+func (a *attempt) listTableHolders() (holders []identity.NodeID) {
+	if number := a.committed.Round.Number; number == 0 || number >= a.committed.FirstSealedRound {
+		return nil
+	}
+	for _, record := range a.context.Directory.ListPublishers() {
+		if a.isOther(record.NodeID) {
+			holders = append(holders, record.NodeID)
+		}
+	}
+	return holders
+}
+
+// findAwaitedPublisher describes another publisher whose disk may have, or may have had, a change that customers lacks.
 func (a *attempt) findAwaitedPublisher(customers []tokens.Token) string {
+	holders := a.listTableHolders()
+	for _, id := range holders {
+		if a.peerTables[id] == nil {
+			return fmt.Sprintf("publisher %s may have tokens and revocations from before the upgrade, and has not sent them", id)
+		}
+	}
 	if !slices.ContainsFunc(customers, func(token tokens.Token) bool { return !token.IsRevoked }) {
 		return ""
+	}
+	if len(holders) > 0 {
+		return "the publishers may have lost revocations from before the upgrade, if a disk was replaced or restored"
 	}
 	var awaited identity.NodeID
 	if copy(awaited[:], a.stored.AwaitedPublisher); a.isNewestRead {
 		awaited = identity.NodeID{}
 		copy(awaited[:], a.newest.GetAwaitedPublisher())
-	}
-	// Before rounds had records, a revocation reached only the publishers that were connected.
-	for _, record := range a.Context.Directory.ListPublishers() {
-		if a.committed.Round.Number < a.committed.FirstSealedRound && a.isOther(record.NodeID) {
-			awaited = record.NodeID
-		}
 	}
 	if a.isOther(awaited) {
 		return fmt.Sprintf("the disk of publisher %s may have revocations from before the upgrade", awaited)

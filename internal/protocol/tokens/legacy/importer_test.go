@@ -41,6 +41,8 @@ type network struct {
 	leader     identity.NodeID
 	publishers []*membership.Record
 	stored     *wire.TokenList
+	// otherStored is nil, or the answer of the publisher otherID.
+	otherStored *wire.TokenList
 }
 
 func (n *network) GetFloorRound() round.Number { return n.floor }
@@ -85,8 +87,17 @@ func (n *network) readImport(t *testing.T) (result tokens.Import) {
 	}
 	context := core.NewContext(&core.Config{NodeID: ownID, PublisherPrivateKey: publisherKey}, core.InitialState{Directory: membership.NewDirectory(n.publishers)})
 	isFinished := false
+	importer := legacy.NewImporter(context, n)
+	if n.otherStored != nil {
+		context.Step(core.Clock{}, core.PeerConnected{Peer: otherID})
+	}
 	context.After(0, func() {
-		legacy.Importer{Context: context, Chain: n}.ReadImport(committed, ownSecret, func(read tokens.Import) { result, isFinished = read, true })
+		importer.ReadImport(committed, ownSecret, func(read tokens.Import) { result, isFinished = read, true })
+		if n.otherStored != nil {
+			encoded, err := proto.Marshal(n.otherStored)
+			require.NoError(t, err)
+			importer.HandleEvent(core.MessageReceived{Peer: otherID, Message: &wire.EarlierTokensReply{Table: encoded}})
+		}
 	})
 	for events := []core.Event{core.TimerExpired{}}; len(events) > 0; events = events[1:] {
 		for _, action := range context.Step(core.Clock{}, events[0]) {
@@ -139,7 +150,13 @@ func TestImportHasEveryRevocationOrIsInDoubt(t *testing.T) {
 		"0.3.0 with one publisher": {change(newChain(), func(n *network) { n.isUnsealed, n.stored = true, &wire.TokenList{Entries: []*wire.TokenEntry{valid}} }), []string{"a"}, ""},
 		"0.3.0 with a standby": {change(newChain(), func(n *network) {
 			n.isUnsealed, n.publishers, n.stored = true, standby, &wire.TokenList{Entries: []*wire.TokenEntry{valid}}
-		}), []string{"a"}, "may have revocations"},
+		}), []string{"a"}, "has not sent them"},
+		"0.3.0, empty disk, silent standby": {change(newChain(), func(n *network) { n.isUnsealed, n.publishers = true, standby }), nil, "has not sent them"},
+		"0.3.0, old disk, intact standby": {change(newChain(), func(n *network) {
+			n.isUnsealed, n.publishers, n.stored = true, standby, &wire.TokenList{Entries: []*wire.TokenEntry{valid}}
+			n.otherStored = &wire.TokenList{Entries: []*wire.TokenEntry{revoked, other}}
+		}), []string{"b"}, "may have lost revocations"},
+		"0.3.0 without customers": {change(newChain(), func(n *network) { n.isUnsealed, n.publishers, n.otherStored = true, standby, &wire.TokenList{} }), nil, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			result := test.readImport(t)
