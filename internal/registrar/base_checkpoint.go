@@ -193,6 +193,10 @@ func (r checkpointReports) encodeBase(
 		if candidate.Retention = (checkpoint.Retention{}); certain != nil {
 			candidate.Retention = certain.Retention
 		}
+		// Only a proof shows that voters have the token log. The next publisher adds the later revocations that they have.
+		if candidate.Tokens = (checkpoint.Tokens{}); proven != nil {
+			candidate.Tokens = proven.Tokens
+		}
 		switch {
 		case signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader):
 		case certain != nil && !candidate.Extends(file.Parameters, *certain):
@@ -200,7 +204,7 @@ func (r checkpointReports) encodeBase(
 			uncommitted = append(uncommitted, candidate)
 		case selected == nil || candidate.Round != selected.Round && candidate.Extends(file.Parameters, *selected):
 			selected = &candidate
-		case !selected.Extends(file.Parameters, candidate):
+		case !selected.Extends(file.Parameters, candidate) && !candidate.Extends(file.Parameters, *selected):
 			return nil, newConflictingCheckpointsError(certain)
 		}
 	}
@@ -212,10 +216,6 @@ func (r checkpointReports) encodeBase(
 	}
 	if selected == nil {
 		return nil, nil
-	}
-	// Only a proof shows that voters have the token log. The next publisher adds the later revocations that they have.
-	if selected.Tokens = (checkpoint.Tokens{}); proven != nil {
-		selected.Tokens = proven.Tokens
 	}
 	return selected.EncodeContents(), nil
 }

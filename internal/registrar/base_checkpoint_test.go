@@ -112,6 +112,13 @@ func TestBaseKeepsTheProvenTokenLogWhateverItsRoundAndTheSignedCheckpoints(t *te
 	}
 }
 
+// The first amended checkpoint after an upgrade adds the committees, and need not add a round.
+func TestSignedCheckpointThatOnlyAddsCommitteesIsNoConflict(t *testing.T) {
+	proven, signed := countRounds(1, 2), countRounds(1, 2)
+	signed.Revision, signed.Committees.Ranges = 1, round.CommitteeRanges{{First: 1, Last: 2, Committee: round.Hash{1}}}
+	require.Equal(t, proven.EncodeContents(), encodeTestBase(2, proven, signed, signed))
+}
+
 func TestEmptyBaseKeepsTheTokenLog(t *testing.T) {
 	proven, expected := countRounds(1, 2), countRounds()
 	proven.Tokens = checkpoint.Tokens{Length: 3, Hash: round.Hash{1}}
