@@ -96,6 +96,8 @@ type appliedUpdate struct {
 type Base struct {
 	// Version is the update that named Header, or 0 if none named a base.
 	Version uint64
+	// PreviousVersion is the Version of the base before this one, or 0.
+	PreviousVersion uint64
 	// Header is nil if the chain continues with round 1.
 	Header *round.Header
 	// Checkpoint is Change.BaseCheckpoint; see checkpoint.GetBase.
@@ -248,7 +250,7 @@ func (f *File) applyBase(change Change) (err error) {
 		}
 		return nil
 	}
-	f.Base = Base{Version: f.GetConfigurationVersion(), Checkpoint: change.BaseCheckpoint}
+	f.Base = Base{Version: f.GetConfigurationVersion(), PreviousVersion: f.Base.Version, Checkpoint: change.BaseCheckpoint}
 	f.BaseVersion = f.Base.Version
 	if change.DiscardsTokens {
 		f.TokenDiscardVersion = f.Base.Version

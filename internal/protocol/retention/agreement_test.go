@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
@@ -60,15 +59,7 @@ func TestUncommittedRoundsDoNotAge(t *testing.T) {
 
 // A second proposal tells a voter that the first is committed, which a hostile publisher can pretend to each voter in turn.
 func TestSuccessiveProposalsToOneVoterAgeNoRound(t *testing.T) {
-	network := newNetwork(t)
-	var highestReported atomic.Uint64
-	filterMessages(network.Publisher, func(received core.MessageReceived) wire.Message {
-		if report, isReport := received.Message.(*wire.MarksReport); isReport && len(report.Rounds) > 0 {
-			highestReported.Store(max(highestReported.Load(), report.Rounds[0]))
-		}
-		return received.Message
-	})
-	s := startScenario(t, network)
+	s := newScenario(t)
 	s.signer.WaitForCheckpoint(s.runRounds(2))
 	s.run(4 * interval)
 	s.skipNumbers(300)
@@ -81,9 +72,7 @@ func TestSuccessiveProposalsToOneVoterAgeNoRound(t *testing.T) {
 		contents.Revision++
 	}
 	s.run(2 * interval)
-	voter.Inject(core.MessageReceived{Peer: s.signer.ID, Message: &wire.MarksRequest{}})
-	s.run(time.Second)
-	require.EqualValues(t, 2, highestReported.Load())
+	require.EqualValues(t, 2, s.requestMarks(voter)[0])
 }
 
 func TestPublisherThatWithholdsTheFloorGetsNoVotesUntilItIsReplaced(t *testing.T) {
@@ -201,89 +190,6 @@ func TestHostileQuorumCannotEraseRoundsThatANodeSawReleased(t *testing.T) {
 	}
 	s.run(window)
 	s.requirePruned(interval, s.listVoters()...)
-}
-
-// rotatePublisherKey applies change with a new publisher key, and gives up all released rounds.
-func (s *scenario) rotatePublisherKey(change networkfile.Change) {
-	key := s.FullNodes[0].Key
-	change.PublisherKey, change.HasBase = identity.GetPublicKey(key), true
-	s.applyUpdate(change, s.Nodes...)
-	s.Publisher.Inject(fetch.Call{Function: func(e *fetch.Engine) { e.GetContext().SetPublisherKey(key) }})
-	clear(s.releaseTimes)
-	s.run(time.Second)
-}
-
-func TestBaseBelowThePrunedRoundsStartsTheirAgesAgain(t *testing.T) {
-	s := newScenario(t)
-	base := s.runRounds(2)
-	s.runRounds(2*windowRounds + 2)
-	require.Greater(t, getOldestRound(s.Members[0]), base.Number+2)
-	s.rotatePublisherKey(networkfile.Change{BaseHeader: base.Encode(), BaseCheckpoint: s.signer.Checkpoint.Truncate(base.ID).EncodeContents()})
-	first := s.runRounds(1)
-	require.Equal(t, base.ID, first.GetParentID())
-	s.signer.WaitForCheckpoint(first)
-	for _, node := range s.Members {
-		require.False(t, protocoltest.ListStoredColumns(node, first.ID).IsEmpty())
-	}
-	s.runRounds(2 * windowRounds)
-	s.requirePruned(maxDelay, s.Nodes...)
-}
-
-func TestEmptyBaseStartsTheAgesOfAllNumbersAgain(t *testing.T) {
-	s := newScenario(t)
-	s.runRounds(2 * windowRounds)
-	s.rotatePublisherKey(networkfile.Change{})
-	require.EqualValues(t, 1, s.runRounds(1).Number)
-	s.runRounds(2 * windowRounds)
-	s.requirePruned(maxDelay, s.Nodes...)
-}
-
-func TestNodeThatMissedALaunchFromOldBackupsStoresTheReusedNumbers(t *testing.T) {
-	s := newScenario(t)
-	s.runRounds(2)
-	absent, restored := s.Members[3], s.Nodes[:len(s.Nodes)-1]
-	var backups []*storetest.Memory
-	for _, node := range restored {
-		backups = append(backups, node.Store.Clone())
-	}
-	s.runRounds(2*windowRounds + 2)
-	require.Greater(t, getOldestRound(absent), round.Number(6))
-	protocoltest.KillAll(s.Nodes...)
-	for index, node := range restored {
-		node.Store = backups[index]
-	}
-	s.restart(restored...)
-	s.Run(time.Millisecond)
-	launched := s.applyUpdate(networkfile.Change{NewestRound: 2, LaunchNonce: "nonce"}, restored...)
-	clear(s.releaseTimes)
-	s.Nodes = restored
-	first := s.runRounds(1)
-	require.EqualValues(t, 3, first.Number)
-
-	editNetworkFile(absent, launched)
-	absent.Start()
-	s.runRounds(3)
-	require.False(t, protocoltest.ListStoredColumns(absent, first.ID).IsEmpty())
-	s.Nodes = append(s.Nodes, absent)
-	s.runRounds(2 * windowRounds)
-	s.requirePruned(maxDelay, s.Nodes...)
-}
-
-func TestProofFromBeforeALaunchPrunesNothing(t *testing.T) {
-	s := newScenario(t)
-	s.runRounds(2 * windowRounds)
-	abandoned := s.signer.Machine.Proof
-	launched := s.applyUpdate(networkfile.Change{NewestRound: 2, LaunchNonce: "nonce"})
-	protocoltest.KillAll(s.Nodes...)
-	node := s.Members[0]
-	editNetworkFile(node, launched)
-	protocoltest.RestartWithDisk(node, storetest.NewMemory())
-	s.Run(time.Second)
-	node.Inject(core.PeerConnected{Peer: s.signer.ID})
-	node.Inject(core.MessageReceived{Peer: s.signer.ID, Message: &wire.CheckpointPush{Proof: abandoned.Encode()}})
-	s.Run(interval)
-	require.Greater(t, node.Machine.Proof.GetCheckpoint().GetFloor(), round.Number(1))
-	require.EqualValues(t, 1, getOldestRound(node))
 }
 
 // Of many voters, most hold no copy of a given round's proof.

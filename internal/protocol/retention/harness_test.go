@@ -184,6 +184,25 @@ func (s *scenario) countVotes(proposed *checkpoint.Checkpoint, voters ...*engine
 	return len(slices.DeleteFunc(hasVoted, func(isSet bool) bool { return !isSet }))
 }
 
+// requestMarks returns voter's answer to a request in the publisher's name.
+func (s *scenario) requestMarks(voter *engine.Node) checkpoint.Marks {
+	var report *wire.MarksReport
+	voter.Observe = func(step engine.Step) {
+		for _, action := range step.Actions {
+			send, _ := action.(core.Send)
+			if sent, isReport := send.Message.(*wire.MarksReport); isReport {
+				report = sent
+			}
+		}
+	}
+	voter.Inject(core.MessageReceived{Peer: s.signer.ID, Message: &wire.MarksRequest{}})
+	s.run(time.Second)
+	require.NotNil(s.t, report)
+	marks, ok := checkpoint.NewMarks(report.Rounds)
+	require.True(s.t, ok)
+	return marks
+}
+
 // pushForgedProof gives node a proof of proposed that the voters' keys have signed.
 func (s *scenario) pushForgedProof(proposed *checkpoint.Checkpoint, node *engine.Node) {
 	var keys []ed25519.PrivateKey

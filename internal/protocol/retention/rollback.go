@@ -3,7 +3,6 @@ package retention
 import (
 	"cmp"
 
-	"github.com/cobalt-relay/colonnade/internal/checkpoint"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -33,6 +32,10 @@ func (k *Keeper) applyBase() {
 			last = 0
 		}
 	}
+	// A base that this node has missed may have given up earlier rounds than this one.
+	if k.state.BaseVersion != file.Base.PreviousVersion {
+		last = 0
+	}
 	k.state.BaseVersion = file.Base.Version
 	k.rollBack(last, floor)
 }
@@ -52,10 +55,10 @@ func (k *Keeper) applyLaunch() {
 	case committed == nil || committed.PrecedesLaunch(k.context.Config.Parameters):
 		k.context.Notify(core.ProofNeeded{})
 		return
-	case committed.GetMarks() == checkpoint.Marks{}:
-		k.rollBack(committed.Round.Number, cmp.Or(committed.Retention.Floor, committed.Round.Number+1))
+	case committed.Retention.Floor == 0: // After an upgrade, only the nodes know the ages.
+		k.rollBack(committed.Round.Number, committed.Round.Number+1)
 	default:
-		k.rollBack(0, cmp.Or(committed.Retention.Floor, committed.Round.Number+1))
+		k.rollBack(0, committed.Retention.Floor)
 	}
 	k.state.LaunchVersion = k.context.Config.LaunchVersion
 }

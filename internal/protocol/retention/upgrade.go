@@ -33,10 +33,17 @@ func (s storageTimes) getTime(number round.Number) (storedAt time.Time) {
 	return storedAt
 }
 
+// datedRound is a stored round that is stepCount steps old by the wall times, if hasAge is set.
+type datedRound struct {
+	number    round.Number
+	stepCount uint64
+	hasAge    bool
+}
+
 // estimateAges returns the ages of the rounds that an earlier release has stored. Without them,
 // those rounds would stay for another whole window. This is the only use of wall times as ages, and it has
 // the safeguards of those releases: the age is the least that the release time, the storage time
-// and the distance from the newest round show, and no round is older than an earlier one.
+// and the count of later stored rounds show, and no round is older than an earlier one.
 func estimateAges(source store.Store, file *network.File, wall time.Time) (ages ageTable) {
 	oldest, _ := source.GetBounds()
 	ages.addRound(oldest-1, len(ages))
@@ -51,9 +58,11 @@ func estimateAges(source store.Store, file *network.File, wall time.Time) (ages 
 	step, windowRounds := getStepDuration(file.GetRetention()), file.GetWindowRounds(newest.Number)
 	last := min(newest.Number, oldest+upgradeWindowCount*file.GetMaxWindowRounds(newest.Number))
 	var latest time.Time
+	var dated []datedRound
 	for first := oldest; first <= last; first += upgradePageRounds {
 		page, _ := source.ListRounds(first, min(last, first+upgradePageRounds-1)) // A later round covers an unreadable one.
 		for _, stored := range page {
+			current := datedRound{number: stored.Number}
 			for _, variant := range stored.Variants {
 				// A time in the future says nothing, and must not keep all later rounds.
 				for _, seenAt := range []time.Time{variant.ReleasedAt, times.getTime(stored.Number)} {
@@ -63,10 +72,16 @@ func estimateAges(source store.Store, file *network.File, wall time.Time) (ages 
 				}
 				// The number of an unsettled round can be used again.
 				if (variant.IsSettled() || !variant.HasTerm) && !variant.IsSuperseded && !variant.ReleasedAt.After(wall) {
-					distance := min(newest.Number-stored.Number, 2*windowRounds)
-					ages.addRound(stored.Number, int(min(uint64(max(0, wall.Sub(latest))/step), distance*stepsPerWindow/windowRounds)))
+					current.hasAge = true
 				}
 			}
+			current.stepCount = uint64(max(0, wall.Sub(latest)) / step)
+			dated = append(dated, current)
+		}
+	}
+	for index, current := range dated {
+		if laterCount := uint64(len(dated) - 1 - index); current.hasAge {
+			ages.addRound(current.number, int(min(current.stepCount, laterCount*stepsPerWindow/windowRounds)))
 		}
 	}
 	return ages

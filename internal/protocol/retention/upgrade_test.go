@@ -7,10 +7,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/store"
 )
 
 // preloadWindow returns a network whose stores are those of an earlier release, which has pruned prunedCount rounds.
@@ -37,6 +40,34 @@ func TestUpgradeWithFastClocksPrunesNothingEarly(t *testing.T) {
 	s.setClocks(year)
 	s.runRounds(windowRounds)
 	s.requirePruned(maxDelay, s.Nodes...)
+}
+
+// getUpgradedMarks returns the marks of a voter that starts with a fast clock on the store of an earlier
+// release. That holds roundCount rounds, all released just now, whose numbers differ by numberStep.
+func getUpgradedMarks(t *testing.T, roundCount int, numberStep uint64) checkpoint.Marks {
+	s := newScenario(t)
+	voter := s.Members[0]
+	for index := range uint64(roundCount) {
+		built, err := s.BuildRound(round.ID{Number: index * numberStep, Hash: round.Hash{byte(index)}}, 0, engine.StartTime)
+		require.NoError(t, err)
+		batch := built.GetBatch(round.ColumnSet{})
+		batch.Verdict = &store.Verdict{AcceptedAt: engine.StartTime}
+		require.NoError(t, voter.Store.Commit(batch))
+	}
+	voter.ClockOffset = year
+	s.Run(time.Second)
+	return s.requestMarks(voter)
+}
+
+func TestUpgradeWithAFastClockTakesNoSkippedNumbersForTime(t *testing.T) {
+	marks := getUpgradedMarks(t, 3, windowRounds)
+	require.Positive(t, marks[0])
+	require.Zero(t, marks.GetExpirableRound())
+}
+
+func TestUpgradeWithAFastClockTakesNoBurstOfRoundsForTime(t *testing.T) {
+	marks := getUpgradedMarks(t, 2*windowRounds, 1)
+	knownbug.ExpectFailure(t, "S53", func(t testing.TB) { require.Zero(t, marks.GetExpirableRound()) })
 }
 
 func TestUpgradeCountsBackdatedRoundsFromTheirStorage(t *testing.T) {

@@ -27,7 +27,7 @@ func (k *Keeper) getMarks() checkpoint.Marks {
 
 // answerRequest also fetches a proof for the newest rounds, since a publisher sends each proof to only some voters.
 func (k *Keeper) answerRequest(peer identity.NodeID) {
-	if record := k.context.Directory.GetRecord(peer); !k.isLoaded || record == nil || !record.IsPublisher {
+	if record := k.context.Directory.GetRecord(peer); !k.isLoaded || k.isLaunchPending() || record == nil || !record.IsPublisher {
 		return
 	}
 	k.context.Send(peer, &wire.MarksReport{Rounds: k.getMarks().ListRounds()})
