@@ -222,6 +222,10 @@ func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
 	for range roundCount {
 		n.releaseRound(true, "own")
 	}
+	n.expiredIndexRound = roundCount - 2 // The floor rises after the checkpoint was read.
+	n.requireListed(roundCount-1, roundCount)
+
+	n.resetLister(0)
 	n.committed.Retention.Floor, n.expiredIndexRound = roundCount, roundCount-1
 	n.requireListed(roundCount)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
@@ -33,6 +34,29 @@ func TestIsCopied(t *testing.T) {
 		require.Equal(t, isCopied, store.IsCopied(written, current), current)
 	}
 	require.False(t, store.IsCopied("", written))
+}
+
+func TestRenumberedFilesAreNoCopy(t *testing.T) {
+	isCopied := store.IsCopied("10:100.000000001/11:200.000000002", "20:100.000000001/21:200.000000002")
+	knownbug.ExpectFailure(t, "H85", func(t testing.TB) { require.False(t, isCopied) })
+}
+
+func TestBackupThatIsLinkedIntoTheOriginalDirectoryIsACopy(t *testing.T) {
+	directory := t.TempDir()
+	disk, err := store.Open(vfs.OS, directory, store.Options{})
+	require.NoError(t, err)
+	defer func() { require.NoError(t, disk.Close()) }()
+	encodeID := func(stateID string) ([]byte, error) { return []byte(stateID), nil }
+	votePath, backupPath := filepath.Join(directory, "state", "vote"), filepath.Join(directory, "backup")
+	require.NoError(t, disk.WriteStateWithID("vote", encodeID))
+	require.NoError(t, os.Link(votePath, backupPath))
+	require.NoError(t, disk.WriteStateWithID("vote", encodeID))
+	require.NoError(t, os.Rename(backupPath, votePath))
+	writtenID, err := disk.ReadState("vote")
+	require.NoError(t, err)
+	currentID, err := disk.GetStateID("vote")
+	require.NoError(t, err)
+	knownbug.ExpectFailure(t, "W130", func(t testing.TB) { require.True(t, store.IsCopied(string(writtenID), currentID)) })
 }
 
 func TestStateIDSurvivesARemountOfAnOverlay(t *testing.T) {

@@ -26,7 +26,7 @@ The voters report their marks in a message of their own, 256 times per window. A
 - **A publisher that withholds the floor.** Voters refuse new rounds only if they know a much higher floor *and* the checkpoint retains more than 9/8 of a window. With the first condition alone, a voter that outlived an outage of the others would refuse for a window (`TestVoterThatOutlivedAnOutageOfTheOthersKeepsVoting`). The refusal stops acknowledgements and names the cause. It cannot stop a hostile publisher from filling disks, because members also store uncommitted rounds.
 - **A hostile quorum.** The plan kept everything after the newest round known half a window ago. A node that had joined or returned would then have held 1.5 windows. The guard instead keeps the rounds that the node saw released less than a window ago, so it never binds for long under an honest floor. Clients have no guard.
 - **Reused numbers.** A round ages only once the voter has its proof. Counting the votes that it would not retract was wrong (`bug-s50-ages-from-votes.md`). Bases and launches delete ages.
-- **The upgrade.** The first ages come from wall times once, with the old safeguards. Most voters with fast clocks at that moment, and skipped round numbers in the window, still prune early. That is L18's trigger, for one start.
+- **The upgrade.** The first ages come from wall times once, with the old safeguards. Most voters with fast clocks at that moment, and a burst of rounds in the window, still prune early (`bug-s53-upgrade-with-fast-clocks.md`). That is L18's trigger, for one start.
 - **A round that is given up** ages from that decision. A hostile publisher that gets it accepted later has shortened its time.
 
 ## Wrong guesses

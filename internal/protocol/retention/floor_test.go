@@ -61,6 +61,18 @@ func TestLongDowntimePrunesEverythingOldAndBackfillsOnlyTheWindow(t *testing.T) 
 	}
 }
 
+func TestBackfillEndsOnceALongRangeWithoutHeadersHasExpired(t *testing.T) {
+	s := newScenario(t)
+	s.runRounds(2)
+	s.skipNumbers(200)
+	s.signer.WaitForCheckpoint(s.runRounds(1))
+	s.runRounds(windowRounds + 4)
+	joiner := s.StartMember(8)
+	s.runRounds(3)
+	s.requirePruned(maxDelay, s.Nodes...)
+	s.WaitForCustody(interval, joiner, s.Members[0])
+}
+
 func TestClaimsAndHeadersCannotRaiseTheFloor(t *testing.T) {
 	network := newNetwork(t)
 	var claimCount atomic.Int64

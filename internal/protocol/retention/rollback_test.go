@@ -132,3 +132,17 @@ func TestVoterThatMissedARecentLaunchKeepsNoAgeOfAReusedNumber(t *testing.T) {
 	s.runRounds(2)
 	require.Zero(t, s.requestMarks(absent))
 }
+
+func TestMemberThatMissedAKeyRotationAndTwoWindowsPrunesLikeItsPeers(t *testing.T) {
+	s := newScenario(t)
+	last, absent := s.runRounds(3), s.Members[3]
+	absent.Kill()
+	s.Nodes = s.Nodes[:len(s.Nodes)-1]
+	editNetworkFile(absent, s.rotatePublisherKey(networkfile.Change{BaseHeader: last.Encode(), BaseCheckpoint: s.signer.Checkpoint.EncodeContents()}))
+	s.runRounds(2 * windowRounds)
+	absent.Start()
+	s.Nodes = append(s.Nodes, absent)
+	s.runRounds(3)
+	s.requirePruned(maxDelay, s.Nodes...)
+	require.Zero(t, absent.Machine.Backfill.GetStatus().MissingColumnCount)
+}
