@@ -3,11 +3,13 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/shaper"
@@ -160,11 +162,20 @@ func (s *socketShaper) writeDuePackets() {
 	}
 }
 
+// isLocalDrop reports whether a write failed because the host's firewall or a full queue dropped
+// the packet. That is a loss like any other, but quic-go would close the connection.
+func isLocalDrop(err error) bool {
+	return errors.Is(err, syscall.EPERM) || errors.Is(err, syscall.ENOBUFS)
+}
+
 // WriteTo implements net.PacketConn. A delayed write that fails is a lost packet.
 func (s *sharedSocket) WriteTo(payload []byte, address net.Addr) (int, error) {
 	s.repeater.recordWrite(payload, address)
 	if !s.shaper.isShaped(payload) {
-		return s.PacketConn.WriteTo(payload, address)
+		if _, err := s.PacketConn.WriteTo(payload, address); err != nil && !isLocalDrop(err) {
+			return 0, err
+		}
+		return len(payload), nil
 	}
 	s.shaper.enqueuePackets(payload, address, func(packet []byte) { _, _ = s.PacketConn.WriteTo(packet, address) })
 	return len(payload), nil
@@ -184,7 +195,7 @@ func (s *sharedBatchSocket) WriteMsgUDP(payload, control []byte, address *net.UD
 	s.plain.repeater.recordWrite(payload, address)
 	if !s.plain.shaper.isShaped(payload) {
 		for packet := range slices.Chunk(payload, minPacketBytes) {
-			if _, _, err := s.capableSocket.WriteMsgUDP(packet, control, address); err != nil {
+			if _, _, err := s.capableSocket.WriteMsgUDP(packet, control, address); err != nil && !isLocalDrop(err) {
 				return 0, 0, err
 			}
 		}

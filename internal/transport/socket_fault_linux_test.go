@@ -13,8 +13,8 @@ import (
 // faultySocket has the optional methods of the product's socket.
 type faultySocket struct {
 	*net.UDPConn
-	// readErrorCount is the number of further reads that fail.
-	readErrorCount atomic.Int32
+	// readErrorCount and writeErrorCount are the numbers of further reads and writes that fail.
+	readErrorCount, writeErrorCount atomic.Int32
 	// losesSegmentedWrites makes it accept and discard every write of several packets.
 	losesSegmentedWrites bool
 	segmentedWriteCount  atomic.Int32
@@ -38,7 +38,17 @@ func (s *faultySocket) ReadFrom(payload []byte) (int, net.Addr, error) {
 	return s.UDPConn.ReadFrom(payload)
 }
 
+func (s *faultySocket) WriteTo(payload []byte, address net.Addr) (int, error) {
+	if s.writeErrorCount.Add(-1) >= 0 {
+		return 0, syscall.ENOBUFS
+	}
+	return s.UDPConn.WriteTo(payload, address)
+}
+
 func (s *faultySocket) WriteMsgUDP(payload, control []byte, address *net.UDPAddr) (int, int, error) {
+	if s.writeErrorCount.Add(-1) >= 0 {
+		return 0, 0, syscall.EPERM
+	}
 	const mtu = 1500
 	if len(payload) > mtu {
 		if s.segmentedWriteCount.Add(1); s.losesSegmentedWrites {
@@ -57,6 +67,19 @@ func TestSessionsSurviveFailedSocketReads(t *testing.T) {
 		exchangePings(t, dialer, target)
 	}
 	require.Negative(t, max(batched.readErrorCount.Load(), plain.readErrorCount.Load()))
+}
+
+func TestSessionsSurvivePacketsThatTheHostDrops(t *testing.T) {
+	batched, plain := listenFaulty(t), listenFaulty(t)
+	dialer := openTestTransport(t, 1, Options{PacketConn: batched})
+	target := openTestTransport(t, 2, Options{PacketConn: struct{ net.PacketConn }{plain}})
+	connectPair(t, dialer, target)
+	batched.writeErrorCount.Store(2)
+	plain.writeErrorCount.Store(2)
+	for range 3 {
+		exchangePings(t, dialer, target)
+	}
+	require.Negative(t, max(batched.writeErrorCount.Load(), plain.writeErrorCount.Load()))
 }
 
 func TestLostSegmentedWritesAreReplacedBySinglePackets(t *testing.T) {
