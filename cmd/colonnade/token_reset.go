@@ -16,17 +16,16 @@ import (
 const resetTokenFileName = "operator-token"
 
 // tokenReset is the new token of a configuration update.
-type tokenReset struct{ path string }
+type tokenReset struct{ path, pendingPath string }
 
 // prepareTokenReset names a new token in change. The token is durable before the update can be,
-// under another name, because the present file stays valid if the command fails.
+// under a name of its own, because the present file or that of another command stays valid if this one fails.
 func prepareTokenReset(file *network.File, change *network.Change) (*tokenReset, error) {
-	reset, secret := &tokenReset{file.GetSiblingPath(resetTokenFileName)}, rand.Text()
+	reset, secret := &tokenReset{path: file.GetSiblingPath(resetTokenFileName)}, rand.Text()
 	change.OperatorKey = tokens.NewCredential(file.NetworkID, secret).GetOperatorKey()
-	return reset, api.WriteToken(reset.getPendingPath(), secret)
+	reset.pendingPath = fmt.Sprintf("%s.next-%x", reset.path, change.OperatorKey[:4])
+	return reset, api.WriteToken(reset.pendingPath, secret)
 }
-
-func (r *tokenReset) getPendingPath() string { return r.path + ".next" }
 
 // finishReset takes the result of the update. r may be nil.
 func (r *tokenReset) finishReset(command *cobra.Command, err error) error {
@@ -34,9 +33,9 @@ func (r *tokenReset) finishReset(command *cobra.Command, err error) error {
 		return err
 	}
 	if err != nil {
-		return fmt.Errorf("%w; if the update is sent later, its token is the one in %s", err, r.getPendingPath())
+		return fmt.Errorf("%w; if the update is sent later, its token is the one in %s", err, r.pendingPath)
 	}
-	if err := os.Rename(r.getPendingPath(), r.path); err != nil {
+	if err := os.Rename(r.pendingPath, r.path); err != nil {
 		return err
 	}
 	command.PrintErrf("%s has the new operator's token. The active publisher stores it at its first use.\n", r.path)
