@@ -125,8 +125,9 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 		}
 	}
 	ancestor, chain := tip, map[round.ID]bool{tip.ID: true}
-	certified := s.readCertificate(ctx, tip)
-	for ; certified == nil && ancestor.Number > 1 && (ancestor == tip || !ancestor.Term.IsZero()); certified = s.readCertificate(ctx, ancestor) {
+	// A missed certificate only makes the search continue at the parent.
+	certified, _ := s.readCertificate(ctx, tip)
+	for ; certified == nil && ancestor.Number > 1 && (ancestor == tip || !ancestor.Term.IsZero()); certified, _ = s.readCertificate(ctx, ancestor) {
 		index := slices.IndexFunc(others, func(other *round.Header) bool { return other.ID == ancestor.GetParentID() })
 		if index < 0 {
 			return nil, nil, s.newUncertifiedTipError(tip)
@@ -135,7 +136,14 @@ func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certific
 		chain[ancestor.ID] = true
 	}
 	for _, other := range others {
-		if other.Number >= ancestor.Number && !chain[other.ID] && (other.Term.IsZero() && other.Number > tip.Number || s.readCertificate(ctx, other) != nil) {
+		if other.Number < ancestor.Number || chain[other.ID] {
+			continue
+		}
+		found, err := s.readCertificate(ctx, other)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w; repeat the command, or name the last genuine round with --base-round", err)
+		}
+		if found != nil || other.Term.IsZero() && other.Number > tip.Number {
 			return nil, nil, fmt.Errorf("round %d, the newest, would supersede round %d, so %w", tip.Number, other.Number, errUnprovenChain)
 		}
 	}
@@ -153,21 +161,24 @@ func (s *memberScan) newUncertifiedTipError(tip *round.Header) error {
 		"if that is impossible, or if the key was misused, name the last genuine round with --base-round", tip.Number, committedRound)
 }
 
-// readCertificate asks the holders that have answered, and returns nil if none has it.
-func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) *certificate.Certificate {
+// readCertificate asks the holders that have answered, and returns nil if none supplies it. It then fails if one was silent.
+func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) (*certificate.Certificate, error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	var found atomic.Pointer[certificate.Certificate]
+	var silentCount atomic.Int64
 	var requests sync.WaitGroup
 	for id := range s.newestHeaders {
 		if header.Term.IsZero() || !certificate.IsHolder(s.directory, id, header.Number) {
 			continue
 		}
 		requests.Go(func() {
-			// A failed request leaves nothing to verify.
-			message, _ := s.source.Request(ctx, s.directory.GetRecord(id), func(requestID uint64) wire.Control {
+			message, err := s.source.Request(ctx, s.directory.GetRecord(id), func(requestID uint64) wire.Control {
 				return &wire.CertificateRequest{RequestId: requestID, Round: header.Number, HeaderHash: header.Hash[:]}
 			})
+			if err != nil {
+				silentCount.Add(1)
+			}
 			reply, _ := message.(*wire.CertificateReply)
 			if verified, err := certificate.Verify(s.file, reply.GetCertificate()); err == nil && verified.Header.ID == header.ID {
 				found.Store(verified)
@@ -176,7 +187,10 @@ func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) 
 		})
 	}
 	requests.Wait()
-	return found.Load()
+	if count := silentCount.Load(); count > 0 && found.Load() == nil {
+		return nil, fmt.Errorf("%d members did not say whether round %d is certified", count, header.Number)
+	}
+	return found.Load(), nil
 }
 
 // readVariants returns the headers of a round at the members that have answered, most of which
@@ -230,7 +244,10 @@ func (s *memberScan) readChosenHeader(ctx context.Context, id round.ID) (*round.
 	}
 	variantCount := len(variants)
 	if variantCount > 1 {
-		variants = slices.DeleteFunc(variants, func(header *round.Header) bool { return s.readCertificate(ctx, header) == nil })
+		variants = slices.DeleteFunc(variants, func(header *round.Header) bool {
+			found, err := s.readCertificate(ctx, header)
+			return found == nil && err == nil
+		})
 	}
 	if len(variants) != 1 {
 		return nil, fmt.Errorf("the members have %d headers of round %d, expected 1; --base-hash selects one of several", variantCount, id.Number)

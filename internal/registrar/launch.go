@@ -48,7 +48,10 @@ func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint6
 				publisherVersion, network.UpdatesFileName, version)
 		}
 		// An earlier launch's update is not reused, because a backup may end with it, and a lost update follow it.
-		signed, err := r.Network.SignUpdateAt(u.key, chooseVersion(version), network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
+		if version, err = r.chooseVersion(version); err != nil {
+			return err
+		}
+		signed, err := r.Network.SignUpdateAt(u.key, version, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/membership"
 	"github.com/cobalt-relay/colonnade/internal/membership/remote"
@@ -25,6 +26,8 @@ type Registrar struct {
 	IsOffline bool
 	// Progress receives messages for the operator.
 	Progress io.Writer
+	// Clock returns the time that becomes the version of an update. Nil means time.Now.
+	Clock func() time.Time
 
 	// downloadError is set once no bootstrap node has supplied its state, to save a second timeout.
 	downloadError error
@@ -32,8 +35,10 @@ type Registrar struct {
 	contacts []network.BootstrapNode
 	// sentVersion is the highest configuration version that a bootstrap node has reported.
 	sentVersion uint64
-	// hasRound is set if a bootstrap node has reported a round.
-	hasRound bool
+	// hasRound is set if a bootstrap node has reported a round, and hasRegistry if one has a registry of any key.
+	hasRound, hasRegistry bool
+	// clockOffsets has the lead over Clock of each bootstrap node that downloadRegistry has visited last.
+	clockOffsets []time.Duration
 	// voterRegistry is a registry that a voter had before the bootstrap nodes, or nil.
 	voterRegistry *membership.Registry
 }
@@ -84,12 +89,13 @@ func (r *Registrar) newMissingRegistryError() error {
 // downloadRegistry applies the network's configuration updates to r.Network, and
 // returns the newest registry of the current key that a node has, or nil.
 func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Registry, err error) {
-	newest = r.voterRegistry
+	newest, r.clockOffsets = r.voterRegistry, nil
 	err = remote.VisitBootstrapNodes(ctx, r.getContacts(), func(ctx context.Context, connection remote.Connection) error {
-		version, err := remote.ReadConfigurationVersion(ctx, connection)
+		version, nodeTime, err := remote.ReadConfigurationVersion(ctx, connection)
 		if err != nil {
 			return err
 		}
+		r.clockOffsets = append(r.clockOffsets, nodeTime.Sub(r.getTime()))
 		updated, err := remote.DownloadConfiguration(ctx, connection, r.Network)
 		if err != nil {
 			return err
@@ -108,6 +114,7 @@ func (r *Registrar) downloadRegistry(ctx context.Context) (newest *membership.Re
 		}
 		r.Network = updated
 		downloaded, err := remote.DownloadRegistry(ctx, connection, r.Network)
+		r.hasRegistry = r.hasRegistry || downloaded != nil || errors.Is(err, round.ErrRevokedKey)
 		if downloaded.GetHead().Supersedes(newest.GetHead()) {
 			newest = downloaded
 		}

@@ -23,14 +23,13 @@ var (
 	errOtherReservation = errors.New("the voters do not hold its reservation")
 )
 
-// chooseVersion returns the time in microseconds, or else the version after highestVersion.
-func chooseVersion(highestVersion uint64) uint64 {
-	return max(uint64(max(round.MinClockVersion, time.Now().UnixMicro())), highestVersion+1)
-}
-
 // reserveVersion reserves the version of the update after file, unless the voters have another. key is the registry key of file.
 func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key ed25519.PrivateKey) (network.Reservation, error) {
-	own := file.SignReservation(key, chooseVersion(max(file.GetConfigurationVersion(), p.reservation.GetVersion())))
+	version, err := p.chooseVersion(max(file.GetConfigurationVersion(), p.reservation.GetVersion()))
+	if err != nil {
+		return network.Reservation{}, err
+	}
+	own := file.SignReservation(key, version)
 	return own, p.waitForVoters(ctx, pollStep{
 		request: &wire.ReservationRequest{Configuration: own[:]}, timeout: slowMemberTimeout,
 		checkAbort: func() error {
@@ -162,6 +161,14 @@ func (r *Registrar) getRegistryVersionFloor(p *voterPoll, previous *membership.R
 		version = max(version, p.reservedHead.Version)
 	}
 	return version
+}
+
+// precedesRecovery reports whether local is unconfirmed, and was signed without the last launch or replacement.
+// A registry that the recovery has given up may then have a higher version.
+func (r *Registrar) precedesRecovery(local localRegistry) bool {
+	// A replacement signs its registry during the suspension that precedes it.
+	version := max(r.Network.LaunchVersion, r.Network.GetVersionBefore(r.Network.CommitteeReplacement.Version))
+	return len(local.ancestors) > 0 && version >= round.MinClockVersion && local.GetHead().Version <= version
 }
 
 // repeatIfOutdated calls runCommand again once it has learned a newer change from the voters.

@@ -136,3 +136,24 @@ func TestBaseRoundIsRequestedAgainFromMembersThatMissedOnePoll(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, released.ID, base.ID)
 }
+
+// A thief's later term forks before round 2, and the only member with that round's certificate stops answering.
+func TestSilentHolderDoesNotMakeARoundUncertified(t *testing.T) {
+	t.Parallel()
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, 128, 128, 128)
+	parent := n.ReleaseInTerm(round.ID{}, n.GetFirstTerm())
+	genuine := n.ReleaseInTerm(parent.ID, n.GetFirstTerm(), 1)
+	laterTerm := n.GetFirstTerm()
+	laterTerm.Counter++
+	forged := n.ReleaseInTerm(parent.ID, laterTerm, 2)
+	n.StoreCertificate(parent)
+	n.StoreCertificate(genuine)
+	s := scanMocks(t, n)
+	s.earlierHeader, s.newestHeaders[n.Records[0].NodeID] = forged, genuine
+	for _, mock := range n.Mocks[1:] {
+		mock.Certificates.Delete(genuine.Hash)
+	}
+	n.Mocks[0].SetFault(readertest.FaultSilent)
+	_, _, err := s.inspectChain(t.Context())
+	require.ErrorContains(t, err, "did not say whether round 2 is certified")
+}

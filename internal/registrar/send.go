@@ -149,9 +149,16 @@ func (u *updater) blockRegistryChanges(ctx context.Context, key ed25519.PrivateK
 	return err
 }
 
-// confirmForgottenBase asks before it sends a base whose suspension the nodes lack too. They were
+// confirmRestoredNodes asks before it sends an unconfirmed registry to nodes without one, which know no voter to reserve it at.
+// It also asks before it sends a base whose suspension the nodes lack too. They were
 // restored then, and any round that they have acknowledged since would be given up.
-func (u *updater) confirmForgottenBase() error {
+func (u *updater) confirmRestoredNodes() error {
+	if u.isLaunched() && !u.hasRegistry && len(u.stored.ancestors) > 0 {
+		if err := u.confirmHazard("The bootstrap nodes have no registry, as after a wipe, so the voters cannot be asked. Sending the unconfirmed "+
+			"registry version %d may replace changes that only other nodes know.", u.registry.GetHead().Version); err != nil {
+			return err
+		}
+	}
 	if !u.hasForgottenBase() {
 		return nil
 	}

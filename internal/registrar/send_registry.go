@@ -52,6 +52,10 @@ func (r *Registrar) sendRegistryFile(ctx context.Context) (localRegistry, error)
 
 // openRegistryPoll returns nil if a registry is sent without a reservation, or not at all. downloaded may be nil.
 func (r *Registrar) openRegistryPoll(ctx context.Context, downloaded *membership.Registry) (*voterPoll, error) {
+	if r.isOnline() && r.downloadError == nil && r.isLaunched() && !r.hasRegistry {
+		return nil, errors.New("the bootstrap nodes have no registry, so the voters cannot be asked for later changes; wait until they have it from the members, " +
+			"or, if all nodes were wiped, run 'colonnade network update' without a change first")
+	}
 	if downloaded == nil || r.downloadError != nil || !r.isLaunched() {
 		return nil, nil //nolint:nilerr // submitRegistry returns downloadError, once the file is written.
 	}
@@ -70,6 +74,10 @@ func (r *Registrar) openRegistryPoll(ctx context.Context, downloaded *membership
 
 // sendStoredRegistry reserves and sends a registry that was signed without a reservation. voters may be nil.
 func (r *Registrar) sendStoredRegistry(ctx context.Context, local localRegistry, voters *voterPoll) error {
+	if voters != nil && r.precedesRecovery(local) && local.GetHead().Supersedes(voters.registry.GetHead()) {
+		return fmt.Errorf("registry version %d was signed without the last launch or replacement; repeat the last change without --offline, "+
+			"or with the network's %s beside the network file", local.GetHead().Version, network.UpdatesFileName)
+	}
 	if voters != nil {
 		switch err := voters.reserveRegistry(ctx, local); {
 		case errors.Is(err, errPreempted) && voters.reservedHead.Supersedes(local.GetHead()) && voters.reservedHead.Supersedes(voters.registry.GetHead()):
@@ -91,7 +99,7 @@ func (r *Registrar) submitRegistry(ctx context.Context, local localRegistry, vot
 		err = r.visitWithRegistry(ctx, local)
 	}
 	if err == nil && voters == nil && len(local.ancestors) > 0 && r.isLaunched() {
-		// Nodes without a registry have no records, so their voters could not be found before.
+		// The nodes had no registry of the current key, so the voters could not be asked before.
 		voters, err = r.openVoterPoll(ctx, local.Registry, local.Registry)
 		defer voters.close()
 	}
@@ -99,7 +107,9 @@ func (r *Registrar) submitRegistry(ctx context.Context, local localRegistry, vot
 	if voters != nil && (err == nil || errors.Is(err, remote.ErrSuperseded)) {
 		err = voters.confirmRegistry(ctx, local)
 	}
-	if err == nil {
+	if err == nil && !r.isLaunched() {
+		fmt.Fprintf(r.Progress, "The bootstrap nodes have stored registry version %d. They know no launch, so no voter has confirmed it.\n", local.GetHead().Version)
+	} else if err == nil {
 		fmt.Fprintf(r.Progress, "The network accepted registry version %d.\n", local.GetHead().Version)
 	}
 	return err

@@ -82,7 +82,7 @@ func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.
 	if err != nil || update.IsDryRun {
 		return preview, err
 	}
-	if err := u.confirmForgottenBase(); err != nil {
+	if err := u.confirmRestoredNodes(); err != nil {
 		return nil, err
 	}
 	if reflect.DeepEqual(update.Change, network.Change{}) && !u.needsBase() && !u.RotatesRegistryKey && !r.Network.IsSuspended {

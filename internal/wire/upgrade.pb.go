@@ -130,9 +130,11 @@ type UpdatesReply struct {
 	// The sender's configuration version.
 	NewestVersion uint64 `protobuf:"varint,3,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	// The first 8 bytes of the hash of that update. It is 0 without an update, and from earlier releases.
-	NewestHash    uint64 `protobuf:"fixed64,4,opt,name=newest_hash,json=newestHash,proto3" json:"newest_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestHash uint64 `protobuf:"fixed64,4,opt,name=newest_hash,json=newestHash,proto3" json:"newest_hash,omitempty"`
+	// The sender's clock, in reply to the highest known_version. A command compares its own before it signs an update.
+	UnixMicroseconds int64 `protobuf:"varint,5,opt,name=unix_microseconds,json=unixMicroseconds,proto3" json:"unix_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UpdatesReply) Reset() {
@@ -189,6 +191,13 @@ func (x *UpdatesReply) GetNewestVersion() uint64 {
 func (x *UpdatesReply) GetNewestHash() uint64 {
 	if x != nil {
 		return x.NewestHash
+	}
+	return 0
+}
+
+func (x *UpdatesReply) GetUnixMicroseconds() int64 {
+	if x != nil {
+		return x.UnixMicroseconds
 	}
 	return 0
 }
@@ -406,14 +415,15 @@ const file_upgrade_proto_rawDesc = "" +
 	"\x0eUpdatesRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12#\n" +
-	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\x8f\x01\n" +
+	"\rknown_version\x18\x02 \x01(\x04R\fknownVersion\"\xbc\x01\n" +
 	"\fUpdatesReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12\x18\n" +
 	"\aupdates\x18\x02 \x01(\fR\aupdates\x12%\n" +
 	"\x0enewest_version\x18\x03 \x01(\x04R\rnewestVersion\x12\x1f\n" +
 	"\vnewest_hash\x18\x04 \x01(\x06R\n" +
-	"newestHash\"\x96\x01\n" +
+	"newestHash\x12+\n" +
+	"\x11unix_microseconds\x18\x05 \x01(\x03R\x10unixMicroseconds\"\x96\x01\n" +
 	"\x12ReservationRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12$\n" +

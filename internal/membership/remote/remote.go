@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,13 +51,13 @@ func receiveMessage[T wire.Message](ctx context.Context, connection Connection) 
 	}
 }
 
-// ReadConfigurationVersion returns the version that the node claims to have stored.
-func ReadConfigurationVersion(ctx context.Context, connection Connection) (uint64, error) {
+// ReadConfigurationVersion returns the version that the node claims to have stored, and its clock.
+func ReadConfigurationVersion(ctx context.Context, connection Connection) (uint64, time.Time, error) {
 	if err := connection.Send(ctx, &wire.UpdatesRequest{RequestId: RequestID, KnownVersion: math.MaxUint64}); err != nil {
-		return 0, err
+		return 0, time.Time{}, err
 	}
 	reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
-	return reply.GetNewestVersion(), err
+	return reply.GetNewestVersion(), time.UnixMicro(reply.GetUnixMicroseconds()), err
 }
 
 // DownloadConfiguration returns file or the node's configuration, by network.File.SelectBranch.

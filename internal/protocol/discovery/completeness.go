@@ -18,7 +18,10 @@ func (s *Service) CountMissingRecords() (missingCount int, isKnown bool) {
 	}
 	var counts []int
 	for _, remote := range s.exchange.orderedPeers {
-		if remote.isNode && s.exchange.isTrusted(remote.peer) {
+		// A removed bootstrap node stays trusted. If it is dead, its last count includes the other removed members.
+		registry := s.exchange.replica.registry
+		isRemoved := !registry.HasMember(remote.peer) && registry.GetHead().Supersedes(remote.head)
+		if remote.isNode && s.exchange.isTrusted(remote.peer) && !isRemoved {
 			counts = append(counts, remote.recordCount)
 		}
 	}

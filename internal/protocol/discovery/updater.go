@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/health"
@@ -55,6 +56,7 @@ func (u *updater) handleVerifiedUpdate() {
 			u.context.RejectInput(remote.peer, err)
 		}
 	}
+	u.puller.start.requestRun() // A command sends no second summary for the registry that follows its updates.
 	u.adoptNewest()
 }
 
@@ -103,6 +105,9 @@ func (u *updater) answerRequest(peer identity.NodeID, request *wire.UpdatesReque
 	// A key rotation takes this version as proof that the node signs no receipt of an earlier one.
 	if u.durable.GetConfigurationVersion() < reply.NewestVersion {
 		reply.NewestVersion, reply.NewestHash = u.durable.GetConfigurationVersion(), u.durable.GetShortConfigurationHash()
+	}
+	if request.KnownVersion == math.MaxUint64 {
+		reply.UnixMicroseconds = u.context.Wall.UnixMicro()
 	}
 	u.responder.scheduler.Enqueue(&upload.Item{Peer: peer, Class: upload.ClassBulk, Message: reply, OnSent: func() { delete(u.isServing, peer) }})
 }

@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/registrar"
+)
+
+// Either version would let a lost update supersede a later launch.
+func TestWrongClockSignsNoUpdateAndNoLaunch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	version := n.loadOperatorFile().GetConfigurationVersion()
+	openRegistrar := func(offset time.Duration) *registrar.Registrar {
+		return &registrar.Registrar{Network: n.loadOperatorFile(), Progress: io.Discard, Clock: func() time.Time { return time.Now().Add(offset) }}
+	}
+	update := registrar.Update{Change: network.Change{MaxRows: 3}}
+	for _, offset := range []time.Duration{365 * 24 * time.Hour, -time.Hour} {
+		_, err := openRegistrar(offset).UpdateConfiguration(t.Context(), update)
+		require.ErrorContains(t, err, "correct the wrong clocks")
+		require.ErrorContains(t, openRegistrar(offset).SignLaunchUpdate(t.Context(), version, 0), "correct the wrong clocks")
+	}
+	require.Equal(t, version, n.loadOperatorFile().GetConfigurationVersion())
+
+	updated, err := openRegistrar(-20*time.Second).UpdateConfiguration(t.Context(), update)
+	require.NoError(t, err)
+	require.Less(t, updated.GetConfigurationVersion(), uint64(time.Now().UnixMicro()), "a refused version was reserved")
+}
+
+func TestLostRegistryReplacesNoneThatWasSignedOfflineAfterALaunch(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	lostID, addedID := identity.NodeID{1}.String(), identity.NodeID{2}.String()
+	var offlineFile string
+	n, returning, _ := launchWithoutLostChanges(t, func(n *operatedNetwork) {
+		offlineFile = n.copyOperatorDirectory()
+		for stake := range 3 {
+			n.requireRegistryEdit("add", lostID, fmt.Sprint("--stake=", stake+1))
+		}
+	})
+	addition := []string{"registry", "add", addedID, "--yes", "--offline", "--network", offlineFile}
+	requireSuccess(t, addition...)
+	requireFailure(t, "signed without the last launch", "registry", "send", "--network", offlineFile)
+	copyFile(t, getSiblingPath(n.operatorFile, network.UpdatesFileName), getSiblingPath(offlineFile, network.UpdatesFileName))
+	requireSuccess(t, addition...)
+	requireSuccess(t, "registry", "send", "--network", offlineFile)
+
+	n.startNode(returning, executable)
+	n.waitForConfiguration(returning)
+	n.waitUntilReady(returning)
+	members := requireSuccess(t, "registry", "list", "--network", n.clientFile)
+	require.Contains(t, members, addedID)
+	require.NotContains(t, members, lostID)
+}
+
+// The members that are still down may have confirmed changes with a lower version.
+func TestNodesWithoutARegistryTakeAnUnconfirmedOneOnlyAfterAConfirmation(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	addition := []string{"registry", "add", n.listNodeIDs(n.Nodes[7])[0], "--stake=2", "--yes", "--network", n.operatorFile}
+	requireSuccess(t, append(addition, "--offline")...)
+	require.NoError(t, os.Remove(getSiblingPath(n.NetworkFile, network.RegistryFileName)))
+	n.restartNodes(nil, n.Nodes)
+	for _, described := range n.Nodes { // None catches up without a registry.
+		n.startNode(described, executable)
+		waitForStatus(t, described)
+	}
+	const refusal = "bootstrap nodes have no registry"
+	requireFailure(t, refusal, "registry", "send", "--network", n.operatorFile)
+	requireFailure(t, refusal, addition...)
+	n.requireRefusal(refusal)
+
+	n.updateNetwork("--yes")
+	n.waitForAllRecords(n.Nodes)
+}
