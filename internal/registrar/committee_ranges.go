@@ -1,11 +1,14 @@
 package registrar
 
 import (
+	"context"
 	"maps"
 	"slices"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/custody"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -31,16 +34,36 @@ func findAgreedRanges(records []round.CommitteeRanges) (agreed round.CommitteeRa
 	return agreed[max(0, len(agreed)-round.MaxCommitteeRangeCount):]
 }
 
-// getAgreedRanges is findAgreedRanges for the voters of the operator's registry that have answered.
-// Those of the acting committee may be a thief's.
+// pollRemovedVoters reads the committee records of the bootstrap nodes that are voters of the operator's registry, but not in
+// the directory, because a thief has removed them. The thief can also remove them from the list, so the original one counts too.
+func (s *memberScan) pollRemovedVoters(ctx context.Context) {
+	var removed []*membership.Record
+	for _, node := range network.MergeBootstrapNodes(s.file.Bootstrap, s.file.WithoutUpdates().Bootstrap) {
+		if id := node.GetNodeID(); s.registry.GetCommittee().HasSeat(id) && s.directory.GetRecord(id) == nil {
+			removed = append(removed, membership.NewRecord(node.PublicKey, node.Addresses, 0, custody.NewHistory(custody.MinGroupCount)))
+		}
+	}
+	// The only error is the end of ctx, after which no member answers.
+	_ = s.source.CheckMembers(ctx, removed, maxConcurrentPolls, pollTimeout, func(ctx context.Context, index int) bool {
+		ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+		defer cancel()
+		return s.pollCheckpoints(ctx, removed[index]) == nil
+	})
+}
+
 func (s *memberScan) getAgreedRanges() round.CommitteeRanges {
-	var records []round.CommitteeRanges
+	return findAgreedRanges(s.listCommitteeRecords())
+}
+
+// listCommitteeRecords returns those of the voters of the operator's registry that have answered.
+// The voters of the acting committee may be a thief's.
+func (s *memberScan) listCommitteeRecords() (records []round.CommitteeRanges) {
 	for _, id := range s.registry.GetCommittee().ListVoters(s.directory) {
 		if record, hasAnswered := s.checkpoints.committeeRecords[id]; hasAnswered {
 			records = append(records, record)
 		}
 	}
-	return findAgreedRanges(records)
+	return records
 }
 
 // confirmUnknownCommittees asks before a rotation that cannot name the committee of some retained round.
@@ -48,6 +71,13 @@ func (u *updater) confirmUnknownCommittees(members *memberScan) error {
 	tip, ranges := members.getNewestHeader(), members.getAgreedRanges()
 	if tip == nil || tip.Term.IsZero() || u.RevokesAllRounds {
 		return nil
+	}
+	answerCount, voterCount := len(members.listCommitteeRecords()), len(members.registry.GetCommittee().ListVoters(members.directory))
+	if u.KeepsLocalRegistry && answerCount > 0 && 2*answerCount <= voterCount {
+		if err := u.confirmHazard("Only %d of the %d voters of your registry answered. They decide for good which committee may certify which round, "+
+			"and a thief may have removed all others. Start the rest, or list them as bootstrap nodes in your network file.", answerCount, voterCount); err != nil {
+			return err
+		}
 	}
 	first, last := round.Number(1), ranges.GetLastRound()
 	if oldestRounds := slices.Sorted(maps.Values(members.oldestRounds)); len(oldestRounds) > 0 {
@@ -107,7 +137,9 @@ func (u *updater) setCommittees(members *memberScan) error {
 // the base or the newest header, or nil. After a chosen base, the acting committee may be a thief's.
 func (u *updater) listFinalCommittees(members *memberScan, ranges round.CommitteeRanges, tip *round.Header) (hashes []round.Hash) {
 	committees := []*membership.Committee{members.registry.GetCommittee(), members.registry.GetFirstCommittee()}
-	if !u.hasChosenBase() {
+	// Without ranges, each of these may certify every round.
+	isTrusted := len(ranges) > 0 || !u.KeepsLocalRegistry
+	if isTrusted && !u.hasChosenBase() {
 		committees = append(committees, members.acting)
 	}
 	for _, committee := range committees {
@@ -118,7 +150,7 @@ func (u *updater) listFinalCommittees(members *memberScan, ranges round.Committe
 	if len(ranges) > 0 {
 		hashes = append(hashes, ranges[len(ranges)-1].Committee)
 	}
-	if tip != nil {
+	if tip != nil && (isTrusted || u.hasChosenBase()) {
 		hashes = append(hashes, tip.Term.Committee)
 	}
 	slices.SortFunc(hashes, func(a, b round.Hash) int { return slices.Compare(a[:], b[:]) })

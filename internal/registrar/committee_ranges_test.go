@@ -147,3 +147,20 @@ func TestStoredListWithoutRangesStillAppliesToAllRounds(t *testing.T) {
 	require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
 	require.Empty(t, f.listCertifiableRounds(rotated, f.stolen))
 }
+
+// Members that the thief has removed have no records, so the scan does not reach them.
+func TestThiefWhoRemovedTheVotersGetsNoEarlierRound(t *testing.T) {
+	f := newTheftFixture(t)
+	records := f.members.checkpoints.committeeRecords
+	for _, record := range f.Records[1:] {
+		delete(records, record.NodeID)
+	}
+	var warning string
+	u := &updater{Update: Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }}}
+	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "the thief's own voter is the only one left")
+	require.Contains(t, warning, "Only 1 of the 5 voters")
+
+	clear(records)
+	require.NoError(t, u.setCommittees(f.members))
+	require.NotContains(t, u.Change.GenuineCommittees, f.stolen.Hash)
+}

@@ -262,6 +262,7 @@ func (u *updater) applyUpdate(ctx context.Context) error {
 	u.Change.NewestRound = members.getNewestRound()
 	seats, err := u.checkUpdate(ctx, members)
 	if err == nil && u.RotatesRegistryKey {
+		members.pollRemovedVoters(ctx)
 		err = u.confirmUnknownCommittees(members)
 	}
 	var nextKey ed25519.PrivateKey

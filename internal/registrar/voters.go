@@ -1,6 +1,7 @@
 package registrar
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -319,6 +320,18 @@ func (p *voterPoll) checkStoringQuorum(isMatch func(*wire.ReservationReply) bool
 		}
 	}
 	return nil
+}
+
+// checkActingRegistry returns errOutdated if the acting committee is that of a registry that no node has supplied.
+// A voter learns its committee from the publisher's claim, so it can act before it has downloaded that registry.
+func (p *voterPoll) checkActingRegistry() error {
+	acting := p.members.acting
+	if acting == nil || acting.Version <= p.registry.GetHead().Version || acting.Verify(p.Network.NetworkID, p.Network.RegistryKey) != nil ||
+		bytes.Equal(acting.Encode(), p.Network.CommitteeReplacement.Committee) { // The registry of an interrupted replacement was never sent.
+		return nil
+	}
+	return fmt.Errorf("%w: no node supplied registry version %d, whose committee acts; if it is lost, run 'colonnade network update --replace-committee'",
+		errOutdated, acting.Version)
 }
 
 // waitForQuorum fails unless enough voters for a reservation are up, so that a command asks no needless question.
