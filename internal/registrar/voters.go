@@ -326,8 +326,9 @@ func (p *voterPoll) checkStoringQuorum(isMatch func(*wire.ReservationReply) bool
 // A voter learns its committee from the publisher's claim, so it can act before it has downloaded that registry.
 func (p *voterPoll) checkActingRegistry() error {
 	acting := p.members.acting
-	if acting == nil || acting.Version <= p.registry.GetHead().Version || acting.Verify(p.Network.NetworkID, p.Network.RegistryKey) != nil ||
-		bytes.Equal(acting.Encode(), p.Network.CommitteeReplacement.Committee) { // The registry of an interrupted replacement was never sent.
+	isNewer := acting != nil && acting.Version > p.registry.GetHead().Version && acting.Verify(p.Network.NetworkID, p.Network.RegistryKey) == nil
+	// An interrupted replacement may never have sent its registry.
+	if !isNewer || bytes.Equal(acting.Encode(), p.Network.CommitteeReplacement.Committee) {
 		return nil
 	}
 	return fmt.Errorf("%w: no node supplied registry version %d, whose committee acts; if it is lost, run 'colonnade network update --replace-committee'",
