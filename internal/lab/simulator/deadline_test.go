@@ -60,6 +60,16 @@ func TestPartitionOfARestartedPublisherDuringAReleaseMissesNoDeadline(t *testing
 	runWithDelays(t, resolvePlan(t, AddCustomer(961261, GenerateScenarioWithLinks(961261))), HostLayout{})(t)
 }
 
+// Both schedules have a window of four rounds. In the first, a later term reuses a round number. In the
+// second, the publisher is paused between the signing and the release of a submission's first round.
+func TestRoundsAgeFromTheirActualRelease(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for _, seed := range []uint64{970478, 970513} {
+		runWithDelays(t, resolvePlan(t, AddCustomer(seed, GenerateScenarioWithLinks(seed))), HostLayout{})(t)
+	}
+}
+
 func TestPartitionDuringARebuildWithoutHubsMissesNoDeadline(t *testing.T) {
 	t.Parallel()
 	runSeedsWithDelays(t, "P5", 920066)

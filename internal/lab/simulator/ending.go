@@ -20,10 +20,12 @@ const stallIntervals = 15
 
 // getRetainedRounds returns the range of released rounds inside the window. The newest never expires.
 func (s *simulation) getRetainedRounds() (oldest, newest round.Number) {
-	oldest, newest = 1, s.newestRound
+	oldest, newest = max(1, s.newestRound), s.newestRound
 	windowStart := convertTime(s.engine.Now() - time.Duration(s.plan.RetentionRounds)*s.plan.Interval)
-	for index := 0; index < len(s.history.Releases) && s.history.Releases[index].At <= windowStart; index++ {
-		oldest = max(oldest, min(s.history.Releases[index].Round+1, newest))
+	for _, release := range s.history.Releases {
+		if release.At > windowStart { // A later term may have reused the number of an older round.
+			oldest = min(oldest, release.Round)
+		}
 	}
 	return oldest, newest
 }

@@ -187,6 +187,15 @@ func (q *queue) restartUncounted(committed *checkpoint.Checkpoint) (hasRestarted
 	return hasRestarted
 }
 
+// markReleased replaces the scheduled release time of round id, which a pause of the process may have delayed.
+func (q *queue) markReleased(id round.ID) {
+	for _, queued := range q.listSubmissions() {
+		if queued.signedBytes > 0 && queued.firstRound == id {
+			queued.firstReleasedAt = q.context.Now
+		}
+	}
+}
+
 // dropExpiring drops the submissions whose first round is below floor, and the unfinished ones that have
 // used up the time of GetMaxRoundCount rounds. It reports whether there were any. The caller must then discard all drafts.
 func (q *queue) dropExpiring(floor round.Number) (hasDropped bool) {

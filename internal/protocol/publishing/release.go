@@ -143,6 +143,7 @@ func (p *producer) assembleRound(signed *signedRound, header *round.Header, rows
 				storeRound()
 			}
 			if !p.isStopped {
+				p.queue.markReleased(header.ID)
 				context.Notify(core.RoundReleased{Header: header, Columns: columns})
 			}
 			finishStep()
