@@ -146,3 +146,34 @@ func TestMemberThatMissedAKeyRotationAndTwoWindowsPrunesLikeItsPeers(t *testing.
 	s.requirePruned(maxDelay, s.Nodes...)
 	require.Zero(t, absent.Machine.Backfill.GetStatus().MissingColumnCount)
 }
+
+// The node's network file already has the recovery, and no state says that the store precedes it.
+func TestNodeWithoutAStateAppliesTheRecoveryThatItMissed(t *testing.T) {
+	recoveries := map[string]func(*scenario) *engine.Node{
+		"base": func(s *scenario) *engine.Node {
+			s.runRounds(2*windowRounds + 2)
+			absent := s.Members[3]
+			absent.Kill()
+			s.Nodes = s.Nodes[:len(s.Nodes)-1]
+			editNetworkFile(absent, s.rotatePublisherKey(networkfile.Change{}))
+			return absent
+		},
+		"launch": func(s *scenario) *engine.Node {
+			absent, _ := s.launchFromBackups(2*windowRounds + 2)
+			return absent
+		},
+	}
+	for name, recoverChain := range recoveries {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t)
+			absent := recoverChain(s)
+			require.Greater(t, getOldestRound(absent), round.Number(6))
+			require.NoError(t, absent.Store.WriteState("retention", []byte("{}"))) // As for an upgrade, the ages are estimated.
+			first := s.runRounds(1)
+			absent.Start()
+			s.runRounds(3)
+			require.False(t, protocoltest.ListStoredColumns(absent, first.ID).IsEmpty())
+			require.Zero(t, s.requestMarks(absent).GetExpirableRound())
+		})
+	}
+}

@@ -46,6 +46,19 @@ func readState(source store.Store, file *network.File, wall time.Time) state {
 		return stored
 	}
 	initial := newState(file)
+	// The store reflects only the bases and launches that precede its newest round.
+	var version uint64
+	if newest := source.GetNewestHeader(); newest != nil {
+		version = newest.Term.Configuration
+	}
+	if version < file.Base.PreviousVersion {
+		initial.BaseVersion = 0
+	} else if version < file.Base.Version {
+		initial.BaseVersion = file.Base.PreviousVersion
+	}
+	if version < file.LaunchVersion {
+		initial.LaunchVersion = 0
+	}
 	if err == nil || errors.Is(err, store.ErrNotFound) {
 		initial.Ages = estimateAges(source, file, wall)
 	}
