@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/publisher"
@@ -325,7 +326,9 @@ func TestQueueAndRetryRecordsOfFormatVersion2(t *testing.T) {
 
 		// Only those disks have the keys of the old rounds.
 		wiped := standby.failOver()
-		require.ErrorIs(t, (<-wiped.startKeyedSubmission("1", []byte{1})).err, publishing.ErrNotReady)
+		refusal := (<-wiped.startKeyedSubmission("1", []byte{1})).err
+		require.ErrorIs(t, refusal, publishing.ErrNotReady)
+		knownbug.ExpectFailure(t, "H83", func(t testing.TB) { require.NoError(t, refusal) })
 		require.Equal(t, counted[3], wiped.publishKeyed("4", 4))
 		require.Equal(t, counted, h.network.listCounted())
 	})
