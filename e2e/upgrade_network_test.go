@@ -146,6 +146,14 @@ func (n *storedNetwork) useExecutable(path string) {
 	}
 }
 
+func (n *storedNetwork) copyOperatorFiles(directory string, names ...string) {
+	for _, name := range names {
+		contents, err := os.ReadFile(n.getPath(operatorDirectory, name))
+		require.NoError(n.t, err)
+		require.NoError(n.t, os.WriteFile(n.getPath(directory, name), contents, 0o600))
+	}
+}
+
 func (n *storedNetwork) readOperatorToken(name string) string {
 	token, err := os.ReadFile(n.getNode(name).TokenFile)
 	require.NoError(n.t, err)

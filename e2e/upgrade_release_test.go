@@ -133,14 +133,6 @@ func (r *releaseRun) createNetwork() {
 	r.copyOperatorFiles(membersDirectory, network.FileName)
 }
 
-func (r *releaseRun) copyOperatorFiles(directory string, names ...string) {
-	for _, name := range names {
-		contents, err := os.ReadFile(r.getPath(operatorDirectory, name))
-		require.NoError(r.t, err)
-		require.NoError(r.t, os.WriteFile(r.getPath(directory, name), contents, 0o600))
-	}
-}
-
 // makeLeaderActive restarts the standby if it has won an election.
 func (r *releaseRun) makeLeaderActive() {
 	devnettest.WaitUntil(r.t, "the leader has a term", func() bool {

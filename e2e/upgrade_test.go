@@ -22,6 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
@@ -264,7 +265,7 @@ func (n *storedNetwork) checkRetries(submissions []storedSubmission) {
 	}
 }
 
-// checkOperatorCommands changes the stored token table, registry and configuration.
+// checkOperatorCommands changes the stored token table and registry, and rotates both keys.
 func (n *storedNetwork) checkOperatorCommands() {
 	operatorFile, flags := n.getNetworkFile(operatorDirectory), n.getAPIFlags(n.waitForActivePublisher())
 	if n.hasTerms {
@@ -274,7 +275,9 @@ func (n *storedNetwork) checkOperatorCommands() {
 	}
 	requireSuccess(n.t, "registry", "add", "--network", operatorFile, "--stake=1", waitForStatus(n.t, n.getNode(fullNodeName)).NodeID.String())
 	earlierVersion := waitForStatus(n.t, n.getNode(fullNodeName)).ConfigurationVersion
-	requireSuccess(n.t, "network", "update", "--network", operatorFile, "--max-blobs=4")
+	requireSuccess(n.t, "network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key")
+	n.copyOperatorFiles(publishersDirectory, network.UpdatesFileName, network.PublisherKeyFileName)
+	n.checkSavedCertificates()
 	for _, name := range n.listNodeNames() {
 		devnettest.WaitUntil(n.t, name+" has the update", func() bool { return waitForStatus(n.t, n.getNode(name)).ConfigurationVersion > earlierVersion })
 	}
