@@ -22,7 +22,8 @@ A model tester who wrote neither read both designs against promise 6, and then t
 
 - **Faults under load,** two runs of three minutes after the fixes of S40 to S44. The faults were kills, pauses, wipes and restores of the active publisher, the wipe of both publishers with the full-custody node, wiped members, killed alt-DA servers and updates.
   One batcher used two alt-DA servers at random with short timeouts. One loop repeated `publish` with equal bytes and killed it at random. One created and revoked tokens, also the operator's, and two probed them.
-  The lists equaled the 313 alt-DA replies and the 314 printed references, in order. None of 393 revoked tokens published, and no valid one got 401. No reply had reduced durability, so alt-DA's next key was not exercised.
+  The lists equaled the 313 alt-DA replies and the 314 printed references, in order. None of 393 revoked tokens published, and no valid one got 401.
+- **Alt-DA with reduced durability,** with all ordinary members down. Two puts got 503. After a wipe of the leader, a failover and a restart of the server, two more got 503 and made no copy. With the members back, the input got one commitment, also after another restart.
 - **Upgrades** from 0.3.0, 0.4.0 and 0.5.0 with the standby first, which had missed two revocations. For the last two that included `revoke default`, and for 0.5.0 also a wiped leader. Each was followed by a failover. 0.2.0 kept its token after a launch; it had no idempotency keys.
 - **A lost quorum:** the publisher and three full-custody voters were killed right after two revocations. The committee was replaced and the key rotated twice, the second time to an empty base. A wiped publisher with the revoked file then had the right tokens.
 - **A read-only token file** refused `revoke default`, reported `token_file_refused` after a discard, and resumed after a reset.
