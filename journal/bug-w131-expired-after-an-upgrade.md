@@ -7,3 +7,8 @@ Found by a model tester, by reading. It was not released.
 **Cause.** A new state took the last base and launch of the network file for applied, so the store's oldest round was never lowered. The node also reported the reused numbers as a window old.
 
 **Fix.** A new state counts only the bases and launches that precede the store's newest round. Test: `TestNodeWithoutAStateAppliesTheRecoveryThatItMissed`. The same run then failed no audit.
+
+## W132: Rounds that an earlier release had pruned early
+
+A member that had pruned early by its own clock kept that bound after the upgrade. It answered `expired` above the committed floor, and never backfilled those rounds. This was shown in the simulator only.
+A node now lowers its store's oldest round to the floor of its proof. After the loss of a proof, a stale one makes it answer `backfilling` for expired rounds until it has a current one. Test: `TestMemberThatPrunedEarlyBeforeTheUpgradeStoresTheRoundsAgain`.

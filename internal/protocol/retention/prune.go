@@ -15,7 +15,7 @@ const maxWritePeriod = time.Minute
 // pruner is the state of the job that moves the store's oldest round and writes the state.
 type pruner struct {
 	isBusy bool
-	// restoredRound is the round to which a rollback has lowered the floor, until the store has followed, or 0.
+	// restoredRound is the round to which the store must lower its oldest round, or 0.
 	restoredRound round.Number
 	nextWriteAt   time.Duration
 }
@@ -38,6 +38,7 @@ func (k *Keeper) maintainStore() {
 	if k.updateAges(); !k.isLoaded || k.isBusy {
 		return
 	}
+	k.restoreUnexpiredRounds()
 	job := &maintenanceJob{restoredRound: k.restoredRound, bound: k.getPruningBound()}
 	k.syncer.RaiseFloorRound(job.bound)
 	if k.context.Now >= k.nextWriteAt {

@@ -14,6 +14,18 @@ func (k *Keeper) rollBack(last, floor round.Number) {
 	k.restoredRound, k.nextWriteAt = min(cmp.Or(k.restoredRound, floor), floor), 0
 }
 
+// restoreUnexpiredRounds lets the store accept the rounds from the proof's floor on, which an earlier release
+// may have pruned. A base does not count, because the stored proof may have yet to be read.
+func (k *Keeper) restoreUnexpiredRounds() {
+	proven := k.context.Proof.GetCheckpoint()
+	if proven == nil || proven != k.getCommitted() || proven.PrecedesLaunch(k.context.Config.Parameters) {
+		return
+	}
+	if floor := proven.Retention.Floor; floor > 0 && floor < k.status.OldestRound {
+		k.restoredRound = min(cmp.Or(k.restoredRound, floor), floor)
+	}
+}
+
 // applyBase rolls back to a new base.
 func (k *Keeper) applyBase() {
 	file := k.context.Config.Network

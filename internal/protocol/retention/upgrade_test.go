@@ -35,6 +35,18 @@ func TestUpgradedNetworkKeepsPruningAtTheSamePace(t *testing.T) {
 	s.requirePruned(maxDelay, s.Nodes...)
 }
 
+// The first releases pruned by the node's own clock.
+func TestMemberThatPrunedEarlyBeforeTheUpgradeStoresTheRoundsAgain(t *testing.T) {
+	s := preloadWindow(t, 4*windowRounds, 0)
+	member, header := s.Members[0], s.Headers[2*windowRounds]
+	require.NoError(t, member.Store.PruneBefore(3*windowRounds))
+	s.signer.WaitForTerm()
+	s.Run(2 * interval)
+	require.Equal(t, getOldestRound(s.Members[1]), member.Machine.Headers.GetFloorRound())
+	_, err := member.Store.ReadHeader(header.ID)
+	require.NoError(t, err)
+}
+
 func TestUpgradeWithFastClocksPrunesNothingEarly(t *testing.T) {
 	s := preloadWindow(t, windowRounds, 0)
 	s.setClocks(year)
