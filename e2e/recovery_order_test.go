@@ -86,3 +86,21 @@ func TestNodesWithoutARegistryTakeAnUnconfirmedOneOnlyAfterAConfirmation(t *test
 	n.updateNetwork("--yes")
 	n.waitForAllRecords(n.Nodes)
 }
+
+// The rotation has signed the earlier members with its new key, and would replace any later registry of the old one.
+func TestNoRegistryChangeIsConfirmedWhileARotationIsSignedButNotSent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	otherFile := n.copyOperatorDirectory()
+	n.interruptRegistryKeyRotation()
+
+	addedID := identity.NodeID{1}.String()
+	addition := []string{"registry", "add", addedID, "--yes", "--network", otherFile}
+	requireFailure(t, "in progress or was interrupted", addition...)
+	requireSuccess(t, "network", "update", "--network", otherFile)
+	requireSuccess(t, addition...)
+	requireFailure(t, "Conflicting updates", "network", "update", "--rotate-registry-key", "--network", n.operatorFile)
+	require.Contains(t, requireSuccess(t, "registry", "list", "--network", n.clientFile), addedID)
+}

@@ -214,15 +214,20 @@ func TestRegistryCommandsDoNotSendAStoredSuspension(t *testing.T) {
 	n.requirePublication(1000)
 }
 
+// interruptRegistryKeyRotation leaves a rotation that is reserved and stored, but not sent.
+func (n *operatedNetwork) interruptRegistryKeyRotation() {
+	path := getSiblingPath(n.operatorFile, network.RegistryFileName)
+	require.NoError(n.t, os.Remove(path))
+	require.NoError(n.t, os.MkdirAll(filepath.Join(path+".tmp", "entry"), 0o700)) // The write needs that name.
+	requireFailure(n.t, path, "network", "update", "--network", n.operatorFile, "--rotate-registry-key")
+	require.NoError(n.t, os.RemoveAll(path+".tmp"))
+}
+
 func TestRotationCanBeRepeatedAfterAFailedWriteOfTheRegistry(t *testing.T) {
 	t.Parallel()
 	n := startOperatedNetwork(t, time.Second)
 	n.requirePublication(1000)
-	path := getSiblingPath(n.operatorFile, network.RegistryFileName)
-	require.NoError(t, os.Remove(path))
-	require.NoError(t, os.MkdirAll(filepath.Join(path+".tmp", "entry"), 0o700)) // The write needs that name.
-	requireFailure(t, path, "network", "update", "--network", n.operatorFile, "--rotate-registry-key")
-	require.NoError(t, os.RemoveAll(path+".tmp"))
+	n.interruptRegistryKeyRotation()
 	n.updateNetwork("--rotate-registry-key")
 	n.requirePublication(1000)
 }

@@ -29,11 +29,13 @@ func (p *voterPoll) reserveVersion(ctx context.Context, file *network.File, key 
 	if err != nil {
 		return network.Reservation{}, err
 	}
-	own := file.SignReservation(key, version)
+	own, blockingHead := file.SignReservation(key, version), p.blockingHead
+	p.blockingHead = membership.RegistryHead{}
 	return own, p.waitForVoters(ctx, pollStep{
 		request: &wire.ReservationRequest{Configuration: own[:]}, timeout: slowMemberTimeout,
 		checkAbort: func() error {
-			if p.Network != file || p.reservation != own && p.reservation.GetVersion() >= own.GetVersion() {
+			if p.Network != file || p.reservation != own && p.reservation.GetVersion() >= own.GetVersion() ||
+				blockingHead.Version > 0 && p.reservedHead.Supersedes(blockingHead) {
 				return errPreempted
 			}
 			return nil
@@ -124,6 +126,9 @@ func (p *voterPoll) reserveRegistry(ctx context.Context, local localRegistry) er
 			return nil
 		},
 		checkQuorum: func() error {
+			if p.isRegistryCommand && p.reservation.GetVersion() > p.Network.GetConfigurationVersion() {
+				return errors.New("a 'colonnade network update' is in progress or was interrupted; repeat it, or run it without a change to abandon it")
+			}
 			return p.checkReservingQuorum(func(reply *wire.ReservationReply) bool {
 				return reply.AreReservationsStored && decodeHead(reply.ReservedRegistryHead) == head
 			})

@@ -145,6 +145,7 @@ func (u *updater) blockRegistryChanges(ctx context.Context, key ed25519.PrivateK
 	if err == nil {
 		err = u.voters.reserveRegistry(ctx, localRegistry{Registry: unchanged})
 	}
+	u.voters.blockingHead = unchanged.GetHead()
 	u.registryVersion = max(u.registryVersion, unchanged.GetHead().Version)
 	return err
 }

@@ -67,6 +67,7 @@ func (r *Registrar) openRegistryPoll(ctx context.Context, downloaded *membership
 	}
 	voters, err := r.openVoterPoll(ctx, downloaded, downloaded)
 	if err == nil {
+		voters.isRegistryCommand = true
 		err = cmp.Or(voters.waitForQuorum(ctx), voters.checkActingRegistry())
 	}
 	return voters, err

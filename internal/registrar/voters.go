@@ -33,11 +33,18 @@ var errOutdated = errors.New("the voters have a newer change than the bootstrap 
 //
 // Each later reservation meets a voter of that majority, so every higher version includes the
 // change, and nodes follow the highest version. Both quorums are those of each committee that may act.
+//
+// An update can bring its own registry, which replaces any other. It first reserves a registry head, and gives up if its own
+// reservation meets a higher head. A registry command in turn reserves nothing while an update is reserved but not sent.
 type voterPoll struct {
 	*Registrar
 	members *memberScan
 	// isRecovery waives both quorums, and acceptsLostVotes the intact disks.
 	isRecovery, acceptsLostVotes bool
+	// isRegistryCommand is set unless the command supersedes the reservations of earlier updates by its own.
+	isRegistryCommand bool
+	// blockingHead is the head that the next update has reserved for its registry, or zero.
+	blockingHead membership.RegistryHead
 
 	// replies holds the answers to the last request.
 	replies map[identity.NodeID]*wire.ReservationReply
