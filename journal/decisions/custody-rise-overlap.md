@@ -32,6 +32,7 @@ Two sealed rounds at the network's pace were taken for a running network, but ba
 
 The study proposed to replace the test for two rounds. That was not built: an election readmits a restored voter as soon as the intact ones return, possibly before their records have reached it,
 and its directory check may have been among restored nodes only. The two rounds leave time for that exchange, so both conditions apply. That time is a margin and no proof.
+The second round was later replaced by a timer (`bug-h92`).
 Round 1 of a network that knew no round still counts alone, or every member of a new network would dial all voters.
 
 ## Not changed

@@ -4,7 +4,7 @@ A model that wrote none of this code read it against the promises, and then trie
 
 ## Finds
 
-S55, W140, W141, H90, H91, P60 and P61 each have a file, and a test that failed before the fix.
+S55, W140, W141, H90, H91, H92, P60 and P61 each have a file, and a test that failed before the fix.
 
 ## What held
 

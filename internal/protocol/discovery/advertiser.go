@@ -85,9 +85,6 @@ type advertiser struct {
 	firstLive *round.Header
 	// hasSeenLiveRound is set once that round or a later one of its term is sealed.
 	hasSeenLiveRound bool
-	// secondLive and hasSeenSecondLiveRound are the same for the next round of that term that arrived live.
-	secondLive             *round.Header
-	hasSeenSecondLiveRound bool
 	// hasVoterQuorum is set once a quorum of voters has also shown its copy of the own record.
 	hasVoterQuorum bool
 
@@ -206,9 +203,7 @@ func (a *advertiser) observeRound(header *round.Header) {
 	isLive := a.lastActivated > 0 && number == a.lastActivated+1 && a.context.Now-a.lastActivatedAt >= a.context.Config.Interval/2 && a.hasRecentRound(2)
 	a.lastActivated, a.lastActivatedAt, a.isLastRoundLive = number, a.context.Now, isLive
 	if isLive && (a.firstLive == nil || a.firstLive.Term != header.Term) {
-		a.firstLive, a.secondLive = header, nil
-	} else if isLive && a.secondLive == nil {
-		a.secondLive = header
+		a.firstLive = header
 	}
 	if isLive && len(a.durable.Schedule.Holds) > 0 {
 		// The delay keeps the write out of the round's confirmation.
@@ -221,11 +216,7 @@ func (a *advertiser) observeRound(header *round.Header) {
 
 // observeSeal takes a sealed round. A publisher without a quorum releases rounds too, so their arrival alone proves nothing.
 func (a *advertiser) observeSeal(header *round.Header) {
-	isAtOrAfter := func(live *round.Header) bool {
-		return live != nil && header.Term == live.Term && header.Number >= live.Number
-	}
-	a.hasSeenSecondLiveRound = a.hasSeenSecondLiveRound || isAtOrAfter(a.secondLive)
-	if !a.hasSeenLiveRound && isAtOrAfter(a.firstLive) {
+	if live := a.firstLive; !a.hasSeenLiveRound && live != nil && header.Term == live.Term && header.Number >= live.Number {
 		a.hasSeenLiveRound = true
 		a.updateDeferral()
 	}

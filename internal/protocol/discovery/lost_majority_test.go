@@ -85,6 +85,23 @@ func TestQuorumOfReadmittedVotersEndsTheRecordCheck(t *testing.T) {
 	require.False(t, n.context.IsCustodyUnknown)
 }
 
+// Failovers can keep a node from seeing two live rounds of one term.
+func TestOneLiveRoundAndReadmittedVotersEndTheRecordCheckAfterAnInterval(t *testing.T) {
+	n, _ := loseMajority(t, 8, false)
+	for _, voter := range n.cluster.nodes[:8] {
+		voter.context.IsVoteIntact = true
+	}
+	n.cluster.runFor(time.Minute)
+	n.activateRound(n.cluster.newestRound)
+	n.cluster.runFor(interval)
+	n.activateRound(n.cluster.newestRound + 1)
+	n.sealRound(n.cluster.newestRound + 1)
+	n.cluster.runFor(interval - time.Second)
+	require.True(t, n.context.IsCustodyUnknown)
+	n.cluster.runFor(interval)
+	require.False(t, n.context.IsCustodyUnknown)
+}
+
 func TestRiseSurvivesTheLossOfMostDisks(t *testing.T) {
 	for _, isWiped := range []bool{true, false} {
 		n, stopped := loseMajority(t, 24, isWiped)

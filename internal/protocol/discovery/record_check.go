@@ -7,6 +7,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/health"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
@@ -37,6 +38,8 @@ type recordCheck struct {
 	hasIntactReply map[identity.NodeID]bool
 	// hasReliableReply holds the voters that were not recovering, or that have since been readmitted.
 	hasReliableReply map[identity.NodeID]bool
+	// marginTimer starts once those are a quorum. It lets the intact voters' records reach the readmitted ones.
+	marginTimer *core.Timer
 	// nextRound follows the highest round that peers had reported when hasCheckedMajority was set.
 	// sealedRound is the last round that was sealed as the newest, with a release time after this node's start.
 	nextRound, sealedRound round.Number
@@ -67,8 +70,11 @@ func (c *recordCheck) awaitsIntactMembers(members memberSample) bool {
 	if !c.advertiser.durable.IsRecovering || c.nextRound == 1 && c.sealedRound == 1 || c.hasMajority(members, c.hasIntactReply) {
 		return false
 	}
-	// Seals alone can come from peers with newer backups. Their time lets the intact voters' records reach the readmitted ones.
-	if c.advertiser.hasSeenSecondLiveRound && c.pollVoters(c.isReliableVoter) {
+	// Seals alone can come from peers with newer backups.
+	if c.marginTimer == nil && c.advertiser.hasSeenLiveRound && c.pollVoters(c.isReliableVoter) {
+		c.marginTimer = c.context.After(c.context.Config.Interval, c.checkCompletion)
+	}
+	if c.marginTimer != nil && !c.marginTimer.IsPending() {
 		return false
 	}
 	if !c.knowsRound() { // The network is new, unless a member has not started since the others were wiped.
