@@ -240,7 +240,9 @@ func (k *Keeper) extendLog() {
 		k.mergeRevocations(k.reported[reporter])
 	}
 	clear(k.reported)
-	if keys := config.Network.OperatorKeys; len(keys) > 0 && !k.pending.HasHash(keys[len(keys)-1]) {
+	// A reset voids the signatures of unreported revocations, so it waits until a quorum has answered a push.
+	keys := config.Network.OperatorKeys
+	if len(keys) > 0 && !k.pending.HasHash(keys[len(keys)-1]) && k.findReplicatedHead() == k.log.getHead() {
 		k.appendEntries(newResetEntry(keys[len(keys)-1]))
 	}
 }

@@ -33,6 +33,19 @@ func TestResetThatPrecedesTheFirstEntryNamesTheOperatorsToken(t *testing.T) {
 	})
 }
 
+// A new network cannot be told from a wiped one, whose lost log may have revoked the token of the reset.
+func TestLaunchWithoutALogRevokesTheTokenOfAnEarlierReset(t *testing.T) {
+	network := protocoltest.NewNetwork(t, 4, 1)
+	network.Run(time.Millisecond)
+	h := &host{Node: network.Publisher, t: t, network: network}
+	h.applyUpdate(h.newReset("reset"))
+	h.applyUpdate(networkfile.Change{LaunchNonce: "nonce"})
+	h.openQueue(operatorSecret)
+	require.False(t, network.RunUntil(failoverTimeout/2, h.isReady))
+	h.Inject(tokens.OwnTokenLoaded{Credential: h.newCredential("generated")})
+	h.requireTokens(map[string]error{"generated": nil, "reset": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked})
+}
+
 // The publisher's file has missed the reset or the replacement, as that of a standby does.
 func TestNewLogRevivesNoTokenFileThatTheLostLogMayHaveRevoked(t *testing.T) {
 	for name, isDiscarded := range map[string]bool{"discard": true, "empty base after a reset": false} {

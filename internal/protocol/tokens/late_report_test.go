@@ -1,0 +1,84 @@
+package tokens_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/store/storetest"
+	"github.com/cobalt-relay/colonnade/internal/wire"
+)
+
+// statusFilter drops each wire.TokenLogStatus while isDropping is set.
+type statusFilter struct {
+	*protocol.Machine
+	isDropping *bool
+}
+
+func (f statusFilter) Step(clock core.Clock, event core.Event) []core.Action {
+	received, _ := event.(core.MessageReceived)
+	if _, isStatus := received.Message.(*wire.TokenLogStatus); isStatus && *f.isDropping {
+		event = core.TimerExpired{}
+	}
+	return f.Machine.Step(clock, event)
+}
+
+// A replica ignores a push while it loads or writes its log, and may vote before the push is repeated.
+func TestResetInARecoveryWaitsForTheRevocationsOfAQuorum(t *testing.T) {
+	for name, hasEmptyBase := range map[string]bool{"older base": false, "empty base": true} {
+		t.Run(name, func(t *testing.T) {
+			h := startNetwork(t)
+			h.createTokens("rollup")
+			change, backup := h.newBase(), h.Store.CopyFiles()
+			if hasEmptyBase {
+				change = networkfile.Change{HasBase: true}
+			}
+			h.revokeToken("rollup")
+			h.Kill()
+			change.OperatorKey = h.newReset("reset").OperatorKey
+			h.applyUpdate(change)
+			isDropping := !hasEmptyBase // An empty log is not pushed, so no replica reports before the term starts.
+			h.WrapMachine = func(machine *protocol.Machine) protocol.Stepper {
+				return statusFilter{machine, &isDropping}
+			}
+			starts := protocoltest.CollectNotices[core.TermStarted](h.Node)
+			h.restartWithDisk(backup, operatorSecret)
+			require.True(t, h.network.RunUntil(failoverTimeout, func() bool { return len(*starts) > 0 }))
+			require.Error(t, h.checkToken(operatorSecret))
+			isDropping = false
+			h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked, "reset": nil})
+		})
+	}
+}
+
+// After the reset, that voter's report could not be told from a forgery with the replaced token.
+func TestResetWaitsForTheOnlyVoterThatWasNotRestored(t *testing.T) {
+	h := startNetwork(t)
+	h.createTokens("rollup")
+	var backups []*storetest.Memory
+	for _, node := range h.network.Nodes {
+		backups = append(backups, node.Store.CopyFiles())
+	}
+	h.revokeToken("rollup")
+	h.network.Run(time.Second)
+	protocoltest.KillAll(h.network.Nodes...)
+	intact := h.network.Members[0]
+	for index, node := range h.network.Nodes {
+		if node != intact {
+			protocoltest.RestartWithDisk(node, backups[index])
+		}
+	}
+	h.openQueue(operatorSecret)
+	h.applyUpdate(h.newReset("reset"))
+	require.False(t, h.network.RunUntil(failoverTimeout, h.isReady))
+	require.Nil(t, h.Machine.Candidate.GetStatus().PendingLaunch)
+	intact.Start()
+	h.confirmLaunch()
+	h.requireTokens(map[string]error{"rollup": tokens.ErrRevoked, operatorSecret: tokens.ErrRevoked, "reset": nil})
+}
