@@ -75,6 +75,7 @@ func TestResetWaitsForTheOnlyVoterThatWasNotRestored(t *testing.T) {
 		}
 	}
 	h.openQueue(operatorSecret)
+	h.network.Run(time.Second)
 	h.applyUpdate(h.newReset("reset"))
 	require.False(t, h.network.RunUntil(failoverTimeout, h.isReady))
 	require.Nil(t, h.Machine.Candidate.GetStatus().PendingLaunch)
