@@ -132,6 +132,9 @@ func TestRotationThatSnapshotsHaveLostIsSentOnlyAfterAConfirmation(t *testing.T)
 	requireFailure(t, warning, "registry", "add", "--network", n.operatorFile, "--yes", identity.NodeID{1}.String())
 	n.requireRefusal(warning)
 	n.requireListed(published)
+
+	n.updateNetwork("--yes")
+	n.waitForConfiguration(n.Nodes[0])
 }
 
 // launchWithoutLostChanges wipes all nodes but returning, which stays down with the changes
