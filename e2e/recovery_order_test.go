@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/registrar"
+	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // Either version would let a lost update supersede a later launch.
@@ -103,4 +106,32 @@ func TestNoRegistryChangeIsConfirmedWhileARotationIsSignedButNotSent(t *testing.
 	requireSuccess(t, addition...)
 	requireFailure(t, "Conflicting updates", "network", "update", "--rotate-registry-key", "--network", n.operatorFile)
 	require.Contains(t, requireSuccess(t, "registry", "list", "--network", n.clientFile), addedID)
+}
+
+// The command was killed after its reservation had reached one voter, so the last update is still confirmed.
+func TestUpdateWithoutAChangeAbandonsTheReservationOfOneVoter(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	n := startOperatedNetwork(t, time.Second)
+	n.requirePublication(1000)
+	n.updateNetwork("--max-blobs=3")
+	file := n.loadOperatorFile()
+	registryKey, err := file.ReadRegistryKey(file.GetSiblingPath(network.RegistryKeyFileName))
+	require.NoError(t, err)
+	voterKey, err := identity.ReadKeyFile(filepath.Join(n.Nodes[4].DataDirectory, identity.KeyFileName))
+	require.NoError(t, err)
+	source, err := reader.Open(reader.Options{Network: file})
+	require.NoError(t, err)
+	defer source.Close()
+	directory, err := source.RefreshDirectory(t.Context())
+	require.NoError(t, err)
+	reservation := file.SignReservation(registryKey, file.GetConfigurationVersion()+1)
+	_, err = source.Request(t.Context(), directory.GetRecord(identity.GetNodeID(voterKey)), func(requestID uint64) wire.Control {
+		return &wire.ReservationRequest{RequestId: requestID, Configuration: reservation[:]}
+	})
+	require.NoError(t, err)
+
+	n.updateNetwork()
+	n.requireRegistryEdit("add", identity.NodeID{1}.String())
+	n.requirePublication(1001)
 }

@@ -90,15 +90,20 @@ func (p *voterPoll) confirmUpdate(ctx context.Context) error {
 		switch {
 		case !p.Network.Contains(file):
 			return errPreempted
-		case p.reservation.GetVersion() > p.Network.GetConfigurationVersion() && time.Since(startedAt) > pollTimeout && checkQuorum() != nil:
+		case p.hasUnsentUpdate() && time.Since(startedAt) > pollTimeout && checkQuorum() != nil:
 			return errOtherReservation
 		}
 		return nil
 	}})
-	if err == nil && !p.isReservedAtActingCommittee() {
+	if err == nil && (!p.isReservedAtActingCommittee() || p.abandonsReservations && p.hasUnsentUpdate()) {
 		return errOtherReservation
 	}
 	return err
+}
+
+// hasUnsentUpdate reports whether any voter has a reservation above the last update of Network.
+func (p *voterPoll) hasUnsentUpdate() bool {
+	return p.reservation.GetVersion() > p.Network.GetConfigurationVersion()
 }
 
 // isReservedAtActingCommittee is false if the last update was reserved only at an earlier committee, which may have granted
@@ -126,7 +131,7 @@ func (p *voterPoll) reserveRegistry(ctx context.Context, local localRegistry) er
 			return nil
 		},
 		checkQuorum: func() error {
-			if p.isRegistryCommand && p.reservation.GetVersion() > p.Network.GetConfigurationVersion() {
+			if p.isRegistryCommand && p.hasUnsentUpdate() {
 				return errors.New("a 'colonnade network update' is in progress or was interrupted; repeat it, or run it without a change to abandon it")
 			}
 			return p.checkReservingQuorum(func(reply *wire.ReservationReply) bool {

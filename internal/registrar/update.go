@@ -246,6 +246,7 @@ func (u *updater) resendUpdates(ctx context.Context) error {
 	if err := u.openVoters(ctx); err != nil {
 		return err
 	}
+	u.voters.abandonsReservations = true
 	return cmp.Or(u.explainUnconfirmedUpdate(u.confirmUpdate(ctx)), u.Network.SaveUpdates())
 }
 

@@ -43,6 +43,8 @@ type voterPoll struct {
 	isRecovery, acceptsLostVotes bool
 	// isRegistryCommand is set unless the command supersedes the reservations of earlier updates by its own.
 	isRegistryCommand bool
+	// abandonsReservations is set for an update without a change, which must supersede even that of one voter.
+	abandonsReservations bool
 	// blockingHead is the head that the next update has reserved for its registry, or zero.
 	blockingHead membership.RegistryHead
 
