@@ -74,6 +74,7 @@ func (t *Transport) writeDialBack(packet []byte, destination netip.AddrPort) err
 		}
 		defer socket.Close()
 	}
+	t.endpoint.recordContact(destination.Addr())
 	_, err := socket.WriteToUDPAddrPort(packet, destination)
 	return err
 }
