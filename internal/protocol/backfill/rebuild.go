@@ -13,6 +13,10 @@ import (
 // overloadWaitRatio times the queueing delay of replies must pass before members are asked to rebuild.
 const overloadWaitRatio = 8
 
+// maxProbeRetryCount lets a probe reach the claimants that have stalled on this node's requests for stripes.
+// Those must end first, and a stalled source then gets only one request until it has delivered.
+const maxProbeRetryCount = 3
+
 // maxGatheringDoublings bounds the backoff between one round's downloads of 64 columns.
 const maxGatheringDoublings = 12
 
@@ -121,10 +125,16 @@ func (b *Backfiller) probeRow(s *survey, t *task, gatheringCount int) {
 		Rows:        round.RowRange{First: b.context.Random.IntN(header.RowCount()), Count: 1},
 		ListSources: func(column int, _ fetch.Sources) fetch.Sources { return b.listClaimants(s, column) },
 	}
+	retryCount := 0
 	request.OnFinished = func() {
-		if request.IsComplete() && b.findSurvey(s.number) == s {
+		switch {
+		case b.findSurvey(s.number) != s:
+		case request.IsComplete():
 			s.gatherings[header.Hash] = gatheringBackoff{count: gatheringCount, isRowRecoverable: true}
 			b.retryRound(s.number)
+		case retryCount < maxProbeRetryCount:
+			retryCount++
+			b.context.After(b.context.Config.GetVerdictTimeout(), func() { request.Retry(round.AllColumns()) })
 		}
 	}
 	b.engine.Start(request)
