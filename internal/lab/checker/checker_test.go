@@ -203,6 +203,15 @@ func TestCustodyRules(t *testing.T) {
 		{"new identity", "custody set of node", func(f *fixture) { f.addStatus(memberIndex, 8, 30).NodeID = f.Nodes[3].NodeID }},
 		{"wrong set", "custody set of node", func(f *fixture) { f.addStatus(memberIndex, 8, 30).AdvertisedColumns = f.getColumns(3, 8).List() }},
 		{"set shrinks", "expected at least 16", func(f *fixture) { f.addStatus(memberIndex, 16, 30) }},
+		{"configured count is pending at the launch", "", func(f *fixture) {
+			f.addStatus(fullIndex, 8, 14).RequiredGroupCount = 8
+			slices.SortStableFunc(f.Statuses, func(a, b history.Status) int { return int(a.At - b.At) })
+		}},
+		{"configured count is withdrawn at the launch", "expected at least 128", func(f *fixture) { f.addStatus(fullIndex, 8, 20).RequiredGroupCount = 8 }},
+		{"configured count is never shown", "expected at least 128", func(f *fixture) {
+			f.Statuses = slices.DeleteFunc(f.Statuses, func(status history.Status) bool { return status.Node == fullIndex })
+			f.addStatus(fullIndex, 8, 49).RequiredGroupCount = 8
+		}},
 		{"offer lost at a restart", "expected at least 16", func(f *fixture) {
 			f.raiseCustody(26)
 			f.restartMember(28, scenario.ActionPowerLoss)

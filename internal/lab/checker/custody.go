@@ -46,6 +46,9 @@ func (c *checker) checkStatuses(node *nodeModel) {
 			continue
 		}
 		expectedCount := max(status.RequiredGroupCount, node.getRequiredCount(span{c.getWindowStart(status.End), status.At}))
+		if previousCount < node.OfferedGroupCount && c.isLaunchOfferPending(node, status) {
+			expectedCount = max(status.RequiredGroupCount, minGroupCount, node.getStakeGroupCount(c.Run.StakePerGroup))
+		}
 		if node.findLastCustodyChange(c.getWindowStart(status.End)) == minTime {
 			expectedCount = max(expectedCount, previousCount)
 		}
@@ -62,6 +65,13 @@ func (c *checker) checkStatuses(node *nodeModel) {
 			c.addViolation(promiseCustody, node, 0, status.At, "advertises %d columns, expected at least %d", advertised.Len(), expectedCount)
 		}
 	}
+}
+
+// isLaunchOfferPending reports whether the node may still await the members that must store its configured count.
+// If some have not started, that wait lasts until the first round is sealed.
+func (c *checker) isLaunchOfferPending(node *nodeModel, status history.Status) bool {
+	isAfterLaunch := slices.ContainsFunc(c.Releases, func(release history.Release) bool { return status.At.Sub(release.At) >= c.getLivenessLimit() })
+	return !isAfterLaunch && node.findLastCustodyChange(status.End) == minTime
 }
 
 // checkUnknownCustody verifies that a node with a new disk states a set within the liveness limit,

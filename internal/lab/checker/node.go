@@ -160,12 +160,17 @@ func (n *nodeModel) findLastDamage(until history.Time) history.Time {
 	return max(n.findLastDiskLoss(until), n.findLastFault(until, scenario.ActionFlipBits))
 }
 
+// getStakeGroupCount returns the count that the node's first stake requires.
+func (n *nodeModel) getStakeGroupCount(stakePerGroup uint64) int {
+	return int(min(n.Stake/stakePerGroup, round.ColumnCount))
+}
+
 // addRequirements derives lower bounds on the required count from the faults and
 // from the node's own statuses. A new stake binds the node only once it has been
 // healthy for propagationTime.
 func (n *nodeModel) addRequirements(stakePerGroup uint64, propagationTime time.Duration) {
 	offer := requirement{span{minTime, maxTime}, n.OfferedGroupCount}
-	stake := requirement{span{minTime, maxTime}, int(min(n.Stake/stakePerGroup, round.ColumnCount))}
+	stake := requirement{span{minTime, maxTime}, n.getStakeGroupCount(stakePerGroup)}
 	for _, fault := range n.faults {
 		current, start := &offer, fault.End
 		switch fault.Action {

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"context"
+	"encoding/base32"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cobalt-relay/colonnade/internal/api"
 	"github.com/cobalt-relay/colonnade/internal/identity"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
@@ -28,6 +30,8 @@ const (
 	markerFileName = "prepared"
 	// diskConcurrency overlaps the fsyncs of different nodes.
 	diskConcurrency = 32
+	// operatorTokenBytes encode to the 26 characters of a generated token.
+	operatorTokenBytes = 16
 )
 
 // openShare decides whether the run is resumed, and starts a new share file.
@@ -103,7 +107,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 		return fmt.Errorf("no node is named %q; names are like %q", r.ProfiledNode, r.plan.Nodes[len(r.plan.Nodes)-1].Name)
 	}
 	if !r.isResumed {
-		if err := errors.Join(r.writeNetwork(), r.createIdentities()); err != nil {
+		if err := errors.Join(r.writeNetwork(), r.createCredentials()); err != nil {
 			return err
 		}
 	}
@@ -177,11 +181,19 @@ func (r *run) writeNetwork() error {
 	return file.WritePreloadedRecords(records)
 }
 
-func (r *run) createIdentities() error {
+// createCredentials writes each node's key, and gives the publishers on all hosts the same operator's token.
+func (r *run) createCredentials() error {
+	seed := r.plan.DeriveSeed("operator token", 0)
+	operatorToken := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(seed[:operatorTokenBytes])
 	var group errgroup.Group
 	group.SetLimit(diskConcurrency)
 	for _, node := range r.nodes {
-		group.Go(func() error { return identity.Create(node.spec.DataDirectory, r.plan.Network.File.NetworkID, node.Key) })
+		group.Go(func() error {
+			if err := identity.Create(node.spec.DataDirectory, r.plan.Network.File.NetworkID, node.Key); err != nil || node.publisher == nil {
+				return err
+			}
+			return api.WriteToken(node.api.TokenPath, operatorToken)
+		})
 	}
 	return group.Wait()
 }
