@@ -43,14 +43,13 @@ func TestCommitteeFollowsTheMembersThatAreUp(t *testing.T) {
 	for _, stop := range stops[3:6] {
 		stop()
 	}
-	reseat := runForJSON[registrar.Change](t, "", "registry", "committee", networkFlag, "--reseat", "--yes")
-	require.Contains(t, strings.Join(reseat.Impact.Warnings, " "), "Only 2 voters of the acting committee are up")
+	requireExit(t, 1, "2 of the 5 voters answered, and a change needs 4", "registry", "committee", networkFlag, "--reseat", "--yes")
 	status, stdout, stderr := runWithInput("", "audit", networkFlag, "--json", "--timeout=5s")
 	require.Equal(t, 1, status)
 	require.Contains(t, stderr, "too few members are up for committing")
 	var audit reader.Audit
 	require.NoError(t, json.Unmarshal([]byte(stdout), &audit))
-	require.Equal(t, coverage.Committee{Version: change.Version, PendingVersion: reseat.Version, SeatableCount: 2}, audit.Committee)
+	require.Equal(t, coverage.Committee{Version: change.Version, SeatableCount: 2}, audit.Committee)
 	stateCounts := map[string]int{}
 	for _, entry := range audit.Roster {
 		stateCounts[entry.State]++

@@ -92,7 +92,9 @@ func TestPublisherWithoutPeersAcknowledgesNothingAndBoundsItsQueue(t *testing.T)
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	network := devnettest.Create(t, 1, 0)
-	network.StartNode(network.GetOptions(0))
+	stops := network.StartAll()
+	network.Publish(1) // No token publishes before the network's first term.
+	stops[1]()
 	isolated := network.Nodes[0]
 	truncated := startUpload(t, isolated, 1000, "ten bytes.")
 	require.NoError(t, truncated.CloseWrite())
