@@ -190,7 +190,7 @@ func (f *File) ApplyUpdates(encoded []byte) (*File, error) {
 		case size > int64(min(len(encoded), MaxUpdateBytes)):
 			err = fmt.Errorf("%w: size is %d bytes, expected at most %d", ErrInvalidUpdate, size, min(len(encoded), MaxUpdateBytes))
 		case version == 0 || version > math.MaxInt64:
-			err = fmt.Errorf("%w: expected version 1 to %d", ErrInvalidUpdate, math.MaxInt64)
+			err = fmt.Errorf("%w: expected version 1 to %d", ErrInvalidUpdate, int64(math.MaxInt64))
 		case version > known:
 			current, err = current.applyUpdate(version, slices.Clone(encoded[:size]))
 		case !current.HasVersion(version) || !slices.Equal(encoded[:size], current.updates[current.CountUpdatesUpTo(version)-1].encoded):
