@@ -92,6 +92,7 @@ func TestServerKeepsItsRelayUntilAnUncontactedHostReachesIt(t *testing.T) {
 	host := internet.AddHost(netnstest.PortRestrictedNAT)
 	host.ForwardPort(testPort, testPort)
 	server, serverEvents := openInNamespace(t, host, 1, Options{})
+	server.options.dialBackSocket = nil // A dial-back to the third host would contact it.
 	relay, _ := openInNamespace(t, internet.AddHost(netnstest.NoNAT), 2, Options{})
 	checkReachable(t, server, serverEvents, relay)
 	waitForReachability(t, server, ReachabilityPublic)
