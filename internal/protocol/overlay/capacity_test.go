@@ -1,12 +1,15 @@
 package overlay_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
@@ -15,10 +18,14 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
-func countChildren(node *engine.Node) (count int) {
+func countChildren(node *engine.Node, excluded ...identity.NodeID) (count int) {
 	for column := range node.Record.Columns.All() {
 		for lane := range assignment.LaneCount {
-			count += len(node.Machine.Overlay.ListChildren(column, lane))
+			for _, child := range node.Machine.Overlay.ListChildren(column, lane) {
+				if !slices.Contains(excluded, child.Peer.ID) {
+					count++
+				}
+			}
 		}
 	}
 	return count
@@ -79,19 +86,41 @@ func TestHubThatClaimsAFastLinkLosesItsChildren(t *testing.T) {
 	}
 }
 
-// A member tries a late hub once more, in round 3 or, with seed 3, in round 4. The few
+// listMisledHubs returns the honest hubs that estimate less than half of their downlink.
+func listMisledHubs(network *protocoltest.Network) (misled []identity.NodeID) {
+	for _, hub := range network.FullNodes[1:] {
+		if 2*hub.Machine.Link.GetDownlink() < hub.Host.Link.DownlinkBitsPerSecond {
+			misled = append(misled, hub.ID)
+		}
+	}
+	return misled
+}
+
+// About one seed in three shows the bug.
+func TestSlowHubLowersNoDownlinkEstimate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	var misled []identity.NodeID
+	for seed := uint64(2); seed <= 30 && len(misled) == 0; seed++ {
+		network, _, _ := startNetworkWithSlowHub(t, seed)
+		misled = listMisledHubs(network)
+	}
+	knownbug.ExpectFailure(t, "P70", func(t testing.TB) { require.Empty(t, misled) })
+}
+
+// A member tries a late hub once more, in round 3. A misled hub may not notice that it is late. The few
 // members that the hub serves in time stay until then, so the first bound is on the sum of all seeds.
 func TestSlowHubStaysWithoutChildrenAfterOneRetry(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	totalClaimedCount, remainingCount := 0, 0
 	for seed := uint64(2); seed <= 4; seed++ {
 		network, liar, claimedCount := startNetworkWithSlowHub(t, seed)
+		misled := listMisledHubs(network)
 		network.RunRounds(1, 48)
-		totalClaimedCount, remainingCount = totalClaimedCount+claimedCount, remainingCount+countChildren(liar)
+		totalClaimedCount, remainingCount = totalClaimedCount+claimedCount, remainingCount+countChildren(liar, misled...)
 		network.RunRounds(2, 48)
 		for number := 4; number <= 6; number++ {
 			network.RunRounds(1, 48)
-			require.Less(t, countChildren(liar), claimedCount/50, "seed %d, after round %d", seed, number)
+			require.Less(t, countChildren(liar, misled...), claimedCount/50, "seed %d, after round %d", seed, number)
 		}
 	}
 	require.Less(t, remainingCount, totalClaimedCount/10, "after round 1")
