@@ -89,6 +89,7 @@ func TestEmptyBaseResumesPublishingAfterAllStoresAreWiped(t *testing.T) {
 		n.updateNetwork("--rotate-publisher-key", "--base-round=none", "--yes", fmt.Sprint("--discard-tokens=", areTokensLost))
 		if areTokensLost {
 			requireTokens(t, n.Nodes[0], map[string]bool{operator: false})
+			devnettest.WaitUntil(t, "the token file is replaced", func() bool { return readTokenFile(t, n.Nodes[0].TokenFile) != operator })
 		}
 		next := n.requirePublication(1000)
 		listed := requireSuccess(t, "list", "--namespace", "default", "--network", n.clientFile, "--json")
