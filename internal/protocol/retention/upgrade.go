@@ -51,6 +51,8 @@ func estimateAges(source store.Store, file *network.File, wall time.Time) (ages 
 	if newest == nil {
 		return ages
 	}
+	// Only the present clock shows the time since the newest round, so that time does not count.
+	end := wall.Add(min(0, newest.ReleasedAt.Sub(wall)))
 	var times storageTimes
 	if encoded, err := source.ReadState(storageTimesKey); err == nil {
 		_ = json.Unmarshal(encoded, &times) // The first store format has none either.
@@ -75,7 +77,7 @@ func estimateAges(source store.Store, file *network.File, wall time.Time) (ages 
 					current.hasAge = true
 				}
 			}
-			current.stepCount = uint64(max(0, wall.Sub(latest)) / step)
+			current.stepCount = uint64(max(0, end.Sub(latest)) / step)
 			dated = append(dated, current)
 		}
 	}

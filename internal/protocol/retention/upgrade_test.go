@@ -56,11 +56,16 @@ func TestUpgradeWithFastClocksPrunesNothingEarly(t *testing.T) {
 
 // getUpgradedMarks returns the marks of a voter that starts with a fast clock on the store of an earlier
 // release. That holds roundCount rounds, all released just now, whose numbers differ by numberStep.
-func getUpgradedMarks(t *testing.T, roundCount int, numberStep uint64) checkpoint.Marks {
+// The last one's header is postdated by lastReleaseOffset.
+func getUpgradedMarks(t *testing.T, roundCount int, numberStep uint64, lastReleaseOffset time.Duration) checkpoint.Marks {
 	s := newScenario(t)
 	voter := s.Members[0]
 	for index := range uint64(roundCount) {
-		built, err := s.BuildRound(round.ID{Number: index * numberStep, Hash: round.Hash{byte(index)}}, 0, engine.StartTime)
+		releasedAt := engine.StartTime
+		if index == uint64(roundCount-1) {
+			releasedAt = releasedAt.Add(lastReleaseOffset)
+		}
+		built, err := s.BuildRound(round.ID{Number: index * numberStep, Hash: round.Hash{byte(index)}}, 0, releasedAt)
 		require.NoError(t, err)
 		batch := built.GetBatch(round.ColumnSet{})
 		batch.Verdict = &store.Verdict{AcceptedAt: engine.StartTime}
@@ -72,13 +77,17 @@ func getUpgradedMarks(t *testing.T, roundCount int, numberStep uint64) checkpoin
 }
 
 func TestUpgradeWithAFastClockTakesNoSkippedNumbersForTime(t *testing.T) {
-	marks := getUpgradedMarks(t, 3, windowRounds)
+	marks := getUpgradedMarks(t, 3, windowRounds, year/2)
 	require.Positive(t, marks[0])
 	require.Zero(t, marks.GetExpirableRound())
 }
 
 func TestUpgradeWithAFastClockTakesNoBurstOfRoundsForTime(t *testing.T) {
-	marks := getUpgradedMarks(t, 2*windowRounds, 1)
+	require.Zero(t, getUpgradedMarks(t, 2*windowRounds, 1, 0).GetExpirableRound())
+}
+
+func TestUpgradeWithAFastClockTakesNoPostdatedBurstForTime(t *testing.T) {
+	marks := getUpgradedMarks(t, 2*windowRounds, 1, year/2)
 	knownbug.ExpectFailure(t, "S53", func(t testing.TB) { require.Zero(t, marks.GetExpirableRound()) })
 }
 
