@@ -226,6 +226,11 @@ func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
 	n.requireListed(roundCount-1, roundCount)
 
 	n.resetLister(0)
+	n.expiredIndexRound = roundCount - 1 // The first batch is listed by then, so continuing would leave a gap.
+	require.ErrorIs(t, n.lister.ListRounds(t.Context()), reader.ErrExpired)
+	require.Len(t, n.listedRounds, roundCount-2)
+
+	n.resetLister(0)
 	n.committed.Retention.Floor, n.expiredIndexRound = roundCount, roundCount-1
 	n.requireListed(roundCount)
 }
