@@ -6,7 +6,7 @@ The full `.ci/run` on 5d38e6f5 took 1,342 s on a shared 32-core host with a load
 
 | Failure | Cause | Fix |
 |---|---|---|
-| `TestMemberBehindAnAddressDependentFirewallServesNewClients` | By reading: the member sent a dial-back to the publisher, which opened its firewall to that host, and did not record the contact. The publisher's dial-back then counted as a proof, so the member kept no relay. The first check used to come after 10 s, when it had dialed the publisher. It now comes at once. | A sent dial-back is a contact. The test failed 2 of 2 runs before, and passed 3 of 3 after. |
+| `TestMemberBehindAnAddressDependentFirewallServesNewClients` | By reading: the member sent a dial-back to the publisher, which opened its firewall to that host, and did not record the contact. The publisher's dial-back then counted as a proof, so the member kept no relay. The first check used to come after 10 s, when it had dialed the publisher. It now comes at once. | A sent dial-back is a contact. The test failed in CI, showed the same state in one local run, and passed 4 of 4 with the fix. |
 | `TestFalseClaimCausesOnlyOneDownloadOfAllRows` | The row probe ran while two holders of needed columns counted as stalled, apparently on the node's own requests for stripes. The fetch engine does not wait for such a source, so each probe failed within 0.2 s and doubled the backoff. The test fails from 8214756c on, which changed neither mechanism. | An incomplete probe asks again for its missing columns, three times, a verdict timeout apart. |
 | The build for linux/arm | `math.MaxInt64` was passed as an `int`. | A conversion. |
 | `TestSlowHubStaysWithoutChildrenAfterOneRetry` | P70, which `baseline` has too. Seeds 2 to 4 showed its effect only after the redesigns had shifted the timing. | **Open.** The test now leaves out hubs that underestimate their downlink, so it is weaker for those. A new expected failure shows the estimate. |
@@ -32,3 +32,11 @@ No log of `baseline` under the same load exists, so these wall times show only t
 | All tests | `lab/simulator` 620 s, `e2e` 419 s (131 s in the failed test), `backfill` 405 s, `confirmation` 354 s, `overlay` 336 s |
 | Race detector | `reader` 487 s, `node` 287 s, `cmd/colonnade` 162 s |
 
+The two longest packages of the last stage did not become slower. With the long tests, without the race detector, both versions at the same time on that host, once each:
+
+| Package | `baseline`, CPU and wall | After the redesigns |
+|---|---|---|
+| `reader` | 72 s, 140 s | 65 s, 129 s |
+| `node` | 167 s, 265 s | 153 s, 253 s |
+
+No other package was compared, and the full `.ci/run` was not repeated.
