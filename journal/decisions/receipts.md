@@ -83,3 +83,17 @@ Not measured: 6,000 members, and the latency of real processes. Not tried: cance
 The full-window study found a new member with 42,105 seals for 129,608 headers that called itself complete. Beyond 4,096 waiting rounds, `prefetchSeal` dropped a round, and nothing sought it again: not a restart, and not the end of an outage. With 2,000 rounds in the simulator, a restart left 578 seals, and an outage 514.
 
 Dropped rounds are now remembered by page of 256, which takes 4 KB for a window, where a list of IDs would take 5 MB. The scan at the start finds those of an earlier process. A round whose three requests got no seal is retried every 16 intervals. It no longer counts as missing then, because a seal may not exist and peers send no denial, unless a checkpoint counts the round (`bug-w141`). Polls without a peer to ask do not count among the three.
+
+## 6,000 members
+
+Simulator, `reference`, `--members 6000 --scale 1 --rounds 3`, KZG costs, seed 1, rates not configured, one run each. "After" is 399fe2da, which has all of the other redesigns too.
+
+| Measure | a6211bf | After |
+|---|---|---|
+| p50; p99 | 0.749; 0.801 | 0.701; 0.739 |
+| The publisher's upload per round | 35.8 MB | 32.8 MB |
+| A member's CPU per round, core-s | 0.152 | 0.151 |
+| Bytes received per useful byte | 1.14 | 1.15 |
+
+Near p99 a member now waits 100 ms for its first byte, 549 ms for its chunks, 5 ms for others, 79 ms with an idle downlink and 7 ms for verification and the fsync. It waits for neither the seal nor the receipts, which arrive by 0.702 s at p99, so they would bound a faster data path before it reaches 0.68 s.
+In both versions the slowest member needs 3.2 s in round 1. That was not traced.
