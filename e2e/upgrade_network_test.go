@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,6 +86,8 @@ type storedNetwork struct {
 	// startNode is one version's way to run a data directory.
 	startNode func(dataDirectory string) (stop func())
 	stops     map[string]func()
+	// isSigning is set during a command that signs an update.
+	isSigning atomic.Bool
 }
 
 // newStoredNetwork waits until no other test on this host uses the ports of source.

@@ -55,8 +55,15 @@ func extractNetwork(t *testing.T, source release) *storedNetwork {
 	n.startNode = func(dataDirectory string) func() {
 		config, err := node.LoadConfig(dataDirectory)
 		require.NoError(t, err)
+		isBootstrapNode := slices.Contains(storedMemberNames, filepath.Base(dataDirectory))
+		getTime := func() time.Time {
+			if isBootstrapNode && n.isSigning.Load() { // The command refuses unless their clocks agree with the host's.
+				return time.Now()
+			}
+			return time.Now().Add(clockOffset)
+		}
 		_, stop := devnettest.StartNode(t, node.Options{
-			DataDirectory: dataDirectory, Config: config, FS: disk, Now: func() time.Time { return time.Now().Add(clockOffset) },
+			DataDirectory: dataDirectory, Config: config, FS: disk, Now: getTime,
 			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", filepath.Base(dataDirectory)),
 		})
 		return stop
@@ -77,7 +84,7 @@ func (n *storedNetwork) checkUpgrade(firstPublisher string) {
 		n.startNodes(leaderName)
 	}
 	if !n.hasTerms {
-		requireSuccess(n.t, append(n.getAPIFlags(leaderName), "network", "launch", "--yes", "--network", n.getNetworkFile(operatorDirectory))...)
+		n.signUpdate(append(n.getAPIFlags(leaderName), "network", "launch", "--yes", "--network", n.getNetworkFile(operatorDirectory))...)
 	}
 	if n.hasTerms && !n.hasCheckpoints {
 		n.confirmTokenImport()
@@ -117,6 +124,12 @@ func (n *storedNetwork) checkUpgrade(firstPublisher string) {
 	n.checkReads(slices.Concat(n.Retained, published))
 	n.checkLists(slices.Concat(n.Retained, published))
 	requireSuccess(n.t, "audit", "--all-rounds", "--network", n.getNetworkFile(operatorDirectory))
+}
+
+func (n *storedNetwork) signUpdate(arguments ...string) {
+	n.isSigning.Store(true)
+	defer n.isSigning.Store(false)
+	requireSuccess(n.t, arguments...)
 }
 
 func (n *storedNetwork) waitForActivePublisher() (active string) {
@@ -275,7 +288,7 @@ func (n *storedNetwork) checkOperatorCommands() {
 	}
 	requireSuccess(n.t, "registry", "add", "--network", operatorFile, "--stake=1", waitForStatus(n.t, n.getNode(fullNodeName)).NodeID.String())
 	earlierVersion := waitForStatus(n.t, n.getNode(fullNodeName)).ConfigurationVersion
-	requireSuccess(n.t, "network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key")
+	n.signUpdate("network", "update", "--network", operatorFile, "--rotate-publisher-key", "--rotate-registry-key")
 	n.copyOperatorFiles(publishersDirectory, network.UpdatesFileName, network.PublisherKeyFileName)
 	n.checkSavedCertificates()
 	for _, name := range n.listNodeNames() {
