@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/knownbug"
 	"github.com/cobalt-relay/colonnade/internal/listing"
 	"github.com/cobalt-relay/colonnade/internal/reader"
 	"github.com/cobalt-relay/colonnade/internal/round"
@@ -233,6 +234,17 @@ func TestListStartsAtTheFloorAlthoughANodePrunesLate(t *testing.T) {
 	n.resetLister(0)
 	n.committed.Retention.Floor, n.expiredIndexRound = roundCount, roundCount-1
 	n.requireListed(roundCount)
+}
+
+func TestListFromTheOldestRoundCompletesWhileTheFloorRises(t *testing.T) {
+	const roundCount = 130
+	n := newNetwork(t)
+	for range roundCount {
+		n.releaseRound(true, "own")
+	}
+	n.expiredIndexRound = roundCount - 1 // The floor passes this round after the first batch is listed.
+	err := n.lister.ListRounds(t.Context())
+	knownbug.ExpectFailure(t, "P49", func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestRetainedRoundsBeforeTheOldestGapAreNamed(t *testing.T) {

@@ -42,9 +42,13 @@ func (v *valueDirectory) writeValue(key string, value []byte) error {
 	return v.generateValue(key, func(string) ([]byte, error) { return value, nil })
 }
 
-func (v *valueDirectory) generateValue(key string, encodeValue func(temporaryPath string) ([]byte, error)) error {
+func (v *valueDirectory) getWriteMutex(key string) *sync.Mutex {
 	entry, _ := v.writeMutexes.LoadOrStore(key, new(sync.Mutex))
-	mutex := entry.(*sync.Mutex)
+	return entry.(*sync.Mutex)
+}
+
+func (v *valueDirectory) generateValue(key string, encodeValue func(temporaryPath string) ([]byte, error)) error {
+	mutex := v.getWriteMutex(key)
 	mutex.Lock()
 	defer mutex.Unlock()
 	err := vfs.GenerateFile(v.fileSystem, filepath.Join(v.path, key), func(temporaryPath string) ([]byte, error) {
@@ -88,21 +92,29 @@ func IsDiskFull(err error) bool { return vfs.IsDiskFull(err) }
 // WriteStateWithID implements Store.
 func (d *Disk) WriteStateWithID(key string, encodeValue func(stateID string) ([]byte, error)) error {
 	valueBytes, reservePath := 0, filepath.Join(d.states.path, key+reserveSuffix)
+	var written generation
 	encodeWithID := func(temporaryPath string) ([]byte, error) {
-		stateID, err := d.states.getFileID(temporaryPath)
+		fileID, err := d.states.getFileID(temporaryPath)
 		if err != nil {
 			return nil, err
 		}
-		value, err := encodeValue(stateID)
+		written = d.states.readGeneration(key).computeNext(fileID)
+		value, err := encodeValue(fileID + written.encode())
 		valueBytes = len(value)
 		return value, err
 	}
 	return d.runStateWrite(key, func() error {
+		mutex := d.states.getWriteMutex(key + generationSuffix)
+		mutex.Lock()
+		defer mutex.Unlock()
 		err := d.states.generateValue(key, encodeWithID)
 		if vfs.IsDiskFull(err) && d.states.fileSystem.Remove(reservePath) == nil {
 			err = d.states.generateValue(key, encodeWithID)
 		}
 		_ = extendReserve(d.states.fileSystem, reservePath, int64(2*valueBytes+reserveGrowthBytes)) // It keeps what fits.
+		if err == nil {
+			_ = d.states.writeGeneration(key, written) // The marker may lag.
+		}
 		return err
 	})
 }
@@ -112,7 +124,11 @@ func (d *Disk) GetStateID(key string) (string, error) {
 	if err := CheckStateKey(key); err != nil {
 		return "", err
 	}
-	return d.states.getFileID(filepath.Join(d.states.path, key))
+	fileID, err := d.states.getFileID(filepath.Join(d.states.path, key))
+	if fileID == "" || err != nil {
+		return "", err
+	}
+	return fileID + d.states.readGeneration(key).encode(), nil
 }
 
 func (d *Disk) runStateWrite(key string, write func() error) error {
@@ -131,8 +147,11 @@ func (d *Disk) runStateWrite(key string, write func() error) error {
 	return err
 }
 
-// IsCopied reports whether a value that was written with writtenID is now in another file. Without
-// a writtenID, as from an earlier release, that cannot be known.
+// IsCopied reports whether a value that was written with writtenID is now in another file, or was
+// replaced and has returned. Without a writtenID, as from an earlier release, that cannot be known.
 func IsCopied(writtenID, currentID string) bool {
-	return writtenID != "" && !slices.EqualFunc(strings.Split(writtenID, "/"), strings.Split(currentID, "/"), vfs.IsSameFile)
+	writtenFileID, written := parseStateID(writtenID)
+	currentFileID, marked := parseStateID(currentID)
+	isSameFile := slices.EqualFunc(strings.Split(writtenFileID, "/"), strings.Split(currentFileID, "/"), vfs.IsSameFile)
+	return writtenID != "" && (!isSameFile || marked.isAheadOf(written))
 }

@@ -29,6 +29,7 @@ func TestIsCopied(t *testing.T) {
 		"?:300.000000000/11:200.000000002":   true,
 		"?:0.000000000/11:200.000000002":     true,
 		"10:100.000000001/11:200.000000002/": true,
+		written + "#10:1/12:3#1":             true, // A backup from before the upgrade that is linked back
 		"":                                   true,
 	} {
 		require.Equal(t, isCopied, store.IsCopied(written, current), current)
@@ -41,22 +42,83 @@ func TestRenumberedFilesAreNoCopy(t *testing.T) {
 	knownbug.ExpectFailure(t, "H85", func(t testing.TB) { require.False(t, isCopied) })
 }
 
-func TestBackupThatIsLinkedIntoTheOriginalDirectoryIsACopy(t *testing.T) {
+// voteStore is a store on the real file system whose value "vote" is its own state ID.
+type voteStore struct {
+	t         *testing.T
+	disk      *store.Disk
+	directory string
+}
+
+func openVoteStore(t *testing.T) voteStore {
 	directory := t.TempDir()
 	disk, err := store.Open(vfs.OS, directory, store.Options{})
 	require.NoError(t, err)
-	defer func() { require.NoError(t, disk.Close()) }()
-	encodeID := func(stateID string) ([]byte, error) { return []byte(stateID), nil }
-	votePath, backupPath := filepath.Join(directory, "state", "vote"), filepath.Join(directory, "backup")
-	require.NoError(t, disk.WriteStateWithID("vote", encodeID))
-	require.NoError(t, os.Link(votePath, backupPath))
-	require.NoError(t, disk.WriteStateWithID("vote", encodeID))
-	require.NoError(t, os.Rename(backupPath, votePath))
-	writtenID, err := disk.ReadState("vote")
+	t.Cleanup(func() { require.NoError(t, disk.Close()) })
+	return voteStore{t, disk, filepath.Join(directory, "state")}
+}
+
+func (v voteStore) writeVote() {
+	require.NoError(v.t, v.disk.WriteStateWithID("vote", func(stateID string) ([]byte, error) { return []byte(stateID), nil }))
+}
+
+func (v voteStore) isCopied() bool {
+	writtenID, err := v.disk.ReadState("vote")
+	require.NoError(v.t, err)
+	currentID, err := v.disk.GetStateID("vote")
+	require.NoError(v.t, err)
+	return store.IsCopied(string(writtenID), currentID)
+}
+
+// linkFiles acts like "cp -alf source/. target".
+func linkFiles(t *testing.T, source, target string) {
+	entries, err := os.ReadDir(source)
 	require.NoError(t, err)
-	currentID, err := disk.GetStateID("vote")
-	require.NoError(t, err)
-	knownbug.ExpectFailure(t, "W130", func(t testing.TB) { require.True(t, store.IsCopied(string(writtenID), currentID)) })
+	for _, entry := range entries {
+		require.NoError(t, os.RemoveAll(filepath.Join(target, entry.Name())))
+		require.NoError(t, os.Link(filepath.Join(source, entry.Name()), filepath.Join(target, entry.Name())))
+	}
+}
+
+func TestBackupThatIsLinkedIntoTheOriginalDirectoryIsACopy(t *testing.T) {
+	original, backupDirectory := openVoteStore(t), t.TempDir()
+	original.writeVote()
+	linkFiles(t, original.directory, backupDirectory)
+	require.False(t, original.isCopied())
+	original.writeVote()
+	require.False(t, original.isCopied())
+	linkFiles(t, backupDirectory, original.directory)
+	require.True(t, original.isCopied())
+	original.writeVote()
+	require.False(t, original.isCopied())
+}
+
+func TestWritesToALinkedCopyAreNoRestoreOfTheOriginal(t *testing.T) {
+	original, linked := openVoteStore(t), openVoteStore(t)
+	original.writeVote()
+	linkFiles(t, original.directory, linked.directory)
+	linked.writeVote()
+	linked.writeVote()
+	require.False(t, original.isCopied())
+}
+
+// A power loss can leave any earlier contents in the marker, including those before it was damaged.
+func TestOutdatedOrDamagedGenerationMarkerIsNoRestore(t *testing.T) {
+	votes := openVoteStore(t)
+	markerPath := filepath.Join(votes.directory, "vote.generation")
+	markers := [][]byte{nil, []byte("damaged marker")}
+	for index := range 6 {
+		if index == 3 {
+			require.NoError(t, os.WriteFile(markerPath, nil, 0o600))
+		}
+		votes.writeVote()
+		newest, err := os.ReadFile(markerPath)
+		require.NoError(t, err)
+		markers = append(markers, newest)
+		for _, marker := range markers {
+			require.NoError(t, os.WriteFile(markerPath, marker, 0o600))
+			require.False(t, votes.isCopied(), "write %d, marker %q", index, marker)
+		}
+	}
 }
 
 func TestStateIDSurvivesARemountOfAnOverlay(t *testing.T) {
