@@ -16,3 +16,5 @@ With the publisher stopped, 5 of 7 lists failed without the fix during the 15 s 
 `TestListFromTheOldestRoundPassesAnExpiredIndexOfALaterBatch` is the expected failure for a member that prunes over 128 rounds late.
 
 **Closed** by the [committed floor](decisions/retention-floor.md), which replaces the rules and tests above. `TestListStartsAtTheFloorAlthoughANodePrunesLate` covers it.
+
+**Still open.** If the floor passes an unread round after the list has printed an entry, the list ends with a truthful `expired`. Skipping would leave a silent gap in the output, so a fix needs an entry that reports the gap. Test: `TestListFromTheOldestRoundCompletesWhileTheFloorRises`, an expected failure.
