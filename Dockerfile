@@ -6,7 +6,7 @@ RUN go mod download
 COPY . .
 ARG TARGETARCH VERSION
 RUN CGO_ENABLED=0 GOARCH=$TARGETARCH go build -trimpath \
-      -ldflags "-s -w -X $(go list -m)/internal/version.release=$VERSION" -o /colonnade ./cmd/colonnade \
+      -ldflags "-s -w -X $(go list -m)/internal/base/version.release=$VERSION" -o /colonnade ./cmd/colonnade \
  && mkdir /data
 
 FROM scratch

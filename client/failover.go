@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"io"
 	"sync"
 
-	"github.com/cobalt-relay/colonnade/internal/retrykey"
+	"github.com/cobalt-relay/colonnade/internal/base/retrykey"
 )
 
 // processKeys is not a field of Publisher, which is a value that a retry may construct again.

@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/retrykey"
+	"github.com/cobalt-relay/colonnade/internal/base/retrykey"
 )
 
 // keyRecorder makes calls with one token, and returns the key that each has sent.

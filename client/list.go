@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/listing"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/listing"
 )
 
 // followPeriod is the time between two requests for new rounds.

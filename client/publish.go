@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/cobalt-relay/colonnade/internal/httpreply"
-	"github.com/cobalt-relay/colonnade/internal/textfile"
+	"github.com/cobalt-relay/colonnade/internal/base/httpreply"
+	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 )
 
 const maxReplyBytes = 64 << 10

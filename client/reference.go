@@ -1,6 +1,6 @@
 package client
 
-import "github.com/cobalt-relay/colonnade/internal/round"
+import "github.com/cobalt-relay/colonnade/internal/format/round"
 
 // Reference names published bytes by their position in the chain of rounds and
 // their SHA-256. References are comparable.

@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
 // DefaultSampleCount is the default of SampleOptions.ColumnCount.

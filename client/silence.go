@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/tcp"
+	"github.com/cobalt-relay/colonnade/internal/net/tcp"
 )
 
 const (

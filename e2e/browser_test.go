@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 )
 
 // browser drives the newest tab of headless Chromium by the DevTools protocol, whose

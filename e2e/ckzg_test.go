@@ -12,8 +12,8 @@ import (
 	ckzg "github.com/ethereum/c-kzg-4844/v2/bindings/go"
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 )
 
 func TestServedColumnsVerifyUnderCKZG(t *testing.T) {

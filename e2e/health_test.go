@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 )
 
 func TestPublishersWithARevokedKeyFailTheCheck(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"testing"
 
-	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/net/transport/netnstest"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 func TestMemberBehindAnAddressDependentFirewallServesNewClients(t *testing.T) {

@@ -20,17 +20,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/devnet"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/knownbug"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
-	"github.com/cobalt-relay/colonnade/internal/membership/remote"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
+	"github.com/cobalt-relay/colonnade/internal/testing/knownbug"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // These tests run the procedures of docs/procedures.md.
@@ -225,7 +225,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	upgraded := filepath.Join(t.TempDir(), "colonnade")
-	require.NoError(t, buildExecutable(upgraded, "-ldflags", "-s -X github.com/cobalt-relay/colonnade/internal/version.release=v99.0.0"))
+	require.NoError(t, buildExecutable(upgraded, "-ldflags", "-s -X github.com/cobalt-relay/colonnade/internal/base/version.release=v99.0.0"))
 	n := startOperatedNetwork(t, time.Second)
 	stopLoad := n.startLoad()
 	for _, described := range slices.Backward(n.Nodes) {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
-	"github.com/cobalt-relay/colonnade/internal/devnet"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment/commitmenttest"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 )
 
 // startOnSmallDisk runs a node whose data directory is a 40 MiB tmpfs in its own

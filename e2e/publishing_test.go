@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/commitment/commitmenttest"
-	"github.com/cobalt-relay/colonnade/internal/devnet"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment/commitmenttest"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 )
 
 func writeInputFile(t *testing.T, data []byte) string {

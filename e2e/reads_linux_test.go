@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/net/transport/netnstest"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/provision"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
+	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 )
 
 const (
@@ -39,7 +39,7 @@ type readInterface struct {
 
 // BenchmarkReadInterfaces fetches through the CLI, HTTP and the Go client from
 // nodes of the product binary, on links that the kernel shapes without delay.
-// BenchmarkShapedReads in internal/reader adds round-trip times.
+// BenchmarkShapedReads in internal/read/reader adds round-trip times.
 func BenchmarkReadInterfaces(b *testing.B) {
 	hosted, members := startReadNetwork(b)
 	data, whole := hosted.nodes[0].publishRandomData(b, 1, network.DefaultMaxRows*round.RowPayloadBytes)

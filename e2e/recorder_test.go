@@ -19,9 +19,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 )
 
 const retryDelay = 100 * time.Millisecond

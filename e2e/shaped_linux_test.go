@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
+	"github.com/cobalt-relay/colonnade/internal/net/transport/netnstest"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/transport/netnstest"
 )
 
 // BenchmarkShapedNamespaces runs the nodes of testdata/shaped.toml as the

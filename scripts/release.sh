@@ -73,7 +73,7 @@ for target in "${targets[@]}"; do
   system="${target%/*}" architecture="${target#*/}"
   name="colonnade-$version-$system-$architecture"
   CGO_ENABLED=0 GOOS="$system" GOARCH="$architecture" GOARM=7 go build -trimpath \
-    -ldflags "-s -w -X $(go list -m)/internal/version.release=$version" -o "$staging_directory/$name/" ./cmd/colonnade
+    -ldflags "-s -w -X $(go list -m)/internal/base/version.release=$version" -o "$staging_directory/$name/" ./cmd/colonnade
   write_archive "$name" "$system"
   if [[ "$system" == linux ]]; then
     write_debian_package "$staging_directory/$name/colonnade" "$architecture"

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
 )
 
 func main() { os.Exit(cli.Execute(newRootCommand())) }

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/lab/runner"
 	"github.com/cobalt-relay/colonnade/internal/lab/worker"
 	"github.com/cobalt-relay/colonnade/internal/node"

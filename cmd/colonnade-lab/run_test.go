@@ -20,7 +20,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/report"
 	"github.com/cobalt-relay/colonnade/internal/lab/runner"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // commandVariable makes the test binary act as colonnade-lab, for its workers too.

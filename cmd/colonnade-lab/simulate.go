@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator"
 )
 

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/coverage"
-	"github.com/cobalt-relay/colonnade/internal/network"
-	"github.com/cobalt-relay/colonnade/internal/reader"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/cobalt-relay/colonnade/internal/coverage"
-	"github.com/cobalt-relay/colonnade/internal/reader"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
 )
 
 const (

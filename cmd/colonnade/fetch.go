@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/cobalt-relay/colonnade/client"
-	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/units"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/units"
 )
 
 // clientFlags are the flags of the commands that read as a client.

@@ -10,12 +10,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/registrar"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const launchTimeout, launchPollInterval = time.Minute, 200 * time.Millisecond

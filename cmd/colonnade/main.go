@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/version"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/version"
 )
 
 func main() { os.Exit(cli.Execute(newRootCommand())) }

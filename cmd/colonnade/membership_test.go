@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/daemon"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/registrar"
+	"github.com/cobalt-relay/colonnade/internal/node/daemon"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 )
 
 func runForJSON[T any](t *testing.T, input string, arguments ...string) (result T) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 )
 

@@ -12,13 +12,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/cobalt-relay/colonnade/internal/cli"
-	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
-	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/network"
-	"github.com/cobalt-relay/colonnade/internal/registrar"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/units"
+	"github.com/cobalt-relay/colonnade/internal/base/cli"
+	"github.com/cobalt-relay/colonnade/internal/base/units"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/operator/registrar"
 )
 
 // updateFlags are the flags of 'network update'.

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
-	"github.com/cobalt-relay/colonnade/internal/certificate"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // ReadCertificate returns a round's certificate from the store or from its

@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 func TestDamagedCertificateAndSealAreRepairedUnasked(t *testing.T) {

@@ -16,14 +16,14 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/base/textfile"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
+	"github.com/cobalt-relay/colonnade/internal/node/publisher"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/publisher"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/textfile"
-	"github.com/cobalt-relay/colonnade/internal/transport"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // ConfigFileName is the name of the configuration file in a data directory.

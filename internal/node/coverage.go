@@ -6,9 +6,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/audit"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 )
 
 // GetCoverage returns the custodians of each column, by this node's connections

@@ -3,8 +3,8 @@ package node
 import (
 	"context"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // ReadRoundState is the read of GetRound while the machine knows no round after newestRound.

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/cobalt-relay/colonnade/internal/reader"
+import "github.com/cobalt-relay/colonnade/internal/read/reader"
 
 // openReader attaches Node.Reader to the machine's fetch engine.
 func (n *Node) openReader() {

@@ -1,6 +1,6 @@
 package node
 
-import "github.com/cobalt-relay/colonnade/internal/round"
+import "github.com/cobalt-relay/colonnade/internal/format/round"
 
 const (
 	// forecastRoundCount is the number of recent rounds that the disk forecast averages.

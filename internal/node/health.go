@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/health"
+	"github.com/cobalt-relay/colonnade/internal/base/timerfd"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/timerfd"
-	"github.com/cobalt-relay/colonnade/internal/transport"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 const (

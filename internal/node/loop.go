@@ -6,9 +6,9 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 const (

@@ -6,15 +6,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/api"
-	"github.com/cobalt-relay/colonnade/internal/coverage"
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/node"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // The test starts from a real loss, so that it can wait for the problem's end instead of asserting its absence for a duration.

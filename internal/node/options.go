@@ -5,8 +5,8 @@ import (
 	"net"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // Options are the inputs of Open. Only DataDirectory and Config are required;

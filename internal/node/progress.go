@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // recordProgress tracks the rounds that await their columns or their seal. Those above

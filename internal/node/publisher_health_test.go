@@ -6,14 +6,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/devnet/devnettest"
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 func TestPublisherNamesTheMemberThatBlocksAcknowledgements(t *testing.T) {

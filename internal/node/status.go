@@ -6,15 +6,15 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/base/version"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/discovery"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/transport"
-	"github.com/cobalt-relay/colonnade/internal/version"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 // Role is what a node does in the network.

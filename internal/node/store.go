@@ -5,9 +5,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/base/timerfd"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/timerfd"
 )
 
 // readStallTimeout is how long one read of a store file may take before the disk counts as failed.

@@ -1,6 +1,6 @@
 package store
 
-import "github.com/cobalt-relay/colonnade/internal/round"
+import "github.com/cobalt-relay/colonnade/internal/format/round"
 
 // GetColumns returns the indexes of the columns that the batch writes.
 func (b Batch) GetColumns() round.ColumnSet {

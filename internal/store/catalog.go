@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // catalog is the in-memory form of one segment's index: the variants of each

@@ -3,7 +3,7 @@ package store
 import (
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // IsEquivocated reports whether two variants have one term. Only the highest

@@ -8,9 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // commitChain stores count accepted, empty rounds after parent and returns their headers.

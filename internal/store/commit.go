@@ -12,9 +12,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

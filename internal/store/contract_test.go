@@ -5,11 +5,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
 )
 
 // runContract runs a test on each implementation. reopen simulates a restart.

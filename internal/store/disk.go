@@ -11,8 +11,8 @@ import (
 	"sync"
 	"syscall"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

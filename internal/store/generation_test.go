@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
-	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
 // numberingFS gives each temporary file a new ID, and all other paths the ID "0".

@@ -3,7 +3,7 @@ package store
 import (
 	"errors"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // appendRounds appends the listed rounds in [first, last], with the term and

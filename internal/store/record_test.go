@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // FuzzDescriptors gives arbitrary descriptors valid checksums, which random

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"os"
 
-	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 )
 
 // A reserve file has the size of its value's file and reserveGrowthBytes,

@@ -13,8 +13,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

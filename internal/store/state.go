@@ -9,7 +9,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
 )
 
 // valueDirectory keeps small values, one file for each key. A file holds two

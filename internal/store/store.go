@@ -4,8 +4,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // MaxVariants bounds the headers kept for one round number and term.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/vfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

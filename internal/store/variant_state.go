@@ -1,6 +1,6 @@
 package store
 
-import "github.com/cobalt-relay/colonnade/internal/round"
+import "github.com/cobalt-relay/colonnade/internal/format/round"
 
 // VariantState says whether the network must supply a stored variant.
 type VariantState uint8

@@ -1,10 +1,10 @@
 package behavior
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // launchOperator is the component that confirms a publisher's pending launch once every voter has answered.

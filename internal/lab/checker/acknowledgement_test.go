@@ -4,10 +4,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // addTerm makes the publisher start a term, in which it releases one round with

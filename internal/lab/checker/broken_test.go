@@ -25,8 +25,8 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/runner"
 	"github.com/cobalt-relay/colonnade/internal/lab/worker"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // brokenWorkerArgument makes the test binary run one real node with a defect. The

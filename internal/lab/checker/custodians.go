@@ -3,8 +3,8 @@ package checker
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // fraction counts the custodians of one column, and those of them that meet a condition.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // backlogFactor is the ratio of the time allowed for a backlog to its time at the downlink's rate.

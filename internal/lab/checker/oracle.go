@@ -12,8 +12,8 @@ import (
 	"github.com/klauspost/reedsolomon"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // The cases are from the get_custody_groups vectors of the consensus specification.

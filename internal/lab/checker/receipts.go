@@ -1,9 +1,9 @@
 package checker
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // checkReceiptEvidence verifies that, when the first honest member accepted a round, most voters had

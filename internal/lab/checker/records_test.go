@@ -5,9 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // failMemberHost makes the member's host lose power at a second, and return a second later.

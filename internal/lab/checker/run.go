@@ -3,8 +3,8 @@ package checker
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // checkRun reports what invalidates a run without violating a numbered promise.

@@ -1,6 +1,6 @@
 package history
 
-import "github.com/cobalt-relay/colonnade/internal/round"
+import "github.com/cobalt-relay/colonnade/internal/format/round"
 
 // Listing is one call of the product's lister for the customer's namespace.
 type Listing struct {

@@ -3,7 +3,7 @@ package history
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // Equivocation is the moment at which a node reported two headers for Round.

@@ -3,8 +3,8 @@ package history
 import (
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Term says that a publisher started a term, or with IsEnd that it gave the term up.

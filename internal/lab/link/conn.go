@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
-	"github.com/cobalt-relay/colonnade/internal/udp"
+	"github.com/cobalt-relay/colonnade/internal/net/udp"
 )
 
 const (

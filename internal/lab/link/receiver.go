@@ -12,7 +12,7 @@ import (
 	"golang.org/x/net/ipv4"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
-	"github.com/cobalt-relay/colonnade/internal/udp"
+	"github.com/cobalt-relay/colonnade/internal/net/udp"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cobalt-relay/colonnade/internal/units"
+	"github.com/cobalt-relay/colonnade/internal/base/units"
 )
 
 //go:embed page.html

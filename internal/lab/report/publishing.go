@@ -4,8 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Publishing has the figures of the publishers.

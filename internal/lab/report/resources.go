@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Limits beyond which a run counts only for the promises.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/cobalt-relay/colonnade/internal/base/units"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/units"
 )
 
 const (

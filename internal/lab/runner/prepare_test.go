@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
 )
 
 func TestSyncedTreeSurvivesAPowerLoss(t *testing.T) {

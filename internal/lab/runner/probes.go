@@ -8,10 +8,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/traffic"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (

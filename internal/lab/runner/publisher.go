@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/lab/worker"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // publisher records what one of this host's publishers does, and submits to it.

@@ -3,9 +3,9 @@ package runner
 import (
 	"math/rand/v2"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 func (r *run) addRelease(release history.Release) {

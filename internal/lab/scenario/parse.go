@@ -8,7 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2/unstable"
 
-	"github.com/cobalt-relay/colonnade/internal/textfile"
+	"github.com/cobalt-relay/colonnade/internal/base/textfile"
 )
 
 // Load reads and validates a scenario file. Its errors start with "PATH:LINE: ".

@@ -10,13 +10,13 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
-	"github.com/cobalt-relay/colonnade/internal/provision"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // FullSizeMemberCount is the member count at which no scaling rule applies.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/checker"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/protocol/backfill"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // This file lets the network finish its work after the plan's end, and records the result.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/report"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 func TestSharedHostsDelayAcceptanceAndReportTheirLoad(t *testing.T) {

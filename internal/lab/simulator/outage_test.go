@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/longtest"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 func TestCustodyAfterPartitionsKeepsThePromises(t *testing.T) {

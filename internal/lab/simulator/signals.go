@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // deferredCalls holds what nodes must do to shared state, which they may not

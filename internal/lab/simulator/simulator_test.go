@@ -13,8 +13,8 @@ import (
 
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/sampling"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // smallScenario is a healthy network to which tests append events.

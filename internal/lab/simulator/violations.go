@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // maxViolationsPerObserver bounds what one node or client adds to a report.

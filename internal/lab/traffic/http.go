@@ -14,10 +14,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/api"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
 )
 
 const maxReplyBytes = 4 << 20

@@ -15,16 +15,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/cobalt-relay/colonnade/internal/daemon"
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
 	"github.com/cobalt-relay/colonnade/internal/lab/behavior"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/link"
 	"github.com/cobalt-relay/colonnade/internal/lab/workload"
 	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/daemon"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
-	"github.com/cobalt-relay/colonnade/internal/vfs/faultfs"
 )
 
 // eventQueueLength decouples the node's event loop from the pipe to the runner.

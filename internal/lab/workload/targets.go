@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // RecoveryTarget is an acknowledged reference or, without one, the data of a round.

@@ -12,12 +12,12 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
-	"github.com/cobalt-relay/colonnade/internal/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment/schemes"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/lab/history"
 	"github.com/cobalt-relay/colonnade/internal/lab/scenario"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Settings determine the bytes and the encoding of every round.

@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/coverage"
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 const (

@@ -3,9 +3,9 @@ package audit
 import (
 	"maps"
 
-	"github.com/cobalt-relay/colonnade/internal/coverage"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 )
 
 // marginCache holds the last margins with their inputs. Health checks read the margins every

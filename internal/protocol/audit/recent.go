@@ -3,8 +3,8 @@ package audit
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/coverage"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/coverage"
 )
 
 const (

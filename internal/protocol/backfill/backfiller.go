@@ -13,6 +13,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/headers"
@@ -20,9 +22,7 @@ import (
 	"github.com/cobalt-relay/colonnade/internal/protocol/retention"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
 	"github.com/cobalt-relay/colonnade/internal/protocol/serving"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (

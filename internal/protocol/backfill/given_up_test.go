@@ -8,16 +8,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/longtest"
-	networkfile "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/testing/longtest"
 )
 
 // forkedNetwork is a stopped network whose second term has certified the rounds of branch, after root.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rounds"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // CheckState implements core.InvariantChecker.

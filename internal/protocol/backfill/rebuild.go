@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
 	"github.com/cobalt-relay/colonnade/internal/protocol/rebuild"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // overloadWaitRatio times the queueing delay of replies must pass before members are asked to rebuild.

@@ -3,7 +3,7 @@ package backfill
 import (
 	"iter"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // IterateUnobtainableRounds yields, newest first, the rounds whose missing columns no

@@ -7,16 +7,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/certificate"
-	"github.com/cobalt-relay/colonnade/internal/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	configuration "github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
-	"github.com/cobalt-relay/colonnade/internal/membership"
-	configuration "github.com/cobalt-relay/colonnade/internal/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // commitWithTwoCommittees commits rounds 1 and 2 with one committee, and rounds 3 and 4 with the next.

@@ -3,14 +3,14 @@ package certification
 import (
 	"errors"
 
-	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // maxQueuedRequests bounds the unanswered requests of one peer. A peer

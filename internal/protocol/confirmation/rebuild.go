@@ -3,9 +3,9 @@ package confirmation
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (

@@ -1,6 +1,6 @@
 package core
 
-import "github.com/cobalt-relay/colonnade/internal/checkpoint"
+import "github.com/cobalt-relay/colonnade/internal/format/checkpoint"
 
 // CheckpointCommitted tells the publisher that a checkpoint of its current term is
 // committed, and that its proof is durable on enough members. Each one extends the

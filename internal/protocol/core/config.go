@@ -4,11 +4,11 @@ import (
 	"crypto/ed25519"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/custody"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/network"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // Design names a dissemination design.

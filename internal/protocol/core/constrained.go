@@ -3,8 +3,8 @@ package core
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // A member is constrained if its uplink is below constrainedUplink, and constrainedRatio times slower than is typical.

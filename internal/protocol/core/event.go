@@ -3,11 +3,11 @@ package core
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
 // Event is an input from the driver, or a notice from one component to the

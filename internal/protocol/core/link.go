@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 )
 
 const (

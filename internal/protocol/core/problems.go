@@ -1,6 +1,6 @@
 package core
 
-import "github.com/cobalt-relay/colonnade/internal/health"
+import "github.com/cobalt-relay/colonnade/internal/protocol/health"
 
 // CollectProblems returns the problems of every component that is a health.Reporter.
 func (c *Context) CollectProblems() (problems []health.Problem) {

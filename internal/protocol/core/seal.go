@@ -1,8 +1,8 @@
 package core
 
 import (
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/seal"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 

@@ -3,9 +3,9 @@ package discovery
 import (
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // change names one version of one record.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/membership"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
 // A dead node's session outlives it, and keeps the record count of its last summary.

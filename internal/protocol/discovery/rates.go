@@ -3,7 +3,7 @@ package discovery
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 )
 
 const (

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 const (

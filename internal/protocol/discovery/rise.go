@@ -3,8 +3,8 @@ package discovery
 import (
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 )
 
 // riseCheck decides when a rise of the custody count survives the loss of this node's disk:

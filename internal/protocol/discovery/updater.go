@@ -5,15 +5,15 @@ import (
 	"math"
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // minConflictCount members must prove a conflict before the node reports it, because a replaced key can sign the proof.

@@ -3,8 +3,8 @@ package election
 import (
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // holderWait describes a network's first checkpoint while that waits for the nodes which may have a round's only certificate.

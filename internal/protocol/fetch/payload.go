@@ -3,8 +3,8 @@ package fetch
 import (
 	"fmt"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 // DecodePayload returns the bytes of part from a complete request with ModeDecode for

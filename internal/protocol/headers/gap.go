@@ -1,8 +1,8 @@
 package headers
 
 import (
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
 // Gap is the round numbers in [First, End) that are more than two windows from both the

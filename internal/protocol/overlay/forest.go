@@ -6,9 +6,9 @@ import (
 	"sort"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/assignment"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/assignment"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 

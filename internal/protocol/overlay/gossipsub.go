@@ -1,8 +1,8 @@
 package overlay
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // gossipNeighborCount is Ethereum's mesh degree D.

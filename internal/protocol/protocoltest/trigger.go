@@ -1,9 +1,9 @@
 package protocoltest
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/engine"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // OnFirstSend calls onSend once, in the step in which node next sends a message of type

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/election"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // errTermUnconfirmed is the ErrNotReady that ends with the next commit of the current term.

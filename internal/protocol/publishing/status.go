@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const stallCheckPeriod = time.Second

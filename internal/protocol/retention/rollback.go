@@ -3,8 +3,8 @@ package retention
 import (
 	"cmp"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // rollBack handles an update after which round numbers can be used again, even pruned ones.

@@ -4,13 +4,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/checkpoint"
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 // idleIntervalCount intervals without a committed round make the section need checkpoints of its own.

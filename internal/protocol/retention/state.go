@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/network"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 

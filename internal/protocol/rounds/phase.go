@@ -3,9 +3,9 @@ package rounds
 import (
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 const (

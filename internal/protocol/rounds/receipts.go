@@ -1,8 +1,8 @@
 package rounds
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // ReceiptsFound is a notice that a closed variant of round Number can now be accepted.

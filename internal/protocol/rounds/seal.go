@@ -1,8 +1,8 @@
 package rounds
 
 import (
+	"github.com/cobalt-relay/colonnade/internal/format/seal"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/seal"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )
 

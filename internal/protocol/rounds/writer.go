@@ -3,7 +3,7 @@ package rounds
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/store"
 )

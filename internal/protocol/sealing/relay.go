@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/seal"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/seal"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // maxResendCount bounds the further paths that a node tries for its attestation without a request.

@@ -3,9 +3,9 @@ package sealing
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/health"
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/health"
 )
 
 // Status describes the stored rounds whose seals have been missing for half a verdict timeout.

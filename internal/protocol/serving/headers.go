@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/upload"
-	"github.com/cobalt-relay/colonnade/internal/round"
 	"github.com/cobalt-relay/colonnade/internal/store"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // maxReplyBytes leaves room in a frame for the other fields of a HeadersReply.

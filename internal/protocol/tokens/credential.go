@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/round"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const operatorKeyDomain = "colonnade/operator-key/v1"

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/signature"
+	"github.com/cobalt-relay/colonnade/internal/base/signature"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 )
 
 const (

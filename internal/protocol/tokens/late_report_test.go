@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
 	"github.com/cobalt-relay/colonnade/internal/store/storetest"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // statusFilter drops each wire.TokenLogStatus while isDropping is set.

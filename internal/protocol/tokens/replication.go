@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/identity"
-	"github.com/cobalt-relay/colonnade/internal/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // pageTimeout is the time after which an unanswered push or request is repeated, beyond the peer's round trips.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	networkfile "github.com/cobalt-relay/colonnade/internal/network"
+	networkfile "github.com/cobalt-relay/colonnade/internal/format/network"
 	"github.com/cobalt-relay/colonnade/internal/protocol/protocoltest"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
 	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"

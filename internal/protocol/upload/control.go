@@ -3,7 +3,7 @@ package upload
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 )
 
 const (

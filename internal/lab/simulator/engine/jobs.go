@@ -3,7 +3,7 @@ package engine
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
 )
 

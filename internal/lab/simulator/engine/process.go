@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
-	"github.com/cobalt-relay/colonnade/internal/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 	"github.com/cobalt-relay/colonnade/internal/protocol"
 	"github.com/cobalt-relay/colonnade/internal/protocol/core"
-	"github.com/cobalt-relay/colonnade/internal/wire"
 )
 
 // process drives one machine from its start to its end. It is the simulator's

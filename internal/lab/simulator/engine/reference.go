@@ -4,12 +4,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
 	"github.com/cobalt-relay/colonnade/internal/lab/simulator/netmodel"
-	"github.com/cobalt-relay/colonnade/internal/provision"
-	"github.com/cobalt-relay/colonnade/internal/round"
-	"github.com/cobalt-relay/colonnade/internal/transport"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/transport"
+	"github.com/cobalt-relay/colonnade/internal/operator/provision"
 )
 
 // NewOptions returns the options of the reference network: kzg, up to 48 rows

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
-	"github.com/cobalt-relay/colonnade/internal/shaper"
+	"github.com/cobalt-relay/colonnade/internal/net/shaper"
 )
 
 const (

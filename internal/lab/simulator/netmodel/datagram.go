@@ -3,8 +3,8 @@ package netmodel
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
-	"github.com/cobalt-relay/colonnade/internal/wire"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 )
 
 const (

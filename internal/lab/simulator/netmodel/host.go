@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
 	"github.com/cobalt-relay/colonnade/internal/lab/link/access"
-	"github.com/cobalt-relay/colonnade/internal/udp"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/udp"
 )
 
 // SocketCosts are the CPU times of a transport, the kernel and the Go runtime.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/datagram"
+	"github.com/cobalt-relay/colonnade/internal/net/datagram"
 )
 
 // packetsPerAck is the number of ack-eliciting packets that trigger an ACK.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 
-	"github.com/cobalt-relay/colonnade/internal/shaper"
+	"github.com/cobalt-relay/colonnade/internal/net/shaper"
 )
 
 // clientRepeater is a client process's part of the product's repeater.

@@ -3,7 +3,7 @@ package netmodel
 import (
 	"time"
 
-	"github.com/cobalt-relay/colonnade/internal/shaper"
+	"github.com/cobalt-relay/colonnade/internal/net/shaper"
 )
 
 // streamShaper is a process's part of the product's shaper.

@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cobalt-relay/colonnade/internal/format/round"
 	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
-	"github.com/cobalt-relay/colonnade/internal/round"
 )
 
 // Spool is a publishing.Spool whose every change is durable. It is not safe for concurrent use.

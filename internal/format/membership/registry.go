@@ -1,0 +1,299 @@
+package membership
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"github.com/cobalt-relay/colonnade/internal/base/signature"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+)
+
+const (
+	// MaxMemberCount bounds a registry.
+	MaxMemberCount = 100_000
+	// MaxStake bounds a member's stake.
+	MaxStake = math.MaxInt64
+	// RegistryHeadBytes is the size of an encoded RegistryHead.
+	RegistryHeadBytes = registryBodyBytes + ed25519.SignatureSize
+	// MaxRegistryUpdateBytes bounds the result of Registry.EncodeUpdate.
+	MaxRegistryUpdateBytes = 1 + RegistryHeadBytes + 2*(2+MaxCommitteeBytes) + 2*MaxMemberCount*memberBytes
+
+	registryFormat = 1
+	// seatedRegistryFormat is the format of a registry with a committee list.
+	seatedRegistryFormat = 2
+	registryDomain       = "colonnade/registry/v1"
+	registryBodyBytes    = 1 + 8 + sha256.Size
+	memberBytes          = len(identity.NodeID{}) + 8
+	// removedStake marks a removal in an update.
+	removedStake = math.MaxUint64
+)
+
+// ErrInvalidRegistry is wrapped by every error about a registry's content or signature.
+var ErrInvalidRegistry = errors.New("invalid registry")
+
+// Member is one entry of the registry.
+type Member struct {
+	NodeID identity.NodeID `json:"node_id"`
+	Stake  uint64          `json:"stake"`
+}
+
+// RegistryHead is the signed part of a registry, which proves that a version
+// exists before its members are transferred. The zero value precedes every head.
+//
+// The encoding is: format (1 byte), version (8, big-endian), Digest (32), and
+// the signature (64) over a domain string, the network ID and those fields.
+type RegistryHead struct {
+	Version uint64
+	// Digest is the SHA-256 of the members in ascending order, each as node ID
+	// and big-endian stake. In format 2 the committee list precedes them, after
+	// its length (2 bytes).
+	Digest    round.Hash
+	format    byte
+	signature [ed25519.SignatureSize]byte
+}
+
+// DecodeRegistryHead parses a head and does not check its signature. Empty input
+// gives the zero head.
+func DecodeRegistryHead(encoded []byte) (RegistryHead, error) {
+	if len(encoded) == 0 {
+		return RegistryHead{}, nil
+	}
+	if encoded[0] > seatedRegistryFormat {
+		return RegistryHead{}, fmt.Errorf("registry of format %d %w", encoded[0], round.ErrUnverifiable)
+	}
+	if len(encoded) != RegistryHeadBytes || encoded[0] != registryFormat && encoded[0] != seatedRegistryFormat {
+		return RegistryHead{}, fmt.Errorf("%w: %d bytes are not a head of format %d or %d", ErrInvalidRegistry, len(encoded), registryFormat, seatedRegistryFormat)
+	}
+	return RegistryHead{
+		Version: binary.BigEndian.Uint64(encoded[1:]), Digest: round.Hash(encoded[9:]), format: encoded[0],
+		signature: [ed25519.SignatureSize]byte(encoded[registryBodyBytes:]),
+	}, nil
+}
+
+// Encode is the inverse of DecodeRegistryHead.
+func (h RegistryHead) Encode() []byte {
+	if h == (RegistryHead{}) {
+		return nil
+	}
+	return slices.Concat(binary.BigEndian.AppendUint64([]byte{h.format}, h.Version), h.Digest[:], h.signature[:])
+}
+
+// Verify checks the head's signature.
+func (h RegistryHead) Verify(networkID round.Hash, registryKey ed25519.PublicKey) error {
+	if h.Version == 0 || !signature.Verify(registryKey, h.getSignedMessage(networkID), h.signature[:]) {
+		return fmt.Errorf("%w: version %d is not signed by the registry key of network %s", ErrInvalidRegistry, h.Version, networkID)
+	}
+	return nil
+}
+
+func (h RegistryHead) getSignedMessage(networkID round.Hash) []byte {
+	return getSignedMessage(registryDomain, networkID, h.Encode()[:registryBodyBytes])
+}
+
+// Supersedes reports whether h replaces other. If one version was signed twice,
+// the higher digest wins, so that all nodes converge.
+func (h RegistryHead) Supersedes(other RegistryHead) bool {
+	return h.Version > other.Version || h.Version == other.Version && slices.Compare(h.Digest[:], other.Digest[:]) > 0
+}
+
+// Registry is one signed version of the member list. It is immutable. A nil
+// Registry is valid and has version 0 and no members.
+type Registry struct {
+	head    RegistryHead
+	members []Member
+	// committee is nil in a registry of format 1 that has too many members for the default.
+	committee *Committee
+	// firstCommittee is nil in a network that did not begin with an empty registry, or
+	// began before registries carried it.
+	firstCommittee *Committee
+}
+
+// SignRegistry returns the registry of members, which may be in any order.
+// version counts from 1. Its committee is all of them, or if they are more than
+// MaxCommitteeSize, those that SeatCommittee chooses without a directory.
+func SignRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, members []Member) (*Registry, error) {
+	var seats []identity.NodeID
+	if len(members) > MaxCommitteeSize {
+		seats = SeatCommittee(key, members, nil)
+	}
+	return SignSeatedRegistry(key, networkID, version, members, seats, nil)
+}
+
+// SignSeatedRegistry is SignRegistry with seats as the committee list, or with
+// the default committee if seats is empty. It keeps the list of previous, which
+// may be nil, if that has the same seats and key, so that no term has to end.
+func SignSeatedRegistry(key ed25519.PrivateKey, networkID round.Hash, version uint64, members []Member, seats []identity.NodeID, previous *Registry) (*Registry, error) {
+	if version == 0 {
+		return nil, fmt.Errorf("%w: its key has used up the versions, and must be rotated", ErrInvalidRegistry)
+	}
+	registry := &Registry{head: RegistryHead{Version: version, format: registryFormat}, members: slices.Clone(members)}
+	slices.SortFunc(registry.members, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
+	if err := validateMembers(registry.members); err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(seats, func(id identity.NodeID) bool { return !registry.HasMember(id) }); index >= 0 {
+		return nil, fmt.Errorf("%w: node %s has a seat but is not a member", ErrInvalidRegistry, seats[index])
+	}
+	if len(seats) > 0 || len(members) > MaxCommitteeSize {
+		committee, err := signCommitteeList(key, networkID, version, seats)
+		if err != nil {
+			return nil, err
+		}
+		if kept := previous.GetCommittee(); kept.IsList() && kept.HasSameSeats(committee) && kept.Verify(networkID, identity.GetPublicKey(key)) == nil {
+			committee = kept
+		}
+		registry.head.format, registry.committee = seatedRegistryFormat, committee
+	}
+	registry.head.Digest = registry.computeDigest()
+	copy(registry.head.signature[:], ed25519.Sign(key, registry.head.getSignedMessage(networkID)))
+	registry.seatDefaultCommittee()
+	return registry, registry.inheritFirstCommittee(key, networkID, previous)
+}
+
+func validateMembers(members []Member) error {
+	if len(members) > MaxMemberCount {
+		return fmt.Errorf("%w: member count %d exceeds %d", ErrInvalidRegistry, len(members), MaxMemberCount)
+	}
+	for index, member := range members {
+		if member.Stake > MaxStake {
+			return fmt.Errorf("%w: stake %d of node %s exceeds %d", ErrInvalidRegistry, member.Stake, member.NodeID, uint64(MaxStake))
+		}
+		if index > 0 && members[index-1].NodeID.Compare(member.NodeID) >= 0 {
+			return fmt.Errorf("%w: node %s is repeated or out of order", ErrInvalidRegistry, member.NodeID)
+		}
+	}
+	return nil
+}
+
+func appendMembers(encoded []byte, members []Member) []byte {
+	for _, member := range members {
+		encoded = binary.BigEndian.AppendUint64(append(encoded, member.NodeID[:]...), member.Stake)
+	}
+	return encoded
+}
+
+func decodeMember(encoded []byte) Member {
+	return Member{NodeID: identity.NodeID(encoded), Stake: binary.BigEndian.Uint64(encoded[memberBytes-8:])}
+}
+
+// GetHead returns the signed head.
+func (r *Registry) GetHead() RegistryHead {
+	if r == nil {
+		return RegistryHead{}
+	}
+	return r.head
+}
+
+// ListMembers returns the members by ascending node ID. The caller must not modify them.
+func (r *Registry) ListMembers() []Member {
+	if r == nil {
+		return nil
+	}
+	return r.members
+}
+
+// GetStake returns the stake of id, and whether id is a member.
+func (r *Registry) GetStake(id identity.NodeID) (stake uint64, isMember bool) {
+	members := r.ListMembers()
+	index, isMember := slices.BinarySearchFunc(members, id, func(member Member, id identity.NodeID) int { return member.NodeID.Compare(id) })
+	if !isMember {
+		return 0, false
+	}
+	return members[index].Stake, true
+}
+
+// HasMember reports whether id is a member.
+func (r *Registry) HasMember(id identity.NodeID) bool {
+	_, isMember := r.GetStake(id)
+	return isMember
+}
+
+// EncodeUpdate returns any first committee, the head, the committee list as in the
+// digest, and the members that differ from base in ascending order. A removed member
+// has the stake 2^64-1. With a nil base the update is the whole registry,
+// which is also the format of a registry file.
+func (r *Registry) EncodeUpdate(base *Registry) []byte {
+	var changes []Member
+	for _, member := range r.members {
+		if stake, isMember := base.GetStake(member.NodeID); !isMember || stake != member.Stake {
+			changes = append(changes, member)
+		}
+	}
+	for _, member := range base.ListMembers() {
+		if !r.HasMember(member.NodeID) {
+			changes = append(changes, Member{NodeID: member.NodeID, Stake: removedStake})
+		}
+	}
+	slices.SortFunc(changes, func(a, b Member) int { return a.NodeID.Compare(b.NodeID) })
+	return appendMembers(slices.Concat(r.encodeFirstCommittee(), r.head.Encode(), r.encodeCommitteeList()), changes)
+}
+
+// ApplyRegistryUpdate is the inverse of EncodeUpdate. It verifies the result
+// against the head's digest and signature.
+func ApplyRegistryUpdate(networkID round.Hash, registryKey ed25519.PublicKey, base *Registry, update []byte) (*Registry, error) {
+	firstCommittee, update, err := cutFirstCommittee(networkID, registryKey, update)
+	if err != nil {
+		return nil, err
+	}
+	if len(update) < RegistryHeadBytes || len(update) > MaxRegistryUpdateBytes {
+		return nil, fmt.Errorf("%w: update has %d bytes, expected %d to %d", ErrInvalidRegistry, len(update), RegistryHeadBytes, MaxRegistryUpdateBytes)
+	}
+	head, err := DecodeRegistryHead(update[:RegistryHeadBytes])
+	if err == nil {
+		err = head.Verify(networkID, registryKey)
+	}
+	if err != nil {
+		return nil, err
+	}
+	changes, list := cryptobyte.String(update[RegistryHeadBytes:]), cryptobyte.String(nil)
+	if head.format == seatedRegistryFormat && !changes.ReadUint16LengthPrefixed(&list) || len(changes)%memberBytes != 0 {
+		return nil, fmt.Errorf("%w: %d bytes are not a head and whole members", ErrInvalidRegistry, len(update))
+	}
+	var members []Member
+	remaining := base.ListMembers()
+	for encoded := range slices.Chunk([]byte(changes), memberBytes) {
+		change := decodeMember(encoded)
+		for ; len(remaining) > 0 && remaining[0].NodeID.Compare(change.NodeID) <= 0; remaining = remaining[1:] {
+			if remaining[0].NodeID != change.NodeID {
+				members = append(members, remaining[0])
+			}
+		}
+		if change.Stake != removedStake {
+			members = append(members, change)
+		}
+	}
+	registry := &Registry{head: head, members: slices.Concat(members, remaining), firstCommittee: firstCommittee}
+	if head.format == seatedRegistryFormat {
+		registry.committee, err = decodeCommitteeList(list)
+		if err == nil {
+			err = registry.committee.Verify(networkID, registryKey)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrInvalidRegistry, err)
+		}
+	}
+	if err := registry.validate(); err != nil {
+		return nil, err
+	}
+	registry.seatDefaultCommittee()
+	return registry, nil
+}
+
+func (r *Registry) computeDigest() round.Hash {
+	return sha256.Sum256(appendMembers(r.encodeCommitteeList(), r.members))
+}
+
+func (r *Registry) validate() error {
+	if r.computeDigest() != r.head.Digest {
+		return fmt.Errorf("%w: members do not match the digest of version %d", ErrInvalidRegistry, r.head.Version)
+	}
+	return validateMembers(r.members)
+}

@@ -1,0 +1,93 @@
+package network
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+)
+
+const clockVersion = round.MinClockVersion
+
+type branchSigner struct {
+	t                         *testing.T
+	root                      *File
+	publisherKey, registryKey ed25519.PrivateKey
+}
+
+func newBranchSigner(t *testing.T) branchSigner {
+	s := branchSigner{t: t, publisherKey: deriveKey(1), registryKey: deriveKey(2)}
+	s.root = &File{RegistryKey: identity.GetPublicKey(s.registryKey)}
+	s.root.PublisherKey = identity.GetPublicKey(s.publisherKey)
+	require.NoError(t, s.root.applySettings(Settings{
+		Scheme: "sha256", MaxRows: 2, StripeRows: 1, Interval: DefaultInterval, Retention: DefaultRetention, StakePerGroup: 1,
+	}))
+	return s
+}
+
+func (s branchSigner) signUpdate(file *File, version uint64, change Change) *File {
+	updated, err := file.SignUpdateAt(s.registryKey, version, change)
+	require.NoError(s.t, err)
+	return updated
+}
+
+func TestHighestBranchWinsUnlessTheLowerOneRotatesAKey(t *testing.T) {
+	s, otherKey := newBranchSigner(t), identity.GetPublicKey(deriveKey(3))
+	common := s.signUpdate(s.root, 1, Change{MaxRows: 3})
+	higher := s.signUpdate(common, clockVersion+9, Change{LaunchNonce: "higher"})
+	for name, test := range map[string]struct {
+		lower                           *File
+		nodeSwitches, newClientSwitches bool
+	}{
+		"prefix":              {common, true, true},
+		"limit":               {s.signUpdate(common, clockVersion, Change{MaxRows: 4}), true, true},
+		"base":                {s.signUpdate(common, clockVersion, Change{HasBase: true}), true, true},
+		"consecutive version": {s.signUpdate(s.root, 1, Change{MaxRows: 4}), true, true},
+		"same version":        {s.signUpdate(common, clockVersion+9, Change{}), false, false},
+		"publisher key":       {s.signUpdate(common, clockVersion, Change{PublisherKey: otherKey, HasBase: true}), false, true},
+		"operator's token":    {s.signUpdate(common, clockVersion, Change{OperatorKey: round.Hash{1}}), false, true},
+		"registry key":        {s.signUpdate(common, clockVersion, Change{RegistryKey: otherKey}), false, false},
+	} {
+		require.Equal(t, test.newClientSwitches, test.lower.IsSupersededBy(higher, 0), name)
+		require.False(t, higher.IsSupersededBy(test.lower, 0), name)
+		for _, pair := range [][2]*File{{higher, test.lower}, {test.lower, higher}} {
+			if selected, err := pair[0].SelectBranch(pair[1]); test.nodeSwitches {
+				require.Same(t, higher, selected, name)
+			} else {
+				require.ErrorIs(t, err, ErrConflictingUpdate, name)
+			}
+		}
+	}
+}
+
+// A lost branch of an earlier release may be longer than that of the launch which followed it.
+func TestConsecutiveVersionsDecideNoConflict(t *testing.T) {
+	s := newBranchSigner(t)
+	lost := s.signUpdate(s.signUpdate(s.root, 1, Change{}), 2, Change{})
+	_, err := s.signUpdate(s.root, 1, Change{LaunchNonce: "launch"}).SelectBranch(lost)
+	require.ErrorIs(t, err, ErrConflictingUpdate)
+}
+
+func TestHeadersOfADiscardedBranchVerifyOnlyWithTheSameKey(t *testing.T) {
+	s, lostKey := newBranchSigner(t), deriveKey(3)
+	file := s.signUpdate(s.root, clockVersion+9, Change{})
+	verifyHeader := func(file *File, key ed25519.PrivateKey, version uint64) error {
+		header, err := round.HeaderFields{Term: round.Term{Configuration: version, Counter: 1}}.Sign(key)
+		require.NoError(t, err)
+		_, err = file.VerifyHeader(header.Encode())
+		return err
+	}
+	require.NoError(t, verifyHeader(file, s.publisherKey, clockVersion))
+	require.ErrorIs(t, verifyHeader(file, lostKey, clockVersion), round.ErrOtherBranch)
+	require.ErrorIs(t, verifyHeader(file, s.publisherKey, 1), round.ErrOtherBranch, "a consecutive version orders no term")
+	require.ErrorIs(t, verifyHeader(file, lostKey, clockVersion+9), round.ErrInvalidHeader)
+	require.ErrorIs(t, verifyHeader(file, s.publisherKey, clockVersion+10), round.ErrNewerConfiguration)
+
+	rotated := s.signUpdate(file, clockVersion+20, Change{PublisherKey: identity.GetPublicKey(deriveKey(4)), HasBase: true})
+	for _, version := range []uint64{0, clockVersion, clockVersion + 9, clockVersion + 19} {
+		require.ErrorIs(t, verifyHeader(rotated, s.publisherKey, version), round.ErrRevokedKey)
+	}
+}

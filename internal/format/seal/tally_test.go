@@ -1,0 +1,95 @@
+package seal_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/seal"
+)
+
+// newRecords returns the records of a publisher, fullCount full-custody nodes and memberCount members.
+func newRecords(fullCount, memberCount int) []*membership.Record {
+	records := make([]*membership.Record, 1+fullCount+memberCount)
+	for index := range records {
+		history := custody.NewHistory(custody.MinGroupCount)
+		if index <= fullCount {
+			history = custody.NewHistory(round.ColumnCount)
+		}
+		records[index] = membership.NewRecord(identity.GetPublicKey(newKey(byte(index))), nil, 0, history)
+	}
+	records[0].IsPublisher = true
+	return records
+}
+
+func countSigners(directory *membership.Directory, signers []*membership.Record) seal.Outcome {
+	return seal.CountSigners(directory, 1, func(record *membership.Record) bool {
+		return slices.Contains(signers, record)
+	})
+}
+
+func TestColumnIsHeldExactlyIfEverySurvivingHalfHasASigner(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for fullCount := range 8 {
+		records := newRecords(fullCount, 200)
+		directory := membership.NewDirectory(records)
+		signers := slices.DeleteFunc(slices.Clone(records), func(*membership.Record) bool {
+			return random.IntN(2) == 0
+		})
+		// The worst half consists of nodes that did not sign.
+		survivesAnyHalf := func(custodians []*membership.Record) bool {
+			others := slices.DeleteFunc(slices.Clone(custodians), func(record *membership.Record) bool {
+				return slices.Contains(signers, record)
+			})
+			return len(others) < (len(custodians)+1)/2
+		}
+		outcome := countSigners(directory, signers)
+		for column := range round.ColumnCount {
+			ordinary := directory.ListCustodians(column)
+			isCounted := survivesAnyHalf(slices.Concat(ordinary, records[:1+fullCount]))
+			expected := isCounted && survivesAnyHalf(ordinary)
+			require.Equal(t, isCounted && !expected, outcome.Reduced.Has(column))
+			require.Equal(t, expected, outcome.Held.Has(column), "column %d, fullCount %d", column, fullCount)
+		}
+	}
+}
+
+func TestMajorityOfFullCustodyNodesGivesOnlyReducedDurability(t *testing.T) {
+	records := newRecords(40, 200)
+	require.True(t, countSigners(membership.NewDirectory(records), records[:41]).IsDurabilityReduced())
+	small := membership.NewDirectory(records[:44])
+	outcome := countSigners(small, records[:21])
+	require.True(t, outcome.CanSeal())
+	require.True(t, outcome.IsDurabilityReduced())
+	require.False(t, countSigners(small, records[:20]).CanSeal())
+}
+
+func TestSignerCountsOnlyForAttestedColumnsThatItAdvertisesForTheRound(t *testing.T) {
+	lowered := membership.NewRecord(identity.GetPublicKey(memberKey), nil, 0, custody.NewHistory(100).Lower(5, 8))
+	directory := membership.NewDirectory([]*membership.Record{lowered})
+	for _, number := range []round.Number{4, 5} {
+		tally := seal.NewTally(directory, number)
+		tally.AddSigner(lowered, round.DataColumns())
+		require.Equal(t, lowered.GetColumns(number).Intersect(round.DataColumns()), tally.GetOutcome().Held)
+	}
+}
+
+func TestBareMajorityDoesNotSealWhileARecordIsMissing(t *testing.T) {
+	records := newRecords(0, 250)
+	tally := seal.NewTally(membership.NewDirectory(records), 1)
+	for ; !tally.GetOutcome().CanSeal(); records = records[1:] {
+		tally.AddSigner(records[0], round.AllColumns())
+	}
+	require.False(t, tally.WithUnknownCustodians(1).GetOutcome().CanSeal())
+	require.True(t, tally.GetOutcome().CanSeal())
+	for _, record := range records {
+		tally.AddSigner(record, round.AllColumns())
+	}
+	require.True(t, tally.WithUnknownCustodians(2).GetOutcome().CanSeal())
+}

@@ -1,0 +1,48 @@
+package wire
+
+import "github.com/cobalt-relay/colonnade/internal/format/round"
+
+// maxPositionBytes is checkpoint.PositionBytes.
+const maxPositionBytes = round.TermBytes + 16
+
+func init() {
+	register[CheckpointProposal](73)
+	register[CheckpointVote](74)
+	register[CheckpointPush](75)
+	register[CheckpointStored](76)
+	register[CheckpointRequest](77)
+	register[CheckpointReply](78)
+}
+
+func (*CheckpointProposal) isControl() {}
+func (*CheckpointVote) isControl()     {}
+func (*CheckpointPush) isControl()     {}
+func (*CheckpointStored) isControl()   {}
+func (*CheckpointRequest) isControl()  {}
+func (*CheckpointReply) isControl()    {}
+
+// Validate implements Message.
+func (m *CheckpointProposal) Validate() error {
+	return nil
+}
+
+// Validate implements Message.
+func (m *CheckpointVote) Validate() error {
+	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
+}
+
+// Validate implements Message.
+func (*CheckpointPush) Validate() error { return nil }
+
+// Validate implements Message.
+func (m *CheckpointStored) Validate() error {
+	return checkLength("checkpoint_hash", m.CheckpointHash, len(round.Hash{}))
+}
+
+// Validate implements Message.
+func (m *CheckpointRequest) Validate() error {
+	return checkRange("length of known_position", len(m.KnownPosition), 0, maxPositionBytes)
+}
+
+// Validate implements Message.
+func (*CheckpointReply) Validate() error { return nil }

@@ -1,0 +1,93 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/libp2p/go-libp2p/core/connmgr"
+	"github.com/libp2p/go-libp2p/core/control"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+)
+
+// addressGater keeps dials away from private addresses in other people's networks,
+// which hosting providers treat as scanning. libp2p asks it after resolving names.
+type addressGater struct {
+	// The swarm calls only the methods below.
+	connmgr.ConnectionGater
+	transport *Transport
+}
+
+func (*addressGater) InterceptPeerDial(peer.ID) bool { return true }
+
+func (*addressGater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
+
+func (g *addressGater) InterceptAddrDial(id peer.ID, resolved multiaddr.Multiaddr) bool {
+	address, _ := parseIPAddress(resolved)
+	if isPublicAddress(address.Addr()) {
+		return true
+	}
+	if g.transport.endpoint.localAddress.Addr().IsLoopback() {
+		return true // No packet of this socket leaves the host.
+	}
+	nodeID, err := GetNodeID(id)
+	advertised, isPending := g.transport.getDialAddresses(nodeID)
+	if err != nil || !isPending {
+		return false
+	}
+	isListed, isPrivateNetwork := g.consultNetworkFile(nodeID, address, advertised)
+	return isListed || isSameNetwork(advertised, g.transport.listOwnPublicIPs(), isPrivateNetwork || g.transport.hasPrivatePath.Load())
+}
+
+// consultNetworkFile reports whether the file lists address for id, and whether
+// it suggests that the members share a private network, such as a LAN or VPN.
+func (g *addressGater) consultNetworkFile(id identity.NodeID, address netip.AddrPort, advertised addressSet) (isListed, isPrivateNetwork bool) {
+	bootstrapNodes := g.transport.options.ListBootstrapNodes()
+	for _, node := range bootstrapNodes {
+		listed := parseAddressSet(node.Addresses)
+		isPrivateNetwork = isPrivateNetwork || len(listPublicIPs(listed.literals)) < len(listed.literals)
+		if node.GetNodeID() != id {
+			continue
+		}
+		isFromName := len(listed.names) > 0 && !slices.Contains(advertised.literals, address)
+		isListed = isFromName || slices.Contains(listed.literals, address)
+	}
+	return isListed, isPrivateNetwork || len(bootstrapNodes) == 0
+}
+
+// isSameNetwork reports whether there is evidence that the private addresses
+// in advertised are reachable from a node with ownPublicIPs.
+func isSameNetwork(advertised addressSet, ownPublicIPs []netip.Addr, isPrivateNetwork bool) bool {
+	peerPublicIPs := listPublicIPs(advertised.literals)
+	switch {
+	case slices.ContainsFunc(peerPublicIPs, func(ip netip.Addr) bool { return slices.Contains(ownPublicIPs, ip) }):
+		return true // Both are behind one router.
+	case len(advertised.relays) > 0:
+		return false
+	case len(peerPublicIPs) > 0:
+		return isPrivateNetwork && len(ownPublicIPs) == 0
+	default:
+		return isPrivateNetwork
+	}
+}
+
+// listOwnPublicIPs returns this node's addresses as peers across the Internet see them.
+func (t *Transport) listOwnPublicIPs() []netip.Addr {
+	if t.options.IsDialOnly {
+		return listElectedIPs(electAddresses(t.listObservations(), nil))
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.location.publicIPs
+}
+
+// recordPrivatePath notes a session with a member or a dialed peer that has a private address at either end.
+func (s *session) recordPrivatePath() {
+	isPublic := isPublicAddress(s.connection.getRemoteAddress().Addr()) && isPublicAddress(s.peerHello.observedAddress.Addr())
+	if !isPublic && !s.connection.isRelayed && getConnectionState(s.connection.quic).isTrusted.Load() {
+		s.transport.hasPrivatePath.Store(true)
+	}
+}

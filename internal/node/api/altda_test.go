@@ -1,0 +1,193 @@
+package api_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/api"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet"
+	"github.com/cobalt-relay/colonnade/internal/operator/devnet/devnettest"
+)
+
+var binaryContentType = []string{"Content-Type", "application/octet-stream"}
+
+// startAltDANode returns a description whose APIURL is that of the alt-DA server.
+func startAltDANode(network *devnettest.Network, index int) (server devnet.Node, stop func()) {
+	options := network.GetOptions(index)
+	options.Config.AltDAAddress, options.Config.AltDAAllowsReduced = "127.0.0.1:0", true
+	running, stop := network.StartNode(options)
+	return devnet.Node{APIURL: running.API.GetAltDAURL()}, stop
+}
+
+func getInputPath(commitment []byte) string {
+	return fmt.Sprintf("/get/0x%x?l1_inclusion_block_number=7", commitment)
+}
+
+// requireFailedRead also requires an empty body, because the OP Stack's client would leak its connection.
+func requireFailedRead(t *testing.T, expected string, server devnet.Node, path, host string) {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, server.APIURL+path, nil)
+	require.NoError(t, err)
+	request.Host = host
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, expected, fmt.Sprintf("%d %s", response.StatusCode, response.Header.Get("Colonnade-Error")), path)
+	require.NotEmpty(t, response.Header.Get("Colonnade-Error-Message"))
+	require.Zero(t, response.ContentLength)
+}
+
+func putInput(t *testing.T, server devnet.Node, input []byte) (commitment []byte, reference round.Reference) {
+	statusCode, commitment := sendRequest(t, server, http.MethodPost, "/put", string(input), binaryContentType...)
+	require.Equal(t, http.StatusOK, statusCode, "%s", commitment)
+	require.Equal(t, []byte{0x01, 0x43}, commitment[:2])
+	reference, err := round.DecodeReference(commitment[2:])
+	require.NoError(t, err)
+	return commitment, reference
+}
+
+func TestAltDAServer(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 1, 1)
+	publisher, stopPublisher := startAltDANode(network, 0)
+	_, stopFull := network.StartNode(network.GetOptions(1))
+	member, _ := startAltDANode(network, 2)
+	commitment, reference := putInput(t, publisher, []byte("frame"))
+	devnettest.WaitForAcceptance(t, network.Nodes[2], reference.Round.Number)
+	getChangedPath := func(change func(*round.Reference)) string {
+		changed := reference
+		change(&changed)
+		return getInputPath(slices.Concat(commitment[:2], changed.Encode()))
+	}
+
+	t.Run("concurrent inputs are readable at another node at once", func(t *testing.T) {
+		var group sync.WaitGroup
+		for index := range 32 {
+			group.Go(func() {
+				input := bytes.Repeat([]byte{byte(index), 0xff, 0}, 1+index*index*100)
+				commitment, _ := putInput(t, publisher, input)
+				statusCode, output := sendRequest(t, member, http.MethodGet, getInputPath(commitment), "")
+				assert.True(t, statusCode == http.StatusOK && bytes.Equal(input, output), "input %d: %d %.200q", index, statusCode, output)
+			})
+		}
+		group.Wait()
+	})
+	t.Run("a repeated put gets the first commitment", func(t *testing.T) {
+		repeated, _ := putInput(t, publisher, []byte("frame"))
+		require.Equal(t, commitment, repeated)
+	})
+	t.Run("refusals", func(t *testing.T) {
+		requireRefusal(t, "400 bad_request", publisher, http.MethodPost, "/put", "", binaryContentType...)
+		requireRefusal(t, "400 bad_request", publisher, http.MethodPost, "/put/0x00ab", "x", binaryContentType...)
+		requireRefusal(t, "415 unsupported_media_type", publisher, http.MethodPost, "/put", "x", "Content-Type", "text/plain")
+		requireRefusal(t, "403 forbidden_origin", publisher, http.MethodPost, "/put", "x", append([]string{"Origin", "null"}, binaryContentType...)...)
+		requireFailedRead(t, "403 forbidden_host", publisher, getInputPath(commitment), "rebound.invalid")
+		requireRefusal(t, "403 not_publisher", member, http.MethodPost, "/put", "x", binaryContentType...)
+		requireRefusal(t, "404 not_found", publisher, http.MethodPost, "/v1/data", "x", binaryContentType...)
+		requireRefusal(t, "404 not_found", network.Nodes[0], http.MethodPost, "/put", "x", binaryContentType...)
+		requireFailedRead(t, "400 bad_request", member, "/get/0xzz", "")
+		requireFailedRead(t, "404 unknown_commitment", member, getInputPath(commitment[1:]), "")
+		requireFailedRead(t, "404 unknown_commitment", member, getInputPath(commitment[:40]), "")
+		requireFailedRead(t, "404 unknown_round", member, getChangedPath(func(r *round.Reference) { r.Digest[0]++ }), "")
+		requireFailedRead(t, "503 unavailable", member, getChangedPath(func(r *round.Reference) { r.Round.Hash[0]++ }), "")
+		requireFailedRead(t, "503 unavailable", member, getChangedPath(func(r *round.Reference) { r.Round.Number = 1 << 40 }), "")
+	})
+	t.Run("an isolated node does not deny a round that may exist", func(t *testing.T) {
+		stopPublisher()
+		stopFull()
+		time.Sleep(3 * time.Second) // Two further rounds could have been released by then.
+		status, err := network.Nodes[2].GetClient().GetNode(t.Context())
+		require.NoError(t, err)
+		statusCode, body := sendRequest(t, member, http.MethodGet, getChangedPath(func(r *round.Reference) { r.Round.Number = status.LatestRound + 2 }), "")
+		require.Equal(t, http.StatusServiceUnavailable, statusCode, "%s", body)
+	})
+}
+
+func TestAltDAAnswersNotFoundAfterExpiry(t *testing.T) {
+	t.Parallel()
+	network := devnettest.CreateLayout(t, devnet.Layout{FullCount: 1, Scheme: "sha256", Interval: time.Second, Retention: 4 * time.Second, MaxRows: 16})
+	publisher, _ := startAltDANode(network, 0)
+	network.StartNode(network.GetOptions(1))
+	commitment, _ := putInput(t, publisher, []byte("frame"))
+	devnettest.WaitUntil(t, "the input has expired", func() bool {
+		statusCode, _ := sendRequest(t, publisher, http.MethodGet, getInputPath(commitment), "")
+		return statusCode != http.StatusOK
+	})
+	requireFailedRead(t, "404 expired", publisher, getInputPath(commitment), "")
+}
+
+func TestAltDAAddressMustBeLoopback(t *testing.T) {
+	config := node.DefaultConfig()
+	require.Empty(t, config.AltDAAddress)
+	for address, isValid := range map[string]bool{"127.0.0.1:3100": true, "[::1]:3100": true, "0.0.0.0:3100": false, ":3100": false, "127.0.0.1": false} {
+		config.AltDAAddress = address
+		require.Equal(t, isValid, config.Validate() == nil, address)
+	}
+}
+
+func TestAltDARefusesReducedDurabilityUntilMembersCoverTheData(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, 2, 1)
+	options := network.GetOptions(0)
+	options.Config.AltDAAddress = "127.0.0.1:0"
+	running, _ := network.StartNode(options)
+	server := devnet.Node{APIURL: running.API.GetAltDAURL()}
+	for index := 1; index < len(network.Nodes); index++ {
+		network.StartNode(network.GetOptions(index))
+	}
+	_, publication := network.Publish(1)
+	require.True(t, publication.IsDurabilityReduced)
+	requireRefusal(t, "503 reduced_durability", server, http.MethodPost, "/put", "frame", binaryContentType...)
+
+	member := network.Nodes[3]
+	devnettest.WaitUntil(t, "the retry succeeds", func() bool {
+		sendRequest(t, member, http.MethodPut, "/v1/custody", `{"group_count": 100}`, getAuthorization(t, member)...)
+		statusCode, _ := sendRequest(t, server, http.MethodPost, "/put", "frame", binaryContentType...)
+		return statusCode == http.StatusOK
+	})
+}
+
+// refusingBackend refuses the first key that it gets for reduced durability.
+type refusingBackend struct {
+	api.AltDABackend
+	mutex sync.Mutex
+	keys  []string
+}
+
+// PublishInput returns a reference whose round is the index of the key's entry, from 1 on.
+func (b *refusingBackend) PublishInput(_ context.Context, key string, _ io.Reader) (round.Reference, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !slices.Contains(b.keys, key) {
+		b.keys = append(b.keys, key)
+	}
+	if key == b.keys[0] {
+		return round.Reference{}, api.ErrReducedDurability
+	}
+	return round.Reference{Round: round.ID{Number: round.Number(1 + slices.Index(b.keys, key))}, Length: 1}, nil
+}
+
+func TestRepeatedPutIsPublishedAgainOnlyAfterARefusal(t *testing.T) {
+	backend := &refusingBackend{}
+	for range 2 { // The second server has forgotten the refusal.
+		server := devnet.Node{APIURL: strings.Replace(serveAltDA(t, backend), "//", "//:secret@", 1)}
+		requireRefusal(t, "503 reduced_durability", server, http.MethodPost, "/put", "frame", binaryContentType...)
+		for _, input := range []string{"frame", "other", "frame"} {
+			_, reference := putInput(t, server, []byte(input))
+			require.Equal(t, map[string]round.Number{"frame": 2, "other": 3}[input], reference.Round.Number)
+		}
+	}
+}

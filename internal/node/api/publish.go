@@ -1,0 +1,104 @@
+package api
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node"
+	"github.com/cobalt-relay/colonnade/internal/node/publisher"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+)
+
+// Publication is the reply of POST /v1/data.
+type Publication struct {
+	Reference string       `json:"reference"`
+	Round     round.Number `json:"round"`
+	Length    int64        `json:"length"`
+	// IsDurabilityReduced is set if the data might not survive the loss of the
+	// publisher and all full-custody nodes.
+	IsDurabilityReduced bool `json:"is_durability_reduced"`
+}
+
+// getIdempotencyKey treats a structured-field string, such as "k1" with its quotes, as its content.
+func getIdempotencyKey(request *http.Request) string {
+	key := request.Header.Get("Idempotency-Key")
+	if content, err := strconv.Unquote(key); err == nil && key[0] == '"' && content != "" {
+		return content
+	}
+	return key
+}
+
+// discardUpload reads a body that is not needed. A reply during the upload resets the connection, and the client may never read it.
+func (s *Server) discardUpload(writer http.ResponseWriter, request *http.Request) {
+	if request.Header.Get("Expect") == "" {
+		_, _ = io.Copy(io.Discard, limitBody(writer, request, s.node.Config.GetMaxQueueBytes()))
+	}
+}
+
+func (s *Server) publishBody(
+	writer http.ResponseWriter, request *http.Request, submission publisher.Request,
+) (publishing.Acknowledgement, error) {
+	maxBytes := s.node.Config.GetMaxQueueBytes()
+	if request.ContentLength > maxBytes {
+		return publishing.Acknowledgement{}, &http.MaxBytesError{Limit: maxBytes}
+	}
+	body := limitBody(writer, request, maxBytes)
+	submission.IdempotencyKey = getIdempotencyKey(request)
+	published, err := s.node.Publish(request.Context(), submission, body)
+	if errors.Is(err, tokens.ErrRevoked) {
+		err = refuseToken(writer)
+	}
+	if errors.Is(err, node.ErrStandby) {
+		s.discardUpload(writer, request)
+	}
+	return published, err
+}
+
+func (s *Server) publishInput(writer http.ResponseWriter, request *http.Request, deriveKey func(round.Hash) string) (round.Reference, error) {
+	published, err := s.publishBody(writer, request, publisher.Request{DeriveKey: deriveKey})
+	if err == nil && published.IsDurabilityReduced && !s.node.Config.AltDAAllowsReduced {
+		err = ErrReducedDurability
+	}
+	return published.Reference, err
+}
+
+// selectNamespace returns a customer's own namespace. The operator may name any.
+func selectNamespace(request *http.Request, own string) (string, error) {
+	requested := request.URL.Query().Get("namespace")
+	if requested == "" {
+		return own, nil
+	}
+	if own != round.DefaultNamespace && own != requested {
+		return "", newError(http.StatusForbidden, "forbidden", "namespace is %.80q, but this token publishes only into %q", requested, own)
+	}
+	return requested, round.CheckNamespace(requested)
+}
+
+func (s *Server) getPublisher(writer http.ResponseWriter, request *http.Request) error {
+	status, err := s.node.GetPublisherStatus(request.Context())
+	if err != nil {
+		return err
+	}
+	return writeJSON(writer, status)
+}
+
+func (s *Server) postData(writer http.ResponseWriter, request *http.Request) error {
+	token, err := s.authenticateBearer(writer, request)
+	if err != nil {
+		return err
+	}
+	namespace, err := selectNamespace(request, token.Name)
+	if err != nil {
+		return err
+	}
+	published, err := s.publishBody(writer, request, publisher.Request{Namespace: namespace, TokenID: token.GetID()})
+	if err != nil {
+		return err
+	}
+	reference := published.Reference
+	return writeJSON(writer, Publication{Reference: reference.String(), Round: reference.Round.Number, Length: reference.Length, IsDurabilityReduced: published.IsDurabilityReduced})
+}

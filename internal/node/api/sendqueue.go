@@ -1,0 +1,48 @@
+package api
+
+import (
+	"syscall"
+
+	"github.com/cobalt-relay/colonnade/internal/net/tcp"
+)
+
+const (
+	// maxUnsentBytes of a download wait in the socket for its client.
+	maxUnsentBytes = 128 << 10
+	// sendBufferBytes is what Linux lets a socket queue by default.
+	sendBufferBytes = 4 << 20
+)
+
+// limitSendQueue keeps the node from downloading megabytes of a response of bodyBytes that its client does not read.
+func (c *connection) limitSendQueue(bodyBytes int64) {
+	c.limitedBytes.Store(bodyBytes)
+	c.setUnsentLimit(maxUnsentBytes)
+}
+
+func (c *connection) removeSendQueueLimit() {
+	c.limitedBytes.Store(0)
+	c.setUnsentLimit(0)
+}
+
+// queueRemainder lets the socket take the rest of a limited response if that may fit, so that the limit disconnects no client.
+func (c *connection) queueRemainder() {
+	if c.limitedBytes.Load() <= sendBufferBytes {
+		c.removeSendQueueLimit()
+	}
+}
+
+func (c *connection) setUnsentLimit(maxBytes int) {
+	if raw := c.getRawConn(); raw != nil {
+		tcp.LimitUnsentBytes(raw, maxBytes)
+	}
+}
+
+// getRawConn returns nil if the connection has no socket.
+func (c *connection) getRawConn() syscall.RawConn {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			return raw
+		}
+	}
+	return nil
+}

@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+)
+
+const uploadPattern = "POST /v1/data"
+
+// getBearerToken returns "" unless the request has a token of a valid length.
+func getBearerToken(request *http.Request) string {
+	scheme, secret, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") || len(secret) < minTokenLength {
+		return ""
+	}
+	return secret
+}
+
+func (s *Server) isOwnToken(credential tokens.Credential) bool {
+	return credential.GetOperatorKey() == s.node.GetOwnToken().GetOperatorKey()
+}
+
+// checkToken admits the operator's token to every route, and a customer's to one.
+func (s *Server) checkToken(writer http.ResponseWriter, request *http.Request) error {
+	token, err := s.authenticateBearer(writer, request)
+	isUpload := request.Pattern == uploadPattern
+	if err != nil && isUpload && convertError(err).StatusCode == http.StatusServiceUnavailable {
+		s.discardUpload(writer, request)
+	}
+	if err == nil && !token.IsOperator() && !isUpload {
+		return newError(http.StatusForbidden, "forbidden", "the token of %q can only publish; this route needs the operator's token", token.Name)
+	}
+	return err
+}
+
+// findToken admits the operator's token without a term, since the queue and the token log check it again.
+// Unless isNetworkRoute is set, the route concerns only this node, and its own token file suffices.
+func (s *Server) findToken(ctx context.Context, credential tokens.Credential, isNetworkRoute bool) (tokens.Token, error) {
+	token, err := s.node.FindKnownToken(credential)
+	switch {
+	case errors.Is(err, tokens.ErrRevoked) || token.IsOperator():
+	case s.isOwnToken(credential) && (!isNetworkRoute || !s.node.IsPublisher()):
+		return tokens.Token{Name: round.DefaultNamespace}, nil
+	default:
+		token, err = s.node.FindToken(ctx, credential)
+	}
+	if err == nil && token.IsOperator() {
+		s.tokenFile.adoptToken(ctx, credential)
+	}
+	return token, err
+}
+
+func isTokenRefused(err error) bool {
+	return errors.Is(err, tokens.ErrUnknown) || errors.Is(err, tokens.ErrRevoked)
+}
+
+// authenticateBearer returns the request's token.
+func (s *Server) authenticateBearer(writer http.ResponseWriter, request *http.Request) (tokens.Token, error) {
+	secret := getBearerToken(request)
+	if secret == "" {
+		return tokens.Token{}, refuseToken(writer)
+	}
+	credential := s.node.NewCredential(secret)
+	token, err := s.findToken(request.Context(), credential, request.Pattern == uploadPattern || strings.Contains(request.Pattern, TokensPath))
+	if !isTokenRefused(err) {
+		return token, err
+	}
+	refusal := refuseToken(writer)
+	if strings.HasPrefix(secret, "\ufeff") {
+		refusal.Message = "the token starts with a byte order mark; save its file as UTF-8 without one"
+	} else if s.isOwnToken(credential) {
+		refusal.Message = "this publisher's token_file does not have the operator's token; use that token once, and the file gets it, " +
+			"or replace a lost one with 'colonnade network update --reset-operator-token'"
+	}
+	return tokens.Token{}, refusal
+}
+
+// checkPassword is altDAServer.checkPassword for a node.
+func (s *Server) checkPassword(ctx context.Context, password string) (isValid bool, _ error) {
+	if len(password) < minTokenLength {
+		return false, nil
+	}
+	token, err := s.findToken(ctx, s.node.NewCredential(password), true)
+	if isTokenRefused(err) {
+		return false, nil
+	}
+	return token.IsOperator(), err
+}
+
+func refuseToken(writer http.ResponseWriter) *Error {
+	writer.Header().Set("WWW-Authenticate", "Bearer")
+	return newError(http.StatusUnauthorized, "unauthorized", "this route needs 'Authorization: Bearer TOKEN' with the token in the node's token_file, or a customer's valid token to publish")
+}

@@ -1,0 +1,290 @@
+package publisher_test
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node/publisher"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+// TestPowerLossAtEveryOperation cuts the power before the k-th write, sync,
+// rename or removal, for every k. The network records every release, and fails
+// on a second header or a gap.
+func TestPowerLossAtEveryOperation(t *testing.T) {
+	contents := [][]byte{[]byte("first submission"), generateContent(1, roundBytes+50_000), []byte("last submission")}
+	for faultIndex, isFaultReached := int64(1), true; isFaultReached && !t.Failed(); faultIndex++ {
+		for _, random := range []*rand.Rand{nil, rand.New(rand.NewPCG(1, uint64(faultIndex)))} {
+			runOnHost(t, func(t *testing.T, h *host) {
+				isFaultReached = runWithPowerLoss(t, h, contents, faultIndex, random)
+			})
+		}
+		if !isFaultReached {
+			t.Logf("%d operations", faultIndex-1)
+			require.Greater(t, faultIndex, int64(40))
+		}
+	}
+}
+
+func runWithPowerLoss(t *testing.T, h *host, contents [][]byte, faultIndex int64, random *rand.Rand) (isFaultReached bool) {
+	var operationCount atomic.Int64
+	h.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if !operation.IsRead() && operation.Kind != faultfs.KindOpen && operationCount.Add(1) == faultIndex {
+			h.kill()
+			assert.NoError(t, h.fileSystem.LosePower(random))
+		}
+		return nil
+	})
+	var submissions []<-chan result
+	queuedCount := 0
+	if h.openPublisher() == nil {
+		for index, content := range contents {
+			submissions = append(submissions, h.startKeyedSubmission(fmt.Sprint(index), content))
+		}
+		queuedCount = h.GetUsage()[round.DefaultNamespace].Queued.SubmissionCount
+		h.startTerm()
+		time.Sleep(2*interval + interval/2)
+	}
+	h.stop()
+	h.fileSystem.SetHook(nil)
+	h.fileSystem.Restart()
+
+	h.startPublisher()
+	time.Sleep(3*interval + interval/2)
+	usage := h.GetUsage()[round.DefaultNamespace]
+	require.Zero(t, usage.Queued, "fault %d", faultIndex)
+	// An upload whose last sync failed may have survived.
+	require.Contains(t, []int{queuedCount, min(queuedCount+1, len(contents))}, usage.Acknowledged.SubmissionCount, "fault %d", faultIndex)
+	listed := h.network.listReferences(round.DefaultNamespace)
+	for index, content := range contents[:queuedCount] {
+		reference := h.requirePublished(h.startKeyedSubmission(fmt.Sprint(index), content), content)
+		copies := slices.DeleteFunc(slices.Clone(listed), func(other round.Reference) bool { return other.Digest != reference.Digest })
+		require.Equal(t, []round.Reference{reference}, copies, "fault %d, submission %d", faultIndex, index)
+		if outcome := <-submissions[index]; outcome.err == nil {
+			require.Equal(t, reference, outcome.Reference, "fault %d, submission %d", faultIndex, index)
+		}
+	}
+	for _, header := range h.network.listHeaders() {
+		rounds, err := h.disk.ListRounds(header.Number, header.Number)
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(rounds[0].Variants, func(variant store.Variant) bool {
+			return variant.Hash == header.Hash && variant.Columns == round.AllColumns()
+		}), "fault %d, round %d", faultIndex, header.Number)
+	}
+	return operationCount.Load() >= faultIndex
+}
+
+func TestNothingIsAcknowledgedOrDeletedWithoutACertificate(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		quorumReturnsAt := time.Now().Add(4 * interval)
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return time.Until(quorumReturnsAt) })
+		require.NoError(t, h.openPublisher())
+		submittedAt, submission := time.Now(), h.startSubmission([]byte{1})
+		h.startTerm()
+		require.ErrorIs(t, (<-submission).err, publishing.ErrNotCertified)
+		require.Equal(t, 3*interval, time.Since(submittedAt))
+		require.Equal(t, []int{1, 0, 0}, h.network.listRowCounts())
+		require.Len(t, h.listQueueFiles(), 1)
+
+		reference := h.requirePublished(h.startSubmission([]byte{1}), []byte{1})
+		require.Equal(t, []round.Reference{reference}, h.network.listReferences(round.DefaultNamespace))
+	})
+}
+
+func TestUncertifiedSubmissionStartsAgainInTheNextTerm(t *testing.T) {
+	for name, changeTerm := range map[string]func(*host){
+		"restart":      (*host).startPublisher,
+		"same process": func(h *host) { h.endTerm(); h.startTerm() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *host) {
+				require.NoError(t, h.openPublisher())
+				content := generateContent(1, 2*roundBytes+1)
+				small := h.startSubmission([]byte{1})
+				h.abandonRequest(publisher.Request{IdempotencyKey: getContentKey(content)}, content)
+				h.startTerm()
+				time.Sleep(interval + interval/2)
+				changeTerm(h)
+				references := []round.Reference{h.requirePublished(small, []byte{1}), h.requirePublished(h.startSubmission(content), content)}
+				require.EqualValues(t, 3, references[1].Round.Number)
+				require.Equal(t, references, h.network.listReferences(round.DefaultNamespace))
+			})
+		})
+	}
+}
+
+func TestSignedRoundIsNotReleasedAfterItsTerm(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		time.Sleep(time.Second)
+		time.Sleep(time.Until(h.network.listHeaders()[0].ReleasedAt.Add(interval - time.Millisecond)))
+		h.endTerm()
+		time.Sleep(3 * interval)
+		require.Len(t, h.network.listHeaders(), 1)
+	})
+}
+
+func TestReplacementOfASupersededRoundIsNotStoredBeforeItsRelease(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.initial.NewestRound = 2
+		h.startPublisher()
+		time.Sleep(time.Second)
+		time.Sleep(time.Until(h.network.listHeaders()[0].ReleasedAt.Add(interval - time.Millisecond)))
+		for _, expected := range []round.Number{1, 2} {
+			_, newest := h.disk.GetBounds()
+			require.Equal(t, expected, newest)
+			time.Sleep(2 * time.Millisecond)
+		}
+	})
+}
+
+func TestOnlyTheSubmissionsOfAnAbandonedRoundArePublishedAgain(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.setCertificateDelay(func(header *round.Header) time.Duration {
+			return map[round.Number]time.Duration{1: never}[header.Number]
+		})
+		require.NoError(t, h.openPublisher())
+		first := h.startSubmission([]byte{1})
+		h.startTerm()
+		time.Sleep(time.Second)
+		second := h.startSubmission([]byte{2})
+		other := h.startCustomerSubmission("other", []byte{3})
+		require.ErrorIs(t, (<-other).err, publishing.ErrNotCertified, "checkpoints decide rounds in order")
+		require.ErrorIs(t, (<-first).err, publishing.ErrNotCertified)
+		require.ErrorIs(t, (<-second).err, publishing.ErrNotCertified)
+		time.Sleep(giveUpRoundCount * interval)
+		abandoned, successor := h.requirePublished(h.startSubmission([]byte{1}), []byte{1}), h.requirePublished(h.startSubmission([]byte{2}), []byte{2})
+		require.Equal(t, [2]int{2 + giveUpRoundCount + 1, 0}, [2]int{int(abandoned.Round.Number), abandoned.Offset})
+		require.Equal(t, []round.Reference{abandoned, successor}, h.network.listReferences(round.DefaultNamespace)[1:])
+		retried := h.requirePublished(h.startCustomerSubmission("other", []byte{3}), []byte{3})
+		require.EqualValues(t, 2, retried.Round.Number)
+		require.Len(t, h.network.listReferences("other"), 1)
+	})
+}
+
+func TestDeposedPublisherSendsSubmittersAwayAndEmptiesItsQueue(t *testing.T) {
+	runOnHost(t, func(t *testing.T, deposed *host) {
+		deposed.startPublisher()
+		time.Sleep(time.Second)
+		submission := deposed.startSubmission([]byte{1})
+		deposed.endTerm()
+		time.Sleep(2 * interval)
+		active := newHost(t, deposed.network)
+		deposed.network.term.Publisher = round.Hash{1}
+		active.onRelease = func(header *round.Header) { deposed.injectEvent(core.HeaderVerified{Header: header}) }
+		active.startPublisher()
+		time.Sleep(time.Second)
+		require.EqualValues(t, 2, active.requirePublished(active.startSubmission([]byte{1}), []byte{1}).Round.Number, "the retry is in the first round")
+		require.ErrorContains(t, (<-submission).err, "another publisher")
+		require.Empty(t, deposed.listQueueFiles())
+	})
+}
+
+func TestRoundIsDurableAtItsRelease(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.onRelease = func(*round.Header) { assert.NoError(t, h.fileSystem.LosePower(nil)) }
+		require.NoError(t, h.openPublisher())
+		submission := h.startSubmission([]byte{1})
+		h.startTerm()
+		reference := h.requirePublished(submission, []byte{1})
+		h.stop()
+		h.fileSystem.Restart()
+		require.NoError(t, h.openPublisher())
+		_, err := h.disk.ReadColumn(reference.Round, round.ColumnCount-1)
+		require.NoError(t, err)
+	})
+}
+
+func TestFullDiskStopsNeitherRoundsNorAcknowledgements(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		require.NoError(t, h.openPublisher())
+		content := generateContent(1, 2*roundBytes+1)
+		submission := h.startKeyedSubmission("key", content)
+		h.fileSystem.SetFull(true)
+		h.startTerm()
+		reference := h.requirePublished(submission, content)
+		require.Equal(t, []int{2, 2, 1}, h.network.listRowCounts())
+
+		// The failed record is written once the disk has space.
+		h.fileSystem.SetFull(false)
+		time.Sleep(interval)
+		h.startPublisher()
+		require.Equal(t, reference, h.requirePublished(h.startKeyedSubmission("key", content), content))
+	})
+}
+
+func TestEmptyAndOldDisksContinueTheNetworksChain(t *testing.T) {
+	runOnHost(t, func(t *testing.T, old *host) {
+		require.NoError(t, old.openPublisher())
+		content := generateContent(1, 3*roundBytes)
+		old.startSubmission(content)
+		old.startTerm()
+		time.Sleep(interval + interval/2)
+		old.stop()
+
+		empty := newHost(t, old.network)
+		require.NoError(t, empty.openPublisher())
+		time.Sleep(3 * interval)
+		require.Len(t, old.network.listHeaders(), 2)
+		empty.startTerm()
+		time.Sleep(interval + interval/2)
+		empty.stop()
+		require.Len(t, old.network.listHeaders(), 4)
+
+		// The submission that round 3 interrupted starts again.
+		old.startPublisher()
+		require.EqualValues(t, 5, old.requirePublished(old.startSubmission(content), content).Round.Number)
+	})
+}
+
+func TestLostLedgerOrSegmentsNeverCauseASecondHeader(t *testing.T) {
+	for _, pattern := range []string{"queue/acknowledged-*", "store/segments/*"} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			time.Sleep(time.Second)
+			h.requirePublished(h.startSubmission([]byte{1}), []byte{1})
+			h.stop()
+			paths, err := filepath.Glob(filepath.Join(h.directory, pattern))
+			require.NoError(t, err)
+			require.NotEmpty(t, paths)
+			for _, path := range paths {
+				require.NoError(t, os.WriteFile(path, []byte("damaged"), 0o600))
+			}
+			h.startPublisher()
+			time.Sleep(time.Second)
+			require.EqualValues(t, 3, h.requirePublished(h.startSubmission([]byte{2}), []byte{2}).Round.Number)
+		})
+	}
+}
+
+func TestQueueAndCheckpointOfFormatVersion1(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		require.NoError(t, h.openPublisher())
+		require.NoError(t, h.disk.WriteState("publisher-checkpoint", []byte(`{"header":"AQ==","start":{"sequence":1,"offset":9},"end":{"sequence":1,"offset":19}}`)))
+		contents := [][]byte{[]byte("answered"), generateContent(1, roundBytes), []byte("queued")}
+		for sequence, content := range contents {
+			name := fmt.Sprintf("%020d-%#x", sequence, sha256.Sum256(content))
+			require.NoError(t, os.WriteFile(filepath.Join(h.options.Directory, name), content, 0o600))
+		}
+		h.startPublisher()
+		h.requirePublished(h.startSubmission([]byte("new")), []byte("new"))
+		references := h.network.listReferences(round.DefaultNamespace)
+		require.Len(t, references, 3)
+		h.network.requireFetchable(references[0], contents[1])
+		h.network.requireFetchable(references[1], contents[2])
+	})
+}

@@ -1,0 +1,182 @@
+package publisher_test
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/base/vfs/faultfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/node/publisher"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+)
+
+// A dead connection looks like a request that still waits, and a proxy may deliver a request after its retry.
+func TestRetryIsPublishedOnceWhileItsFirstRequestSeemsToWait(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		unread := h.startKeyedSubmission("key", []byte{1})
+		retried := h.publishKeyed("key", 1)
+		time.Sleep(3 * interval)
+		require.Equal(t, []round.Reference{retried}, h.network.listCounted())
+		require.Equal(t, retried, h.requirePublished(unread, []byte{1}))
+	})
+}
+
+// The standby reads the body only once it leads, and notices the closed connection after that.
+func TestHeldRequestIsNotPublishedAfterItsRetry(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		standby := h.newSuccessor()
+		require.NoError(t, standby.openPublisher())
+		expected := []round.Reference{h.publishKeyed("held", 1), h.publishKeyed("key", 2)}
+		h.stop()
+		standby.startTerm()
+		time.Sleep(2 * interval)
+		ctx, cancel := context.WithCancel(t.Context())
+		standby.startRequest(ctx, publisher.Request{IdempotencyKey: "held"}, []byte{1})
+		cancel()
+		time.Sleep(2 * interval)
+		require.Equal(t, expected, h.network.listCounted())
+	})
+}
+
+func TestConcurrentEqualSubmissionsAreEachPublished(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		var submissions []<-chan result
+		for _, key := range []string{"", "", "own", "other"} {
+			submissions = append(submissions, h.startKeyedSubmission(key, []byte{1}))
+		}
+		var expected []round.Reference
+		for _, submission := range submissions {
+			expected = append(expected, h.requirePublished(submission, []byte{1}))
+		}
+		require.Equal(t, expected, h.network.listCounted())
+	})
+}
+
+func TestEqualBytesWithoutTheKeyAreANewSubmissionAfterAnyFailure(t *testing.T) {
+	for _, key := range []string{"", "new"} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			require.NoError(t, h.openPublisher())
+			h.abandonRequest(publisher.Request{}, []byte{1})
+			h.abandonRequest(publisher.Request{}, []byte{1})
+			h.startPublisher()
+			h.publishKeyed("first", 1)
+			last := h.failOver().publishKeyed(key, 1)
+			require.Equal(t, []round.Reference{last}, h.network.listCounted()[3:])
+		})
+	}
+}
+
+// The term ends between the votes for a checkpoint and its notice.
+func TestRequestWithoutAKeyIsPublishedOnceAcrossTerms(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.network.setCertificateDelay(func(*round.Header) time.Duration { return never })
+		require.NoError(t, h.openPublisher())
+		submission := h.startKeyedSubmission("", []byte{1})
+		h.startTerm()
+		time.Sleep(time.Second)
+		h.network.certifyRound(core.RoundCertified{Header: h.network.listHeaders()[0]})
+		h.endTerm()
+		h.startTerm()
+		require.Equal(t, h.network.listCounted(), []round.Reference{h.requirePublished(submission, []byte{1})})
+	})
+}
+
+func TestUndeletedQueueFileIsNotPublishedAgain(t *testing.T) {
+	for name, publishWithRetry := range map[string]func(h *host, isUnreadable *atomic.Bool){
+		"the retry joins a queued submission": func(h *host, _ *atomic.Bool) {
+			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{1})
+			h.publishKeyed("key", 1)
+		},
+		"the first file is unreadable": func(h *host, isUnreadable *atomic.Bool) {
+			isUnreadable.Store(true)
+			require.ErrorIs(h.network.t, (<-h.startSubmission([]byte{1})).err, publishing.ErrDiskFailure)
+			isUnreadable.Store(false)
+			h.publishKeyed("", 1)
+		},
+		"the key expires before the restart": func(h *host, _ *atomic.Bool) {
+			for range 2 {
+				h.publishKeyed("key", 1)
+				time.Sleep(publishing.RetryWindow * 3 / 4)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnHost(t, func(t *testing.T, h *host) {
+				h.config.Interval = time.Minute
+				h.startPublisher()
+				var isUnreadable atomic.Bool
+				h.fileSystem.SetHook(func(operation faultfs.Operation) error {
+					if strings.HasSuffix(operation.Path, "-default") && (operation.Kind == faultfs.KindRemove || operation.IsRead() && isUnreadable.Load()) {
+						return syscall.EIO
+					}
+					return nil
+				})
+				publishWithRetry(h, &isUnreadable)
+				time.Sleep(2 * time.Second)
+				h.fileSystem.SetHook(nil)
+				h.startPublisher()
+				h.publishKeyed("", 2)
+				require.Len(t, h.network.listCounted(), 2)
+			})
+		})
+	}
+}
+
+// delayNextUpload delays the sync of one upload.
+func (h *host) delayNextUpload(delay time.Duration) {
+	var isDelayed atomic.Bool
+	h.fileSystem.SetHook(func(operation faultfs.Operation) error {
+		if operation.Kind == faultfs.KindSync && strings.HasPrefix(filepath.Base(operation.Path), "upload-") && !isDelayed.Swap(true) {
+			time.Sleep(delay)
+		}
+		return nil
+	})
+}
+
+func TestRetryDuringASlowSyncIsPublishedOnce(t *testing.T) {
+	for _, delay := range []time.Duration{2 * interval, 10 * interval} {
+		runOnHost(t, func(t *testing.T, h *host) {
+			h.startPublisher()
+			h.delayNextUpload(delay)
+			h.abandonRequest(publisher.Request{IdempotencyKey: "key"}, []byte{1})
+			reference := h.publishKeyed("key", 1)
+			time.Sleep(delay + 2*interval)
+			require.Equal(t, []round.Reference{reference}, h.network.listCounted())
+		})
+	}
+}
+
+func TestSlowSyncKeepsTheOrderOfANamespaceAndDelaysNoOther(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.delayNextUpload(2 * interval)
+		first, second := h.startSubmission([]byte{1}), h.startSubmission([]byte{2})
+		h.requirePublished(h.startCustomerSubmission("other", []byte{3}), []byte{3})
+		require.Empty(t, first)
+		expected := []round.Reference{h.requirePublished(first, []byte{1}), h.requirePublished(second, []byte{2})}
+		require.Equal(t, expected, h.network.listCounted())
+	})
+}
+
+func TestHangingDiskFailsTheUploadAndStallsThePublisher(t *testing.T) {
+	runOnHost(t, func(t *testing.T, h *host) {
+		h.startPublisher()
+		h.delayNextUpload(10 * interval)
+		require.ErrorIs(t, (<-h.startSubmission([]byte{1})).err, publishing.ErrDiskFailure)
+		require.True(t, h.isStalled())
+		time.Sleep(10 * interval)
+		require.Empty(t, h.listQueueFiles())
+		require.Empty(t, h.GetUsage())
+	})
+}

@@ -1,0 +1,222 @@
+// Package publisher is the disk side of the publisher's queue: it spools uploads,
+// bounds them, and records acknowledgements. Package protocol/publishing decides
+// what happens to a submission once it is durable.
+//
+// The directory holds one file for each submission, named
+// SEQUENCE.AFTER_ROUND.IS_KEY_GENERATED.TOKEN_ID-DIGEST-KEY-NAMESPACE, and the segments of the
+// ledger. IS_KEY_GENERATED is not used. Format version 2 has only SEQUENCE before DIGEST, and version 1 nothing after it.
+package publisher
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/base/vfs"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/publishing"
+	"github.com/cobalt-relay/colonnade/internal/protocol/tokens"
+	"github.com/cobalt-relay/colonnade/internal/store"
+)
+
+const (
+	// DefaultMaxQueueBytes is the default of Options.MaxQueueBytes.
+	DefaultMaxQueueBytes = 1 << 30
+	// MaxSubmissionCount bounds the submissions that are uploading or queued, and the calls of Submit that wait for one.
+	MaxSubmissionCount = 1024
+)
+
+// The refusals of Submit, besides those of package publishing.
+var (
+	// ErrQueueFull is temporary: the queue drains by one round per interval.
+	ErrQueueFull = errors.New("publisher queue is full")
+	// ErrTooLarge reports a submission that exceeds the queue's whole capacity.
+	ErrTooLarge = errors.New("submission is too large")
+	// ErrEmpty reports a submission of zero bytes.
+	ErrEmpty = errors.New("submission is empty")
+	// ErrIncomplete wraps an error of the source. Nothing was queued.
+	ErrIncomplete = errors.New("upload is incomplete")
+	// ErrStopped reports that the machine stopped before it answered.
+	ErrStopped = errors.New("publisher is stopped")
+)
+
+// Options configure a Publisher.
+type Options struct {
+	// FS holds Directory. nil means vfs.OS.
+	FS vfs.FS
+	// Directory is on the volume of Store, and nothing else may use it.
+	Directory string
+	Store     store.Store
+	// ProofBytes is the proof size of the commitment scheme.
+	ProofBytes int
+	// MaxQueueBytes bounds the submissions that are uploading or queued. 0 means
+	// DefaultMaxQueueBytes. It is lowered to the payload of half a retention window.
+	MaxQueueBytes int64
+	Parameters    round.Parameters
+	// Now is the wall clock. nil means time.Now.
+	Now func() time.Time
+	// Inject passes an event to the machine.
+	Inject func(context.Context, core.Event) error
+}
+
+// Publisher takes submissions, and implements publishing.Spool on a directory. It
+// is safe for concurrent use.
+type Publisher struct {
+	options              Options
+	ledger               *ledger
+	maxBytes, roundBytes atomic.Int64
+	committedRound       atomic.Uint64
+	tokens               atomic.Pointer[tokens.Table]
+	// timeout is the time.Duration for which a submitter waits without progress.
+	timeout atomic.Int64
+	// recovered is what Open found, until Run passes it on.
+	recovered *publishing.QueueOpened
+	// started and stopped are closed by Run.
+	started, stopped chan struct{}
+
+	mutex        sync.Mutex
+	nextSequence uint64
+	files        map[uint64]*queueFile
+	// allocations holds those of the submissions that are uploading or queued.
+	allocations map[*allocation]struct{}
+	// customers holds the namespaces that have a share of their own.
+	customers map[string]bool
+	// waiterCounts has the number of calls of Submit whose upload has ended, by namespace.
+	waiterCounts map[string]int
+	// lastUploads has the upload.injected of each namespace's newest upload, until that is closed.
+	lastUploads map[string]chan struct{}
+}
+
+// Open recovers the queue. It starts no goroutine.
+func Open(options Options) (*Publisher, error) {
+	options.FS, options.MaxQueueBytes = cmp.Or(options.FS, vfs.OS), cmp.Or(options.MaxQueueBytes, DefaultMaxQueueBytes)
+	if options.Now == nil {
+		options.Now = time.Now
+	}
+	p := &Publisher{
+		options: options, started: make(chan struct{}), stopped: make(chan struct{}),
+		files: map[uint64]*queueFile{}, allocations: map[*allocation]struct{}{},
+		waiterCounts: map[string]int{}, lastUploads: map[string]chan struct{}{},
+	}
+	p.SetParameters(options.Parameters)
+	p.SetTokens(&tokens.Table{})
+	p.recovered = &publishing.QueueOpened{Spool: p}
+	if err := p.recoverQueue(p.recovered); err != nil {
+		return nil, fmt.Errorf("open publisher queue: %w", err)
+	}
+	return p, nil
+}
+
+// SetOwnToken sets publishing.QueueOpened.OwnToken. It must precede Run.
+func (p *Publisher) SetOwnToken(own tokens.Credential) { p.recovered.OwnToken = own }
+
+// Run gives the queue to the machine, and takes submissions until ctx ends. It
+// must be called at most once.
+func (p *Publisher) Run(ctx context.Context) error {
+	defer close(p.stopped)
+	if err := p.options.Inject(ctx, *p.recovered); err != nil && ctx.Err() == nil {
+		return err
+	}
+	p.recovered = nil
+	if ctx.Err() == nil {
+		close(p.started)
+	}
+	<-ctx.Done()
+	return nil
+}
+
+// WaitForStart returns once Run has given the queue to the machine, or ErrStopped.
+func (p *Publisher) WaitForStart() error {
+	select {
+	case <-p.started:
+		return nil
+	case <-p.stopped:
+		return ErrStopped
+	}
+}
+
+// Request describes a submission. The zero value is valid.
+type Request struct {
+	// Namespace defaults to round.DefaultNamespace.
+	Namespace string
+	// IdempotencyKey, if not empty, makes a later request with the same key and
+	// namespace a retry, for publishing.RetryWindow.
+	IdempotencyKey string
+	// DeriveKey, if not nil, supplies a missing IdempotencyKey from the SHA-256 of the content.
+	DeriveKey func(digest round.Hash) string
+	// TokenID, if not 0, names a token whose revocation fails the request until it is packed.
+	TokenID tokens.ID
+}
+
+// hashKey returns publishing.Submission.Key. A request without a key gets a random one, by which
+// the publisher finds it in the chain after a crash, a restored disk or the end of a term.
+func (r Request) hashKey(digest round.Hash) round.Hash {
+	key := r.IdempotencyKey
+	if key == "" && r.DeriveKey != nil {
+		key = r.DeriveKey(digest)
+	}
+	if key == "" {
+		key = rand.Text()
+	}
+	return sha256.Sum256([]byte(key))
+}
+
+// Submit queues the content of source and returns once a committed checkpoint
+// counts it. Memory use does not depend on the size.
+//
+// Once source is read to its end the submission is durable, and stays queued even
+// if ctx ends or the process dies. A retry is answered also while the queue is full.
+// A request without a key is always a new submission.
+func (p *Publisher) Submit(ctx context.Context, request Request, source io.Reader) (publishing.Acknowledgement, error) {
+	described := publishing.Submission{
+		Namespace: cmp.Or(request.Namespace, round.DefaultNamespace), TokenID: request.TokenID, AfterRound: p.committedRound.Load(),
+	}
+	if err := round.CheckNamespace(described.Namespace); err != nil {
+		return publishing.Acknowledgement{}, err
+	}
+	if err := p.WaitForStart(); err != nil {
+		return publishing.Acknowledgement{}, err
+	}
+	received := p.newUpload(described, request)
+	defer received.releaseWaiter()
+	var result publishing.Acknowledgement
+	finished := make(chan error, 1)
+	err := received.submitContent(ctx, source, publishing.Submitted{
+		IsAbandoned: func() bool { return ctx.Err() != nil },
+		OnFinished: func(acknowledgement publishing.Acknowledgement, err error) {
+			result = acknowledgement
+			finished <- err
+		},
+	})
+	if err == nil {
+		err = p.waitForResult(ctx, finished)
+	}
+	switch {
+	case errors.Is(err, publishing.ErrNotRetry):
+		err = received.refusal
+	case errors.Is(err, publishing.ErrTooSlow):
+		err = fmt.Errorf("%w: %w", ErrQueueFull, err)
+	case err == nil:
+		p.releaseAllocation(received.file.allocation) // The file of a retry is removed only later.
+		return result, nil
+	}
+	return publishing.Acknowledgement{}, err
+}
+
+func (p *Publisher) waitForResult(ctx context.Context, finished <-chan error) error {
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+	case <-p.stopped:
+	}
+	return fmt.Errorf("%w; the submission stays queued", cmp.Or(ctx.Err(), ErrStopped))
+}

@@ -1,0 +1,256 @@
+package registrar
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+)
+
+// findFinalHeader returns the newest header, or nil, among more than three fifths
+// of the voters, each of which has stored a configuration version. They sign no receipt
+// for an earlier version, and they intersect every quorum, so every round that is
+// ever certified under an earlier version is that header or its ancestor.
+func (s *memberScan) findFinalHeader(ctx context.Context, version uint64) (*round.Header, error) {
+	// Waiting only for members that are known to be up keeps the suspension short.
+	ids := s.forgetAnswers()
+	var refreshedAt time.Time
+	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
+		s.pollMembers(ctx, ids, version)
+		tip, certified, err := s.findAuthenticTip(ctx)
+		if err = cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
+		var certifying *membership.Committee
+		if certified != nil {
+			certifying = certified.Committee
+		}
+		committees := s.checkpoints.listCommittees(tip, certifying, s.registry.GetCommittee())
+		if tip != nil && s.isCommitteeReplaced(tip.Term) {
+			committees = s.listConsentingCommittees()
+		}
+		for _, committee := range s.addForgottenSuccessor(committees) {
+			if cause := s.checkAnswers(committee); cause != nil {
+				if time.Since(refreshedAt) > pollTimeout {
+					s.refreshRecords(ctx)
+					refreshedAt = time.Now()
+				}
+				err, ids = cause, committee.ListVoters(s.directory)
+			}
+		}
+		if err == nil {
+			if err = s.checkCommittedRound(tip); err == nil {
+				return tip, nil
+			}
+			ids = s.forgetAnswers() // The checkpoint may have been committed during the poll.
+		}
+		if time.Now().After(deadline) {
+			if errors.Is(err, errUnreadCommit) {
+				return nil, err
+			}
+			return nil, fmt.Errorf("%w; if the others never started or are gone for good, add --replace-committee", err)
+		}
+	}
+}
+
+// refreshRecords downloads the directory from another node. The first source may have
+// had a new disk, and a voter may have returned with another address.
+func (s *memberScan) refreshRecords(ctx context.Context) {
+	if directory, err := s.source.RefreshDirectory(ctx); err == nil {
+		s.directory = directory
+	}
+}
+
+// checkCommittedRound fails if a committed round is after tip, which may be nil. A voter keeps its vote while its log is unreadable.
+func (s *memberScan) checkCommittedRound(tip *round.Header) error {
+	proven := s.checkpoints.getProven(s.file)
+	if proven == nil || proven.Round.Number == 0 || tip != nil && (proven.Round.Number <= tip.Number || proven.IsAbandonedBy(tip)) {
+		return nil
+	}
+	return fmt.Errorf("round %d is committed, but no member that answered can read its header; %w", proven.Round.Number, errUnreadCommit)
+}
+
+// findAuthenticTip returns the newest header, or nil, and the last certificate of
+// its chain, if it has one. Whoever stole the key can make any header the newest,
+// so it fails unless the header descends from a recent certified round, and no
+// later round outside its chain is certified.
+func (s *memberScan) findAuthenticTip(ctx context.Context) (*round.Header, *certificate.Certificate, error) {
+	// A reply can lack a round that its sender is still confirming.
+	for deadline := time.Now().Add(pollTimeout); ; time.Sleep(pollInterval) {
+		tip, certified, err := s.inspectChain(ctx)
+		if err == nil || time.Now().After(deadline) {
+			return tip, certified, err
+		}
+	}
+}
+
+func (s *memberScan) inspectChain(ctx context.Context) (*round.Header, *certificate.Certificate, error) {
+	tip := s.getNewestHeader()
+	if tip == nil {
+		return nil, nil, nil
+	}
+	first := tip.Number - min(tip.Number-1, maxUncertifiedRounds)
+	others, err := s.source.ReadHeaders(ctx, first, wire.MaxRoundsPerRequest)
+	if parent := tip.GetParentID(); err != nil && parent.Number > first {
+		// Round first may be lost. Another failure leaves the tip without ancestors, which is reported below.
+		others, _ = s.source.ReadHeadersIncluding(ctx, first, wire.MaxRoundsPerRequest, parent)
+	}
+	for _, header := range s.newestHeaders {
+		if header != nil {
+			others = append(others, header)
+		}
+	}
+	// The last base has given up the later rounds of earlier configurations.
+	others = slices.DeleteFunc(others, func(other *round.Header) bool {
+		base := s.file.Base
+		return other.Term.Configuration < base.Version && (base.Header == nil || other.Number > base.Header.Number)
+	})
+	// The chain may have grown since the poll.
+	slices.SortFunc(others, func(a, b *round.Header) int { return cmp.Or(cmp.Compare(a.Number, b.Number), b.Term.Compare(a.Term)) })
+	for _, other := range others {
+		if other.GetParentID() == tip.ID {
+			tip = other
+		}
+	}
+	ancestor, chain := tip, map[round.ID]bool{tip.ID: true}
+	// A missed certificate only makes the search continue at the parent.
+	certified, _ := s.readCertificate(ctx, tip)
+	for ; certified == nil && ancestor.Number > 1 && (ancestor == tip || !ancestor.Term.IsZero()); certified, _ = s.readCertificate(ctx, ancestor) {
+		index := slices.IndexFunc(others, func(other *round.Header) bool { return other.ID == ancestor.GetParentID() })
+		if index < 0 {
+			return nil, nil, s.newUncertifiedTipError(tip)
+		}
+		ancestor = others[index]
+		chain[ancestor.ID] = true
+	}
+	for _, other := range others {
+		if other.Number < ancestor.Number || chain[other.ID] {
+			continue
+		}
+		found, err := s.readCertificate(ctx, other)
+		if err != nil {
+			return nil, nil, fmt.Errorf("%w; repeat the command, or name the last genuine round with --base-round", err)
+		}
+		if found != nil || other.Term.IsZero() && other.Number > tip.Number {
+			return nil, nil, fmt.Errorf("round %d, the newest, would supersede round %d, so %w", tip.Number, other.Number, errUnprovenChain)
+		}
+	}
+	return tip, certified, nil
+}
+
+// newUncertifiedTipError names both causes, because an honest publisher also releases rounds without a quorum.
+func (s *memberScan) newUncertifiedTipError(tip *round.Header) error {
+	var committedRound round.Number
+	if proven := s.checkpoints.getProven(s.file); proven != nil {
+		committedRound = proven.Round.Number
+	}
+	return fmt.Errorf("round %d, the newest, descends from no recent certified round, and the last reported commit is round %d; "+
+		"if the voters have had no quorum since then, start them and a publisher, and repeat this command after the next commit; "+
+		"if that is impossible, or if the key was misused, name the last genuine round with --base-round", tip.Number, committedRound)
+}
+
+// readCertificate asks the holders that have answered, and returns nil if none supplies it. It then fails if one was silent.
+func (s *memberScan) readCertificate(ctx context.Context, header *round.Header) (*certificate.Certificate, error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var found atomic.Pointer[certificate.Certificate]
+	var silentCount atomic.Int64
+	var requests sync.WaitGroup
+	for id := range s.newestHeaders {
+		if header.Term.IsZero() || !certificate.IsHolder(s.directory, id, header.Number) {
+			continue
+		}
+		requests.Go(func() {
+			message, err := s.source.Request(ctx, s.directory.GetRecord(id), func(requestID uint64) wire.Control {
+				return &wire.CertificateRequest{RequestId: requestID, Round: header.Number, HeaderHash: header.Hash[:]}
+			})
+			if err != nil {
+				silentCount.Add(1)
+			}
+			reply, _ := message.(*wire.CertificateReply)
+			if verified, err := certificate.Verify(s.file, reply.GetCertificate()); err == nil && verified.Header.ID == header.ID {
+				found.Store(verified)
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+	if count := silentCount.Load(); count > 0 && found.Load() == nil {
+		return nil, fmt.Errorf("%d members did not say whether round %d is certified", count, header.Number)
+	}
+	return found.Load(), nil
+}
+
+// readVariants returns the headers of a round at the members that have answered, most of which
+// must answer again within quorumTimeout. Any one of them may have only a superseded header.
+func (s *memberScan) readVariants(ctx context.Context, number round.Number) ([]*round.Header, error) {
+	variants, silent := map[round.ID]*round.Header{}, maps.Clone(s.newestHeaders)
+	for deadline := time.Now().Add(quorumTimeout); ; time.Sleep(pollInterval) {
+		var group errgroup.Group
+		group.SetLimit(maxConcurrentPolls)
+		for _, id := range slices.Collect(maps.Keys(silent)) {
+			group.Go(func() error {
+				ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+				defer cancel()
+				reply, err := s.source.ReadHeadersFrom(ctx, s.directory.GetRecord(id), number, 1)
+				if err != nil {
+					return err
+				}
+				s.mutex.Lock()
+				defer s.mutex.Unlock()
+				delete(silent, id)
+				for _, header := range reply.Headers {
+					variants[header.ID] = header
+				}
+				return nil
+			})
+		}
+		err := group.Wait()
+		replyCount := len(s.newestHeaders) - len(silent)
+		if 2*replyCount > len(s.newestHeaders) {
+			break
+		}
+		if len(silent) == 0 || ctx.Err() != nil || time.Now().After(deadline) {
+			return nil, fmt.Errorf("%d of %d members answered the request for round %d, expected more than half: %w", replyCount, len(s.newestHeaders), number, err)
+		}
+	}
+	if len(variants) == 0 { // A member without a seat may have the round.
+		return s.source.ReadHeaders(ctx, number, 1)
+	}
+	return slices.Collect(maps.Values(variants)), nil
+}
+
+// readChosenHeader returns the header of id. A zero hash selects the round's only
+// header, or else its only certified one.
+func (s *memberScan) readChosenHeader(ctx context.Context, id round.ID) (*round.Header, error) {
+	if id.Hash != (round.Hash{}) {
+		return s.source.ReadHeader(ctx, id)
+	}
+	variants, err := s.readVariants(ctx, id.Number)
+	if err != nil {
+		return nil, err
+	}
+	variantCount := len(variants)
+	if variantCount > 1 {
+		variants = slices.DeleteFunc(variants, func(header *round.Header) bool {
+			found, err := s.readCertificate(ctx, header)
+			return found == nil && err == nil
+		})
+	}
+	if len(variants) != 1 {
+		return nil, fmt.Errorf("the members have %d headers of round %d, expected 1; --base-hash selects one of several", variantCount, id.Number)
+	}
+	return variants[0], nil
+}

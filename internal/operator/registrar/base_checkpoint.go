@@ -1,0 +1,267 @@
+package registrar
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+)
+
+var errConflictingCheckpoints = errors.New("members report conflicting checkpoints")
+
+// checkpointReports holds the verified checkpoints that members have reported.
+type checkpointReports struct {
+	// proof is the newest one, or nil.
+	proof *checkpoint.Proof
+	// grantedTerm is the highest term that a member has granted.
+	grantedTerm round.Term
+	// signed holds the one that each member claims to have signed. Any of them may have a proof elsewhere.
+	signed map[identity.NodeID]*checkpoint.Checkpoint
+	// committeeRecords holds the committees that each member has recorded.
+	committeeRecords map[identity.NodeID]round.CommitteeRanges
+}
+
+// pollCheckpoints records the newest proof of a member, and the newest checkpoint that it has signed.
+func (s *memberScan) pollCheckpoints(ctx context.Context, record *membership.Record) error {
+	s.mutex.Lock()
+	known := s.checkpoints.proof.GetCheckpoint()
+	s.mutex.Unlock()
+	message, err := s.source.Request(ctx, record, func(requestID uint64) wire.Control {
+		return &wire.CheckpointRequest{RequestId: requestID, KnownPosition: known.GetPosition().Encode(), IncludesSigned: true}
+	})
+	reply, _ := message.(*wire.CheckpointReply)
+	var proof *checkpoint.Proof
+	var signed *checkpoint.Checkpoint
+	if err == nil && len(reply.GetProof()) > 0 {
+		proof, err = checkpoint.VerifyProof(s.file, reply.Proof)
+		err = ignoreReplaced(err)
+	}
+	if err == nil && len(reply.GetSignedCheckpoint()) > 0 {
+		signed, err = checkpoint.Verify(s.file, reply.SignedCheckpoint)
+		err = ignoreReplaced(err)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if ranges, decodeError := round.DecodeCommitteeRanges(reply.GetCommitteeRanges()); reply != nil && decodeError == nil {
+		s.checkpoints.committeeRecords[record.NodeID] = ranges
+	}
+	if proof.GetCheckpoint().IsNewerThan(s.checkpoints.proof.GetCheckpoint()) {
+		s.checkpoints.proof = proof
+	}
+	if granted := round.DecodeTerm(reply.GetGrantedTerm()); granted.Compare(s.checkpoints.grantedTerm) > 0 {
+		s.checkpoints.grantedTerm = granted
+	}
+	if signed != nil {
+		s.checkpoints.signed[record.NodeID] = signed
+	}
+	return err
+}
+
+// ignoreReplaced excuses the checkpoint of a member that lacks the newest update.
+func ignoreReplaced(err error) error {
+	if errors.Is(err, checkpoint.ErrReplaced) {
+		return nil
+	}
+	return err
+}
+
+// listCommittees returns those that may have certified tip or a later round: that of its
+// term, and the registry's if a later term names another. certifying may be nil.
+func (r checkpointReports) listCommittees(
+	tip *round.Header, certifying, registered *membership.Committee,
+) []*membership.Committee {
+	if r.proof != nil && tip != nil && r.proof.Committee.Hash == tip.Term.Committee {
+		certifying = r.proof.Committee
+	}
+	switch {
+	case certifying == nil || certifying.Hash != tip.Term.Committee:
+		return []*membership.Committee{registered}
+	case r.grantedTerm.Compare(tip.Term) > 0 && r.grantedTerm.Committee != certifying.Hash:
+		return []*membership.Committee{certifying, registered}
+	default:
+		return []*membership.Committee{certifying}
+	}
+}
+
+// getProven returns the newest checkpoint that is known to be committed, or nil.
+func (r checkpointReports) getProven(file *network.File) *checkpoint.Checkpoint {
+	return checkpoint.SelectNewest(checkpoint.GetBase(file), r.proof.GetCheckpoint())
+}
+
+// reportingCommittee is a committee that may have committed a checkpoint.
+type reportingCommittee struct {
+	voterCount int
+	// intactVoters have answered from an intact disk.
+	intactVoters []identity.NodeID
+}
+
+func (s *memberScan) listReportingCommittees() (committees []reportingCommittee) {
+	for _, committee := range s.listConsentingCommittees() {
+		voters := committee.ListVoters(s.directory)
+		committees = append(committees, reportingCommittee{
+			voterCount:   len(voters),
+			intactVoters: slices.DeleteFunc(slices.Clone(voters), func(id identity.NodeID) bool { return !s.hasAnswered(id) || !s.isVoteIntact[id] }),
+		})
+	}
+	return committees
+}
+
+// mayBeCommitted is false if, in each committee, an election quorum of intact voters reports neither
+// candidate nor an extension. That tolerates as many lying voters as an election does.
+func (r checkpointReports) mayBeCommitted(parameters round.Parameters, candidate *checkpoint.Checkpoint, committees []reportingCommittee) bool {
+	return slices.ContainsFunc(committees, func(committee reportingCommittee) bool {
+		denialCount := 0
+		for _, id := range committee.intactVoters {
+			if signed := r.signed[id]; signed == nil || !signed.Extends(parameters, candidate.Contents) {
+				denialCount++
+			}
+		}
+		return denialCount < membership.GetElectionQuorum(committee.voterCount)
+	})
+}
+
+// listCandidates returns the signed checkpoints after proven, the most credible first.
+func (r checkpointReports) listCandidates(
+	parameters round.Parameters, proven *checkpoint.Checkpoint, base *round.Header, isVoter func(identity.NodeID) bool,
+) (candidates []*checkpoint.Checkpoint) {
+	weights := map[round.Hash]int{}
+	for _, candidate := range r.signed {
+		if _, isListed := weights[candidate.Hash]; isListed || !candidate.IsNewerThan(proven) {
+			continue
+		}
+		candidates, weights[candidate.Hash] = append(candidates, candidate), 0
+		// Of the terms before that of base, only the newest checkpoint may be committed.
+		if candidate.Term.Compare(base.Term) < 0 {
+			continue
+		}
+		// Later genuine ones never conflict, and the voters of a committed one report it or an extension.
+		for id, signed := range r.signed {
+			if signed.Term.Compare(base.Term) >= 0 && signed.Extends(parameters, candidate.Contents) {
+				weights[candidate.Hash] += getReportWeight(isVoter(id), len(r.signed))
+			}
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *checkpoint.Checkpoint) int {
+		return cmp.Or(cmp.Compare(weights[b.Hash], weights[a.Hash]), b.Term.Compare(a.Term), cmp.Compare(b.Round.Number, a.Round.Number),
+			slices.Compare(a.Hash[:], b.Hash[:]))
+	})
+	return candidates
+}
+
+// getReportWeight lets one voter outweigh all other members, whose reports only decide ties.
+func getReportWeight(isVoter bool, reportCount int) int {
+	if isVoter {
+		return reportCount
+	}
+	return 1
+}
+
+// encodeBase returns network.Change.BaseCheckpoint for the base header, which may be nil: the
+// decisions that may be committed, without the rounds that base revokes. Whoever stole the publisher key can sign
+// any checkpoint, so one without a proof counts only as far as base, and only if it keeps the more credible decisions.
+// It fails if two checkpoints conflict and either may be committed.
+func (r checkpointReports) encodeBase(
+	file *network.File, base *round.Header, isVoter func(identity.NodeID) bool, committees []reportingCommittee,
+	readHeader func(round.ID) (*round.Header, error),
+) ([]byte, error) {
+	proven := r.getProven(file)
+	if base == nil {
+		return encodeEmptyBase(proven), nil
+	}
+	var selected *checkpoint.Contents
+	if proven != nil && !proven.IsAbandonedBy(base) {
+		selected = new(proven.Truncate(findAncestor(base, proven.Round, readHeader)))
+		// Before the floor, revoked round numbers could make earlier decisions expire.
+		if proven.Retention.Floor == 0 && proven.Round.Number > base.Number && len(proven.Gaps) < checkpoint.MaxGapCount {
+			selected.FirstRound = min(selected.FirstRound, getFirstDescribedRound(file, base.Number))
+		}
+	}
+	certain := selected
+	var uncommitted []checkpoint.Contents
+	for _, signed := range r.listCandidates(file.Parameters, proven, base, isVoter) {
+		candidate := signed.Truncate(findAncestor(base, signed.Round, readHeader))
+		// Nodes prune only by a proof, and the thief's floor would erase every round.
+		if candidate.Retention = (checkpoint.Retention{}); certain != nil {
+			candidate.Retention = certain.Retention
+		}
+		// Only a proof shows that voters have the token log. The next publisher adds the later revocations that they have.
+		if candidate.Tokens = (checkpoint.Tokens{}); proven != nil {
+			candidate.Tokens = proven.Tokens
+		}
+		switch {
+		case signed.IsAbandonedBy(base) || !isLinkedTo(base, signed.Contents, readHeader):
+		case certain != nil && !candidate.Extends(file.Parameters, *certain):
+		case !r.mayBeCommitted(file.Parameters, signed, committees):
+			uncommitted = append(uncommitted, candidate)
+		case selected == nil || candidate.Round != selected.Round && candidate.Extends(file.Parameters, *selected):
+			selected = &candidate
+		case !selected.Extends(file.Parameters, candidate) && !candidate.Extends(file.Parameters, *selected):
+			return nil, newConflictingCheckpointsError(certain)
+		}
+	}
+	for _, candidate := range uncommitted {
+		isOutdated := selected != nil && candidate.Term.Compare(base.Term) < 0 && candidate.Term.Compare(selected.Term) < 0
+		if selected == nil || !isOutdated && candidate.Round != selected.Round && candidate.Extends(file.Parameters, *selected) {
+			selected = &candidate
+		}
+	}
+	if selected == nil {
+		return nil, nil
+	}
+	return selected.EncodeContents(), nil
+}
+
+// encodeEmptyBase returns a checkpoint without rounds that has the token log of proven, or nil if there is no log.
+func encodeEmptyBase(proven *checkpoint.Checkpoint) []byte {
+	if proven == nil || proven.Tokens.Length == 0 {
+		return nil
+	}
+	return checkpoint.Contents{Term: proven.Term, FirstRound: 1, FirstSealedRound: 1, Sections: checkpoint.Sections{Tokens: proven.Tokens}}.EncodeContents()
+}
+
+// newConflictingCheckpointsError names the base at which no checkpoints conflict. proven may be nil.
+func newConflictingCheckpointsError(proven *checkpoint.Contents) error {
+	lastRound := "none"
+	if proven != nil && proven.Round.Number > 0 {
+		lastRound = strconv.FormatUint(proven.Round.Number, 10)
+	}
+	return fmt.Errorf("%w, and too few voters have answered to show which is committed; start more voters, "+
+		"or give up the rounds without a proof with --rotate-publisher-key --base-round %s", errConflictingCheckpoints, lastRound)
+}
+
+// isLinkedTo reports whether the recent rounds that contents names by hash are ancestors of base. Readers follow those hashes.
+func isLinkedTo(base *round.Header, contents checkpoint.Contents, readHeader func(round.ID) (*round.Header, error)) bool {
+	isForeign := func(id round.ID) bool {
+		return id.Number <= base.Number && id.Number+maxUncertifiedRounds >= base.Number && findAncestor(base, id, readHeader) != id
+	}
+	return !isForeign(contents.Round) && !slices.ContainsFunc(contents.Gaps, func(gap checkpoint.Gap) bool { return isForeign(gap.Previous) })
+}
+
+// getFirstDescribedRound returns the first round whose decision has not expired when newest is the newest.
+func getFirstDescribedRound(file *network.File, newest round.Number) round.Number {
+	return newest - min(newest, 2*file.GetMaxWindowRounds(newest)) + 1
+}
+
+// findAncestor returns the ancestor of base with the number of id, or base if id is higher.
+// It returns id if the headers between both are too many or unreadable.
+func findAncestor(base *round.Header, id round.ID, readHeader func(round.ID) (*round.Header, error)) round.ID {
+	ancestor := base.ID
+	for count := 0; ancestor.Number > id.Number; count++ {
+		header, err := readHeader(ancestor)
+		// Headers that no checkpoint counts may be lost. Only an operator chooses a base of another branch.
+		if err != nil || count == maxUncertifiedRounds {
+			return id
+		}
+		ancestor = header.GetParentID()
+	}
+	return ancestor
+}

@@ -1,0 +1,166 @@
+package registrar
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/reader/readertest"
+)
+
+// theftFixture has 5 voters. Two genuine committees have certified rounds 1 to 3 and 4 to 6, and that of a thief rounds 7 and 8.
+type theftFixture struct {
+	*readertest.Network
+	t                     *testing.T
+	first, second, stolen *membership.Committee
+	// headers is indexed by round number.
+	headers []*round.Header
+	members *memberScan
+}
+
+func newTheftFixture(t *testing.T) *theftFixture {
+	n := readertest.StartNetwork(t, network.Settings{Scheme: "sha256"}, slices.Repeat([]int{round.ColumnCount}, 5)...)
+	f := &theftFixture{Network: n, t: t, headers: []*round.Header{nil}}
+	f.first, f.second, f.stolen = f.signCommittee(2), f.signCommittee(3), f.signCommittee(4)
+	var recorded round.CommitteeRanges
+	for _, committee := range []*membership.Committee{f.first, f.first, f.first, f.second, f.second, f.second, f.stolen, f.stolen} {
+		header := n.ReleaseInTerm(n.GetNewestRound(), round.Term{Counter: committee.Version, Committee: committee.Hash})
+		f.headers = append(f.headers, header)
+		recorded = recorded.Append(round.CommitteeRange{Committee: committee.Hash, First: header.Number, Last: header.Number})
+	}
+	f.members = scanMocks(t, n)
+	f.members.acting = f.stolen
+	for index, record := range n.Records {
+		f.members.newestHeaders[record.NodeID], f.members.checkpoints.committeeRecords[record.NodeID] = f.headers[8], recorded
+		if index < 2 { // The thief controls these voters.
+			f.members.checkpoints.committeeRecords[record.NodeID] = round.CommitteeRanges{{Committee: f.stolen.Hash, First: 1, Last: 100}}
+		}
+	}
+	return f
+}
+
+// signCommittee returns a committee in which the first node is a quorum.
+func (f *theftFixture) signCommittee(version uint64) *membership.Committee {
+	registry, err := membership.SignRegistry(f.RegistryKey, f.File.NetworkID, version, []membership.Member{{NodeID: f.Nodes[0].NodeID}})
+	require.NoError(f.t, err)
+	return registry.GetCommittee()
+}
+
+// rotateKeys returns the configuration after a rotation of both keys at round baseNumber, and its base checkpoint.
+func (f *theftFixture) rotateKeys(baseNumber round.Number, isChosen bool) (*network.File, *checkpoint.Checkpoint) {
+	base, u := f.headers[baseNumber], &updater{Update: Update{RotatesRegistryKey: true}}
+	if isChosen {
+		u.Base = base.ID
+	}
+	forged := checkpoint.Contents{Round: base.ID, FirstRound: 1, FirstSealedRound: 1}
+	forged.SetCommittees(round.CommitteeRanges{{Committee: f.stolen.Hash, First: 1, Last: baseNumber}})
+	u.Change = network.Change{
+		PublisherKey: identity.GetPublicKey(f.Nodes[0].PrivateKey), RegistryKey: identity.GetPublicKey(f.Nodes[1].PrivateKey),
+		HasBase: true, BaseHeader: base.Encode(), NewestRound: baseNumber, BaseCheckpoint: forged.EncodeContents(),
+	}
+	require.NoError(f.t, u.confirmUnknownCommittees(f.members))
+	require.NoError(f.t, u.setCommittees(f.members))
+	rotated, err := f.File.SignUpdate(f.RegistryKey, u.Change)
+	require.NoError(f.t, err)
+	return rotated, checkpoint.GetBase(rotated)
+}
+
+// listCertifiableRounds returns the rounds up to 8 for which file accepts a certificate of committee.
+func (f *theftFixture) listCertifiableRounds(file *network.File, committee *membership.Committee) (numbers []round.Number) {
+	for _, genuine := range f.headers[1:] {
+		fields := round.HeaderFields{NetworkID: file.NetworkID, Parent: genuine.GetParentID(), Term: round.Term{Counter: 1, Committee: committee.Hash}}
+		header, err := fields.Sign(f.PublisherKey)
+		require.NoError(f.t, err)
+		if genuine.Term.Committee == committee.Hash { // The base's round has no other valid header.
+			header = genuine
+		}
+		formed := certificate.Certificate{
+			Header: header, Committee: committee, Receipts: []certificate.Receipt{certificate.SignReceipt(f.Nodes[0].PrivateKey, header, round.AllColumns())},
+		}
+		if _, err = certificate.Verify(file, formed.Encode()); err == nil {
+			numbers = append(numbers, header.Number)
+		} else {
+			require.ErrorIs(f.t, err, round.ErrRevokedKey)
+		}
+	}
+	return numbers
+}
+
+func TestEachCommitteeOfRotatedKeysCertifiesOnlyItsOwnRounds(t *testing.T) {
+	f := newTheftFixture(t)
+	for _, test := range []struct {
+		baseNumber   round.Number
+		isChosen     bool
+		stolenRounds []round.Number
+	}{{6, true, nil}, {7, true, []round.Number{7}}, {8, false, []round.Number{7, 8}}} {
+		rotated, base := f.rotateKeys(test.baseNumber, test.isChosen)
+		require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
+		require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
+		require.Equal(t, test.stolenRounds, f.listCertifiableRounds(rotated, f.stolen))
+		require.Empty(t, f.listCertifiableRounds(rotated, f.signCommittee(99)))
+		require.True(t, base.IsActing(f.first.Hash, 1), "nodes that join later must not learn the thief's list")
+	}
+}
+
+// The voters missed the commit of round 6, and took the thief's proof in its place.
+func TestChosenBaseOverridesAForgedLastRange(t *testing.T) {
+	f := newTheftFixture(t)
+	for id, record := range f.members.checkpoints.committeeRecords {
+		f.members.checkpoints.committeeRecords[id] = record.Clip(1, 5).Append(round.CommitteeRange{Committee: f.stolen.Hash, First: 6, Last: 8})
+	}
+	rotated, _ := f.rotateKeys(6, true)
+	require.Equal(t, []round.Number{4, 5, 6}, f.listCertifiableRounds(rotated, f.second))
+	require.Empty(t, f.listCertifiableRounds(rotated, f.stolen))
+}
+
+func TestRotationAsksIfMostVotersLackTheCommitteeOfARetainedRound(t *testing.T) {
+	f := newTheftFixture(t)
+	records, id := f.members.checkpoints.committeeRecords, f.Records[4].NodeID
+	records[id] = records[id].Clip(4, 8)
+	var warning string
+	u := &updater{Update: Update{Confirm: func(text string) bool { warning = text; return false }}}
+	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
+	require.Contains(t, warning, "rounds 1 to 3")
+
+	f.members.oldestRounds = map[identity.NodeID]round.Number{id: 4}
+	require.NoError(t, u.confirmUnknownCommittees(f.members), "those rounds have expired")
+
+	clear(records)
+	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed)
+	require.Contains(t, warning, "rounds 4 to 8")
+}
+
+func TestStoredListWithoutRangesStillAppliesToAllRounds(t *testing.T) {
+	f := newTheftFixture(t)
+	rotated, err := f.File.SignUpdate(f.RegistryKey, network.Change{
+		PublisherKey: identity.GetPublicKey(f.Nodes[0].PrivateKey), RegistryKey: identity.GetPublicKey(f.Nodes[1].PrivateKey),
+		HasBase: true, BaseHeader: f.headers[3].Encode(), GenuineCommittees: []round.Hash{f.first.Hash},
+	})
+	require.NoError(t, err)
+	require.Equal(t, []round.Number{1, 2, 3}, f.listCertifiableRounds(rotated, f.first))
+	require.Empty(t, f.listCertifiableRounds(rotated, f.stolen))
+}
+
+// Members that the thief has removed have no records, so the scan does not reach them.
+func TestThiefWhoRemovedTheVotersGetsNoEarlierRound(t *testing.T) {
+	f := newTheftFixture(t)
+	records := f.members.checkpoints.committeeRecords
+	for _, record := range f.Records[1:] {
+		delete(records, record.NodeID)
+	}
+	var warning string
+	u := &updater{Update: Update{RotatesRegistryKey: true, KeepsLocalRegistry: true, Confirm: func(text string) bool { warning = text; return false }}}
+	require.ErrorIs(t, u.confirmUnknownCommittees(f.members), ErrNotConfirmed, "the thief's own voter is the only one left")
+	require.Contains(t, warning, "Only 1 of the 5 voters")
+
+	clear(records)
+	require.NoError(t, u.setCommittees(f.members))
+	require.NotContains(t, u.Change.GenuineCommittees, f.stolen.Hash)
+}

@@ -1,0 +1,61 @@
+package registrar
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+)
+
+// GetMinLaunchVersion returns the configuration version that a publisher needs before a launch. It may lack
+// the update of an interrupted launch, which changes nothing, and which SignLaunchUpdate sends.
+func (r *Registrar) GetMinLaunchVersion() uint64 {
+	version := r.Network.GetConfigurationVersion()
+	if version > 0 && version == r.Network.LaunchVersion {
+		return r.Network.GetVersionBefore(version)
+	}
+	return version
+}
+
+// runLaunchStep runs a step that needs no voters. They cannot rule out later changes, or no launch would be due.
+func (r *Registrar) runLaunchStep(ctx context.Context, runStep func(*updater) error) error {
+	lock, err := r.lockRegistry()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	u := &updater{Registrar: r, isLaunching: true}
+	if err := u.loadState(ctx); err != nil {
+		return err
+	}
+	return runStep(u)
+}
+
+// SendLaunchRegistry is SendRegistry for a network whose launch is pending.
+func (r *Registrar) SendLaunchRegistry(ctx context.Context) error {
+	return r.runLaunchStep(ctx, func(u *updater) error { return u.sendStoredUpdates(ctx) })
+}
+
+// SignLaunchUpdate signs and sends an update without a change, for a publisher at publisherVersion. Its version exceeds
+// those that a restore has lost, so neither their updates nor their terms can supersede the rounds after newestRound.
+func (r *Registrar) SignLaunchUpdate(ctx context.Context, publisherVersion uint64, newestRound round.Number) error {
+	return r.runLaunchStep(ctx, func(u *updater) (err error) {
+		version := r.Network.GetConfigurationVersion()
+		if publisherVersion < r.GetMinLaunchVersion() || publisherVersion > version {
+			return fmt.Errorf("the publisher has configuration %d, but the bootstrap nodes and %s end at %d; repeat the command once they agree",
+				publisherVersion, network.UpdatesFileName, version)
+		}
+		// An earlier launch's update is not reused, because a backup may end with it, and a lost update follow it.
+		if version, err = r.chooseVersion(version); err != nil {
+			return err
+		}
+		signed, err := r.Network.SignUpdateAt(u.key, version, network.Change{NewestRound: newestRound, LaunchNonce: rand.Text()})
+		if err != nil {
+			return err
+		}
+		r.Network = signed
+		return u.sendStoredUpdates(ctx)
+	})
+}

@@ -1,0 +1,444 @@
+package registrar
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
+)
+
+// maxRequestedBytes bounds an update without its base. The rest of network.MaxUpdateBytes
+// holds the largest base, so that no update is found too large during a suspension.
+const maxRequestedBytes = 96 << 10
+
+// Update is a request for a configuration update. If it changes nothing, the
+// local updates are sent again, and a suspension ends.
+type Update struct {
+	// Change holds the limits and the changes of the bootstrap list.
+	Change                                                     network.Change
+	RotatesPublisherKey, RotatesRegistryKey, ReplacesCommittee bool
+	// Base is the operator's choice of the last valid round. If its Number is 0, the
+	// committee is asked. Its Hash is needed only if the round has several headers.
+	Base round.ID
+	// RevokesAllRounds chooses an empty chain instead of Base. It requires RotatesPublisherKey.
+	RevokesAllRounds bool
+	// LostMembers are gone for good, by the operator's word. ReplacesCommittee removes them.
+	LostMembers []identity.NodeID
+	// KeepsLocalRegistry makes a new registry key sign the local registry file
+	// although the network has a newer version.
+	KeepsLocalRegistry bool
+	IsDryRun           bool
+	// Confirm is called with a warning before a step that may lose rounds or stop publishing. Nil refuses.
+	Confirm func(warning string) bool
+}
+
+// UpdateConfiguration signs update, writes it beside the network file and sends it.
+// It returns the new configuration. Every step is durable before it is sent, so an
+// interrupted call can be repeated.
+func (r *Registrar) UpdateConfiguration(ctx context.Context, update Update) (*network.File, error) {
+	lock, err := r.lockRegistry()
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	return repeatIfOutdated(ctx, func() (*network.File, error) { return r.attemptUpdate(ctx, update) })
+}
+
+func (r *Registrar) attemptUpdate(ctx context.Context, update Update) (*network.File, error) {
+	u := &updater{Registrar: r, Update: update}
+	defer func() { u.voters.close() }()
+	if err := u.loadState(ctx); err != nil {
+		return nil, err
+	}
+	for _, key := range update.Change.RemovedBootstrap {
+		// Older copies of the network file may still list it.
+		if !slices.ContainsFunc(r.Network.Bootstrap, func(node network.BootstrapNode) bool { return key.Equal(node.PublicKey) }) {
+			fmt.Fprintf(r.Progress, "Warning: %#x is not the public key of a listed bootstrap node.\n", []byte(key))
+		}
+	}
+	for _, node := range update.Change.AddedBootstrap {
+		if id := identity.NodeID(node.PublicKey); u.registry.HasMember(id) {
+			return nil, fmt.Errorf("%s is a member's node ID, expected the public key that 'colonnade init' printed", id)
+		}
+	}
+	preview, err := r.Network.SignUpdate(u.key, update.Change)
+	if err == nil && len(preview.Bootstrap) == 0 {
+		err = errors.New("the update would leave no bootstrap node")
+	}
+	if err == nil && len(preview.ListUpdatesAfter(r.Network.GetConfigurationVersion())[0]) > maxRequestedBytes {
+		err = fmt.Errorf("the changes of the bootstrap list exceed %d bytes; split them among several updates", maxRequestedBytes)
+	}
+	if err != nil || update.IsDryRun {
+		return preview, err
+	}
+	if err := u.confirmRestoredNodes(); err != nil {
+		return nil, err
+	}
+	if reflect.DeepEqual(update.Change, network.Change{}) && !u.needsBase() && !u.RotatesRegistryKey && !r.Network.IsSuspended {
+		err = u.resendUpdates(ctx)
+		return r.Network, err
+	}
+	if r.Network.IsSuspended && !u.needsBase() {
+		fmt.Fprintln(r.Progress, "Warning: this ends the suspension of an interrupted command. Its keys were not rotated and its committee was not replaced; repeat it to do so.")
+	}
+	err = u.applyUpdate(ctx)
+	if err != nil && r.Network.IsSuspended && !errors.Is(err, errOutdated) {
+		err = fmt.Errorf("%w; publishing may be suspended until this command is repeated, or run without a change", err)
+	}
+	return r.Network, err
+}
+
+// updater is the state of one call of UpdateConfiguration.
+type updater struct {
+	*Registrar
+	Update
+	// key is the current registry key, which has signed registry.
+	key      ed25519.PrivateKey
+	registry *membership.Registry
+	// downloaded is the network's registry, or nil if no node has one of the current key.
+	downloaded *membership.Registry
+	// registryVersion is the highest version that a new registry must exceed.
+	registryVersion uint64
+	// stored is the registry from which registry was derived, as the registry file has or would have it.
+	stored localRegistry
+	// areLostVotesConfirmed is set once confirmLostVotes has asked the operator.
+	areLostVotesConfirmed bool
+	// voters is nil until openVoters.
+	voters *voterPoll
+	// checked is the configuration that this command has scanned or signed. Its checks hold for no later one.
+	checked *network.File
+	// isLaunching is set for the steps of a launch, and isReconfirming while confirmUpdate signs an update.
+	isLaunching, isReconfirming bool
+}
+
+func (u *updater) needsBase() bool { return u.RotatesPublisherKey || u.ReplacesCommittee }
+
+func (u *updater) hasChosenBase() bool { return u.Base.Number > 0 || u.RevokesAllRounds }
+
+func (u *updater) getRegistryKeyFile() keyFile { return resolveKeyFile(u.getKeyPath()) }
+
+func (u *updater) getPublisherKeyFile() keyFile {
+	return resolveKeyFile(u.Network.GetSiblingPath(network.PublisherKeyFileName))
+}
+
+func (u *updater) promoteKeys() error {
+	return errors.Join(u.getRegistryKeyFile().promoteSuccessor(u.Network.RegistryKey), u.getPublisherKeyFile().promoteSuccessor(u.Network.PublisherKey))
+}
+
+func (u *updater) loadState(ctx context.Context) (err error) {
+	if err := u.recoverPendingRegistry(); err != nil {
+		return err
+	}
+	// A moved node may be the only one that is up.
+	u.contacts = network.MergeBootstrapNodes(u.Change.AddedBootstrap, u.Network.Bootstrap)
+	downloaded, err := u.downloadRegistry(ctx)
+	if err != nil {
+		return err
+	}
+	u.contacts = network.MergeBootstrapNodes(u.Network.Bootstrap, u.contacts)
+	if err := u.promoteKeys(); err != nil {
+		return err
+	}
+	local, registryError := u.Network.ReadRegistryOfAnyKey()
+	u.key, err = u.Network.ReadRegistryKey(u.getKeyPath())
+	u.registry = cmp.Or(local, downloaded)
+	hasReplacedKey := u.registry.GetHead().Verify(u.Network.NetworkID, u.Network.RegistryKey) != nil
+	switch isBehind := downloaded.GetHead().Supersedes(u.registry.GetHead()) || downloaded != nil && hasReplacedKey; {
+	case err != nil || registryError != nil:
+		return errors.Join(err, registryError)
+	case u.registry == nil:
+		return u.newMissingRegistryError()
+	case isBehind && u.RotatesRegistryKey && !u.KeepsLocalRegistry:
+		return fmt.Errorf("the network has registry version %d and the local file version %d; if the network's is genuine, delete %s, and otherwise add --keep-local-registry",
+			downloaded.GetHead().Version, local.GetHead().Version, u.Network.GetSiblingPath(network.RegistryFileName))
+	case isBehind && !u.RotatesRegistryKey:
+		u.registry = downloaded
+	}
+	if err := u.loadLineage(downloaded); err != nil {
+		return err
+	}
+	u.downloaded, u.registryVersion = downloaded, u.registry.GetHead().Version
+	if version := downloaded.GetHead().Version; version < math.MaxInt64 { // A thief of the key may have used up the versions.
+		u.registryVersion = max(u.registryVersion, version)
+	}
+	return u.signRegistryIfStale()
+}
+
+// loadLineage fails if the update would lose a change of the local registry, or of downloaded.
+func (u *updater) loadLineage(downloaded *membership.Registry) (err error) {
+	u.stored, err = u.readLocalRegistry(downloaded)
+	if errors.Is(err, remote.ErrConflict) && u.KeepsLocalRegistry {
+		err = nil
+	}
+	if u.stored.GetHead() != u.registry.GetHead() {
+		u.stored = localRegistry{Registry: u.registry}
+	}
+	return err
+}
+
+// signRegistryIfStale signs the same members and seats again after a change of the key.
+func (u *updater) signRegistryIfStale() error {
+	if u.registry.GetHead().Verify(u.Network.NetworkID, identity.GetPublicKey(u.key)) == nil {
+		return nil
+	}
+	members := u.registry.ListMembers()
+	if committee := u.registry.GetCommittee(); committee.IsList() {
+		return u.signRegistry(members, committee.Seats)
+	}
+	return u.signRegistry(members, membership.ChooseSeats(u.key, u.registry, members, nil))
+}
+
+func (u *updater) signRegistry(members []membership.Member, seats []identity.NodeID) (err error) {
+	u.registryVersion = max(u.registryVersion, u.Network.GetConfigurationVersion()) + 1 // See getRegistryVersionFloor.
+	u.registry, err = membership.SignSeatedRegistry(u.key, u.Network.NetworkID, u.registryVersion, members, seats, u.registry)
+	return err
+}
+
+func (u *updater) confirmHazard(format string, arguments ...any) error {
+	if u.Confirm == nil || !u.Confirm(fmt.Sprintf(format, arguments...)) {
+		return ErrNotConfirmed
+	}
+	return nil
+}
+
+// openVoters sets voters, after it has sent what the directory has and the nodes lack.
+func (u *updater) openVoters(ctx context.Context) (err error) {
+	if u.downloaded == nil || u.sentVersion < u.Network.GetConfigurationVersion() ||
+		!u.hasUnreservedRegistry() && u.registry.GetHead().Supersedes(u.downloaded.GetHead()) {
+		if err := u.sendStoredUpdates(ctx); err != nil {
+			return err
+		}
+		if len(u.stored.ancestors) == 0 && u.registry.GetHead().Supersedes(u.downloaded.GetHead()) {
+			u.downloaded = u.registry
+		}
+	}
+	if u.voters, err = u.openVoterPoll(ctx, u.registry, u.downloaded); err != nil {
+		return err
+	}
+	u.checked = u.Network
+	u.voters.isRecovery, u.voters.acceptsLostVotes = u.ReplacesCommittee || !u.isLaunched(), u.hasChosenBase()
+	if !u.hasUnreservedRegistry() {
+		return nil
+	}
+	if err := u.sendStoredRegistry(ctx, u.stored, u.voters); err != nil {
+		return err
+	}
+	u.stored, u.downloaded = localRegistry{Registry: u.registry}, u.registry
+	return u.writeRegistry(u.stored)
+}
+
+// resendUpdates is the update without a change.
+func (u *updater) resendUpdates(ctx context.Context) error {
+	if !u.isLaunched() {
+		return u.sendStoredUpdates(ctx)
+	}
+	if err := u.openVoters(ctx); err != nil {
+		return err
+	}
+	u.voters.abandonsReservations = true
+	return cmp.Or(u.explainUnconfirmedUpdate(u.confirmUpdate(ctx)), u.Network.SaveUpdates())
+}
+
+func (u *updater) applyUpdate(ctx context.Context) error {
+	if err := u.openVoters(ctx); err != nil {
+		return err
+	}
+	if !u.ReplacesCommittee { // chooseReplacement explains what a replacement lacks.
+		if err := u.voters.waitForQuorum(ctx); err != nil {
+			return err
+		}
+	}
+	members := u.voters.members
+	u.Change.NewestRound = members.getNewestRound()
+	seats, err := u.checkUpdate(ctx, members)
+	if err == nil && u.RotatesRegistryKey {
+		members.pollRemovedVoters(ctx)
+		err = u.confirmUnknownCommittees(members)
+	}
+	var nextKey ed25519.PrivateKey
+	if err == nil {
+		nextKey, err = u.prepareKeys()
+	}
+	if err == nil && u.needsBase() {
+		err = u.setBase(ctx, members, seats)
+	}
+	if err == nil {
+		err = u.setCommittees(members)
+	}
+	if err != nil {
+		return err
+	}
+	if u.RotatesRegistryKey || seats != nil {
+		if err := u.blockRegistryChanges(ctx, u.key); err != nil {
+			return fmt.Errorf("the update was not signed, so repeat the command: %w", err)
+		}
+	}
+	signingKey := u.key
+	u.key = nextKey
+	if err := u.signRegistryIfStale(); err != nil {
+		return err
+	}
+	if seats != nil {
+		if err := u.signRegistry(u.listRemainingMembers(members.directory), seats); err != nil {
+			return err
+		}
+	}
+	if u.ReplacesCommittee {
+		u.Change.Committee = u.registry.GetCommittee().Encode()
+	}
+	return u.signUpdate(ctx, signingKey, u.Change)
+}
+
+// checkUpdate refuses, or asks about, an update that may lose rounds or stop publishing.
+// It returns the seats of the next registry, or nil if they do not change.
+func (u *updater) checkUpdate(ctx context.Context, members *memberScan) (seats []identity.NodeID, err error) {
+	if u.hasChosenBase() {
+		if err := u.confirmBase(members); err != nil {
+			return nil, err
+		}
+	}
+	switch {
+	case u.ReplacesCommittee:
+		seats, err = u.chooseReplacement(ctx, members)
+	case u.RotatesRegistryKey:
+		err = u.confirmElection(ctx, members)
+		seats = members.chooseRotatedSeats()
+	case u.hasChosenBase(), !u.RotatesPublisherKey && !u.Network.IsSuspended: // Otherwise setBase checks the voters, or no term runs.
+		err = u.confirmElection(ctx, members)
+	}
+	return seats, err
+}
+
+// setBase chooses the last valid header, and what stays valid with it. seats are those of a replacement.
+func (u *updater) setBase(ctx context.Context, members *memberScan, seats []identity.NodeID) error {
+	// What would fail during the suspension should fail before it.
+	base, err := u.findBase(ctx, members, 0)
+	if err == nil && u.RotatesPublisherKey && base != nil && base.Term.IsSealing() {
+		err = u.setAnchors(ctx, members, base)
+	}
+	if err == nil && u.hasChosenBase() {
+		// If the update is stored but not sent, it must not revoke what is acknowledged until it is.
+		err = u.suspendPublishing(ctx)
+	} else if err == nil {
+		base, err = u.findBaseDuringSuspension(ctx, members, seats)
+	}
+	if err != nil {
+		return err
+	}
+	u.Change.HasBase, u.Change.NewestRound = true, 0
+	if base != nil {
+		u.Change.BaseHeader, u.Change.NewestRound = base.Encode(), base.Number
+	}
+	// The committee of an old base may have left, or be forgotten. It has consented to its successors already.
+	if u.hasChosenBase() && !u.ReplacesCommittee && members.acting != nil && (base == nil || members.acting.Hash != base.Term.Committee) {
+		u.Change.Committee = members.acting.Encode()
+	}
+	u.Change.BaseCheckpoint, err = members.checkpoints.encodeBase(u.Network, base, members.isVoter, members.listReportingCommittees(),
+		func(id round.ID) (*round.Header, error) { return members.source.ReadHeader(ctx, id) })
+	return cmp.Or(ctx.Err(), err) // Canceled requests look like silent members.
+}
+
+// findBase returns the base header, or nil, by the answers of members that have stored version.
+func (u *updater) findBase(ctx context.Context, members *memberScan, version uint64) (base *round.Header, err error) {
+	if err := u.checkReplacementBase(ctx, members); err != nil {
+		return nil, err
+	}
+	switch {
+	case u.RevokesAllRounds:
+	case u.Base.Number > 0:
+		base, err = members.readChosenHeader(ctx, u.Base)
+	case !u.RotatesPublisherKey:
+		base = members.getNewestHeader()
+	case u.ReplacesCommittee:
+		base, _, err = members.findAuthenticTip(ctx)
+	default:
+		if base, err = members.findFinalHeader(ctx, version); err == nil {
+			err = u.confirmLostVotes(members)
+		}
+	}
+	return base, err
+}
+
+// findBaseDuringSuspension suspends publishing first, because a running publisher could
+// have a later round acknowledged before the update arrives.
+func (u *updater) findBaseDuringSuspension(ctx context.Context, members *memberScan, seats []identity.NodeID) (*round.Header, error) {
+	err := u.suspendPublishing(ctx)
+	if err == nil && u.ReplacesCommittee {
+		err = members.repeatPoll(ctx, u.Network.GetConfigurationVersion(), func() error {
+			return cmp.Or(members.checkSilentVoters(u.LostMembers), members.checkSeats(seats))
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return u.findBase(ctx, members, u.Network.GetConfigurationVersion())
+}
+
+// confirmBase names the acknowledged rounds that the operator's base gives up.
+func (u *updater) confirmBase(members *memberScan) error {
+	consequence := "leave every list"
+	if u.RotatesPublisherKey {
+		consequence = "become invalid for good"
+	}
+	if proven := members.checkpoints.getProven(u.Network); proven != nil && proven.Round.Number > u.Base.Number {
+		return u.confirmHazard("Rounds %d to %d are committed, so their submissions were acknowledged. They and all later rounds %s.",
+			u.Base.Number+1, proven.Round.Number, consequence)
+	}
+	return u.confirmHazard("No member reported a committed round after round %d. Rounds that are acknowledged before the update arrives %s.", u.Base.Number, consequence)
+}
+
+// setAnchors keeps accepted rounds valid that a failover has superseded.
+func (u *updater) setAnchors(ctx context.Context, members *memberScan, base *round.Header) error {
+	// A deposed publisher may have been ahead of its successor.
+	last := cmp.Or(u.Base.Number, base.Number+wire.MaxInventoryRounds)
+	anchors := members.listAnchors(ctx, getFirstDescribedRound(u.Network, base.Number), last)
+	for _, id := range anchors[:min(len(anchors), maxAnchorCount)] {
+		u.Change.Anchors = round.AppendID(u.Change.Anchors, id)
+	}
+	if len(anchors) > maxAnchorCount {
+		return u.confirmHazard("Members have accepted %d superseded rounds, and an update holds %d. Those up to round %d become unreadable unless they are certified.",
+			len(anchors), maxAnchorCount, anchors[maxAnchorCount].Number)
+	}
+	return nil
+}
+
+func (u *updater) suspendPublishing(ctx context.Context) error {
+	err := u.signUpdate(ctx, u.key, network.Change{NewestRound: u.Change.NewestRound, IsSuspended: true})
+	if err == nil && u.Network != u.checked {
+		err = fmt.Errorf("another update has followed the suspension, so repeat the command: %w", errPreempted)
+	}
+	if err == nil {
+		fmt.Fprintln(u.Progress, "Publishing is suspended until the update is complete.")
+	}
+	return err
+}
+
+// prepareKeys stores the new keys and names them in the change. It returns the next registry key.
+func (u *updater) prepareKeys() (ed25519.PrivateKey, error) {
+	if u.RotatesPublisherKey {
+		key, err := u.getPublisherKeyFile().generateSuccessor()
+		if err != nil {
+			return nil, err
+		}
+		u.Change.PublisherKey = identity.GetPublicKey(key)
+	}
+	if !u.RotatesRegistryKey {
+		return u.key, nil
+	}
+	key, err := u.getRegistryKeyFile().generateSuccessor()
+	if err == nil {
+		u.Change.RegistryKey = identity.GetPublicKey(key)
+	}
+	return key, err
+}

@@ -1,0 +1,360 @@
+package registrar
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
+)
+
+// errOutdated reports that the voters have a change that the bootstrap nodes lacked. The Registrar has it now.
+var errOutdated = errors.New("the voters have a newer change than the bootstrap nodes")
+
+// voterPoll orders the changes of all copies of the operator's directory, as the two phases of Paxos do.
+// Updates and registries have separate versions.
+//
+//  1. A command reserves a version at an election quorum of voters, half of all with intact disks. Each
+//     stores the reservation unless it has a higher one, and reports its newest change. The command
+//     goes on only if its own change includes all of those.
+//  2. It sends the change, and succeeds once a majority has stored it and has no higher reservation.
+//
+// Each later reservation meets a voter of that majority, so every higher version includes the
+// change, and nodes follow the highest version. Both quorums are those of each committee that may act.
+//
+// An update can bring its own registry, which replaces any other. It first reserves a registry head, and gives up if its own
+// reservation meets a higher head. A registry command in turn reserves nothing while an update is reserved but not sent.
+type voterPoll struct {
+	*Registrar
+	members *memberScan
+	// isRecovery waives both quorums, and acceptsLostVotes the intact disks.
+	isRecovery, acceptsLostVotes bool
+	// isRegistryCommand is set unless the command supersedes the reservations of earlier updates by its own.
+	isRegistryCommand bool
+	// abandonsReservations is set for an update without a change, which must supersede even that of one voter.
+	abandonsReservations bool
+	// blockingHead is the head that the next update has reserved for its registry, or zero.
+	blockingHead membership.RegistryHead
+
+	// replies holds the answers to the last request.
+	replies map[identity.NodeID]*wire.ReservationReply
+	// hasUnprovenReply is set if one of them names a newer change than its sender has supplied.
+	hasUnprovenReply bool
+	// registry is the newest that nodes have, or nil just after a change of the registry key.
+	registry *membership.Registry
+	// successors are the committees of all registries that nodes are known to have had.
+	successors []*membership.Committee
+	// reservation and reservedHead are the highest valid reservations that were reported.
+	reservation  network.Reservation
+	reservedHead membership.RegistryHead
+}
+
+// openVoterPoll scans the members of registry, and reads the voters' state. downloaded is the registry of the
+// bootstrap nodes. It returns errOutdated if the voters have a newer registry or configuration.
+func (r *Registrar) openVoterPoll(ctx context.Context, registry, downloaded *membership.Registry) (*voterPoll, error) {
+	source, err := openReader(ctx, r.getContacts(), pollTimeout)
+	if err != nil {
+		return nil, err
+	}
+	p, file := &voterPoll{Registrar: r}, r.Network
+	p.setRegistry(downloaded)
+	if p.members, err = newMemberScan(ctx, source, r.Network, registry); err == nil {
+		p.askVoters(ctx, &wire.ReservationRequest{}, false)
+		err = ctx.Err()
+	}
+	if err == nil && (r.Network != file || p.registry != downloaded) {
+		err = errOutdated
+	}
+	if err != nil {
+		return nil, errors.Join(err, source.Close())
+	}
+	return p, nil
+}
+
+// close may be called on a nil poll.
+func (p *voterPoll) close() {
+	if p != nil {
+		_ = p.members.source.Close() // Every result is known by now.
+	}
+}
+
+func (p *voterPoll) setRegistry(registry *membership.Registry) {
+	p.registry = registry
+	if committee := registry.GetCommittee(); committee != nil {
+		p.successors = append(p.successors, committee)
+	}
+}
+
+// listCommittees returns those that may act, including one that has taken over since the scan.
+func (p *voterPoll) listCommittees() []*membership.Committee {
+	committees, granted := p.members.listConsentingCommittees(), p.members.checkpoints.grantedTerm
+	for _, successor := range p.successors {
+		if successor.Hash == granted.Committee && !p.members.isCommitteeReplaced(granted) {
+			committees = append(committees, successor)
+		}
+	}
+	return slices.DeleteFunc(committees, func(committee *membership.Committee) bool { return committee == nil })
+}
+
+// askVoters replaces the replies, and downloads the changes that they name. It skips
+// the voters that did not answer the scan, unless includesSilent is set.
+func (p *voterPoll) askVoters(ctx context.Context, request *wire.ReservationRequest, includesSilent bool) {
+	isAsked := map[identity.NodeID]bool{}
+	for _, committee := range slices.Concat(p.listCommittees(), p.successors) {
+		for _, id := range committee.ListVoters(p.members.directory) {
+			isAsked[id] = includesSilent || p.members.hasAnswered(id) || p.replies[id] != nil
+		}
+	}
+	if p.isRecovery { // The whole committee may be gone.
+		for id := range p.members.newestHeaders {
+			isAsked[id] = p.members.directory.GetRecord(id).CanVote()
+		}
+	}
+	var group errgroup.Group
+	var mutex sync.Mutex
+	group.SetLimit(maxConcurrentPolls)
+	p.replies, p.hasUnprovenReply = map[identity.NodeID]*wire.ReservationReply{}, false
+	for id, isAsked := range isAsked {
+		if !isAsked {
+			continue
+		}
+		group.Go(func() error {
+			if reply := p.askVoter(ctx, id, request); reply != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				p.replies[id] = reply
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // No task fails.
+	for id, reply := range p.replies {
+		if !p.downloadChanges(ctx, id, reply) {
+			delete(p.replies, id)
+		}
+	}
+	for _, reply := range p.replies {
+		p.recordClaims(reply)
+	}
+}
+
+// askVoter returns nil if the voter does not answer.
+func (p *voterPoll) askVoter(ctx context.Context, id identity.NodeID, request *wire.ReservationRequest) *wire.ReservationReply {
+	record := p.members.directory.GetRecord(id)
+	if record == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	message, _ := p.members.source.Request(ctx, record, func(requestID uint64) wire.Control {
+		return &wire.ReservationRequest{RequestId: requestID, Configuration: request.Configuration, Update: request.Update, RegistryHead: request.RegistryHead}
+	})
+	reply, _ := message.(*wire.ReservationReply)
+	return reply
+}
+
+// downloadChanges adopts the newer configuration and registry of a voter, and reports whether it has no others.
+func (p *voterPoll) downloadChanges(ctx context.Context, id identity.NodeID, reply *wire.ReservationReply) bool {
+	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	defer cancel()
+	connection := p.members.source.Connect(p.members.directory.GetRecord(id))
+	if reply.ConfigurationVersion > p.Network.GetConfigurationVersion() {
+		if updated, err := remote.DownloadConfiguration(ctx, connection, p.Network); err == nil {
+			p.setNetwork(updated)
+		}
+	}
+	if !p.Network.HasUpdate(reply.ConfigurationVersion, reply.ConfigurationHash) {
+		p.hasUnprovenReply = p.hasUnprovenReply || reply.ConfigurationVersion > p.Network.GetConfigurationVersion()
+		return false
+	}
+	head := decodeHead(reply.RegistryHead)
+	if !head.Supersedes(p.registry.GetHead()) || head.Verify(p.Network.NetworkID, p.Network.RegistryKey) != nil {
+		return true
+	}
+	downloaded, _ := remote.DownloadRegistry(ctx, connection, p.Network) // It is nil after an error.
+	if head.Supersedes(downloaded.GetHead()) {
+		p.hasUnprovenReply = true
+		return false
+	}
+	p.setRegistry(downloaded)
+	p.voterRegistry = downloaded
+	return true
+}
+
+// setNetwork forgets what a replaced registry key has signed.
+func (p *voterPoll) setNetwork(file *network.File) {
+	if !file.RegistryKey.Equal(p.Network.RegistryKey) {
+		p.registry, p.voterRegistry, p.reservation, p.reservedHead = nil, nil, network.Reservation{}, membership.RegistryHead{}
+	}
+	p.Network = file
+}
+
+func (p *voterPoll) recordClaims(reply *wire.ReservationReply) {
+	if granted := round.DecodeTerm(reply.GrantedTerm); granted.Compare(p.members.checkpoints.grantedTerm) > 0 {
+		p.members.checkpoints.grantedTerm = granted
+	}
+	reservation := network.DecodeReservation(reply.ReservedConfiguration)
+	if reservation != p.reservation && reservation.GetVersion() >= p.reservation.GetVersion() && p.Network.IsReservationValid(reservation) {
+		p.reservation = reservation
+	}
+	if head := decodeHead(reply.ReservedRegistryHead); head.Supersedes(p.reservedHead) && head.Verify(p.Network.NetworkID, p.Network.RegistryKey) == nil {
+		p.reservedHead = head
+	}
+}
+
+// decodeHead returns the zero head for malformed input.
+func decodeHead(encoded []byte) membership.RegistryHead {
+	head, _ := membership.DecodeRegistryHead(encoded)
+	return head
+}
+
+// addNewRecords adds the members that have joined or moved. It keeps those that have left the registry, which may still vote.
+func (p *voterPoll) addNewRecords(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, slowMemberTimeout)
+	defer cancel()
+	refreshed, err := p.members.source.RefreshDirectory(ctx)
+	if err != nil {
+		return
+	}
+	records := map[identity.NodeID]*membership.Record{}
+	for _, record := range slices.Concat(refreshed.ListRecords(), p.members.directory.ListRecords()) {
+		if record.Supersedes(records[record.NodeID]) {
+			records[record.NodeID] = record
+		}
+	}
+	p.members.directory = membership.NewDirectory(slices.Collect(maps.Values(records)))
+}
+
+// pollStep describes one wait for the voters.
+type pollStep struct {
+	request *wire.ReservationRequest
+	timeout time.Duration
+	// checkAbort, if not nil, ends the wait with its error.
+	checkAbort func() error
+	// checkQuorum is nil once the wait is over.
+	checkQuorum func() error
+}
+
+// waitForVoters repeats a request until enough voters have answered it.
+func (p *voterPoll) waitForVoters(ctx context.Context, step pollStep) error {
+	for startedAt, includesSilent := time.Now(), false; ; time.Sleep(pollInterval) {
+		p.askVoters(ctx, step.request, includesSilent)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if step.checkAbort != nil {
+			if err := step.checkAbort(); err != nil {
+				return err
+			}
+		}
+		// A voter supplies a new registry key only once it has that key's registry.
+		err, elapsed := step.checkQuorum(), time.Since(startedAt)
+		if err == nil && (!p.hasUnprovenReply || elapsed > pollTimeout) || elapsed > step.timeout {
+			return err
+		}
+		if includesSilent = !p.isRecovery && (elapsed > pollTimeout || p.checkReservingQuorum(isAnyReply) != nil); includesSilent {
+			p.addNewRecords(ctx)
+		}
+	}
+}
+
+func isAnyReply(*wire.ReservationReply) bool { return true }
+
+// voteCount counts the replies of one committee that meet a condition.
+type voteCount struct {
+	voterCount, matchCount, intactCount int
+	// missingCount counts the other voters that are still registered.
+	missingCount int
+}
+
+func (p *voterPoll) countVotes(committee *membership.Committee, isMatch func(*wire.ReservationReply) bool) (count voteCount) {
+	for _, id := range committee.ListVoters(p.members.directory) {
+		count.voterCount++
+		switch reply := p.replies[id]; {
+		case reply != nil && isMatch(reply):
+			if count.matchCount++; reply.IsVoteIntact {
+				count.intactCount++
+			}
+		case p.registry == nil || p.registry.HasMember(id):
+			count.missingCount++
+		}
+	}
+	return count
+}
+
+// reaches accepts half of the voters if the others have left the registry, as an election does.
+func (c voteCount) reaches(quorum int) bool {
+	return c.matchCount >= quorum || 2*c.matchCount >= c.voterCount && c.missingCount == 0
+}
+
+func (p *voterPoll) checkReservingQuorum(isMatch func(*wire.ReservationReply) bool) error {
+	if p.isRecovery {
+		if len(p.replies) > 0 && !slices.ContainsFunc(slices.Collect(maps.Values(p.replies)), isMatch) {
+			return errors.New("no member has stored the reservation")
+		}
+		return nil
+	}
+	for _, committee := range p.listCommittees() {
+		count := p.countVotes(committee, isMatch)
+		if quorum := membership.GetElectionQuorum(count.voterCount); !count.reaches(quorum) {
+			return fmt.Errorf("%d of the %d voters answered, and a change needs %d; start more of them, or name those that are gone for good in "+
+				"'colonnade network update --replace-committee'", count.matchCount, count.voterCount, quorum)
+		}
+		if count.missingCount > 0 && !p.acceptsLostVotes && !membership.IntersectsEveryQuorum(count.intactCount, count.voterCount) {
+			return fmt.Errorf("only %d of the %d voters answered from intact disks, and the %d silent ones may have a later change; "+
+				"start them and run 'colonnade network launch', or name those that are gone for good in 'colonnade network update --replace-committee'",
+				count.intactCount, count.voterCount, count.missingCount)
+		}
+	}
+	return nil
+}
+
+func (p *voterPoll) checkStoringQuorum(isMatch func(*wire.ReservationReply) bool) error {
+	for _, committee := range p.listCommittees() {
+		count := p.countVotes(committee, isMatch)
+		if quorum := membership.GetQuorum(count.voterCount); !p.isRecovery && !count.reaches(quorum) {
+			return fmt.Errorf("%d of the %d voters have stored it, expected %d", count.matchCount, count.voterCount, quorum)
+		}
+	}
+	return nil
+}
+
+// checkActingRegistry returns errOutdated if the acting committee is that of a registry that no node has supplied.
+// A voter learns its committee from the publisher's claim, so it can act before it has downloaded that registry.
+func (p *voterPoll) checkActingRegistry() error {
+	acting := p.members.acting
+	isNewer := acting != nil && acting.Version > p.registry.GetHead().Version && acting.Verify(p.Network.NetworkID, p.Network.RegistryKey) == nil
+	// An interrupted replacement may never have sent its registry.
+	if !isNewer || bytes.Equal(acting.Encode(), p.Network.CommitteeReplacement.Committee) {
+		return nil
+	}
+	return fmt.Errorf("%w: no node supplied registry version %d, whose committee acts; if it is lost, run 'colonnade network update --replace-committee'",
+		errOutdated, acting.Version)
+}
+
+// waitForQuorum fails unless enough voters for a reservation are up, so that a command asks no needless question.
+func (p *voterPoll) waitForQuorum(ctx context.Context) error {
+	checkQuorum := func() error { return p.checkReservingQuorum(isAnyReply) }
+	if checkQuorum() == nil {
+		return nil
+	}
+	file, registry := p.Network, p.registry
+	return p.waitForVoters(ctx, pollStep{request: &wire.ReservationRequest{}, timeout: slowMemberTimeout, checkQuorum: checkQuorum, checkAbort: func() error {
+		if p.Network != file || p.registry != registry {
+			return errOutdated
+		}
+		return nil
+	}})
+}

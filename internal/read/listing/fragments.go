@@ -1,0 +1,36 @@
+package listing
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/read/reader"
+)
+
+// countsSubmission reports whether a submission that ends in the counted round last counts.
+// If it does not, the publisher packs it again.
+func (l *Lister) countsSubmission(ctx context.Context, reference round.Reference, last round.ID) (bool, error) {
+	first := reference.Round.Number
+	if l.committed.CountsRange(first, last.Number) {
+		return true, nil
+	}
+	if first >= l.committed.FirstSealedRound || !l.committed.CountsRound(first) {
+		return false, nil
+	}
+	// Before checkpoints, an acknowledgement needed only the rounds that hold the submission's bytes.
+	rounds, _, err := l.readChain(ctx, first, last)
+	var countedBytes int64
+	for _, counted := range rounds {
+		if errors.Is(counted.err, reader.ErrExpired) {
+			return false, nil
+		} else if counted.err != nil {
+			return false, counted.err
+		}
+		if index := slices.IndexFunc(counted.header.Fragments, reference.HasFragment); index >= 0 {
+			countedBytes += int64(counted.header.Fragments[index].Length)
+		}
+	}
+	return countedBytes == reference.Length, err
+}

@@ -1,0 +1,232 @@
+package reader
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/format/certificate"
+	"github.com/cobalt-relay/colonnade/internal/format/checkpoint"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+)
+
+const (
+	// checkpointSampleCount is the size of a random sample of the full-custody nodes, or of a round's holders.
+	checkpointSampleCount = 3
+	// pollTimeout bounds the wait of PollCheckpoint. Later replies serve the next call.
+	pollTimeout = 500 * time.Millisecond
+)
+
+var errNoCheckpoint = fmt.Errorf("%w: no node supplied a committed checkpoint", ErrUnavailable)
+
+// proofCache holds the newest verified proof, or nil.
+type proofCache struct {
+	mutex sync.Mutex
+	proof *checkpoint.Proof
+}
+
+// addProof keeps proof, which may be nil, if it is the newest, and returns the newest.
+func (r *Reader) addProof(proof *checkpoint.Proof) *checkpoint.Proof {
+	cache := &r.proofs
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if proof.GetCheckpoint().IsNewerThan(cache.proof.GetCheckpoint()) {
+		cache.proof = proof
+	}
+	if cached := cache.proof.GetCheckpoint(); cached != nil && cached.IsReplaced(r.GetNetwork()) {
+		cache.proof = nil
+	}
+	return cache.proof
+}
+
+func (r *Reader) getProof() *checkpoint.Proof { return r.addProof(nil) }
+
+func (r *Reader) getCheckpoint() *checkpoint.Checkpoint {
+	return checkpoint.SelectNewest(r.getProof().GetCheckpoint(), checkpoint.GetBase(r.GetNetwork()))
+}
+
+// ReadCheckpoint returns the newest committed checkpoint. It is at least that of the last
+// acknowledgement, if a node that stored its proof answers and one that is asked has its header.
+func (r *Reader) ReadCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	newest, err := r.ReadNewestHeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.readCheckpointAt(ctx, newest)
+}
+
+// readCheckpointAt is ReadCheckpoint for a caller that has read the newest header.
+func (r *Reader) readCheckpointAt(ctx context.Context, newest *round.Header) (_ *checkpoint.Checkpoint, err error) {
+	search := r.newCheckpointSearch(newest)
+	search.askSources(ctx, search.drawSample(search.directory.ListFullCustody()), search.directory.ListPublishers())
+	known := r.getCheckpoint()
+	isCurrent := known != nil && known.Term == search.newest.Term && known.Round.Number+1 >= search.newest.Number
+	if isCurrent && search.hasLeaderAnswered.Load() && search.answerCount.Load() > 1 {
+		return search.getResult(ctx)
+	}
+	if !search.isComplete() && search.lacksMostRecords() {
+		if search.directory, err = r.RefreshDirectory(ctx); err != nil {
+			return nil, err
+		}
+	}
+	// The samples raise the known checkpoint, which leaves few rounds whose holders must all be asked.
+	var samples [][]*membership.Record
+	for _, holders := range search.listHoldersByRound() {
+		samples = append(samples, search.drawSample(holders))
+	}
+	search.askSources(ctx, samples...)
+	hadCheckpoint := r.getCheckpoint() != nil
+	search.askSources(ctx, search.listHoldersByRound()...)
+	if !hadCheckpoint && r.getCheckpoint() != nil {
+		// In a term without seals, the first checkpoint adds earlier rounds to listHoldersByRound.
+		search.askSources(ctx, search.listHoldersByRound()...)
+	}
+	if !search.isComplete() && search.lacksMostRecords() {
+		return nil, fmt.Errorf("%w: the nodes that answered know too few members to find the newest checkpoint", ErrUnavailable)
+	}
+	return search.getResult(ctx)
+}
+
+// PollCheckpoint is ReadCheckpoint for a caller that repeats it. It asks only a few random nodes.
+func (r *Reader) PollCheckpoint(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	newest, err := r.ReadNewestHeader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	search := r.newCheckpointSearch(newest)
+	if holders := search.listHoldersByRound(); len(holders) > 0 {
+		pollContext, cancel := r.withTimeoutCause(ctx, pollTimeout, errNoReply)
+		defer cancel()
+		search.askSources(pollContext, search.drawSample(search.directory.ListFullCustody()),
+			search.drawSample(holders[r.scheduler.newRandom().IntN(len(holders))]))
+	}
+	if known := r.getCheckpoint(); known != nil {
+		return known, nil
+	}
+	return search.getResult(ctx)
+}
+
+// checkpointSearch asks nodes for a proof until a checkpoint decides the newest header.
+type checkpointSearch struct {
+	reader    *Reader
+	directory *membership.Directory
+	newest    *round.Header
+	isAsked   map[identity.NodeID]bool
+
+	answerCount atomic.Int64
+	// hasLeaderAnswered is set if the publisher of newest still holds its term. After a restart it may lack the last proof.
+	hasLeaderAnswered atomic.Bool
+}
+
+func (r *Reader) newCheckpointSearch(newest *round.Header) *checkpointSearch {
+	return &checkpointSearch{reader: r, directory: r.getCachedDirectory(), newest: newest, isAsked: map[identity.NodeID]bool{}}
+}
+
+func (s *checkpointSearch) isComplete() bool {
+	return s.reader.getCheckpoint().IsAfter(s.newest.Term, s.newest.Number-1)
+}
+
+// lacksMostRecords reports whether the directory lacks most of the members that signed the known
+// proof, as that of a wiped node does. It then also lacks the holders of a newer proof.
+func (s *checkpointSearch) lacksMostRecords() bool {
+	proof, registry := s.reader.getProof(), s.reader.getRegistry()
+	if proof == nil {
+		return false
+	}
+	missingCount := 0
+	for _, vote := range proof.Votes {
+		if signer := vote.GetSigner(); registry.HasMember(signer) && s.directory.GetRecord(signer) == nil {
+			missingCount++
+		}
+	}
+	return 2*missingCount > len(proof.Votes)
+}
+
+func (s *checkpointSearch) getResult(ctx context.Context) (*checkpoint.Checkpoint, error) {
+	if err := errors.Join(context.Cause(ctx), context.Cause(s.reader.lifetime)); err != nil {
+		return nil, err
+	}
+	switch known := s.reader.getCheckpoint(); {
+	case known == nil && !s.newest.Term.IsSealing():
+		return nil, fmt.Errorf("%w, because the publishers run an earlier version; upgrade them first", errNoCheckpoint)
+	case known == nil || s.answerCount.Load() == 0 && !s.isComplete():
+		return nil, errNoCheckpoint
+	default:
+		return known, nil
+	}
+}
+
+func (s *checkpointSearch) drawSample(records []*membership.Record) (sample []*membership.Record) {
+	for _, index := range s.reader.scheduler.newRandom().Perm(len(records))[:min(len(records), checkpointSampleCount)] {
+		sample = append(sample, records[index])
+	}
+	return sample
+}
+
+// listHoldersByRound returns the nodes that may have the proof of each undecided round, the newest round first.
+func (s *checkpointSearch) listHoldersByRound() (holders [][]*membership.Record) {
+	if s.isComplete() {
+		return nil
+	}
+	// The holders repeat after round.ColumnCount rounds.
+	decided := s.newest.Number - min(s.newest.Number, round.ColumnCount)
+	if known := s.reader.getCheckpoint(); known != nil {
+		decided = min(max(decided, known.Round.Number), s.newest.Number-1)
+	} else if !s.newest.Term.IsSealing() {
+		decided = s.newest.Number - 1
+	}
+	for number := s.newest.Number; number > decided; number-- {
+		sources, _ := certificate.ListSources(s.directory, number, s.reader.scheduler.newRandom().Shuffle)
+		holders = append(holders, slices.DeleteFunc(sources, func(source *membership.Record) bool { return source.IsPublisher }))
+	}
+	return holders
+}
+
+func (s *checkpointSearch) askSources(ctx context.Context, groups ...[]*membership.Record) {
+	if s.isComplete() {
+		return
+	}
+	var sources []*membership.Record
+	for _, source := range slices.Concat(groups...) {
+		if !s.isAsked[source.NodeID] {
+			sources, s.isAsked[source.NodeID] = append(sources, source), true
+		}
+	}
+	s.reader.runHedged(ctx, len(sources), func(index int) bool {
+		if heldTerm, err := s.reader.readProofFrom(sources[index]); err == nil {
+			s.answerCount.Add(1)
+			s.hasLeaderAnswered.CompareAndSwap(false, heldTerm == s.newest.Term && round.Hash(sources[index].NodeID) == heldTerm.Publisher)
+		}
+		return s.isComplete()
+	})
+}
+
+// readProofFrom passes the proof of source, if it has a newer one, to addProof. It returns
+// the term that source holds, or the zero term.
+func (r *Reader) readProofFrom(source *membership.Record) (round.Term, error) {
+	ctx, cancel := r.withTimeoutCause(r.lifetime, certificateTimeout, context.DeadlineExceeded)
+	defer cancel()
+	message, err := r.Request(ctx, source, func(requestID uint64) wire.Control {
+		return &wire.CheckpointRequest{RequestId: requestID, KnownPosition: r.getCheckpoint().GetPosition().Encode()}
+	})
+	reply, _ := message.(*wire.CheckpointReply) // Another type counts as an empty reply.
+	heldTerm := round.DecodeTerm(reply.GetHeldTerm())
+	if len(reply.GetProof()) == 0 {
+		return heldTerm, err
+	}
+	proof, err := checkpoint.VerifyProof(r.GetNetwork(), reply.Proof)
+	if err != nil {
+		r.callEngine(func(engine *fetch.Engine) { engine.GetContext().RejectInput(source.NodeID, err) })
+		return heldTerm, err
+	}
+	r.addProof(proof)
+	return heldTerm, nil
+}

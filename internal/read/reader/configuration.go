@@ -1,0 +1,187 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+)
+
+const (
+	// configurationSampleCount is the number of random nodes that ConfirmConfiguration asks.
+	configurationSampleCount = 31
+	// confirmationLifetime is how long a client relies on one check for configuration updates.
+	confirmationLifetime = time.Minute
+)
+
+// ConfirmConfiguration precedes each read whose result rests on signatures alone. It adopts the updates of a
+// random sample of the members and bootstrap nodes, so that a few stale nodes cannot hide a revocation.
+// It returns once most of them have answered, or a quarter after silentNodeDelay, or at the timeout.
+// GetConfigurationCheck then says whether the answers were enough.
+// It fails if most answers prove a branch that conflicts with this client's.
+func (r *Reader) ConfirmConfiguration(ctx context.Context) error {
+	if r.isConfigurationConfirmed() {
+		return nil
+	}
+	if _, err := r.GetDirectory(ctx); err != nil {
+		return err
+	}
+	answerCount, err := r.pollUpdates(ctx)
+	if err = cmp.Or(context.Cause(ctx), err); err == nil && answerCount > 0 {
+		r.confirmedAt.Store(new(r.scheduler.getTime()))
+	}
+	return err
+}
+
+// RequireConfiguration is ConfirmConfiguration for a caller that reads nothing else, and so needs no directory. It
+// first asks the hinted members, because the download of the directory can fail. It fails unless a node answers.
+func (r *Reader) RequireConfiguration(ctx context.Context) error {
+	isAnswered := false
+	if r.getCachedDirectory() == nil {
+		if err := r.downloadFromAny(ctx, nil, &progressClock{}, r.downloadHints); err != nil {
+			return err
+		}
+		answerCount, err := r.pollUpdates(ctx)
+		if err != nil {
+			return err
+		}
+		isAnswered = answerCount >= newestQuorum // A wiped node also answers, but knows no others.
+	}
+	err := r.ConfirmConfiguration(ctx)
+	switch {
+	case isAnswered && (err == nil || errors.Is(err, ErrUnavailable)):
+		return nil
+	case err == nil && !r.isConfigurationConfirmed():
+		return fmt.Errorf("%w: no node answered the request for configuration updates", ErrUnavailable)
+	}
+	return err
+}
+
+func (r *Reader) isConfigurationConfirmed() bool {
+	last := r.confirmedAt.Load()
+	return last != nil && r.scheduler.getTime().Sub(*last) < confirmationLifetime
+}
+
+// pollUpdates adopts the updates of a random sample of the known nodes, and returns how many answered.
+func (r *Reader) pollUpdates(ctx context.Context) (int, error) {
+	nodes := r.listKnownNodes()
+	order := r.scheduler.newRandom().Perm(len(nodes))[:min(len(nodes), configurationSampleCount)]
+	pollContext, cancel := r.withTimeoutCause(ctx, max(r.timeout/2, silentNodeDelay), errNoReply)
+	defer cancel()
+	var tally branchTally
+	check := r.newConfigurationCheck(len(order), len(nodes))
+	var isOverdue atomic.Bool
+	cancelIfSufficient := func() {
+		matchCount, conflictCount := tally.countBranches(r.GetNetwork())
+		if check.isSufficient(matchCount) || 2*conflictCount > len(order) ||
+			isOverdue.Load() && 4*matchCount >= len(order) && matchCount >= conflictCount {
+			cancel()
+		}
+	}
+	stopTimer := r.scheduler.startTimer(silentNodeDelay, func() {
+		isOverdue.Store(true)
+		cancelIfSufficient()
+	})
+	defer stopTimer()
+	// The only error is the end of pollContext.
+	_ = r.RunConcurrently(pollContext, len(order), len(order), func(ctx context.Context, index int) error {
+		if branch, err := r.readUpdatesFrom(ctx, nodes[order[index]]); err == nil {
+			tally.addBranch(branch)
+			cancelIfSufficient()
+		}
+		return nil
+	})
+	matchCount, conflictCount := tally.countBranches(r.GetNetwork())
+	r.recordConfigurationCheck(check, matchCount)
+	if conflictCount > matchCount {
+		return 0, fmt.Errorf("%d of the %d nodes that answered have other updates than this client; put the cooperative's %s beside the network file: %w",
+			conflictCount, matchCount+conflictCount, network.UpdatesFileName, network.ErrConflictingUpdate)
+	}
+	return matchCount + conflictCount, nil
+}
+
+// branchTally collects the branches of several nodes. It is safe for concurrent use.
+type branchTally struct {
+	mutex    sync.Mutex
+	branches []*network.File
+}
+
+func (t *branchTally) addBranch(branch *network.File) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.branches = append(t.branches, branch)
+}
+
+// countBranches returns how many of the nodes have own or will switch to it, and how many will not.
+func (t *branchTally) countBranches(own *network.File) (matchCount, conflictCount int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, branch := range t.branches {
+		if isConflicting(own, branch) {
+			conflictCount++
+		}
+	}
+	return len(t.branches) - conflictCount, conflictCount
+}
+
+// isConflicting reports whether a node with branch, which may be nil, never switches to own.
+func isConflicting(own, branch *network.File) bool {
+	if branch == nil {
+		return false
+	}
+	_, err := own.SelectBranch(branch)
+	return err != nil
+}
+
+// ListConflictingMembers returns those of members that prove to have an update that conflicts with GetNetwork.
+func (r *Reader) ListConflictingMembers(ctx context.Context, members []*membership.Record) (conflicting []identity.NodeID, err error) {
+	branches := make([]*network.File, len(members))
+	err = r.CheckMembers(ctx, members, auditWorkerCount, r.timeout, func(ctx context.Context, index int) bool {
+		ctx, cancel := r.withTimeoutCause(ctx, r.timeout, errNoReply)
+		defer cancel()
+		branch, err := r.readUpdatesFrom(ctx, members[index])
+		branches[index] = branch
+		return err == nil
+	})
+	for index, member := range members {
+		if isConflicting(r.GetNetwork(), branches[index]) {
+			conflicting = append(conflicting, member.NodeID)
+		}
+	}
+	return conflicting, err
+}
+
+// readUpdatesFrom returns the branch of node, or GetNetwork if that contains it. It adopts a branch that supersedes GetNetwork.
+func (r *Reader) readUpdatesFrom(ctx context.Context, node *membership.Record) (*network.File, error) {
+	download := configuration.NewDownload(r.GetNetwork())
+	for hasMore := true; hasMore; {
+		message, err := r.Request(ctx, node, func(requestID uint64) wire.Control { return download.NewRequest(requestID) })
+		if err == nil {
+			reply, _ := message.(*wire.UpdatesReply) // A reply of another type has no update.
+			hasMore, err = download.AddReply(reply)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	pinnedVersion := uint64(network.AllVersions)
+	if r.client != nil {
+		pinnedVersion = r.client.initialVersion
+	}
+	return inspectEngine(ctx, r, func(engine *fetch.Engine) *network.File {
+		if host := engine.GetContext(); host.Config.Network.IsSupersededBy(download.Branch, pinnedVersion) {
+			host.SetNetwork(download.Branch)
+		}
+		return download.Branch
+	})
+}

@@ -1,0 +1,301 @@
+package reader
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cobalt-relay/colonnade/internal/format/custody"
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/protocol/core"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+	"github.com/cobalt-relay/colonnade/internal/read/remote"
+)
+
+const (
+	// directoryLifetime is the age at which the directory is downloaded again.
+	directoryLifetime = 10 * time.Minute
+	// failingDirectoryLifetime replaces it while reads find no custodian.
+	failingDirectoryLifetime = 3 * time.Second
+	// maxDirectorySources bounds the nodes that one download asks while each lacks most records.
+	maxDirectorySources = 3
+	// The replies of only maxRenewingSources renew a download's timeout, so that it ends if every source fails after a reply.
+	maxRenewingSources = 2 * maxDirectorySources
+)
+
+// directoryCache is the union of the downloaded directories.
+type directoryCache struct {
+	mutex     sync.Mutex
+	registry  *membership.Registry
+	directory *membership.Directory
+	// sources supplied the latest downloads.
+	sources []identity.NodeID
+	// hints stand in for directory until its first download. They are unverified, or nil.
+	hints *membership.Directory
+	// latest is the newest download, running or finished, or nil.
+	latest *directoryDownload
+	// hinted is closed once the download of hints has ended, and nil before it starts.
+	hinted chan struct{}
+	// firstProgress is that of the hints and of the first download. Later downloads renew no call's timeout, because failing calls repeat them.
+	firstProgress progressClock
+}
+
+// directoryDownload's other fields are valid once finished is closed.
+type directoryDownload struct {
+	finished   chan struct{}
+	finishedAt time.Time
+	err        error
+}
+
+// GetDirectory returns the member records. Only the first call waits for a
+// download; later ones refresh an old directory in the background.
+func (r *Reader) GetDirectory(ctx context.Context) (*membership.Directory, error) {
+	if directory := r.getCachedDirectory(); directory != nil {
+		r.startDirectoryDownload(directoryLifetime)
+		return directory, nil
+	}
+	return r.RefreshDirectory(ctx)
+}
+
+// RefreshDirectory downloads the directory, or joins a running download, and
+// returns the newest known record of each member.
+func (r *Reader) RefreshDirectory(ctx context.Context) (*membership.Directory, error) {
+	if download := r.startDirectoryDownload(0); download != nil {
+		if _, err := receiveValue(ctx, r, download.finished); err != nil {
+			return nil, err
+		}
+		if download.err != nil {
+			return nil, download.err
+		}
+	}
+	return r.getCachedDirectory(), nil
+}
+
+// mergeDirectories is RefreshDirectory at two nodes, and at a third if records are still
+// missing, because a node may withhold records or the newest registry.
+func (r *Reader) mergeDirectories(ctx context.Context) (*membership.Directory, error) {
+	directory, err := r.RefreshDirectory(ctx)
+	if cached := r.getCachedDirectory(); cached != nil && errors.Is(err, ErrUnavailable) {
+		return cached, nil // Only the sources of an earlier attempt may be reachable.
+	}
+	for count := 1; err == nil && count < maxDirectorySources; count++ {
+		if count > 1 && len(directory.ListRecords()) >= len(r.getRegistry().ListMembers()) {
+			break
+		}
+		if _, err := r.RefreshDirectory(ctx); err != nil {
+			break // The other members are unreachable, as the audit will find.
+		}
+		directory = r.getCachedDirectory()
+	}
+	return directory, err
+}
+
+// getCachedDirectory returns nil before the first download.
+func (r *Reader) getCachedDirectory() *membership.Directory {
+	if r.host.GetDirectory != nil {
+		return r.host.GetDirectory()
+	}
+	r.directory.mutex.Lock()
+	defer r.directory.mutex.Unlock()
+	return r.directory.directory
+}
+
+// startDirectoryDownload starts a download unless one is running or finished
+// within maxAge. It returns the latest one, or nil if the directory is supplied.
+func (r *Reader) startDirectoryDownload(maxAge time.Duration) *directoryDownload {
+	if r.host.GetDirectory != nil {
+		return nil
+	}
+	cache := &r.directory
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if latest := cache.latest; latest != nil && (latest.finishedAt.IsZero() || r.scheduler.getTime().Sub(latest.finishedAt) < maxAge) {
+		return latest
+	}
+	download, previous := &directoryDownload{finished: make(chan struct{})}, slices.Clone(cache.sources)
+	progress := &progressClock{}
+	if cache.latest == nil {
+		progress = &cache.firstProgress
+	}
+	cache.latest = download
+	r.scheduler.startTask(func() {
+		defer close(download.finished)
+		snapshots, err := r.downloadSnapshots(previous, progress)
+		cache.mutex.Lock()
+		download.finishedAt, download.err = r.scheduler.getTime(), err
+		for _, snapshot := range snapshots {
+			cache.mergeSnapshot(snapshot)
+		}
+		cache.mutex.Unlock()
+		r.updateSources()
+	})
+	return download
+}
+
+type directorySnapshot struct {
+	source    identity.NodeID
+	registry  *membership.Registry
+	directory *membership.Directory
+}
+
+// downloadFromAny runs download at one known node after another, until it succeeds.
+// The nodes avoided are left out of the first pass.
+func (r *Reader) downloadFromAny(
+	ctx context.Context, avoided []identity.NodeID, progress *progressClock, download func(context.Context, *connection) error,
+) error {
+	ctx, cancel := r.withRenewedTimeout(ctx, r.timeout, progress, fmt.Sprintf("none of the %d bootstrap nodes supplied the directory", len(r.GetNetwork().Bootstrap)))
+	defer cancel()
+	sourceCount := 0
+	return r.tryPeers(ctx, func() []*membership.Record {
+		nodes := slices.DeleteFunc(r.listKnownNodes(), func(node *membership.Record) bool { return slices.Contains(avoided, node.NodeID) })
+		avoided = nil
+		return nodes
+	}, func(peers []*membership.Record) (identity.NodeID, error) {
+		isRenewing := sourceCount < maxRenewingSources
+		source := &connection{reader: r, peers: peers, onProgress: func() {
+			if isRenewing {
+				progress.recordProgress(r.scheduler.getTime())
+			}
+		}}
+		err := download(ctx, source)
+		if source.getSender() != (identity.NodeID{}) {
+			sourceCount++
+		}
+		return source.getSender(), err
+	})
+}
+
+// downloadSnapshots avoids the previous sources, which may have withheld records. A node with a new
+// disk knows few, so others are asked too, for half of the timeout, until one has most members' records.
+func (r *Reader) downloadSnapshots(previous []identity.NodeID, progress *progressClock) (snapshots []directorySnapshot, err error) {
+	ctx, cancel := context.WithCancel(r.lifetime)
+	defer cancel()
+	var mutex sync.Mutex
+	addSnapshot := func(ctx context.Context, source *connection) error {
+		registry, directory, err := remote.DownloadDirectory(ctx, source, r.GetNetwork())
+		if err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		snapshots = append(snapshots, directorySnapshot{source.getSender(), registry, directory})
+		if 2*len(directory.ListRecords()) > len(registry.ListMembers()) || len(snapshots) >= maxDirectorySources {
+			return nil
+		}
+		r.startRenewedTimer(r.timeout/2, progress, cancel)
+		return errInconclusive
+	}
+	err = r.downloadFromAny(ctx, previous, progress, func(ctx context.Context, source *connection) error {
+		if err := r.hedgeDownload(ctx, source, r.timeout, addSnapshot); !errors.Is(err, errNoReply) || len(snapshots) == 0 {
+			return err
+		}
+		return nil
+	})
+	if len(snapshots) > 0 {
+		return snapshots, nil
+	}
+	return nil, err
+}
+
+// prepareSources returns a channel that is closed once the engine knows custodians. A new
+// client gives it hints: one unverified sample of records, instead of the directory, which
+// is 1.2 MB at 6,000 members. The first unsourced column replaces them with the directory.
+func (r *Reader) prepareSources() <-chan struct{} {
+	hasDirectory, cache := r.getCachedDirectory() != nil, &r.directory
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if cache.hinted != nil {
+		return cache.hinted
+	}
+	cache.hinted = make(chan struct{})
+	r.scheduler.startTask(func() {
+		defer close(cache.hinted)
+		if !hasDirectory {
+			_ = r.downloadFromAny(r.lifetime, nil, &cache.firstProgress, r.downloadHints) // Without hints, no column has a source.
+		}
+	})
+	return cache.hinted
+}
+
+func (r *Reader) downloadHints(ctx context.Context, source *connection) error {
+	sample, err := remote.SampleRecords(ctx, r.scheduler.newRandom(), source)
+	records := map[identity.NodeID]*membership.Record{}
+	for _, record := range sample {
+		records[record.NodeID] = record
+	}
+	for _, node := range r.listKnownNodes() {
+		record := *cmp.Or(records[node.NodeID], node)
+		record.Addresses, records[node.NodeID] = node.Addresses, &record
+	}
+	hints := membership.NewDirectory(slices.Collect(maps.Values(records)))
+	r.directory.mutex.Lock()
+	r.directory.hints = hints
+	r.directory.mutex.Unlock()
+	r.updateSources()
+	return err
+}
+
+// getSources returns the directory, or else the hints, which may be nil.
+func (r *Reader) getSources() *membership.Directory {
+	directory := r.getCachedDirectory()
+	r.directory.mutex.Lock()
+	defer r.directory.mutex.Unlock()
+	return cmp.Or(directory, r.directory.hints)
+}
+
+// updateSources passes getSources to a client's engine.
+func (r *Reader) updateSources() {
+	r.callEngine(func(engine *fetch.Engine) {
+		if directory := r.getSources(); directory != nil {
+			engine.GetContext().Notify(core.DirectoryChanged{Directory: directory})
+		}
+	})
+}
+
+// listKnownNodes returns the known or hinted members and the bootstrap nodes. A bootstrap node
+// has the addresses of both its record and the network file.
+func (r *Reader) listKnownNodes() (nodes []*membership.Record) {
+	if directory := r.getSources(); directory != nil {
+		nodes = slices.Clone(directory.ListRecords())
+	}
+	for _, node := range r.GetNetwork().Bootstrap {
+		// A node ID determines the columns that every member keeps.
+		record := membership.NewRecord(node.PublicKey, node.Addresses, 0, custody.NewHistory(custody.MinGroupCount))
+		if index := slices.IndexFunc(nodes, func(known *membership.Record) bool { return known.NodeID == record.NodeID }); index >= 0 {
+			record.Addresses, nodes[index] = slices.Compact(slices.Concat(nodes[index].Addresses, node.Addresses)), record
+		} else {
+			nodes = append(nodes, record)
+		}
+	}
+	return nodes
+}
+
+// mergeSnapshot never replaces a record or the registry by an older one.
+func (c *directoryCache) mergeSnapshot(snapshot directorySnapshot) {
+	if snapshot.registry.GetHead().Supersedes(c.registry.GetHead()) {
+		c.registry = snapshot.registry
+	}
+	var records []*membership.Record
+	known := c.directory
+	if known == nil {
+		known = membership.NewDirectory(nil)
+	}
+	for _, record := range snapshot.directory.ListRecords() {
+		if record.Supersedes(known.GetRecord(record.NodeID)) {
+			records = append(records, record)
+		}
+	}
+	for _, record := range known.ListRecords() {
+		if other := snapshot.directory.GetRecord(record.NodeID); other == nil || !other.Supersedes(record) {
+			records = append(records, record)
+		}
+	}
+	records = slices.DeleteFunc(records, func(record *membership.Record) bool { return !c.registry.HasMember(record.NodeID) })
+	c.sources, c.directory = core.AppendBounded(c.sources, maxDirectorySources-1, snapshot.source), membership.NewDirectory(records)
+}

@@ -1,0 +1,104 @@
+package reader
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/cobalt-relay/colonnade/internal/format/commitment"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/protocol/fetch"
+)
+
+// DefaultSampleCount equals the custody and sampled columns of a member together.
+const DefaultSampleCount = 16
+
+// SampleResult is a light client's verdict on a round.
+type SampleResult struct {
+	Header *round.Header
+	// Sampled is the draw, and Missing its columns that did not arrive in time.
+	Sampled, Missing round.ColumnSet
+	// HasEquivocation is set if the publisher signed two headers of one term for the round.
+	HasEquivocation bool
+}
+
+// IsAvailable reports whether the round is accepted.
+func (s SampleResult) IsAvailable() bool { return s.Missing.IsEmpty() && !s.HasEquivocation }
+
+// GetFalseAcceptanceProbability returns the probability that a draw of this
+// size succeeds although only 63 columns were released, one too few for recovery.
+func (s SampleResult) GetFalseAcceptanceProbability() float64 {
+	if s.Header.RowCount() == 0 {
+		return 0
+	}
+	probability := 1.0
+	for index := range s.Sampled.Len() {
+		probability *= float64(max(0, round.DataColumnCount-1-index)) / float64(round.ColumnCount-index)
+	}
+	return probability
+}
+
+// Sample is SampleHeader for a round, or for the newest round if number is 0.
+func (r *Reader) Sample(ctx context.Context, number round.Number, sampleCount int) (result SampleResult, err error) {
+	if number == 0 {
+		result.Header, err = r.ReadNewestHeader(ctx)
+	} else {
+		result.Header, err = r.ReadHeader(ctx, round.ID{Number: number})
+	}
+	if err != nil {
+		return result, err
+	}
+	return r.SampleHeader(ctx, result.Header, sampleCount)
+}
+
+// SampleHeader reads and verifies sampleCount random whole columns of a round. A
+// column that does not arrive within Options.Timeout is reported as missing, and
+// is never replaced by another.
+func (r *Reader) SampleHeader(ctx context.Context, header *round.Header, sampleCount int) (SampleResult, error) {
+	if sampleCount < 1 || sampleCount > round.ColumnCount {
+		return SampleResult{}, fmt.Errorf("sample count is %d, expected 1 to %d", sampleCount, round.ColumnCount)
+	}
+	result := SampleResult{Header: header}
+	_, err := r.GetDirectory(ctx) // The check for equivocation must ask registered members.
+	if err != nil {
+		return result, err
+	}
+	if result.Header.RowCount() > 0 {
+		result.Sampled = round.NewColumnSet(r.scheduler.newRandom().Perm(round.ColumnCount)[:sampleCount]...)
+		result.Missing, err = r.readSamples(ctx, result.Header, result.Sampled)
+		if err != nil {
+			return result, err
+		}
+	}
+	if !result.Missing.IsEmpty() {
+		if err := r.checkExpiry(ctx, result.Header.Number); errors.Is(err, ErrExpired) {
+			return result, err
+		}
+		return result, nil
+	}
+	ctx, cancel := r.withTimeout(ctx, r.timeout, "no node answered the check for equivocation")
+	defer cancel()
+	variants, err := r.collectHeaders(ctx, result.Header.Number, 1, newestQuorum, nil)
+	result.HasEquivocation = slices.ContainsFunc(variants.headers, func(variant *round.Header) bool {
+		return variant.ID != header.ID && variant.Term == header.Term && !r.isUnproven(variant)
+	})
+	return result, err
+}
+
+// newSecretRandom returns a generator that no peer can predict.
+func newSecretRandom() *rand.Rand {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return rand.New(rand.NewChaCha8(seed))
+}
+
+func (r *Reader) readSamples(ctx context.Context, header *round.Header, columns round.ColumnSet) (missing round.ColumnSet, err error) {
+	request := &fetch.Request{Header: header, Columns: columns, OnColumn: func([]commitment.VerifiedChunk) {}}
+	if err := r.completeRequest(ctx, request); err != nil {
+		return missing, err
+	}
+	return columns.Subtract(request.Obtained), nil
+}

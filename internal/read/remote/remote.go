@@ -1,0 +1,287 @@
+// Package remote exchanges the registry and the directory with one node, for a
+// client that is not a member. Everything it returns is verified, except for the
+// result of SampleRecords.
+package remote
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/cobalt-relay/colonnade/internal/format/identity"
+	"github.com/cobalt-relay/colonnade/internal/format/membership"
+	"github.com/cobalt-relay/colonnade/internal/format/network"
+	"github.com/cobalt-relay/colonnade/internal/format/round"
+	"github.com/cobalt-relay/colonnade/internal/format/wire"
+	"github.com/cobalt-relay/colonnade/internal/protocol/configuration"
+)
+
+// Connection is a connection to one node. The functions of this package discard
+// the received messages that they do not need, and rely on ctx for timeouts.
+type Connection interface {
+	Send(ctx context.Context, message wire.Control) error
+	Receive(ctx context.Context) (wire.Message, error)
+}
+
+// sampleBytes is about 190 records, or 12 custodians of each column. It fits the
+// initial congestion window of a QUIC connection.
+const sampleBytes = 30_000
+
+// ErrSuperseded is wrapped by the error of SubmitRegistry for a node with a later registry.
+var ErrSuperseded = errors.New("the node has a different registry")
+
+// RequestID is constant because each function has one request outstanding.
+const RequestID = 1
+
+func receiveMessage[T wire.Message](ctx context.Context, connection Connection) (T, error) {
+	for {
+		message, err := connection.Receive(ctx)
+		if typed, ok := message.(T); ok || err != nil {
+			return typed, err
+		}
+	}
+}
+
+// ReadConfigurationVersion returns the version that the node claims to have stored, and its clock.
+func ReadConfigurationVersion(ctx context.Context, connection Connection) (uint64, time.Time, error) {
+	if err := connection.Send(ctx, &wire.UpdatesRequest{RequestId: RequestID, KnownVersion: math.MaxUint64}); err != nil {
+		return 0, time.Time{}, err
+	}
+	reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
+	return reply.GetNewestVersion(), time.UnixMicro(reply.GetUnixMicroseconds()), err
+}
+
+// DownloadConfiguration returns file or the node's configuration, by network.File.SelectBranch.
+func DownloadConfiguration(ctx context.Context, connection Connection, file *network.File) (*network.File, error) {
+	branch, err := DownloadBranch(ctx, connection, file)
+	if err != nil {
+		return nil, err
+	}
+	return file.SelectBranch(branch)
+}
+
+// DownloadBranch returns the node's configuration, or file if that contains it.
+func DownloadBranch(ctx context.Context, connection Connection, file *network.File) (*network.File, error) {
+	download := configuration.NewDownload(file)
+	for hasMore := true; hasMore; {
+		if err := connection.Send(ctx, download.NewRequest(RequestID)); err != nil {
+			return nil, err
+		}
+		reply, err := receiveMessage[*wire.UpdatesReply](ctx, connection)
+		if err == nil {
+			hasMore, err = download.AddReply(reply)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("download configuration updates: %w", err)
+		}
+	}
+	return download.Branch, nil
+}
+
+// HasRound reports whether the node claims to have a round.
+func HasRound(ctx context.Context, connection Connection) (bool, error) {
+	if err := connection.Send(ctx, &wire.HeadersRequest{RequestId: RequestID, RoundCount: 1}); err != nil {
+		return false, err
+	}
+	reply, err := receiveMessage[*wire.HeadersReply](ctx, connection)
+	return len(reply.GetHeaders()) > 0, err
+}
+
+// DownloadRegistry returns the node's registry, or nil if it has none.
+func DownloadRegistry(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, error) {
+	if err := connection.Send(ctx, &wire.RegistryRequest{RequestId: RequestID}); err != nil {
+		return nil, err
+	}
+	var update []byte
+	var keyError error
+	for isLast := false; !isLast && len(update) <= membership.MaxRegistryUpdateBytes; {
+		page, err := receiveMessage[*wire.RegistryPage](ctx, connection)
+		if err != nil {
+			return nil, fmt.Errorf("download registry: %w", err)
+		}
+		keyError = file.CheckRegistryKey(page.ConfigurationVersion)
+		update, isLast = append(update, page.Data...), page.IsLast
+	}
+	if len(update) == 0 {
+		return nil, nil
+	}
+	registry, err := file.ApplyRegistryUpdate(nil, update)
+	if err != nil {
+		return nil, cmp.Or(keyError, err)
+	}
+	return registry, nil
+}
+
+// DownloadDirectory returns the node's registry and the records of its members.
+// It applies the node's configuration updates if it needs them, and fails if the
+// node knows no member yet.
+func DownloadDirectory(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, *membership.Directory, error) {
+	registry, directory, err := downloadDirectory(ctx, connection, file)
+	if !errors.Is(err, round.ErrNewerConfiguration) {
+		return registry, directory, err
+	}
+	updated, err := DownloadConfiguration(ctx, connection, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	return downloadDirectory(ctx, connection, updated)
+}
+
+func downloadDirectory(ctx context.Context, connection Connection, file *network.File) (*membership.Registry, *membership.Directory, error) {
+	registry, err := DownloadRegistry(ctx, connection, file)
+	if err != nil {
+		return nil, nil, err
+	}
+	download := directoryDownload{registry: registry, records: map[identity.NodeID]*membership.Record{}}
+	for buckets := listBuckets(); len(buckets) > 0; {
+		countBefore := len(download.records)
+		buckets, err = download.requestBuckets(ctx, connection, buckets)
+		if err != nil {
+			return nil, nil, fmt.Errorf("download directory: %w", err)
+		}
+		if len(download.records) == countBefore {
+			break
+		}
+	}
+	if len(download.records) == 0 {
+		return nil, nil, errors.New("the node has no member records yet")
+	}
+	records := slices.Collect(maps.Values(download.records))
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for index, record := range records {
+		group.Go(func() error {
+			err := record.Verify(file.Parameters)
+			if errors.Is(err, round.ErrUnverifiable) && !errors.Is(err, round.ErrNewerConfiguration) {
+				records[index], err = nil, nil
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	records = slices.DeleteFunc(records, func(record *membership.Record) bool { return record == nil })
+	return registry, membership.NewCurrentDirectory(records, file.Parameters), nil
+}
+
+type directoryDownload struct {
+	registry *membership.Registry
+	records  map[identity.NodeID]*membership.Record
+}
+
+// requestBuckets adds the records of one answer and returns the buckets that remain.
+func (d *directoryDownload) requestBuckets(ctx context.Context, connection Connection, buckets []byte) ([]byte, error) {
+	request := &wire.RecordsRequest{RequestId: RequestID, Buckets: buckets}
+	for id, record := range d.records {
+		if id[0] == buckets[0] && len(request.KnownFingerprints) < wire.MaxKnownFingerprints {
+			request.KnownFingerprints = append(request.KnownFingerprints, record.GetFingerprint())
+		}
+	}
+	return requestRecords(ctx, connection, request, func(record *membership.Record) error {
+		if d.registry.HasMember(record.NodeID) && record.Supersedes(d.records[record.NodeID]) {
+			d.records[record.NodeID] = record
+		}
+		return nil
+	})
+}
+
+// SampleRecords returns a random part of the node's directory in one round trip.
+// Neither signatures nor membership are checked, so the records are good only for
+// finding data that the caller verifies, and never as evidence of its absence.
+func SampleRecords(ctx context.Context, random *rand.Rand, connection Connection) (records []*membership.Record, err error) {
+	request := &wire.RecordsRequest{RequestId: RequestID, Buckets: listBuckets(), MaxAnswerBytes: sampleBytes}
+	random.Shuffle(wire.BucketCount, func(i, j int) { request.Buckets[i], request.Buckets[j] = request.Buckets[j], request.Buckets[i] })
+	receivedBytes := 0
+	_, err = requestRecords(ctx, connection, request, func(record *membership.Record) error {
+		receivedBytes += len(record.Encode())
+		if receivedBytes > sampleBytes {
+			return fmt.Errorf("the records exceed the requested %d bytes", sampleBytes)
+		}
+		records = append(records, record)
+		return nil
+	})
+	return records, err
+}
+
+func listBuckets() []byte {
+	buckets := make([]byte, wire.BucketCount)
+	for index := range buckets {
+		buckets[index] = byte(index)
+	}
+	return buckets
+}
+
+// requestRecords calls visit for each record of one answer and returns the buckets that remain.
+func requestRecords(ctx context.Context, connection Connection, request *wire.RecordsRequest, visit func(*membership.Record) error) ([]byte, error) {
+	if err := connection.Send(ctx, request); err != nil {
+		return nil, err
+	}
+	for {
+		page, err := receiveMessage[*wire.RecordsPage](ctx, connection)
+		if err != nil {
+			return nil, err
+		}
+		for _, encoded := range page.Records {
+			record, err := membership.DecodeRecord(encoded)
+			if err == nil {
+				err = visit(record)
+			}
+			if err != nil && !errors.Is(err, round.ErrUnverifiable) {
+				return nil, err
+			}
+		}
+		if page.IsLast {
+			return page.RemainingBuckets, nil
+		}
+	}
+}
+
+// SubmitRegistry offers registry and the updates of file to the node, and returns
+// nil once the node has stored both. It fails if the node has a registry that
+// supersedes registry, or a newer configuration.
+func SubmitRegistry(ctx context.Context, connection Connection, file *network.File, registry *membership.Registry) error {
+	head, version := registry.GetHead(), file.GetConfigurationVersion()
+	replies := []wire.Control{&wire.DirectorySummary{
+		RegistryHead: head.Encode(), ConfigurationVersion: version, ConfigurationHash: file.GetShortConfigurationHash(), ExpectsReply: true,
+	}}
+	for {
+		for ; len(replies) > 0; replies = replies[1:] {
+			if err := connection.Send(ctx, replies[0]); err != nil {
+				return err
+			}
+		}
+		message, err := connection.Receive(ctx)
+		if err != nil {
+			return fmt.Errorf("submit registry: %w", err)
+		}
+		switch message := message.(type) {
+		case *wire.UpdatesRequest:
+			replies = []wire.Control{configuration.NewReply(file, message)}
+		case *wire.RegistryRequest:
+			replies = wire.NewRegistryPages(message.RequestId, version, registry.EncodeUpdate(nil), false)
+		case *wire.DirectorySummary:
+			other, err := membership.DecodeRegistryHead(message.RegistryHead)
+			switch {
+			case message.ConfigurationVersion < version:
+			case other == head:
+				return nil
+			case err == nil && other.Supersedes(head) && other.Verify(file.NetworkID, file.RegistryKey) == nil:
+				return fmt.Errorf("%w: its version %d supersedes version %d", ErrSuperseded, other.Version, head.Version)
+			case message.ConfigurationVersion > version && other.Verify(file.NetworkID, file.RegistryKey) != nil:
+				return fmt.Errorf("the node's registry %w", round.ErrNewerConfiguration)
+			case other.Version > 0 && other.Verify(file.NetworkID, file.RegistryKey) != nil:
+				return fmt.Errorf("the node's registry has another key in configuration %d", version)
+			}
+		}
+	}
+}
